@@ -59,3 +59,74 @@ fn a_running_host_ends_once_its_folder_is_another_hosts() {
         fs::read_to_string(workspace.path("pool/logs/h1.log")).unwrap().contains("belongs to the host h0")
     });
 }
+
+fn copy(workspace: &Workspace, from: &str, to: &str) {
+    assert!(workspace.command("cp", &format!("-a {from} {to}")).status().unwrap().success());
+}
+
+#[test]
+fn a_copy_of_a_cluster_has_its_jobs_and_shares_nothing_with_it() {
+    let workspace = Workspace::new();
+    let expected = digests(&workspace.run("run job.toml --dir run --hosts 2"));
+    copy(&workspace, "run", "copy");
+    copy(&workspace, "run", "older");
+    // As an earlier version left it.
+    for file in
+        ["control/identity.json", "hosts/h0/_identity", "hosts/h1/_identity", "servers/s0/_store-identity"]
+    {
+        let _ = fs::remove_file(workspace.path("older").join(file));
+    }
+    let read =
+        |folder, file| fs::read_to_string(workspace.path(&format!("{folder}/control/{file}"))).unwrap();
+    let name = |folder| {
+        serde_json::from_str::<serde_json::Value>(&read(folder, "layout.json")).unwrap()["name"].take()
+    };
+    for folder in ["copy", "older"] {
+        assert_eq!(digests(&workspace.run(&format!("steps small --dir {folder}"))), expected);
+        assert!(["secret", "token"].into_iter().all(|file| read(folder, file) != read("run", file)));
+        assert_ne!(name(folder), name("run"));
+    }
+    let token = read("run", "token");
+    assert_eq!(digests(&workspace.run("steps small --dir run")), expected);
+    assert_eq!(read("run", "token"), token);
+}
+
+#[test]
+fn a_cluster_keeps_its_jobs_when_its_secret_changes_or_its_control_folder_is_lost() {
+    let workspace = Workspace::new();
+    let expected = digests(&workspace.run("run job.toml --dir run --hosts 2"));
+    fs::write(workspace.path("run/control/secret"), "7".repeat(64)).unwrap();
+    assert_eq!(digests(&workspace.run("steps small --dir run")), expected);
+    fs::remove_dir_all(workspace.path("run/control")).unwrap();
+    assert_eq!(digests(&workspace.run("steps small --dir run")), expected);
+}
+
+#[test]
+fn disks_outside_the_folder_outlast_its_layout_and_are_not_shared_with_a_copy() {
+    let workspace = Workspace::new();
+    let up = |folder| format!("cluster up --dir {folder} --hosts 2 --host-disks disks");
+    workspace.run(&up("pool"));
+    let expected = digests(&workspace.run("submit job.toml --dir pool"));
+    workspace.run("cluster down --dir pool");
+
+    fs::remove_file(workspace.path("pool/control/layout.json")).unwrap();
+    workspace.run(&up("pool"));
+    assert_eq!(fs::read_dir(workspace.path("disks")).unwrap().count(), 1);
+    workspace.run("cluster down --dir pool");
+
+    copy(&workspace, "pool", "copy");
+    let refused = workspace.try_run(&up("copy"));
+    assert!(refused.status == Some(2) && refused.stderr.contains("is a copy of"), "{refused:?}");
+    fs::remove_dir_all(workspace.path("pool")).unwrap();
+    assert_eq!(digests(&workspace.run("steps small --dir copy")), expected);
+
+    for file in ["layout.json", "identity.json"] {
+        fs::remove_file(workspace.path("copy/control").join(file)).unwrap();
+    }
+    let name = fs::read_dir(workspace.path("disks")).unwrap().next().unwrap().unwrap().file_name();
+    let refused = workspace.try_run(&up("copy"));
+    assert!(refused.status == Some(2) && refused.stderr.contains(name.to_str().unwrap()), "{refused:?}");
+    fs::write(workspace.path("copy/control/identity.json"), format!(r#"{{"name": {name:?}}}"#)).unwrap();
+    workspace.run(&up("copy"));
+    assert_eq!(digests(&workspace.run("steps small --dir copy")), expected);
+}

@@ -1,7 +1,7 @@
 //! A private certificate authority for a cluster's own etcd, so that other users of the machine cannot reach
 //! it.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair,
@@ -17,6 +17,11 @@ pub fn files(folder: &Folder) -> EtcdTls {
         certificate: folder.control("etcd.pem"),
         key: folder.control("etcd-key.pem"),
     }
+}
+
+/// Removing these has every certificate made anew.
+pub fn keys(folder: &Folder) -> [PathBuf; 1] {
+    [files(folder).key]
 }
 
 /// Makes the certificates if any is missing. The authority's key is thrown away, so it signs nothing else.

@@ -9,12 +9,11 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
-use trimtab_net::Secret;
-use trimtab_pool::Token;
 
 use super::backend::sweep;
 use super::certificates;
-use super::folder::{Folder, create_private, write_private};
+use super::folder::{Folder, create_private};
+use super::home::Home;
 use super::layout::{Layout, Lifetime};
 use super::processes::Role;
 use super::settings::Store;
@@ -81,23 +80,19 @@ impl ClusterLock {
     }
 
     /// Starts a cluster in place of whatever runs in the folder. It is not ready yet.
-    pub fn start(&self, layout: Layout) -> Outcome<Running> {
-        let folder = self.folder.clone();
+    pub fn start(&self, mut layout: Layout) -> Outcome<Running> {
+        let (folder, home) = (self.folder.clone(), Home::read(&self.folder));
+        home.check_is_apart(&folder, &layout)?;
+        layout.check_name_is_known(&folder)?;
         self.let_clients_finish()?;
         self.stop()?;
+        let is_untried = !folder.layout().exists();
+        home.settle(&folder, &mut layout)?;
         let _ = fs::remove_file(folder.listing());
-        if !folder.secret().exists() {
-            write_private(&folder.secret(), Secret::generate().expose())?;
-        }
-        if !folder.token().exists() {
-            write_private(&folder.token(), Token::generate().expose())?;
-        }
         if layout.store() == Store::Etcd {
             create_private(&folder.join("etcd"))?;
             certificates::ensure(&certificates::files(&folder))?;
         }
-        let is_untried = !folder.layout().exists();
-        layout.write(&folder)?;
         let owner =
             (layout.lifetime == Lifetime::Run).then(|| Claim::take(&folder.owner(), "")).transpose()?;
         let supervisor = Command::new(std::env::current_exe()?)
@@ -156,7 +151,10 @@ impl ClusterLock {
                 signal(supervisor.pid, Signal::KILL);
             }
         }
-        sweep(&self.folder, &Layout::read(&self.folder).unwrap_or_default())
+        let layout = Layout::read(&self.folder).unwrap_or_default();
+        // The Slurm jobs that have a copy's name are its original's.
+        let is_copy = Home::read(&self.folder).original(&self.folder, &layout.name).is_some();
+        sweep(&self.folder, &if is_copy { Layout::default() } else { layout })
     }
 }
 

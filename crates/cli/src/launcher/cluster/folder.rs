@@ -4,14 +4,14 @@
 //! cluster.json                     the URL, the token and the processes, for scripts
 //! hosts/h0  servers/s0  etcd/e0    each process's own disk
 //! logs/h0.log
-//! control/                         layout, secrets and locks
+//! control/                         identity, layout, secrets and locks
 //! ```
 //!
 //! Nothing that a process needs in order to start lies on its own disk, so any of those may be wiped.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::launcher::failure::{BadInput, Failure, Outcome};
@@ -65,6 +65,12 @@ impl Folder {
         &self.0
     }
 
+    /// Whether `path` leads to this very folder.
+    pub fn is_at(&self, path: &Path) -> bool {
+        let inode = |path: &Path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
+        self.0 == path || inode(path).is_some_and(|other| inode(&self.0) == Some(other))
+    }
+
     pub fn join(&self, name: impl AsRef<Path>) -> PathBuf {
         self.0.join(name)
     }
@@ -79,6 +85,11 @@ impl Folder {
 
     pub fn layout(&self) -> PathBuf {
         self.control("layout.json")
+    }
+
+    /// See [`super::home::Home`].
+    pub fn identity(&self) -> PathBuf {
+        self.control("identity.json")
     }
 
     pub fn listing(&self) -> PathBuf {

@@ -3,7 +3,7 @@
 //! A restart never loses access to saved data. Every host that the cluster ever had is started again, if only
 //! to serve its disk, and neither the metadata store nor the hosts' disks can be moved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 use std::path::Path;
 use std::{env, fs, io};
@@ -12,8 +12,11 @@ use serde::{Deserialize, Serialize};
 use trimtab_coordinator::metastore::EtcdMember;
 
 use super::folder::{Folder, write_private};
+use super::home::Home;
 use super::settings::{Backend, Settings, Store};
 use crate::launcher::failure::{BadInput, Failure, Outcome};
+
+const NAME_PREFIX: &str = "trimtab-";
 
 /// How long a cluster runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -53,7 +56,8 @@ impl Layout {
                 ))
             })?,
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                Self { name: format!("trimtab-{:08x}", getrandom::u32()?), ..Self::default() }
+                let name = Some(Home::read(folder).name).filter(|name| !name.is_empty());
+                Self { name: name.map_or_else(Self::fresh_name, Ok)?, ..Self::default() }
             }
             Err(error) => {
                 return Err(Failure::bad_input(format!(
@@ -64,6 +68,26 @@ impl Layout {
         };
         layout.disks = layout.disks.max(disks_in(&folder.hosts()));
         Ok(layout)
+    }
+
+    pub(super) fn fresh_name() -> Outcome<String> {
+        Ok(format!("{NAME_PREFIX}{:08x}", getrandom::u32()?))
+    }
+
+    /// Fails if the cluster has run before under a name that is lost, and would not find its saved steps or records.
+    pub(super) fn check_name_is_known(&self, folder: &Folder) -> Outcome {
+        let is_lost =
+            folder.secret().exists() && !folder.layout().exists() && Home::read(folder).name.is_empty();
+        let Some(what) = self.outside_state().filter(|_| is_lost) else { return Ok(()) };
+        let disks = self.settings.host_disks.iter().flat_map(fs::read_dir).flatten().flatten();
+        let names = BTreeSet::from_iter(disks.filter_map(|entry| entry.file_name().into_string().ok()));
+        let names = Vec::from_iter(names.into_iter().filter(|name| name.starts_with(NAME_PREFIX)));
+        Err(Failure::bad_input(format!(
+            "this cluster's name is lost, and {what} are found by it; write {{\"name\": \"NAME\"}} to {}. The name \
+             begins with {NAME_PREFIX}, and is in cluster.json if that remains{}",
+            folder.identity().display(),
+            if names.is_empty() { String::new() } else { format!("; --host-disks has {}", names.join(", ")) }
+        )))
     }
 
     pub fn write(&self, folder: &Folder) -> io::Result<()> {
@@ -86,7 +110,9 @@ impl Layout {
             }
         }
         settings.host_disks = settings.host_disks.or_else(|| before.host_disks.clone());
-        let next = Self { lifetime, disks: self.disks.max(settings.hosts), settings, ..self.clone() };
+        let outside = settings.host_disks.as_ref().map_or(0, |root| disks_in(&root.join(&self.name)));
+        let next =
+            Self { lifetime, disks: self.disks.max(settings.hosts).max(outside), settings, ..self.clone() };
 
         if before.local.store.is_some() && discriminant(&self.store()) != discriminant(&next.store()) {
             return Err(Failure::bad_input(format!(
@@ -105,6 +131,11 @@ impl Layout {
 
     /// The layout for a client command that finds the cluster stopped.
     pub fn for_visit(&self) -> Outcome<Self> {
+        if self.disks == 0 {
+            return Err(Failure::bad_input(
+                "this folder has neither a layout nor a host's disk; run `trimtab cluster up` with the flags that it had",
+            ));
+        }
         let mut visit = Self { lifetime: Lifetime::Visit, ..self.clone() };
         visit.settings.local.no_restart = false;
         if visit.settings.host_disks.is_none() {

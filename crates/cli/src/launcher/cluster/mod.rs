@@ -9,6 +9,7 @@ mod backend;
 mod certificates;
 mod control;
 mod folder;
+mod home;
 mod layout;
 mod listing;
 mod ports;

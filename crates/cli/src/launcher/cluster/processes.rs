@@ -3,6 +3,7 @@
 //! Each command line is self-contained. Its paths are absolute, it needs no environment variables, and it
 //! names the files that hold secrets instead of the secrets themselves.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -128,7 +129,15 @@ impl Layout {
         SocketAddr::new(self.ip_for_hosts(), self.address(Role::Server, server).port() + 1)
     }
 
-    pub fn process(&self, role: Role, index: usize, folder: &Folder, machine: &Machine) -> Process {
+    /// `pools` has the id of every secret that the cluster has had.
+    pub fn process(
+        &self,
+        role: Role,
+        index: usize,
+        folder: &Folder,
+        machine: &Machine,
+        pools: &BTreeSet<String>,
+    ) -> Process {
         let id = role.id(index);
         let (command, disks) = match role {
             Role::Host => (
@@ -142,6 +151,9 @@ impl Layout {
         let mut argv = Argv(vec![machine.program.display().to_string(), command.to_owned()]);
         argv.value("--id", &id).path("--dir", &dir);
         argv.path("--secret-file", &folder.secret()).path("--register", &folder.presences());
+        if pools.len() > 1 {
+            argv.list("--former-pool", pools);
+        }
         match role {
             Role::Host => self.host_flags(index, machine, &mut argv),
             Role::Server => self.server_flags(index, folder, &mut argv),

@@ -14,6 +14,7 @@ use trimtab_pool::Token;
 use super::backend::{Ending, Launcher};
 use super::control::ClusterLock;
 use super::folder::Folder;
+use super::home::Home;
 use super::layout::{Layout, Lifetime};
 use super::listing::Listing;
 use super::ports::Reservation;
@@ -132,8 +133,9 @@ impl Supervisor {
         for part in self.parts.iter_mut().filter(|part| part.state == State::Ended) {
             part.state = due;
         }
+        let pools = Home::read(&self.folder).pools;
         for (role, index) in layout.parts().skip(self.parts.len()) {
-            let process = layout.process(role, index, &self.folder, &self.machine);
+            let process = layout.process(role, index, &self.folder, &self.machine, &pools);
             self.parts.push(Part { process, state: due, restart_delay: RESTART_DELAY_MIN });
         }
         self.layout = layout;

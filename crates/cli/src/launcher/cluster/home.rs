@@ -1,0 +1,131 @@
+//! Which cluster a folder holds, and whether the folder is where that cluster last ran.
+//!
+//! A folder that is elsewhere may be a copy, whose original still runs. It therefore gets ports and credentials of its
+//! own before it starts, and nothing that it does reaches the original.
+//!
+//! Invariants:
+//! - The name outlasts `layout.json`, because the hosts' disks and the keys in a shared etcd are found by it.
+//! - The id of a secret is recorded before that secret is replaced, so the processes' folders stay this cluster's.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::files::{Identity, Owner, pool_id};
+use trimtab_net::Secret;
+use trimtab_pool::Token;
+
+use super::certificates;
+use super::folder::{Folder, write_private};
+use super::layout::Layout;
+use super::listing::Listing;
+use super::processes::Role;
+use super::settings::Store;
+use crate::launcher::failure::{Failure, Outcome};
+
+/// The content of `control/identity.json`.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Home {
+    /// See [`Layout::name`].
+    pub name: String,
+    /// Where the folder was at its last start.
+    path: Option<PathBuf>,
+    /// The ids of every secret that the cluster has had.
+    pub pools: BTreeSet<String>,
+}
+
+impl Home {
+    /// For a folder of an earlier version, this is what its other files tell, and the name is empty.
+    pub fn read(folder: &Folder) -> Self {
+        let saved = fs::read(folder.identity()).ok().and_then(|text| serde_json::from_slice(&text).ok());
+        saved.unwrap_or_else(|| {
+            let processes = Listing::read(folder).map(|listing| listing.processes).unwrap_or_default();
+            let server = processes.iter().find(|process| process.role == Role::Server);
+            let path = server.and_then(|server| server.dir.ancestors().nth(2)).map(Path::to_owned);
+            Self { name: String::new(), path, pools: pools_named_in(folder) }
+        })
+    }
+
+    /// The folder that this one is a copy of, if that still holds the cluster called `name`.
+    pub fn original(&self, folder: &Folder, name: &str) -> Option<&Path> {
+        let path = self.path.as_deref().filter(|path| !folder.is_at(path))?;
+        let original = Folder::at(path).ok()?;
+        let is_named =
+            Self::read(&original).name == name || Layout::read(&original).is_ok_and(|it| it.name == name);
+        is_named.then_some(path)
+    }
+
+    /// Fails if the folder is a copy whose saved steps or records are its original's.
+    pub fn check_is_apart(&self, folder: &Folder, layout: &Layout) -> Outcome {
+        match self.original(folder, &layout.name).zip(layout.outside_state()) {
+            None => Ok(()),
+            Some((original, what)) => Err(Failure::bad_input(format!(
+                "{} is a copy of {}, and the two would share {what}; use the original, or delete it if the copy is to \
+                 take its place",
+                folder.path().display(),
+                original.display()
+            ))),
+        }
+    }
+
+    /// Makes the stopped folder its cluster's home, with a secret and a token.
+    pub fn settle(mut self, folder: &Folder, layout: &mut Layout) -> Outcome {
+        let is_elsewhere = !self.path.as_deref().is_some_and(|path| folder.is_at(path));
+        let is_copy = self.original(folder, &layout.name).is_some();
+        self.pools.extend(secret(folder).as_ref().map(pool_id));
+        if is_elsewhere {
+            // A member at another address cannot vote, so a folder that was only moved keeps etcd's ports.
+            let members = Vec::from_iter((0..layout.count(Role::Etcd)).map(|index| Role::Etcd.id(index)));
+            layout.ports.retain(|id, _| !is_copy && members.contains(id));
+            self.name.clone_from(&layout.name);
+            self.write(folder)?;
+            for file in [folder.secret(), folder.token()].into_iter().chain(certificates::keys(folder)) {
+                if file.exists() {
+                    fs::remove_file(file)?;
+                }
+            }
+        }
+        if is_copy {
+            layout.name = Layout::fresh_name()?;
+        }
+        if !folder.secret().exists() {
+            write_private(&folder.secret(), Secret::generate().expose())?;
+        }
+        if !folder.token().exists() {
+            write_private(&folder.token(), Token::generate().expose())?;
+        }
+        self.pools.extend(secret(folder).as_ref().map(pool_id));
+        // The layout is first, since a folder that is at home keeps the ports that it finds there.
+        layout.write(folder)?;
+        Self { name: layout.name.clone(), path: Some(folder.path().canonicalize()?), ..self }.write(folder)
+    }
+
+    fn write(&self, folder: &Folder) -> Outcome {
+        Ok(write_private(&folder.identity(), serde_json::to_vec_pretty(self)?)?)
+    }
+}
+
+impl Layout {
+    /// What the cluster keeps outside its folder, under its name.
+    pub(super) fn outside_state(&self) -> Option<&'static str> {
+        let has_shared_etcd = matches!(self.store(), Store::Urls(_));
+        let disks = self.settings.host_disks.as_ref().map(|_| "the disks under --host-disks");
+        disks.or(has_shared_etcd.then_some("the records in etcd"))
+    }
+}
+
+fn secret(folder: &Folder) -> Option<Secret> {
+    fs::read_to_string(folder.secret()).ok()?.parse().ok()
+}
+
+/// The pool of the disks in a folder that has lost `control/`, unless they are of several.
+fn pools_named_in(folder: &Folder) -> BTreeSet<String> {
+    let of_host = |disk: fs::DirEntry| {
+        Identity::pool_of(&disk.path(), &Owner::Host(disk.file_name().to_str()?.parse().ok()?))
+    };
+    let hosts = fs::read_dir(folder.hosts()).into_iter().flatten().flatten().filter_map(of_host);
+    let store = Identity::pool_of(&folder.join("servers").join(Role::Server.id(0)), &Owner::Store);
+    Some(BTreeSet::from_iter(hosts.chain(store))).filter(|pools| pools.len() == 1).unwrap_or_default()
+}
