@@ -32,6 +32,8 @@ pub(crate) struct HostInventory {
     pub free_bytes: u64,
     /// The size of the files of all jobs. What forks share counts once.
     pub listed_bytes: u64,
+    /// If not, its folder is new or a restored copy, and has been sent no revision since.
+    pub is_sealed: bool,
     pub gone: CancellationToken,
 }
 
@@ -81,6 +83,7 @@ impl Inventory {
             };
             host.free_bytes = listing.free_bytes;
             host.listed_bytes = listing.stored_bytes;
+            host.is_sealed = listing.is_sealed;
             for held in listing.files {
                 let jobs =
                     if held.id.kind == Kind::Commit { &mut inventory.commits } else { &mut inventory.jobs };
@@ -314,6 +317,7 @@ impl Inventory {
             in_backoff: false,
             free_bytes: 0,
             listed_bytes: 0,
+            is_sealed: true,
             gone: CancellationToken::new(),
         };
         let endpoint =

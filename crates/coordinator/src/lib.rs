@@ -55,7 +55,7 @@ pub use jobs::output::MODEL_OUTPUT;
 pub use policy::{Claim, Grant, Offer, Policy};
 pub use record::{DesiredState, Recovery, StopMarker, Submission};
 pub use register::Account;
-pub use register::SuspectSteps;
+pub use register::{SuspectSteps, note_restored_store};
 pub use scheduler::fair_share::{FairShare, hosts_wanted};
 pub use server::{Role, serve};
 pub use term::Copies;

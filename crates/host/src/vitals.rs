@@ -178,4 +178,12 @@ impl Disk for MeteredDisk {
     async fn free_bytes(&self) -> io::Result<u64> {
         self.disk.free_bytes().await
     }
+
+    async fn is_sealed(&self) -> io::Result<bool> {
+        self.disk.is_sealed().await
+    }
+
+    async fn seal(&self) -> io::Result<()> {
+        self.disk.seal().await
+    }
 }

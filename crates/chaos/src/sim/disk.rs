@@ -57,6 +57,8 @@ pub struct Drive {
     pub sync_delay_ms: u64,
     /// Reads do not return while this is set.
     pub reads_hang: bool,
+    /// The folder is a restored copy, and its seal shows that.
+    pub is_unsealed: bool,
 }
 
 impl Drive {
@@ -256,5 +258,20 @@ impl Disk for SimDisk {
 
     async fn free_bytes(&self) -> io::Result<u64> {
         self.operate(("free bytes", ""), |drive, _| Ok(drive.free_bytes())).await
+    }
+
+    async fn is_sealed(&self) -> io::Result<bool> {
+        Ok(!self.drive.lock().is_unsealed)
+    }
+
+    async fn seal(&self) -> io::Result<()> {
+        if !self.drive.lock().is_unsealed {
+            return Ok(());
+        }
+        self.operate(("seal", ""), |drive, _| {
+            drive.is_unsealed = false;
+            Ok(())
+        })
+        .await
     }
 }

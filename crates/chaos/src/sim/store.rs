@@ -21,6 +21,8 @@ const TIMEOUT_MS: u64 = 3000;
 pub struct Store {
     /// What it holds.
     pub table: Files,
+    /// It is a restored copy, which the next server to start will see by its seal.
+    pub is_unsealed: bool,
     /// It has no quorum.
     pub down: bool,
     /// One call in this many goes wrong; none if zero.

@@ -10,6 +10,8 @@
 //!   does not report files that it lacks.
 //! - Puts with a limit never pass it, however many run at once in this folder. Between folders on one file system,
 //!   a file that passes it is removed before it gets its final name.
+//! - A folder that is new or a restored copy is listed as unsealed, until it is given a revision of the register. Only a
+//!   leader with a quorum sends one.
 //! - A damaged file is marked and kept, because its other chunks may be the last good copies.
 
 use std::{
@@ -33,7 +35,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::disk_limit::{Usage, has_ample_room, stored_bytes};
 use super::file::PARTIAL_SUFFIX;
-use super::{Disk, DiskEntry, DiskLimit, File, FileId, NoRoom};
+use super::{Disk, DiskEntry, DiskLimit, File, FileId, Kind, NoRoom};
 use crate::{
     HostId, JobId,
     sabotage::{Bug, planted},
@@ -92,6 +94,8 @@ pub struct DiskListing {
     pub free_bytes: u64,
     /// What the files of all jobs take, listed or not. What forks share counts once.
     pub stored_bytes: u64,
+    /// If not, the folder may have gone back in time, so the lack of a file proves nothing.
+    pub is_sealed: bool,
 }
 
 /// A host's files. Cheap to clone.
@@ -184,6 +188,11 @@ impl BlobStore {
             });
         }
         self.0.damaged.lock().remove(file.id());
+        if id.kind == Kind::Register
+            && let Err(error) = with_timeout(0, disk.seal()).await
+        {
+            tracing::warn!(host = %self.0.host, "cannot seal this folder: {error}");
+        }
         Ok(())
     }
 
@@ -295,7 +304,10 @@ impl BlobStore {
     /// Lists the files of one job, or of all.
     pub async fn listing(&self, job: Option<&JobId>) -> Result<DiskListing, BlobStoreError> {
         let free_bytes = with_timeout(0, self.0.disk.free_bytes()).await?;
+        // The folder may be sealed, or swapped, while it is read.
+        let was_sealed = with_timeout(0, self.0.disk.is_sealed()).await?;
         let entries = with_timeout(0, self.0.disk.list()).await?;
+        let is_sealed = was_sealed && with_timeout(0, self.0.disk.is_sealed()).await?;
         let stored_bytes = stored_bytes(&entries);
         let found = entries
             .into_iter()
@@ -315,7 +327,7 @@ impl BlobStore {
             .iter_mut()
             .for_each(|held| held.damaged |= folder_synced.is_err() || damaged.contains(&held.id));
         files.sort_by(|left, right| left.id.cmp(&right.id));
-        Ok(DiskListing { files, free_bytes, stored_bytes })
+        Ok(DiskListing { files, free_bytes, stored_bytes, is_sealed })
     }
 
     /// Makes the content of a file durable, unless it is known to be. Returns `None` if the file has gone meanwhile.
@@ -381,7 +393,7 @@ async fn with_timeout<T>(bytes: u64, work: impl Future<Output = io::Result<T>>) 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::files::{Kind, LocalDisk};
+    use crate::files::LocalDisk;
 
     #[tokio::test]
     async fn rot_and_wiping_show_in_the_inventory() {

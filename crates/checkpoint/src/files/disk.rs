@@ -74,6 +74,14 @@ pub trait Disk: Send + Sync {
     async fn list(&self) -> io::Result<Vec<DiskEntry>>;
     /// The space left.
     async fn free_bytes(&self) -> io::Result<u64>;
+    /// Whether nothing shows that the folder is new, or a restored copy, since it was last sealed.
+    async fn is_sealed(&self) -> io::Result<bool> {
+        Ok(true)
+    }
+    /// Declares the folder to be current.
+    async fn seal(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// A folder on this machine. It is recreated if it disappears, so a wiped disk behaves like an empty one.
@@ -110,7 +118,7 @@ impl LocalDisk {
         Self { release_thread_memory, ..self }
     }
 
-    /// Lists nothing while the folder is somebody else's.
+    /// Lists nothing while the folder is somebody else's, and keeps its seal.
     pub fn with_identity(self, identity: Arc<Identity>) -> Self {
         Self { identity: Some(identity), ..self }
     }
@@ -290,6 +298,16 @@ impl Disk for LocalDisk {
             Ok(space.f_bavail.saturating_mul(space.f_frsize).min(unused))
         })
         .await
+    }
+
+    async fn is_sealed(&self) -> io::Result<bool> {
+        let Some(identity) = self.identity.clone() else { return Ok(true) };
+        self.look(move |_, _| Ok(identity.is_sealed())).await
+    }
+
+    async fn seal(&self) -> io::Result<()> {
+        let Some(identity) = self.identity.clone() else { return Ok(()) };
+        self.change(move |_, _| identity.seal()).await
     }
 }
 

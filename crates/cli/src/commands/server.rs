@@ -127,7 +127,13 @@ async fn open_store(args: &Args) -> Outcome<(Arc<dyn MetaStore>, Option<Arc<Iden
     match &args.store {
         Store::Embedded => {
             let identity = args.daemon.claim_folder(Owner::Store)?;
-            Ok((Arc::new(Embedded::open(&args.daemon.dir)?), Some(identity)))
+            identity.unseal_if_replaced(Embedded::FILE)?;
+            let store = Embedded::open(&args.daemon.dir)?;
+            if !identity.is_sealed() {
+                coordinator::note_restored_store(&store).await?;
+                identity.seal().with_context(|| format!("cannot seal {}", args.daemon.dir.display()))?;
+            }
+            Ok((Arc::new(store), Some(identity)))
         }
         Store::Etcd => {
             Err(Failure::bad_input("--store needs etcd's URLs here; `trimtab etcd` runs a member"))

@@ -130,3 +130,33 @@ fn disks_outside_the_folder_outlast_its_layout_and_are_not_shared_with_a_copy() 
     workspace.run(&up("copy"));
     assert_eq!(digests(&workspace.run("steps small --dir copy")), expected);
 }
+
+#[test]
+fn a_restored_machine_with_half_of_the_hosts_answers_nothing_until_the_others_are_back() {
+    let workspace = Workspace::new();
+    let up = "cluster up --dir pool --hosts 4 --no-restart";
+    workspace.run(up);
+    workspace.run("user add ada --dir pool");
+    let listing = workspace.listing("pool");
+    let machine = ["s0", "h0", "h1"].map(|id| workspace.process("pool", id));
+    workspace.run("cluster down --dir pool");
+    machine.iter().for_each(|it| copy(&workspace, it.dir.to_str().unwrap(), &it.id));
+    workspace.run(up);
+    workspace.run("user revoke ada --dir pool");
+    let machine = machine.map(|process| workspace.process("pool", &process.id));
+    let server = &machine[0].address;
+    workspace.listing("pool").processes.iter().for_each(Process::kill);
+    for process in &machine {
+        fs::remove_dir_all(&process.dir).unwrap();
+        copy(&workspace, &process.id, process.dir.to_str().unwrap());
+    }
+
+    let _restored = machine.each_ref().map(|process| process.start_by_hand(&workspace));
+    let ask = |path| crate::security::status_of(server, "GET", path, &listing.token, "");
+    wait_until("the server to lead", || {
+        std::net::TcpStream::connect(server).is_ok() && ask("/v1/hosts") == 200
+    });
+    assert_eq!(ask("/v1/jobs"), 503);
+    let _others = ["h2", "h3"].map(|id| workspace.process("pool", id).start_by_hand(&workspace));
+    assert_eq!(workspace.run("user list --dir pool").len(), 1);
+}

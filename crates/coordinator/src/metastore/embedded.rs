@@ -30,6 +30,9 @@ pub struct Embedded {
 }
 
 impl Embedded {
+    /// The file in the folder that has the records.
+    pub const FILE: &str = DATABASE;
+
     /// Opens the store in `folder`, creating both if need be. Fails if another process keeps it open.
     pub fn open(folder: &Path) -> Result<Self, MetaStoreError> {
         let failed = |why: String| MetaStoreError(format!("cannot open {}: {why}", folder.display()));

@@ -44,6 +44,7 @@ pub use self::quarantine::SuspectSteps;
 use self::revision::Revision;
 pub(crate) use self::revision::register_id;
 use self::run::{Doubt, Run};
+pub use self::sync::note_restored_store;
 pub(crate) use self::sync::{announce_adoption, load, observe, publish, publish_surely};
 use crate::record::JobRecord;
 

@@ -48,6 +48,19 @@ pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), Met
     Ok(())
 }
 
+/// Records that the store is a restored copy, so that every leader treats it as a known loss. Call it before any server
+/// uses the store.
+pub async fn note_restored_store(store: &dyn MetaStore) -> Result<(), MetaStoreError> {
+    loop {
+        let old = store.get(KEY).await?;
+        let Some(stored) = decode::<Stored>(old.as_deref()) else { return Ok(()) };
+        if store.swap(KEY, old.as_deref(), Some(&encode(&Stored { is_rewound: true, ..stored }))).await? {
+            tracing::info!("the metadata store may be a restored copy, so the hosts must confirm it");
+            return Ok(());
+        }
+    }
+}
+
 /// Keeps `memory` up to date on a server that is not the leader.
 pub(crate) async fn observe(store: &dyn MetaStore, memory: &Memory) -> Infallible {
     loop {

@@ -54,7 +54,7 @@ async fn read(term: &Arc<Term>, inventory: &Inventory, wanted: impl Fn(&FileId) 
     }
 }
 
-/// Publishes what has changed, gives the newest revision to the hosts that lack it, and clears away older ones.
+/// Publishes what has changed, gives the newest revision to the hosts that lack it or a seal, and clears away older ones.
 pub(crate) async fn refresh(term: &Arc<Term>, inventory: &Inventory) -> Result<(), Deposed> {
     // Even an old revision may come from a history that the store has lost, and contain a revoked token.
     examine_all(term, inventory).await;
@@ -71,7 +71,8 @@ pub(crate) async fn refresh(term: &Arc<Term>, inventory: &Inventory) -> Result<(
         inventory.holders(file).intact.into_iter().for_each(|host| newest[host] = file.step);
     }
     if head.id().step == before {
-        let behind = inventory.hosts.iter().zip(&newest).filter(|(_, number)| **number < before);
+        let behind =
+            inventory.hosts.iter().zip(&newest).filter(|(host, number)| **number < before || !host.is_sealed);
         join_all(behind.map(|(host, _)| inventory.write(host, head.id(), Some(&head)))).await;
     }
     term.handle(Event::Register(Change::Listed(inventory, newest.iter().copied().max().unwrap_or(0))));

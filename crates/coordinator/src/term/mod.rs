@@ -145,6 +145,7 @@ impl Term {
                 in_backoff: host.backoff.active(now).is_some(),
                 free_bytes: u64::MAX,
                 listed_bytes: 0,
+                is_sealed: false,
                 gone: session.gone.clone(),
             })
         });

@@ -29,12 +29,17 @@ pub(super) struct Snapshot<'a> {
 }
 
 impl Snapshot<'_> {
-    /// The hosts that hold an intact revision with this number or a later one. A host with an empty disk has no vote.
+    /// The hosts that hold an intact revision with this number or a later one. A host whose disk is empty or a restored
+    /// copy has no vote.
     fn voters_since(&self, number: u64) -> BTreeSet<&HostId> {
         let inventory = self.inventory;
         let revisions = inventory.files(&register_id()).filter(|file| file.step >= number);
         let holders = revisions.flat_map(|file| inventory.holders(file).intact);
-        holders.map(|host| &inventory.hosts[host].peer.id).collect()
+        holders
+            .map(|host| &inventory.hosts[host])
+            .filter(|host| host.is_sealed)
+            .map(|host| &host.peer.id)
+            .collect()
     }
 
     /// Whether a disk lists a newer submission of the job, of which a good copy may still be read.
@@ -120,7 +125,8 @@ impl Register {
     pub(super) fn no_other_term_began(&self, inventory: &Inventory) -> bool {
         let Revision { number, present, away, .. } = &self.head;
         let is_foreign = |file: &FileId| file.step >= *number && !self.read.contains(file);
-        let heard = |hosts: &BTreeSet<HostId>| hosts.iter().filter(|id| inventory.host(id).is_some()).count();
+        let is_heard = |id: &&HostId| inventory.host(id).is_some_and(|host| host.is_sealed);
+        let heard = |hosts: &BTreeSet<HostId>| hosts.iter().filter(is_heard).count();
         let has_quorum = !present.is_empty() && 2 * heard(present) >= present.len()
             || 2 * (heard(present) + heard(away)) >= present.len() + away.len();
         has_quorum && !inventory.files(&register_id()).any(is_foreign)
