@@ -60,6 +60,9 @@ pub struct Args {
     encrypt: bool,
     #[command(flatten)]
     tls: ApiTlsArgs,
+    /// On loopback, serve plain HTTP beside TLS, as a local cluster does for browsers and scripts
+    #[arg(long, hide_short_help = true)]
+    tls_optional: bool,
     #[command(flatten)]
     etcd_tls: EtcdTlsArgs,
 }
@@ -79,7 +82,13 @@ async fn serve(args: Args) -> Outcome {
         Token::read(&args.token_file).with_context(|| format!("--token-file {}", args.token_file.display()));
     let admin_token = token.bad_input()?;
     let ApiTlsArgs { tls_certificate, tls_key, tls_ca: authority } = args.tls.clone();
-    let tls = tls_certificate.zip(tls_key).map(|(certificate, key)| TlsFiles { certificate, key, authority });
+    let is_optional = args.tls_optional;
+    let tls = tls_certificate.zip(tls_key).map(|(certificate, key)| TlsFiles {
+        certificate,
+        key,
+        authority,
+        is_optional,
+    });
     let endpoint = args.daemon.endpoint(args.encrypt)?;
     let _claim = args.daemon.claim_id(advertised)?;
     let (store, identity) = open_store(&args).await?;

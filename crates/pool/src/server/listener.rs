@@ -1,7 +1,7 @@
 //! Accepts HTTP connections.
 //!
 //! Invariants:
-//! - Plain HTTP is served on loopback only.
+//! - Plain HTTP is served on loopback only. There it may share a port with TLS.
 //! - The number of connections is bounded, and one that stalls in its handshake or its headers is closed.
 //! - A connection whose client has stopped reading is closed too, because its response holds memory and may
 //!   pin a saved step.
@@ -30,6 +30,8 @@ use crate::client::transport::cryptography;
 const CONNECTIONS_MAX: usize = 2048;
 /// For the TLS handshake, for a request's headers, and for an idle connection.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
+/// The first byte that a TLS client sends, with which no HTTP request begins.
+const TLS_HANDSHAKE: u8 = 22;
 const HEADER_BYTES_MAX: usize = 32 << 10;
 /// How long a client may read nothing of an answer.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -46,6 +48,8 @@ pub struct TlsFiles {
     pub key: PathBuf,
     /// The private authority that signed the pool's certificates, if any. Servers forward to each other.
     pub authority: Option<PathBuf>,
+    /// Whether a client on loopback may do without TLS.
+    pub is_optional: bool,
 }
 
 impl TlsFiles {
@@ -65,7 +69,12 @@ impl TlsFiles {
 }
 
 /// Serves `router` until dropped.
-pub(super) async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router) -> ! {
+pub(super) async fn accept(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    allows_plain: bool,
+    router: Router,
+) -> ! {
     let mut connections = JoinSet::new();
     loop {
         while connections.try_join_next().is_some() {}
@@ -74,7 +83,8 @@ pub(super) async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, rout
         }
         match listener.accept().await {
             Ok((stream, _)) => {
-                _ = connections.spawn(timeout(CONNECTION_AGE_MAX, open(stream, tls.clone(), router.clone())))
+                let serving = open(stream, tls.clone(), allows_plain, router.clone());
+                connections.spawn(timeout(CONNECTION_AGE_MAX, serving));
             }
             Err(error) => {
                 tracing::warn!("cannot accept a connection to the API: {error}");
@@ -84,8 +94,13 @@ pub(super) async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, rout
     }
 }
 
-async fn open(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router) {
+async fn open(stream: TcpStream, mut tls: Option<TlsAcceptor>, allows_plain: bool, router: Router) {
     let _ = stream.set_nodelay(true);
+    if tls.is_some() && allows_plain {
+        let mut first = [0];
+        let Ok(Ok(1)) = timeout(OPENING_TIMEOUT, stream.peek(&mut first)).await else { return };
+        tls = tls.filter(|_| first == [TLS_HANDSHAKE]);
+    }
     let stream = with_write_timeout(stream);
     let Some(tls) = tls else { return serve_http(stream, router).await };
     if let Ok(Ok(stream)) = timeout(OPENING_TIMEOUT, tls.accept(stream)).await {

@@ -147,5 +147,6 @@ pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(),
     let _following = AbortOnDropHandle::new(tokio::spawn(dashboard::keep_current(server.clone())));
     let listener =
         TcpListener::bind(config.listen).await.map_err(|error| ServeError::Listen(config.listen, error))?;
-    listener::accept(listener, tls, routes::router(server)).await
+    let allows_plain = is_on_loopback && config.tls.is_some_and(|tls| tls.is_optional);
+    listener::accept(listener, tls, allows_plain, routes::router(server)).await
 }

@@ -1,5 +1,5 @@
-//! A private certificate authority for a cluster's own etcd, so that other users of the machine cannot reach
-//! it.
+//! A cluster's private certificate authorities. One keeps other users of the machine out of its etcd. By the other, a
+//! command knows the cluster's server from whoever else listens on its port, before it sends a token.
 
 use std::path::{Path, PathBuf};
 
@@ -19,9 +19,18 @@ pub fn files(folder: &Folder) -> EtcdTls {
     }
 }
 
+/// Where the API's certificates are, unless the cluster is given others.
+pub fn api_files(folder: &Folder) -> EtcdTls {
+    EtcdTls {
+        authority: folder.control("api-ca.pem"),
+        certificate: folder.control("api.pem"),
+        key: folder.control("api-key.pem"),
+    }
+}
+
 /// Removing these has every certificate made anew.
-pub fn keys(folder: &Folder) -> [PathBuf; 1] {
-    [files(folder).key]
+pub fn keys(folder: &Folder) -> [PathBuf; 2] {
+    [files(folder).key, api_files(folder).key]
 }
 
 /// Makes the certificates if any is missing. The authority's key is thrown away, so it signs nothing else.
@@ -30,7 +39,7 @@ pub fn ensure(tls: &EtcdTls) -> anyhow::Result<()> {
         return Ok(());
     }
     let mut authority = CertificateParams::default();
-    authority.distinguished_name.push(DnType::CommonName, "trimtab etcd authority");
+    authority.distinguished_name.push(DnType::CommonName, "trimtab authority");
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?;
 
@@ -40,7 +49,11 @@ pub fn ensure(tls: &EtcdTls) -> anyhow::Result<()> {
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     let key = KeyPair::generate()?;
 
-    write_private(&tls.key, key.serialize_pem())?;
+    // The key is missing until the last write, so that a crash leaves no mixture of old and new files.
+    if tls.key.exists() {
+        std::fs::remove_file(&tls.key)?;
+    }
     write_private(&tls.certificate, member.signed_by(&key, &authority)?.pem())?;
-    Ok(write_private(&tls.authority, authority.pem())?)
+    write_private(&tls.authority, authority.pem())?;
+    Ok(write_private(&tls.key, key.serialize_pem())?)
 }

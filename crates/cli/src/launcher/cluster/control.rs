@@ -89,6 +89,7 @@ impl ClusterLock {
         let is_untried = !folder.layout().exists();
         home.settle(&folder, &mut layout)?;
         let _ = fs::remove_file(folder.listing());
+        certificates::ensure(&certificates::api_files(&folder))?;
         if layout.store() == Store::Etcd {
             create_private(&folder.join("etcd"))?;
             certificates::ensure(&certificates::files(&folder))?;

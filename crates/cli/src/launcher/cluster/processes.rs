@@ -212,6 +212,11 @@ impl Layout {
                 argv.path(flag, file);
             }
         }
+        if tls.tls_certificate.is_none() {
+            let own = certificates::api_files(folder);
+            argv.path("--tls-certificate", &own.certificate).path("--tls-key", &own.key);
+            argv.path("--tls-ca", &own.authority).switch("--tls-optional", true);
+        }
         match self.store() {
             Store::Embedded => {}
             Store::Etcd => argv.list("--store", self.etcd_urls()).etcd_tls(Some(certificates::files(folder))),

@@ -27,11 +27,17 @@ const TIMEOUT_WITH_A_QUEUE: Duration = Duration::from_secs(600);
 const LOOK_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Running {
-    /// A client with the administrator's token.
+    /// A client with the administrator's token, which it sends only to a server that has the cluster's certificate.
     pub fn client(&self) -> Outcome<Client> {
         let token = Token::read(&self.folder.token())?;
-        let authority = self.layout.settings.tls.tls_ca.clone();
-        Client::new(ClientConfig { urls: self.layout.api_urls(), token, authority }).bad_input()
+        let (mut urls, mut authority) = (self.layout.api_urls(), self.layout.settings.tls.tls_ca.clone());
+        let own = certificates::api_files(&self.folder).authority;
+        // A cluster that an earlier version started has none, until its next start.
+        if self.layout.settings.tls.tls_certificate.is_none() && own.exists() {
+            urls.iter_mut().for_each(|url| *url = url.replacen("http:", "https:", 1));
+            authority = Some(own);
+        }
+        Client::new(ClientConfig { urls, token, authority }).bad_input()
     }
 
     /// Where the dashboard is, and how to sign in. The token itself is never printed.

@@ -37,11 +37,12 @@ pub async fn supervise(folder: Folder) -> Outcome {
     let _ = rustix::process::setsid();
     raise_open_file_limit();
     let (mut stop, mut reload) = (signal(SignalKind::terminate())?, signal(SignalKind::hangup())?);
+    let mut supervisor = Supervisor::new(folder.clone())?;
+    // Before the claim, which that command waits for, so that it never reads a port that is someone else's.
+    let mut outcome = supervisor.lay_out();
     let _claim = Claim::take(&folder.supervisor(), "")?;
     // Standard input was the cluster lock, inherited from the command that started us. This releases it.
     rustix::stdio::dup2_stdin(std::fs::File::open("/dev/null")?)?;
-    let mut supervisor = Supervisor::new(folder)?;
-    let mut outcome = supervisor.lay_out();
     while outcome.is_ok() && !supervisor.is_unwanted() {
         supervisor.tick();
         tokio::select! {
