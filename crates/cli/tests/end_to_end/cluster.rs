@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
 
-use crate::support::{Workspace, digests, is_alive, signal, wait_until};
+use crate::support::{Background, Workspace, digests, is_alive, signal, wait_until};
 
 #[test]
 fn a_pool_restarts_what_dies_and_grows_while_it_runs() {
@@ -122,4 +122,24 @@ fn a_start_that_fails_says_why_and_leaves_nothing_in_the_way() {
         assert_eq!(workspace.survivors("pool"), [0; 0]);
     }
     workspace.run("cluster up --dir pool --hosts 2 --store embedded");
+}
+
+#[test]
+fn the_pids_of_another_namespace_are_never_signalled() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let bystander = Background(workspace.command("sleep", "600").spawn().unwrap());
+    // The supervisor's presence file, as it would be if the supervisor had the bystander's pid in its own namespace.
+    let path = workspace.path("pool/control/supervisor");
+    let true_text = fs::read_to_string(&path).unwrap();
+    let mut presence: serde_json::Value = serde_json::from_str(true_text.lines().next().unwrap()).unwrap();
+    presence["pid"] = bystander.0.id().into();
+    presence["pid_namespace"] =
+        presence["pid_namespace"].as_str().unwrap_or("pid:[").replace("pid:[", "pid:[1").into();
+    fs::write(&path, presence.to_string()).unwrap();
+
+    let ended = workspace.try_run("cluster down --dir pool");
+    fs::write(&path, true_text).unwrap();
+    assert!(is_alive(bystander.0.id()));
+    assert!(ended.status == Some(2) && ended.stderr.contains("pid namespace"), "{ended:?}");
 }

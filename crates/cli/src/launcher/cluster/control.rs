@@ -19,7 +19,7 @@ use super::processes::Role;
 use super::settings::Store;
 use crate::launcher::failure::{Failure, Outcome};
 use crate::launcher::process::presence::{self, Claim, Presence};
-use crate::launcher::process::{exists, signal};
+use crate::launcher::process::{exists, machine_name, signal};
 
 const POLL: Duration = Duration::from_millis(5);
 /// This is long, because a client command holds the lock while Slurm schedules a stopped cluster's hosts.
@@ -163,8 +163,10 @@ fn supervisor_is_here(supervisor: &Presence) -> Outcome {
     if supervisor.is_here() {
         return Ok(());
     }
+    let place =
+        if supervisor.machine == machine_name() { " in another container or pid namespace" } else { "" };
     Err(Failure::bad_input(format!(
-        "this cluster was started on {}; run the command there",
+        "this cluster was started on {}{place}; run the command there",
         supervisor.machine
     )))
 }

@@ -1,6 +1,7 @@
 //! Pid files with locks. Each host, server and etcd member has a presence file, which its live process locks.
 //!
-//! - The kernel releases the lock when its holder dies, so the pid of a locked file is never stale.
+//! - The kernel releases the lock when its holder dies, so the pid of a locked file is never stale. It
+//!   means something only on the same machine, and in the same pid namespace.
 //! - Two processes cannot run under one id, whoever started them. A person can therefore restart a process by
 //!   hand while the supervisor tries to do the same.
 //! - These are POSIX locks, which can be tested without being taken and which work over NFS. Closing *any*
@@ -30,6 +31,9 @@ pub struct Presence {
     /// The process that holds the lock: the same one, or its parent.
     pub holder_pid: u32,
     pub machine: String,
+    /// The boot and the pid namespace in which its pids hold. Earlier versions did not say.
+    #[serde(default)]
+    pub pid_namespace: Option<String>,
     /// Where it listens, if it does.
     pub address: String,
 }
@@ -47,9 +51,16 @@ impl Presence {
         parse(&fs::read_to_string(file).ok()?)
     }
 
+    /// Whether its pids mean the same processes to us.
     pub fn is_here(&self) -> bool {
         self.machine == machine_name()
+            && self.pid_namespace.as_ref().is_none_or(|theirs| *theirs == pid_namespace())
     }
+}
+
+fn pid_namespace() -> String {
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    format!("{} {}", boot.trim(), fs::read_link("/proc/self/ns/pid").unwrap_or_default().display())
 }
 
 /// Whether another process holds the lock on `file`.
@@ -99,6 +110,7 @@ impl Claim {
             pid,
             holder_pid: std::process::id(),
             machine: machine_name(),
+            pid_namespace: Some(pid_namespace()),
             address: address.to_owned(),
         };
         self.0.write_all_at(format!("{}\n", serde_json::to_string(&presence)?).as_bytes(), 0)
