@@ -140,7 +140,9 @@ async fn open_store(args: &Args) -> Outcome<(Arc<dyn MetaStore>, Option<Arc<Iden
             let store = Embedded::open(&args.daemon.dir)?;
             if !identity.is_sealed() {
                 coordinator::note_restored_store(&store).await?;
-                identity.seal().with_context(|| format!("cannot seal {}", args.daemon.dir.display()))?;
+                if let Err(error) = identity.seal() {
+                    tracing::warn!("cannot seal {}: {error}", args.daemon.dir.display());
+                }
             }
             Ok((Arc::new(store), Some(identity)))
         }
