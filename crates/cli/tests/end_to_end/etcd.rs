@@ -415,3 +415,29 @@ fn a_member_keeps_its_id_only_if_its_disk_is_beyond_doubt() {
     }));
     assert_eq!(users(&workspace), ["witness"]);
 }
+
+#[test]
+fn the_member_that_begins_the_store_may_be_killed_before_it_has_a_log() {
+    let mut workspace = Workspace::new();
+    let (path, killed) = (std::env::var("PATH").unwrap(), workspace.path("killed"));
+    // The first etcd that begins a store gets as far as its folder.
+    let script = format!(
+        r#"#!/bin/sh
+case "$*" in *--initial-cluster-token*)
+    if mkdir {killed:?}; then
+        while [ "$1" != --data-dir ]; do shift; done
+        mkdir -p "$2/member/snap"
+        kill -9 $$
+    fi
+esac
+PATH={path:?} exec etcd "$@"
+"#
+    );
+    fs::write(workspace.path("script"), script).unwrap();
+    // A file that this process has written may still be open in another test's child, and could not be run.
+    assert!(workspace.command("install", "-D script bin/etcd").status().unwrap().success());
+    workspace.environment.insert("PATH", format!("{}:{path}", workspace.path("bin").display()));
+    workspace.run(UP);
+    assert!(killed.exists());
+    voters(&workspace);
+}

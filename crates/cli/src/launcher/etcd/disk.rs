@@ -28,6 +28,8 @@ const WRITE_TIMES_GAP_MAX: Duration = Duration::from_millis(20);
 const BOOT: &str = "boot";
 /// Its time is that at which etcd was seen to have ended. It is missing if we were killed too.
 const ENDED: &str = "ended";
+/// The member has begun an empty store, and has not been seen to vote in it.
+const FOUNDING: &str = "founding";
 const RAFT_INDEX: &str = "raft-index";
 /// `trimtab recover-etcd` creates this file, and the member deletes it once it votes.
 pub const RECOVERY_REQUEST: &str = "recover";
@@ -84,6 +86,23 @@ impl Disk {
         !fs::read_dir(self.data()).is_ok_and(|mut entries| entries.next().is_some())
     }
 
+    /// Whether nothing is lost if a new store takes this disk's place.
+    pub fn holds_nothing(&self) -> bool {
+        self.is_empty() || self.dir.join(FOUNDING).exists()
+    }
+
+    /// Records that etcd is about to begin an empty store. If it is killed before it has a log, it can never go on.
+    pub fn note_founding(&self) -> io::Result<()> {
+        File::create(self.dir.join(FOUNDING))?;
+        File::open(&self.dir)?.sync_all()
+    }
+
+    fn end_founding(&self) -> io::Result<()> {
+        unless_missing(
+            fs::remove_file(self.dir.join(FOUNDING)).and_then(|()| File::open(&self.dir)?.sync_all()),
+        )
+    }
+
     pub fn age(&self) -> Age {
         let ended = fs::metadata(self.dir.join(ENDED)).ok().map(|it| Times::of(&it).changed);
         let is_foreign = |file: &Times, oldest_seal, newest_seal| {
@@ -134,6 +153,7 @@ impl Disk {
             self.discard_previous();
             fs::rename(self.data(), self.dir.join("previous"))?;
         }
+        self.end_founding()?;
         match restored {
             Some(restored) => fs::rename(restored, self.data())?,
             None => fs::DirBuilder::new().recursive(true).mode(0o700).create(self.data())?,
@@ -163,6 +183,7 @@ impl Disk {
 
     /// Deletes what a voting member no longer needs.
     pub fn clean_up(&self) -> io::Result<()> {
+        self.end_founding()?;
         self.discard_previous();
         unless_missing(fs::remove_file(self.dir.join(RECOVERY_REQUEST)))
     }

@@ -139,7 +139,7 @@ impl Wrapper<'_> {
         tracing::info!(
             "this disk is empty or of unknown age; waiting for a majority, or for every other member"
         );
-        let mut contents = if self.disk.is_empty() { Contents::Nothing } else { Contents::Unread };
+        let mut contents = if self.disk.holds_nothing() { Contents::Nothing } else { Contents::Unread };
         let status = |contents| Status { contents, is_recovery_requested: self.disk.is_recovery_requested() };
         let standby = Standby::begin(self.config, status(contents)).await?;
         let mut has_warned = false;
@@ -175,6 +175,7 @@ impl Wrapper<'_> {
         } else {
             tracing::warn!("starting a new cluster with an empty store");
             self.disk.replace(None)?;
+            self.disk.note_founding()?;
             Ok(Start::New)
         }
     }
