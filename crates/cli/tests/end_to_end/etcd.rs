@@ -441,3 +441,39 @@ PATH={path:?} exec etcd "$@"
     assert!(killed.exists());
     voters(&workspace);
 }
+
+/// Shows files' times as the kernel would have stamped them, had the clock been set back by an hour at `STEP_AT`.
+const CLOCK_SET_BACK: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <sys/stat.h>
+static void shift(struct statx_timestamp *time) { if (time->tv_sec >= STEP_AT) time->tv_sec -= 3600; }
+int statx(int folder, const char *path, int flags, unsigned mask, struct statx *out) {
+    int (*real)(int, const char *, int, unsigned, struct statx *) = dlsym(RTLD_NEXT, "statx");
+    int result = real(folder, path, flags, mask, out);
+    if (result == 0) shift(&out->stx_ctime), shift(&out->stx_mtime), shift(&out->stx_btime);
+    return result;
+}
+"#;
+
+#[test]
+fn members_and_hosts_keep_their_disks_after_the_clock_is_set_back() {
+    let mut workspace = Workspace::new();
+    workspace.run(UP);
+    workspace.run("user add ada --dir pool");
+    workspace.run("cluster down --dir pool");
+    let now_s = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let step_at = now_s() + 1;
+    fs::write(workspace.path("clock.c"), CLOCK_SET_BACK).unwrap();
+    let build = format!("-shared -fPIC -DSTEP_AT={step_at} -o clock.so clock.c -ldl");
+    assert!(workspace.command("cc", &build).status().unwrap().success());
+    wait_until("the step", || now_s() > step_at);
+    workspace.environment.insert("LD_PRELOAD", workspace.path("clock.so").display().to_string());
+
+    // The first start makes seals that seem older than the files, and the second one meets them.
+    for _ in 0..2 {
+        workspace.run(UP);
+        assert_eq!(users(&workspace), ["ada"]);
+        workspace.run("cluster down --dir pool");
+    }
+}

@@ -10,6 +10,9 @@
 //! The seals also say when the member last ran. A file in the data directory was put there by someone else if it
 //! changed well after that, or after we saw etcd end, or if it changed without being written, as when a copy is given
 //! its original's date. What passes all of this is left to [`super::raft_index`].
+//!
+//! Once the clock is set back, etcd's own files seem to be later than every new seal. A seal therefore lists the change
+//! times that were ahead of it when it was made, and a file that still has one of those has not changed since.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -58,6 +61,11 @@ impl Times {
             changed: time(file.ctime(), file.ctime_nsec()),
             written: time(file.mtime(), file.mtime_nsec()),
         }
+    }
+
+    /// How a seal lists it.
+    fn line(&self) -> String {
+        format!("ahead {}\n", self.changed.as_nanos())
     }
 
     fn is_backdated(&self, since: Duration, gap_max: Duration) -> bool {
@@ -198,8 +206,12 @@ impl Disk {
             let mut file = File::create(self.dir.join(name))?;
             file.write_all(text.as_bytes()).and_then(|()| file.sync_all())
         };
+        // They are read first, so that none is later than the stamp unless the clock has gone back.
+        let files = times_under(&self.data());
         write(stamp, self.data_identity()?)?;
-        write(seal, self.stamp_identity(stamp)?)?;
+        let now = Times::of(&fs::metadata(self.dir.join(stamp))?).changed;
+        let ahead: String = files.iter().filter(|file| file.changed > now).map(Times::line).collect();
+        write(seal, self.stamp_identity(stamp)? + &ahead)?;
         File::open(&self.dir)?.sync_all()
     }
 
@@ -215,12 +227,15 @@ impl Disk {
 
     /// Whether anything in the data directory passes `test`, which also gets the times of the oldest and the newest seal.
     fn has_file(&self, test: impl Fn(&Times, Duration, Duration) -> bool) -> bool {
-        let intact = SEALS.into_iter().filter(|&pair| self.is_intact(pair));
-        let stamps = intact.filter_map(|(_, stamp)| fs::metadata(self.dir.join(stamp)).ok());
+        let intact = Vec::from_iter(SEALS.into_iter().filter(|&pair| self.is_intact(pair)));
+        let ahead: String = intact.iter().filter_map(|(seal, _)| self.read(seal)).collect();
+        let stamps = intact.iter().filter_map(|(_, stamp)| fs::metadata(self.dir.join(stamp)).ok());
         // Version 0.1 never renewed its empty stamp, so that one does not say when the member last ran.
         let sealed: Vec<_> = stamps.filter(|it| it.len() > 0).map(|it| Times::of(&it).changed).collect();
         let Some((&oldest, &newest)) = sealed.iter().min().zip(sealed.iter().max()) else { return false };
-        any_under(&self.data(), &|file| test(file, oldest, newest))
+        times_under(&self.data())
+            .iter()
+            .any(|file| !ahead.contains(&file.line()) && test(file, oldest, newest))
     }
 
     fn read(&self, name: &str) -> Option<String> {
@@ -244,11 +259,11 @@ impl Disk {
     }
 }
 
-/// Whether `path` or anything below it passes `test`. A running etcd may delete files meanwhile.
-fn any_under(path: &Path, test: &impl Fn(&Times) -> bool) -> bool {
-    let Ok(file) = fs::symlink_metadata(path) else { return false };
-    let mut entries = fs::read_dir(path).into_iter().flatten().flatten();
-    test(&Times::of(&file)) || entries.any(|entry| any_under(&entry.path(), test))
+/// Those of `path` and of everything below it. A running etcd may delete files meanwhile.
+fn times_under(path: &Path) -> Vec<Times> {
+    let Ok(file) = fs::symlink_metadata(path) else { return Vec::new() };
+    let entries = fs::read_dir(path).into_iter().flatten().flatten();
+    entries.flat_map(|entry| times_under(&entry.path())).chain([Times::of(&file)]).collect()
 }
 
 fn unless_missing(outcome: io::Result<()>) -> io::Result<()> {
