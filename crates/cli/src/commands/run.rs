@@ -66,7 +66,6 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     let folder = Folder::at(&args.dir.unwrap_or_else(|| default_folder(&job.spec.name)))?;
     let settings = Settings {
         hosts: job.spec.hosts.unwrap_or(DEFAULT_HOSTS),
-        data_roots: job.spec.clone().paths_mut().map(|(_, path)| path.clone()).collect(),
         local: args.cluster,
         ..Settings::default()
     };

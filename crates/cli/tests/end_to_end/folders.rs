@@ -179,3 +179,20 @@ fn whoever_takes_the_port_of_a_server_is_sent_no_token() {
     workspace.run("queue --dir pool");
     assert_ne!(workspace.process("pool", "s0").address, server.address);
 }
+
+#[test]
+fn a_folder_can_be_read_and_its_job_forked_after_the_data_has_moved() {
+    let workspace = Workspace::new();
+    let expected = digests(&workspace.run("run job.toml --dir run --hosts 2"));
+    workspace.run("cluster up --dir pool --hosts 2 --data-root data");
+    workspace.run("submit job.toml --dir pool");
+    workspace.run("cluster down --dir pool");
+    fs::rename(workspace.path("data"), workspace.path("moved")).unwrap();
+    for folder in ["run", "pool"] {
+        assert_eq!(digests(&workspace.run(&format!("steps small --dir {folder}"))), expected);
+        workspace.run(&format!("export small from-{folder} --dir {folder}"));
+    }
+    let fork = format!("fork small --set steps=14 --set data.path={}", workspace.path("moved").display());
+    assert_eq!(workspace.run(&format!("{fork} --dir run")).len(), 14);
+    assert!(workspace.try_run(&format!("{fork} --dir pool")).stderr.contains("--data-root"));
+}

@@ -22,8 +22,15 @@ pub(super) struct DataRoots(Vec<PathBuf>);
 impl DataRoots {
     pub(super) fn new(roots: &[PathBuf]) -> Result<Self, ServeError> {
         let resolve = |root: &PathBuf| {
-            canonicalize(root)
-                .map_err(|error| ServeError::Settings(format!("--data-root {}: {error}", root.display())))
+            let real = match canonicalize(root) {
+                // Saved jobs must stay readable when their data is gone, or is not mounted yet.
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
+                    tracing::warn!("--data-root {}: {error}", root.display());
+                    std::path::absolute(root)
+                }
+                real => real,
+            };
+            real.map_err(|error| ServeError::Settings(format!("--data-root {}: {error}", root.display())))
         };
         roots.iter().map(resolve).collect::<Result<_, _>>().map(Self)
     }

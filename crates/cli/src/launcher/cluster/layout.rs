@@ -67,6 +67,9 @@ impl Layout {
             }
         };
         layout.disks = layout.disks.max(disks_in(&folder.hosts()));
+        if layout.lifetime != Lifetime::UntilDown && has_only_its_jobs_roots(folder, &layout.settings) {
+            layout.settings.data_roots.clear();
+        }
         Ok(layout)
     }
 
@@ -177,6 +180,15 @@ impl Layout {
             Backend::Ray => require_program("ray", "--on ray", "pip install ray"),
         }
     }
+}
+
+/// Earlier versions of `trimtab run` made roots of their job's own paths, which may have moved since.
+fn has_only_its_jobs_roots(folder: &Folder, settings: &Settings) -> bool {
+    let is_in_job = |root| {
+        let (job, root) = (fs::read_to_string(folder.job()).ok()?, serde_json::to_string(root).ok()?);
+        Some(job.contains(&root))
+    };
+    settings.data_roots.iter().all(|root| is_in_job(root) == Some(true))
 }
 
 /// One more than the highest number among the hosts' folders.
