@@ -196,3 +196,10 @@ fn a_folder_can_be_read_and_its_job_forked_after_the_data_has_moved() {
     assert_eq!(workspace.run(&format!("{fork} --dir run")).len(), 14);
     assert!(workspace.try_run(&format!("{fork} --dir pool")).stderr.contains("--data-root"));
 }
+
+#[test]
+fn a_fork_on_one_host_in_the_folder_of_a_run_has_a_host_for_its_second_copy() {
+    let workspace = Workspace::new();
+    workspace.run("run job.toml --dir run --hosts 2");
+    assert_eq!(workspace.run("fork small --dir run --hosts 1 --set steps=14").len(), 14);
+}

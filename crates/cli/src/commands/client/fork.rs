@@ -59,19 +59,25 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         return show_queued(&session, &pool, &fork, args.no_wait, output).await;
     };
     make_way(&session.client, &fork, output).await?;
+    let copies = copies_of(&session.client.report(&fork.id).await?.job_file);
     drop(session);
 
     let lock = ClusterLock::open(&folder)?;
     check_free(&lock, &folder)?;
     let last = Layout::read(&folder)?;
     let mut settings = last.settings.clone();
-    settings.hosts = fork.hosts_wanted;
+    // A fork on fewer hosts still keeps its copies on that many.
+    settings.hosts = fork.hosts_wanted.max(copies.unwrap_or(0));
     let layout = last.next(settings, Lifetime::Run)?;
     let train = async |cluster: &mut Running, lock| {
         drop(lock);
         follow(cluster, &fork, output).await
     };
     with_cluster(&folder, lock, layout, output, train).await
+}
+
+fn copies_of(job_file: &str) -> Option<usize> {
+    job_file.parse::<toml::Table>().ok()?.get("save")?.get("copies")?.as_integer()?.try_into().ok()
 }
 
 /// Pauses the folder's other unfinished jobs, which would compete for its hosts. Their own commands resume them.
