@@ -203,3 +203,22 @@ fn a_fork_on_one_host_in_the_folder_of_a_run_has_a_host_for_its_second_copy() {
     workspace.run("run job.toml --dir run --hosts 2");
     assert_eq!(workspace.run("fork small --dir run --hosts 1 --set steps=14").len(), 14);
 }
+
+#[test]
+fn a_follower_gets_every_saved_step_and_ends_after_its_run_has() {
+    let workspace = Workspace::new();
+    let (mut run, mut records) = workspace.start("run job.toml --dir run --hosts 2 --set steps=1000000");
+    records.next().unwrap();
+    let (mut follower, mut followed) = workspace.start("steps small --dir run --follow");
+    let (mut log_follower, mut lines) = workspace.start("logs small --dir run --follow");
+    let mut seen = vec![followed.next().unwrap()];
+    lines.next().unwrap();
+    crate::support::signal(run.0.id(), rustix::process::Signal::INT);
+    run.0.wait().unwrap();
+
+    seen.extend(followed);
+    for command in [&mut follower, &mut log_follower] {
+        assert!(wait_for("a follower to end", || command.0.try_wait().unwrap()).success());
+    }
+    assert_eq!(digests(&seen), digests(&workspace.run("steps small --dir run")));
+}

@@ -11,6 +11,7 @@ use trimtab_pool::Client;
 use trimtab_pool::api::{FieldsPage, JobState, JobStatus, StepRecord, StepsPage, StepsQuery};
 
 use super::table::percent;
+use crate::launcher::cluster::Session;
 use crate::launcher::failure::{Failure, Outcome};
 use crate::output::Output;
 
@@ -44,6 +45,22 @@ impl Feed {
     /// The same feed, ending with `step` at the latest.
     pub fn up_to(self, step: Option<u64>) -> Self {
         Self { stop_step: self.stop_step.min(step.unwrap_or(u64::MAX)), ..self }
+    }
+
+    /// Reads the next `page` of this feed. If a `trimtab run` ends meanwhile, the rest comes from its stopped folder.
+    pub async fn read<T>(
+        &mut self,
+        session: &mut Session,
+        mut page: impl AsyncFnMut(&mut Self) -> Outcome<T>,
+    ) -> Outcome<T> {
+        loop {
+            if let Some(page) = session.unless_run_ends(page(self)).await? {
+                return Ok(page);
+            }
+            let (job, is_finished) = (session.client.status(&self.job).await?, self.is_finished);
+            let feed = Self::new(&session.client, &job, self.last_step, self.follows && !session.stopped);
+            *self = Self { is_finished, ..feed.up_to(Some(self.stop_step)) };
+        }
     }
 
     /// There is always a first page, though it may be empty.

@@ -22,12 +22,14 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
-    let (session, job) = args.target.find().await?;
-    let follows = args.follow && !session.stopped;
-    let client = if follows { session.client.with_timeout(FOLLOWER_TIMEOUT) } else { session.client.clone() };
+    let (mut session, job) = args.target.find().await?;
     let mut after = None;
     loop {
-        let page = client.logs(&job.id, LogsQuery { after }).await?;
+        let follows = args.follow && !session.stopped;
+        let client =
+            if follows { session.client.with_timeout(FOLLOWER_TIMEOUT) } else { session.client.clone() };
+        let page = async { Ok(client.logs(&job.id, LogsQuery { after }).await?) };
+        let Some(page) = session.unless_run_ends(page).await? else { continue };
         page.lines.iter().try_for_each(|line| output.result(line, row(line)))?;
         after = page.lines.last().map(|line| line.number).or(after);
         if !follows || page.job.state.has_ended() {

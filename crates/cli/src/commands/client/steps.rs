@@ -48,7 +48,7 @@ type Page = (Vec<String>, u64, JobStatus);
 pub async fn run(args: Args, output: Output) -> Outcome {
     let range = args.range.checked()?;
     args.fields.as_deref().map(str::parse::<Fields>).transpose().bad_input()?;
-    let (session, mut job) = args.target.find().await?;
+    let (mut session, mut job) = args.target.find().await?;
     // Nothing trains in a stopped cluster, so there is nothing to wait for.
     let follows = args.follow && !session.stopped;
     let mut feed = Feed::new(&session.client, &job, range.from - 1, follows).up_to(range.to);
@@ -60,7 +60,8 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     }
     let (fields, mut scalars) =
         (args.fields.as_deref().or(is_table.then_some(ROW_FIELDS)), args.scalars.then(Scalars::default));
-    while let Some((steps, last_step, now)) = next_page(&mut feed, fields, scalars.as_mut()).await? {
+    let mut page = async |feed: &mut Feed| next_page(feed, fields, scalars.as_mut()).await;
+    while let Some((steps, last_step, now)) = feed.read(&mut session, &mut page).await? {
         match &mut folder {
             Some(folder) => steps.into_iter().try_for_each(|step| folder.push(step))?,
             None if is_table => {

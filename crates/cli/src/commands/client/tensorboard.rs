@@ -27,7 +27,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
-    let (session, job) = args.target.find().await?;
+    let (mut session, job) = args.target.find().await?;
     let path = args.out.join(tensorboard::file_path(&job));
     let created = path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| File::create(&path));
     let cannot_write = || format!("cannot write {}", path.display());
@@ -43,7 +43,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     let mut feed = Feed::new(&session.client, &job, 0, follows);
     let mut encoder = tensorboard::Encoder::default();
     let mut steps = 0;
-    while let Some(page) = feed.next().await? {
+    while let Some(page) = feed.read(&mut session, Feed::next).await? {
         let events: Vec<u8> = page.steps.iter().flat_map(|record| encoder.step(record)).collect();
         file.write_all(&events).with_context(cannot_write)?;
         steps += page.steps.len();

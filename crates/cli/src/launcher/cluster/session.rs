@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::path::Path;
+use std::time::Duration;
 
 use trimtab_pool::Client;
 
@@ -12,6 +13,9 @@ use super::control::{ClusterLock, Running};
 use super::folder::Folder;
 use super::layout::{Layout, Lifetime};
 use crate::launcher::failure::Outcome;
+use crate::launcher::process::presence;
+
+const RUN_POLL: Duration = Duration::from_millis(200);
 
 /// A command's use of a pool.
 pub struct Session {
@@ -42,6 +46,30 @@ pub async fn connect(dir: Option<&Path>) -> Outcome<Session> {
     share.lock_shared()?;
     let stopped = running.layout.lifetime == Lifetime::Visit;
     Ok(Session { client: running.client()?, stopped, local: Some((running, share)) })
+}
+
+impl Session {
+    /// Does `work`, unless the cluster was that of a `trimtab run` which ends first. The session then reaches the folder
+    /// anew, and the result is `None`.
+    pub async fn unless_run_ends<T>(&mut self, work: impl Future<Output = Outcome<T>>) -> Outcome<Option<T>> {
+        let run = self.local.as_ref().filter(|(running, _)| running.layout.lifetime == Lifetime::Run);
+        let Some(folder) = run.map(|(running, _)| running.folder.clone()) else {
+            return work.await.map(Some);
+        };
+        let ended = async {
+            while presence::is_taken(&folder.owner()) {
+                tokio::time::sleep(RUN_POLL).await;
+            }
+        };
+        tokio::select! {
+            outcome = work => return outcome.map(Some),
+            () = ended => {}
+        }
+        // A new start would wait for this client.
+        self.local = None;
+        *self = connect(Some(folder.path())).await?;
+        Ok(None)
+    }
 }
 
 impl Drop for Session {
