@@ -93,6 +93,7 @@ class Machine:
             "api": "0.0.0.0:7400",
             "advertise-api": f"{self.address}:7400",
             "store": every(self.members, "https://{}:7410"),
+            "expect-hosts": len(self.hosts),
             "data-root": pool / "data",
             "token-file": pool / "token",
             "tls-certificate": certificate,

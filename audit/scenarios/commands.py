@@ -196,6 +196,7 @@ def intruders(cluster):
         f"--secret-file={secret}",
         f"--token-file={secret}",
         "--api=0.0.0.0:0",
+        "--expect-hosts=1",
         "--listen=127.0.0.1:0",
     ]
     yield (

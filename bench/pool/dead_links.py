@@ -63,7 +63,8 @@ class Pool:
         for name in ("secret", "token"):
             (folder / name).write_text(secrets.token_hex(32))
         data, control = prepare_data(folder / "data"), f"{address(hosts)}:7401"
-        self.start(hosts, "s0", "server", "--listen", control, "--token-file", folder / "token", "--data-root", data)
+        flags = ["--token-file", folder / "token", "--data-root", data, "--expect-hosts", hosts]
+        self.start(hosts, "s0", "server", "--listen", control, *flags)
         for host in range(hosts):
             self.start(host, f"h{host}", "host", "--servers", control, "--threads", 1, "--rack", host % 2, "--nice", 5)
         job = JOB.format(steps=1_000_000, seed=1, tokens=hosts * 64, experts=hosts, data=data)

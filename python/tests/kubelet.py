@@ -33,6 +33,7 @@ def ip(line):
 class Kubelet:
     def __init__(self, folder, namespace):
         self.folder, self.namespace, self.pods, self.secrets = folder, namespace, {}, {}
+        self.config_maps = {}
         self.numbers = itertools.count(2)
         self.hosts_file = folder / "hosts"
         self.hosts_file.touch()
@@ -46,6 +47,8 @@ class Kubelet:
         for manifest in manifests:
             if manifest["kind"] == "Secret":
                 self.secrets.setdefault(manifest["metadata"]["name"], manifest["data"])
+            elif manifest["kind"] == "ConfigMap":
+                self.config_maps[manifest["metadata"]["name"]] = manifest["data"]
         for stateful_set in (manifest for manifest in manifests if manifest["kind"] == "StatefulSet"):
             for index in range(stateful_set["spec"]["replicas"]):
                 name = f"{stateful_set['metadata']['name']}-{index}"
@@ -100,10 +103,13 @@ class Pod:
             "status.podIP": self.address,
             "spec.nodeName": f"node-{self.name}",
         }
-        env = {
-            entry["name"]: entry.get("value") or fields[entry["valueFrom"]["fieldRef"]["fieldPath"]]
-            for entry in self.container["env"]
-        }
+
+        def look_up(source):
+            if reference := source.get("configMapKeyRef"):
+                return self.kubelet.config_maps[reference["name"]][reference["key"]]
+            return fields[source["fieldRef"]["fieldPath"]]
+
+        env = {it["name"]: it.get("value") or look_up(it["valueFrom"]) for it in self.container["env"]}
         arguments = [re.sub(r"\$\((\w+)\)", lambda found: env[found[1]], it) for it in self.container["args"]]
         user = str(self.pod_spec["securityContext"]["runAsUser"])
         sandbox = ["--unshare-user", "--unshare-pid", "--die-with-parent", "--uid", user, "--gid", user]

@@ -92,6 +92,13 @@ def test_scaling_the_hosts_restarts_no_pod():
     assert few == many
 
 
+def test_the_servers_are_told_how_many_hosts_to_expect():
+    of = {(it["kind"], it["metadata"]["name"]): it for it in with_hosts(7)}
+    (server,) = of["StatefulSet", "lab-server"]["spec"]["template"]["spec"]["containers"]
+    (count,) = [it["valueFrom"] for it in server["env"] if it["name"] == "TRIMTAB_EXPECT_HOSTS"]
+    assert of["ConfigMap", count["configMapKeyRef"]["name"]]["data"][count["configMapKeyRef"]["key"]] == "7"
+
+
 def test_the_containers_form_a_pool_that_grows_and_survives_losing_pods(tmp_path):
     if not all(map(shutil.which, ("bwrap", "etcd", "ip", "unshare"))):
         pytest.skip("bubblewrap, etcd, iproute2 and unshare are not all installed")

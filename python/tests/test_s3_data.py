@@ -81,7 +81,7 @@ class Machines:
         server = ["server", f"--listen={listen}", f"--api={api}", f"--token-file={folder}/token"]
         host = ["host", f"--servers={listen}", "--threads=1"]
         roots = ["--data-root=s3://bucket/data", f"--data-root={local_data}"]
-        self.commands = {"server": server + roots, "h0": host, "h1": host}
+        self.commands = {"server": [*server, "--expect-hosts=2", *roots], "h0": host, "h1": host}
         self.pool = trimtab.Pool(url=f"http://{api}", token=token)
 
     def cache(self, name):

@@ -49,8 +49,14 @@ pub struct Args {
     /// Copy each job here after every kept step and when it ends. S3 takes the usual AWS_* variables
     #[arg(long, value_name = "FOLDER|s3://BUCKET/PREFIX")]
     archive: Option<String>,
-    /// How many hosts the pool has. A new leader then knows when it has heard from them all
-    #[arg(long, value_name = "N", default_value_t = 0, hide_default_value = true)]
+    /// How many hosts the pool has. A server whose store is empty cannot otherwise tell a new pool from a lost store
+    #[arg(
+        long,
+        value_name = "N",
+        env = "TRIMTAB_EXPECT_HOSTS",
+        default_value_t = 0,
+        hide_default_value = true
+    )]
     expect_hosts: usize,
     /// Answer and repair, but give no job any hosts
     #[arg(long)]

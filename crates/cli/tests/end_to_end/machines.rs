@@ -51,6 +51,7 @@ fn the_systemd_units_make_a_pool_that_survives_a_lost_machine() {
         ("SERVERS", list(&|_, ip| format!("{ip}:7401"))),
         ("ETCD_MEMBERS", list(&|name, ip| format!("{name}={ip}:12379"))),
         ("ETCD_URLS", list(&|_, ip| format!("https://{ip}:12379"))),
+        ("HOST_COUNT", machines.len().to_string()),
         ("DATA_ROOT", workspace.path("data").display().to_string()),
     ]);
     workspace.environment.extend([

@@ -3,7 +3,9 @@
       containers:
         - name: server
           {{- include "trimtab.container" . | nindent 10 }}
-          # Nothing here depends on the number of hosts, so scaling them restarts no server.
+            # The number of hosts is read from a ConfigMap at each start, so scaling them restarts no server.
+            - name: TRIMTAB_EXPECT_HOSTS
+              valueFrom: { configMapKeyRef: { name: {{ include "trimtab.name" . }}, key: hosts } }
           args:
             - server
             - --id=$(POD_NAME)
@@ -52,6 +54,13 @@
       {{- include "trimtab.volumes" (list . (list "secret" "token" "ca.crt" "tls.crt" "tls.key") true) | nindent 6 }}
         # All that a server knows is in etcd.
         - { name: state, emptyDir: {} }
+---
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ include "trimtab.name" . }}
+data:
+  hosts: {{ quote .Values.hosts.replicas }}
 ---
 apiVersion: v1
 kind: Service
