@@ -196,7 +196,6 @@ def test_a_changed_object_is_refused(s3):
         ("s3://absent/data", {}, "NoSuchBucket"),
         ("s3://bucket/absent", {}, "is not a prepared data set"),
         ("s3://bucket/data/web", {"AWS_SECRET_ACCESS_KEY": "wrong"}, "SignatureDoesNotMatch"),
-        ("s3://bucket/data/web", {"AWS_ENDPOINT_URL": "http://127.0.0.1:1"}, "refused.*AWS_ENDPOINT_URL"),
         ("s3://bucket/../x", {}, "is malformed"),
     ],
 )
@@ -207,10 +206,33 @@ def test_a_bad_address_is_bad_input(s3, tmp_path, url, env, complaint):
     assert not (tmp_path / "run").exists()
 
 
+DOWN = {"AWS_ENDPOINT_URL": "http://127.0.0.1:1"}
+
+
+def test_a_server_that_is_down_is_named_and_is_not_bad_input(s3, tmp_path):
+    url = "s3://bucket/data/web"
+    (tmp_path / "job.toml").write_text(f"steps = 1\ndata.path = '{url}'")
+    with pytest.raises(trimtab.TrimtabError, match=f"{url}.*refused.*AWS_ENDPOINT_URL") as failure:
+        run("run", tmp_path / "job.toml", f"--dir={tmp_path}/run", env=DOWN)
+    assert not isinstance(failure.value, trimtab.BadInput)
+    assert not (tmp_path / "run").exists()
+
+
+def test_run_and_fork_go_on_from_the_cache_while_the_server_is_down(s3, tmp_path):
+    data = trimtab.prepare("s3://bucket/small", {"text": ROOT / "LICENSE"})
+    job = [ROOT / "fuzz/seeds/job_file/small.toml", f"--set=data.path='{data['path']}'", "--set=steps=3"]
+    folder = f"--dir={tmp_path / 'run'}"
+    command = ["run", *job, "--hosts=2", "--threads=1", folder]
+    assert run(*command, timeout=TIMEOUT_S) == run(*command, env=DOWN, timeout=TIMEOUT_S)
+    (parent,) = run("queue", folder)
+    assert len(run("fork", parent["id"], "--set=steps=5", folder, env=DOWN, timeout=TIMEOUT_S)) == 5
+
+
 def test_a_server_that_never_answers_is_given_up_on(s3, remote):
     s3.pause_gateway(True)
     try:
-        with pytest.raises(trimtab.BadInput, match="no answer"):
+        with pytest.raises(trimtab.TrimtabError, match="no answer") as failure:
             run("data", "verify", remote["path"], timeout=TIMEOUT_S)
+        assert not isinstance(failure.value, trimtab.BadInput)
     finally:
         s3.pause_gateway(False)

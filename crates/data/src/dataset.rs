@@ -47,6 +47,16 @@ impl Dataset {
         if is_s3(path) { S3Dataset::open_expecting(path, digest).map(Self::on_s3) } else { Self::open(path) }
     }
 
+    /// Like [`Self::open`]. While the S3 server is down, the cache answers if `known` is this path, with the digest that
+    /// it had before. The server is asked first, so that data which has changed is still noticed.
+    pub fn open_again(path: &Path, known: Option<(&Path, blake3::Hash)>) -> Result<Self, DataError> {
+        Self::open(path).or_else(|error| {
+            let known = known.filter(|(before, _)| error.is_outage() && *before == path);
+            let cached = known.and_then(|(_, digest)| S3Dataset::open_cached(path, digest));
+            cached.unwrap_or(Err(error)).map(Self::on_s3)
+        })
+    }
+
     pub(crate) fn on_s3(data: S3Dataset) -> Self {
         let manifest = data.manifest().clone();
         Self { path: data.url(), digest: manifest.digest(), manifest, files: Files::S3(Arc::new(data)) }

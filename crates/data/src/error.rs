@@ -46,6 +46,8 @@ pub enum DataError {
         url: PathBuf,
         /// The server's or the network's reason.
         problem: String,
+        /// Whether the same request may succeed later.
+        is_outage: bool,
     },
     /// The operating system refused.
     #[error("cannot use {path}: {error}")]
@@ -65,8 +67,13 @@ impl DataError {
                 error.kind(),
                 io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied | io::ErrorKind::NotADirectory
             ),
-            _ => true,
+            _ => !self.is_outage(),
         }
+    }
+
+    /// Whether an S3 server is down or overloaded.
+    pub fn is_outage(&self) -> bool {
+        matches!(self, Self::Unreachable { is_outage: true, .. })
     }
 
     pub(crate) fn io(path: &Path) -> impl Fn(io::Error) -> Self {

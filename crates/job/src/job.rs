@@ -58,6 +58,11 @@ impl Job {
         self.spec.min_hosts()
     }
 
+    /// Where its data was found, and the digest that it had there.
+    pub fn known_data(&self) -> (&std::path::Path, blake3::Hash) {
+        (&self.spec.data.path, self.data_digest)
+    }
+
     /// Fails unless `data` is the data set that the job was bound to.
     pub fn check_data(&self, data: &Dataset) -> Result<(), JobError> {
         if data.digest() == self.data_digest && data.vocab() == self.vocab {

@@ -65,7 +65,7 @@ pub fn run(command: Command, output: Output) -> Outcome {
     describe(&data.map_err(failure)?, output)
 }
 
-fn failure(error: DataError) -> Failure {
+pub(super) fn failure(error: DataError) -> Failure {
     if error.is_bad_input() { Failure::BadInput(error.into()) } else { error.into() }
 }
 

@@ -5,7 +5,7 @@
 //! - The cluster ends with this command, however this command ends.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,7 @@ use trimtab_pool::Client;
 use trimtab_pool::api::{JobState, JobStatus, LogsQuery, Submission};
 
 use super::client::{DryRun, JobFile, default_folder, describe_estimate, until_done};
+use super::data::failure as data_failure;
 use crate::launcher::cluster::{
     ClusterLock, Folder, Layout, Lifetime, LocalSettings, Running, Settings, write_private,
 };
@@ -50,7 +51,7 @@ struct Recorded {
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
-    let job = load(&args.job, &args.cluster)?;
+    let job = load(&args.job, &args.cluster, args.dir.as_deref())?;
     if let Some(speeds) = args.dry_run.speeds() {
         job.spec.check_cost().bad_input()?;
         let cores = std::thread::available_parallelism()?.get();
@@ -116,7 +117,7 @@ pub(super) async fn with_cluster(
     outcome.and(cluster.stop(&lock))
 }
 
-fn load(file: &JobFile, cluster: &LocalSettings) -> Outcome<Job> {
+fn load(file: &JobFile, cluster: &LocalSettings, dir: Option<&Path>) -> Outcome<Job> {
     let (mut spec, code) = file.read(&cluster.python)?;
     let upload = code.map(|code| Upload { code, is_trusted: true });
     let (key, fewest) = match spec.min_hosts {
@@ -132,16 +133,21 @@ fn load(file: &JobFile, cluster: &LocalSettings) -> Outcome<Job> {
         }
         _ => {}
     }
-    let data = Dataset::open(&spec.data.path).bad_input()?;
+    let earlier = recorded(&Folder::at(dir.unwrap_or(&default_folder(&spec.name)))?);
+    let known = earlier.as_ref().map(|earlier| earlier.job.known_data());
+    let data = Dataset::open_again(&spec.data.path, known).map_err(data_failure)?;
     let job = Job { upload, ..Job::bind(spec, &data).bad_input()? };
     // Hosts check what they read, but then a changed file would fail the job halfway through.
-    data.verify_before_training().bad_input()?;
+    data.verify_before_training().map_err(data_failure)?;
     Ok(job)
 }
 
+fn recorded(folder: &Folder) -> Option<Recorded> {
+    serde_json::from_slice(&fs::read(folder.job()).ok()?).ok()
+}
+
 fn check_same_job(folder: &Folder, job: &Job) -> Outcome {
-    let saved = fs::read(folder.job()).ok().and_then(|text| serde_json::from_slice::<Recorded>(&text).ok());
-    let Some(Recorded { job: saved, numerics }) = saved else { return Ok(()) };
+    let Some(Recorded { job: saved, numerics }) = recorded(folder) else { return Ok(()) };
     let (dir, changes, numerics) =
         (folder.path().display(), saved.spec.changes(&job.spec), numerics.unwrap_or(1));
     let fork = fork_command(folder, &saved.spec, &changes);

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path as Key;
 use object_store::{BackoffConfig, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
 use tokio::runtime::Runtime;
@@ -121,13 +122,17 @@ impl Bucket {
         }
         task.abort();
         let problem = format!("no answer in {} s", started.elapsed().as_secs());
-        Err(DataError::Unreachable { url: self.url(key), problem })
+        Err(DataError::Unreachable { url: self.url(key), problem, is_outage: true })
     }
 }
 
 fn refusal(url: &Path, error: &object_store::Error) -> DataError {
     // The outer messages repeat the address and the retry settings.
     let causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
+    let is_down = causes.clone().filter_map(|cause| cause.downcast_ref::<HttpError>()).any(|error| {
+        use HttpErrorKind::{Connect, Interrupted, Request, Timeout};
+        matches!(error.kind(), Connect | Request | Timeout | Interrupted)
+    });
     let cause = causes.last().map(ToString::to_string).unwrap_or_default();
     let code = cause.split_once("<Code>").and_then(|(_, rest)| Some(rest.split_once("</Code>")?.0));
     let problem = code.unwrap_or(&cause).trim_end_matches([' ', ':']).to_owned();
@@ -138,6 +143,9 @@ fn refusal(url: &Path, error: &object_store::Error) -> DataError {
         object_store::Error::Precondition { .. } => {
             DataError::bad_input(url, "was replaced while it was being read; start again")
         }
-        _ => DataError::Unreachable { url: url.to_owned(), problem },
+        _ => {
+            let is_outage = is_down || cause.contains("status code: 5");
+            DataError::Unreachable { url: url.to_owned(), problem, is_outage }
+        }
     }
 }

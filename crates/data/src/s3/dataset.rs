@@ -69,11 +69,15 @@ impl S3Dataset {
 
     /// Like `open`, but does not ask the server if this machine has seen a data set with `digest`.
     pub fn open_expecting(url: &Path, digest: blake3::Hash) -> Result<Self, DataError> {
+        Self::open_cached(url, digest).unwrap_or_else(|| Self::open(url, READ_RETRY_TIMEOUT))
+    }
+
+    /// `None` if this machine has cached no data set with `digest`.
+    pub fn open_cached(url: &Path, digest: blake3::Hash) -> Option<Result<Self, DataError>> {
         let cached = Manifest::read(&super::cache::root().join(digest.to_string())).ok();
-        match cached.filter(|manifest| manifest.digest() == digest) {
-            Some(manifest) => Self::with_manifest(url, manifest),
-            None => Self::open(url, READ_RETRY_TIMEOUT),
-        }
+        cached
+            .filter(|manifest| manifest.digest() == digest)
+            .map(|manifest| Self::with_manifest(url, manifest))
     }
 
     fn with_manifest(url: &Path, manifest: Manifest) -> Result<Self, DataError> {

@@ -6,7 +6,7 @@ use std::path::Path;
 use bytesize::ByteSize;
 use trimtab_checkpoint::saved::history::SEAL_BYTES;
 use trimtab_coordinator::{HostView, Leader, host_shapes};
-use trimtab_data::Dataset;
+use trimtab_data::{DataError, Dataset};
 use trimtab_job::placement::{HostShape, MachineSpeeds, Parallelism, footprint, resident_bytes};
 use trimtab_job::{Job, JobSpec, Upload};
 
@@ -30,7 +30,7 @@ pub(super) fn admit(
     server: &Server,
     leader: &Leader,
     caller: &User,
-    Submission { job_file, code, probe, .. }: Submission,
+    Submission { id, job_file, code, probe }: Submission,
     speeds: MachineSpeeds,
 ) -> Result<(Job, Estimate), ApiError> {
     check_may_submit(server, caller)?;
@@ -38,7 +38,9 @@ pub(super) fn admit(
     spec.attach(code.as_ref(), probe).map_err(ApiError::invalid)?;
     let upload = code.map(|code| Upload { code, is_trusted: caller.role == Role::Admin });
     spec.hosts.get_or_insert(trainers(leader).len().min(DEFAULT_HOSTS_MAX).max(spec.min_hosts()));
-    let data = open_checked(&server.data_roots.resolve("data.path", &spec.data.path)?)?;
+    let earlier = id.and_then(|id| leader.job(&id.try_into().ok()?).ok());
+    let path = server.data_roots.resolve("data.path", &spec.data.path)?;
+    let data = open_checked(&path, earlier.as_ref().map(|view| &*view.submission.job))?;
     if let Some(path) = spec.init.as_mut().map(|init| &mut init.path) {
         *path = server.data_roots.resolve("init.path", path)?;
         if path.canonicalize().unwrap_or_default().iter().any(|part| part == PRIVATE_EXPORTS) {
@@ -99,11 +101,15 @@ fn check_can_run_code(job: &Job, hosts: &[HostView]) -> Result<(), ApiError> {
     })
 }
 
-pub(super) fn open_checked(path: &Path) -> Result<Dataset, ApiError> {
-    let data = Dataset::open(path).map_err(ApiError::invalid)?;
+/// `earlier` is the job that is submitted again or forked, whose data may be in the cache.
+pub(super) fn open_checked(path: &Path, earlier: Option<&Job>) -> Result<Dataset, ApiError> {
+    let refusal = |error: DataError| {
+        if error.is_outage() { ApiError::unavailable(error.to_string()) } else { ApiError::invalid(error) }
+    };
+    let data = Dataset::open_again(path, earlier.map(Job::known_data)).map_err(refusal)?;
     let tokens: u64 = (0..data.source_names().len()).map(|source| data.train_tokens(source)).sum();
     if tokens <= CHECKED_TOKENS_MAX {
-        data.verify_before_training().map_err(ApiError::invalid)?;
+        data.verify_before_training().map_err(refusal)?;
     }
     Ok(data)
 }
