@@ -15,3 +15,4 @@ without locks, and does not let an intruder evict the owner. The identity has a 
 
 **K2 is narrowed, and not closed.** A restore into a running host's folder breaks [its seal](bug-a4-restored-folders-vote.md), and the host then syncs its files twice a second, and not every ten seconds.
 No host can close the rest: the tool itself replaces a durable file with one that is not, and the power may fail before any other process runs. The other copies are untouched unless their folders are restored in the same moment.
+`steps_survive_a_loss_of_power_in_the_moment_of_a_restore_under_running_hosts` shows it, and is expected to fail.

@@ -35,6 +35,21 @@ fn steps_saved_on_restored_folders_survive_a_loss_of_power() {
     }
 }
 
+/// K2, which is expected to fail: the power goes before either host has seen that its files were replaced.
+#[test]
+#[should_panic(expected = "waited in vain")]
+fn steps_survive_a_loss_of_power_in_the_moment_of_a_restore_under_running_hosts() {
+    let mut scenario = Scenario { hosts_wanted: 2, ..Scenario::clean(0) };
+    (scenario.layout.host_count, scenario.layout.copies, scenario.weather.phase_ms_max) = (2, 2, 100);
+    Simulator::new().unwrap().run_script(0, &scenario, &[], |cluster| {
+        save_more_steps(cluster, 6);
+        HOSTS.into_iter().for_each(|host| cluster.restore_without_sync(host));
+        cluster.disrupt(&HOSTS, Disruption::CutPower);
+        HOSTS.into_iter().for_each(|host| cluster.revive(host));
+        save_more_steps(cluster, 2);
+    });
+}
+
 fn status(cluster: &mut Scripted<'_>) -> Option<JobView> {
     cluster.ask(60_000, |leader: Leader| async move { leader.status(&"job".parse().unwrap()) })
 }
@@ -59,7 +74,12 @@ fn with_restored(restored: &[Node], script: impl FnOnce(&mut Scripted<'_>, u64))
         let step = cluster.committed_step().unwrap();
         cluster.disrupt(&Vec::from_iter(layout.all()), Disruption::Kill);
         backups.into_iter().for_each(|(node, files)| cluster.restore_backup(node, files));
-        restored.iter().copied().chain(layout.servers()).for_each(|node| cluster.revive(node));
+        restored
+            .iter()
+            .copied()
+            .chain(layout.store())
+            .chain(layout.servers())
+            .for_each(|node| cluster.revive(node));
         script(cluster, step);
     });
 }
