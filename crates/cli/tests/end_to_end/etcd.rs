@@ -442,16 +442,24 @@ PATH={path:?} exec etcd "$@"
     voters(&workspace);
 }
 
-/// Shows files' times as the kernel would have stamped them, had the clock been set back by an hour at `STEP_AT`.
+/// Shows files' times as the kernel would have stamped them, had the clock been set back by an hour when the file `STEP`
+/// was made.
 const CLOCK_SET_BACK: &str = r#"
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <sys/stat.h>
-static void shift(struct statx_timestamp *time) { if (time->tv_sec >= STEP_AT) time->tv_sec -= 3600; }
+static void shift(struct statx_timestamp *time, struct statx_timestamp step) {
+    if (time->tv_sec > step.tv_sec) time->tv_sec -= 3600;
+}
 int statx(int folder, const char *path, int flags, unsigned mask, struct statx *out) {
     int (*real)(int, const char *, int, unsigned, struct statx *) = dlsym(RTLD_NEXT, "statx");
+    struct statx step;
     int result = real(folder, path, flags, mask, out);
-    if (result == 0) shift(&out->stx_ctime), shift(&out->stx_mtime), shift(&out->stx_btime);
+    if (result == 0 && real(AT_FDCWD, STEP, 0, STATX_MTIME, &step) == 0) {
+        shift(&out->stx_ctime, step.stx_mtime), shift(&out->stx_mtime, step.stx_mtime);
+        shift(&out->stx_btime, step.stx_mtime);
+    }
     return result;
 }
 "#;
@@ -459,21 +467,21 @@ int statx(int folder, const char *path, int flags, unsigned mask, struct statx *
 #[test]
 fn members_and_hosts_keep_their_disks_after_the_clock_is_set_back() {
     let mut workspace = Workspace::new();
+    let step = workspace.path("step");
+    fs::write(workspace.path("clock.c"), format!("#define STEP {step:?}{CLOCK_SET_BACK}")).unwrap();
+    assert!(workspace.command("cc", "-shared -fPIC -o clock.so clock.c -ldl").status().unwrap().success());
+    workspace.environment.insert("LD_PRELOAD", workspace.path("clock.so").display().to_string());
     workspace.run(UP);
     workspace.run("user add ada --dir pool");
-    workspace.run("cluster down --dir pool");
-    let now_s = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
-    let step_at = now_s() + 1;
-    fs::write(workspace.path("clock.c"), CLOCK_SET_BACK).unwrap();
-    let build = format!("-shared -fPIC -DSTEP_AT={step_at} -o clock.so clock.c -ldl");
-    assert!(workspace.command("cc", &build).status().unwrap().success());
-    wait_until("the step", || now_s() > step_at);
-    workspace.environment.insert("LD_PRELOAD", workspace.path("clock.so").display().to_string());
 
-    // The first start makes seals that seem older than the files, and the second one meets them.
-    for _ in 0..2 {
-        workspace.run(UP);
-        assert_eq!(users(&workspace), ["ada"]);
-        workspace.run("cluster down --dir pool");
+    fs::write(&step, "").unwrap();
+    let written = |file: &Path| fs::metadata(file).unwrap().modified().unwrap();
+    let after_the_step = written(&step) + std::time::Duration::from_secs(2);
+    for (member, seal) in members(&workspace).iter().flat_map(|member| [(member, "seal"), (member, "seal-2")])
+    {
+        wait_until("a seal from after the step", || written(&member.dir.join(seal)) > after_the_step);
     }
+    workspace.run("cluster down --dir pool");
+    workspace.run(UP);
+    assert_eq!(users(&workspace), ["ada"]);
 }
