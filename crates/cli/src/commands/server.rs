@@ -144,7 +144,8 @@ async fn open_store(args: &Args) -> Outcome<(Arc<dyn MetaStore>, Option<Arc<Iden
             let identity = args.daemon.claim_folder(Owner::Store)?;
             identity.unseal_if_replaced(Embedded::FILE)?;
             let store = Embedded::open(&args.daemon.dir)?;
-            if !identity.is_sealed() {
+            // Opening the store may have written to it.
+            if !identity.renew_seal() {
                 coordinator::note_restored_store(&store).await?;
                 if let Err(error) = identity.seal() {
                     tracing::warn!("cannot seal {}: {error}", args.daemon.dir.display());
