@@ -6,7 +6,7 @@ use std::path::Path;
 use bytesize::ByteSize;
 use trimtab_checkpoint::saved::history::SEAL_BYTES;
 use trimtab_coordinator::{HostView, Leader, host_shapes};
-use trimtab_data::Dataset;
+use trimtab_data::{DataError, Dataset};
 use trimtab_job::placement::{HostShape, MachineSpeeds, Parallelism, footprint, resident_bytes};
 use trimtab_job::{Job, JobSpec, Upload};
 use trimtab_model::torch::Code;
@@ -30,7 +30,7 @@ pub(super) fn admit(
     server: &Server,
     leader: &Leader,
     caller: &User,
-    Submission { job_file, code, probe, .. }: Submission,
+    Submission { id, job_file, code, probe }: Submission,
     speeds: MachineSpeeds,
 ) -> Result<(Job, Estimate), ApiError> {
     check_may_submit(server, caller)?;
@@ -39,7 +39,9 @@ pub(super) fn admit(
     spec.attach(code.as_ref(), probe).map_err(ApiError::invalid)?;
     let upload = code.map(|code| Upload { code, is_trusted: caller.role == Role::Admin });
     spec.hosts.get_or_insert(trainers(leader).len().min(DEFAULT_HOSTS_MAX).max(spec.min_hosts()));
-    let data = open_checked(&server.data_roots, &spec.data.path)?;
+    let earlier = id.and_then(|id| leader.job(&id.try_into().ok()?).ok());
+    let earlier = earlier.as_ref().map(|view| &*view.submission.job);
+    let data = open_checked(&server.data_roots, &spec.data.path, earlier)?;
     if let Some(path) = spec.init.as_mut().map(|init| &mut init.path) {
         *path = server.data_roots.resolve("init.path", path)?;
         if is_private(&path.canonicalize().unwrap_or_default()) {
@@ -101,14 +103,18 @@ fn check_can_run_code(job: &Job, hosts: &[HostView]) -> Result<(), ApiError> {
     })
 }
 
-/// The data set that a job file has `named`.
-pub(super) fn open_checked(roots: &DataRoots, named: &Path) -> Result<Dataset, ApiError> {
+/// The data set that a job file has `named`. `earlier` is the job that is submitted again or forked, whose data may be in
+/// the cache.
+pub(super) fn open_checked(roots: &DataRoots, named: &Path, earlier: Option<&Job>) -> Result<Dataset, ApiError> {
+    let refusal = |error: DataError| {
+        if error.is_outage() { ApiError::unavailable(error.to_string()) } else { ApiError::invalid(error) }
+    };
     let path = roots.resolve("data.path", named)?;
-    let data = Dataset::open_with(&path, roots.opener()).map_err(ApiError::invalid)?;
+    let data = Dataset::open_again(&path, roots.opener(), earlier.map(Job::known_data)).map_err(refusal)?;
     roots.check_bound("data.path", data.path())?;
     let tokens: u64 = (0..data.source_names().len()).map(|source| data.train_tokens(source)).sum();
     if tokens <= CHECKED_TOKENS_MAX {
-        data.verify_before_training().map_err(ApiError::invalid)?;
+        data.verify_before_training().map_err(refusal)?;
     }
     Ok(data)
 }

@@ -14,6 +14,7 @@ use trimtab_pool::Token;
 use super::backend::{Ending, Launcher};
 use super::control::ClusterLock;
 use super::folder::Folder;
+use super::home::Home;
 use super::layout::{Layout, Lifetime};
 use super::listing::Listing;
 use super::ports::Reservation;
@@ -36,11 +37,12 @@ pub async fn supervise(folder: Folder) -> Outcome {
     let _ = rustix::process::setsid();
     raise_open_file_limit();
     let (mut stop, mut reload) = (signal(SignalKind::terminate())?, signal(SignalKind::hangup())?);
+    let mut supervisor = Supervisor::new(folder.clone())?;
+    // Before the claim, which that command waits for, so that it never reads a port that is someone else's.
+    let mut outcome = supervisor.lay_out();
     let _claim = Claim::take(&folder.supervisor(), "")?;
     // Standard input was the cluster lock, inherited from the command that started us. This releases it.
     rustix::stdio::dup2_stdin(std::fs::File::open("/dev/null")?)?;
-    let mut supervisor = Supervisor::new(folder)?;
-    let mut outcome = supervisor.lay_out();
     while outcome.is_ok() && !supervisor.is_unwanted() {
         supervisor.tick();
         tokio::select! {
@@ -132,8 +134,9 @@ impl Supervisor {
         for part in self.parts.iter_mut().filter(|part| part.state == State::Ended) {
             part.state = due;
         }
+        let pools = Home::read(&self.folder).pools;
         for (role, index) in layout.parts().skip(self.parts.len()) {
-            let process = layout.process(role, index, &self.folder, &self.machine);
+            let process = layout.process(role, index, &self.folder, &self.machine, &pools);
             self.parts.push(Part { process, state: due, restart_delay: RESTART_DELAY_MIN });
         }
         self.layout = layout;
