@@ -95,6 +95,10 @@ fn a_first_copy_that_has_no_index_yet_keeps_another_job_from_its_id() {
     workspace.run("submit job.toml --id twin --dir pool");
     assert_refused(&workspace, "archive twin --dir pool", "holds a different job");
     assert_eq!(files(&workspace, "archive"), archived);
+
+    workspace.run("cluster down --dir pool");
+    fs::write(workspace.path("archive/twin/claim"), "damaged").unwrap();
+    assert_eq!(workspace.run("archive twin --dir old")[0]["step"], 3);
 }
 
 #[test]
