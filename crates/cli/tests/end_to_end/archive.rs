@@ -6,9 +6,9 @@ use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::support::{Background, Workspace, wait_until};
+use crate::support::{Background, Workspace, wait_for, wait_until};
 
 const ENDLESS: &str = "--set steps=1000000";
 
@@ -41,6 +41,33 @@ fn hold_up_readers(workspace: &Workspace, file: &Path) -> (Background, impl Iter
     let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map_while(Result::ok);
     assert_eq!(lines.next().unwrap(), "held");
     (Background(child), lines)
+}
+
+/// Archives the finished job `done`, and begins to restore it as `again`. That waits at one of its last files.
+fn hold_up_a_restore(workspace: &Workspace) -> (Background, Background, impl Iterator<Item = Value> + use<>) {
+    workspace.run("cluster up --dir old --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id done --dir old");
+    workspace.run("archive done --dir old");
+    workspace.run("cluster down --dir old");
+    workspace.run("cluster up --dir pool --hosts 4 --archive archive --no-restart");
+    let last =
+        files(workspace, "archive").into_iter().rfind(|it| it.extension().is_some_and(|it| it == "records"));
+    let (lease, mut readers) = hold_up_readers(workspace, &last.unwrap());
+    let (restore, restored) = workspace.start("restore done --id again --dir pool");
+    readers.next().unwrap();
+    (lease, restore, restored)
+}
+
+/// The two hosts that have some shard of that restore.
+fn holders_of_a_shard(workspace: &Workspace) -> Vec<String> {
+    let manifest = wait_for("a manifest", || on_hosts(workspace, "again.", ".manifest").pop());
+    let step = &manifest.file_name().unwrap().to_str().unwrap()[.."again.000000011".len()];
+    let shard = on_hosts(workspace, step, ".shard").pop().unwrap();
+    let copies = on_hosts(workspace, shard.file_name().unwrap().to_str().unwrap(), ".shard");
+    copies
+        .iter()
+        .map(|copy| copy.parent().unwrap().file_name().unwrap().to_str().unwrap().to_owned())
+        .collect()
 }
 
 fn assert_sound(workspace: &Workspace, job: &str) {
@@ -169,4 +196,42 @@ fn a_job_is_deleted_only_once_the_archive_has_its_last_step() {
     assert_sound(&workspace, "twin");
     workspace.ask("delete twin --force");
     assert!(workspace.run("queue --dir pool").is_empty());
+}
+
+#[test]
+fn hosts_with_the_only_copies_of_a_restore_in_progress_are_not_drained() {
+    let workspace = Workspace::new();
+    let (lease, _restore, mut restored) = hold_up_a_restore(&workspace);
+    let holders = holders_of_a_shard(&workspace);
+    let (_drain, drained) = workspace.start(&format!("drain {} --dir pool", holders.join(" ")));
+    // An empty host is drained by the first pass of the repairer, and that pass judges the others too.
+    let is_draining = |host: &&Value| host["state"] == "draining" || host["state"] == "drained";
+    wait_until("both to drain", || workspace.run("hosts --dir pool").iter().filter(is_draining).count() == 2);
+    workspace.run("cluster up --dir pool --hosts 5 --archive archive --no-restart");
+    workspace.ask("drain h4");
+    let hosts = workspace.run("hosts --dir pool");
+    // On a very busy machine the lease may have run out.
+    let has_ended = !workspace.run("queue --dir pool").is_empty();
+    for host in hosts.iter().filter(|host| holders.iter().any(|id| host["id"] == *id)) {
+        assert!(host["state"] == "draining" || has_ended, "{host}");
+    }
+
+    drop(lease);
+    assert_eq!(restored.next().unwrap()["saved_step"], 12);
+    assert_eq!(drained.count(), 2);
+    holders.iter().for_each(|host| workspace.process("pool", host).kill());
+    workspace.run(&format!("drain {} --forget --dir pool", holders.join(" ")));
+    assert_sound(&workspace, "again");
+}
+
+#[test]
+fn a_restore_writes_again_what_was_lost_while_it_ran() {
+    let workspace = Workspace::new();
+    let (lease, _restore, mut restored) = hold_up_a_restore(&workspace);
+    for shard in on_hosts(&workspace, "again.000000011", ".shard") {
+        fs::remove_file(shard).unwrap();
+    }
+    drop(lease);
+    assert_eq!(restored.next().unwrap()["saved_step"], 12);
+    assert_sound(&workspace, "again");
 }

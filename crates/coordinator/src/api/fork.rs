@@ -22,6 +22,7 @@ use trimtab_job::{ForkPoint, Job};
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::replay::encode_job;
 
+use crate::api::import::too_few;
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::SavedStep;
 use crate::api::view::JobView;
@@ -86,10 +87,8 @@ impl Fork {
         let file = manifest.to_file(id.clone(), 0);
         leader.import_file(&file, copies).await?;
 
-        // A later leader may have swept the files away.
-        leader.confirm().await?;
         let submission = Submission::new(user, Arc::new(job), (leader.term.config.platform.unix_time_s)());
-        leader.import(submission, file.id(), &manifest).await.map_err(|error| match error {
+        leader.import(submission, file.id(), &manifest, copies).await.map_err(|error| match error {
             // That was most likely a repeat of this request, which the next attempt finds out.
             LeaderError::Conflict(taken) => LeaderError::Unavailable(taken),
             other => other,
@@ -174,7 +173,10 @@ impl Copier<'_> {
     async fn link(&self, links: &[(FileId, FileId)]) -> Result<(), LeaderError> {
         let (term, before) = (&self.saved.leader.term, &self.saved.inventory);
         let link = async |(old, new): &(FileId, FileId)| {
-            let holders = before.holders(old).intact.into_iter().map(|host| &before.hosts[host]);
+            // A host that is drained must not become needed again.
+            let lasting = Some(before.lasting_holders(old)).filter(|holders| !holders.is_empty());
+            let holders =
+                lasting.unwrap_or(before.holders(old).intact).into_iter().map(|host| &before.hosts[host]);
             // A link that fails is a missing copy in the next inventory.
             join_all(
                 holders.map(|host| host.gone.run_until_cancelled(term.files.link(&host.peer, old, new))),
@@ -190,10 +192,7 @@ impl Copier<'_> {
                 0 => Err(self
                     .saved
                     .missing(old, &format!("part of step {} of job {}", self.names.step, old.job))),
-                stored => Err(LeaderError::Unavailable(format!(
-                    "only {stored} of {} hosts could store {new}",
-                    self.copies
-                ))),
+                stored => Err(too_few(stored, self.copies, new)),
             };
         stream::iter(Vec::from_iter(links.iter().map(complete))).buffered(FILES_AT_ONCE).try_collect().await
     }

@@ -1,7 +1,13 @@
 //! Imports a job that another pool saved. A fork is added in the same way.
 //!
-//! Invariant: the job's record is created only once every file that its manifest names has all its copies.
+//! Invariants:
+//! - The job's record is created only once an inventory, taken after the last file was written, shows that every file has
+//!   all its copies on hosts that are not draining.
+//! - No host that has a file of an import is drained while that import runs.
 
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OwnedRwLockReadGuard;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
@@ -9,9 +15,12 @@ use trimtab_checkpoint::saved::Manifest;
 
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::view::JobView;
+use crate::jobs::restore::read_manifest;
 use crate::record::{JobRecord, Saved, Submission};
 use crate::register::{self, Change};
 use crate::term::Event;
+
+const FILES_AT_ONCE: usize = 64;
 
 /// While this lives, what an import has written so far stays on the disks.
 pub struct Importing(#[expect(dead_code, reason = "only its lifetime matters")] OwnedRwLockReadGuard<()>);
@@ -44,10 +53,7 @@ impl Leader {
         let first = usize::from(first) % inventory.hosts.len().max(1);
         inventory.hosts.rotate_left(first);
         match inventory.replicate(file.id(), Some(file), copies).await.len() {
-            stored if stored < copies => Err(LeaderError::Unavailable(format!(
-                "only {stored} of {copies} hosts could store {}",
-                file.id()
-            ))),
+            stored if stored < copies => Err(too_few(stored, copies, file.id())),
             _ => Ok(()),
         }
     }
@@ -58,8 +64,12 @@ impl Leader {
         submission: Submission,
         name: &FileId,
         manifest: &Manifest,
+        copies: usize,
     ) -> Result<JobView, LeaderError> {
         let id = &name.job;
+        self.complete_copies(name, manifest, copies).await?;
+        // A later leader may have swept the files away.
+        self.confirm().await?;
         self.change(id, |record| {
             if record.is_some() {
                 return Err(LeaderError::Conflict(format!("the id {id} was taken meanwhile")));
@@ -70,4 +80,30 @@ impl Leader {
         .await?;
         self.job(id)
     }
+
+    /// Hosts may have left, or begun to drain, since the first files were written.
+    async fn complete_copies(
+        &self,
+        name: &FileId,
+        newest: &Manifest,
+        copies: usize,
+    ) -> Result<(), LeaderError> {
+        let inventory = self.term.inventory(Some(&name.job)).await;
+        let mut files = BTreeSet::from_iter(newest.files().chain(newest.earlier()).chain([name]).cloned());
+        for earlier in Vec::from_iter(newest.earlier()) {
+            let manifest = read_manifest(&inventory, earlier).await;
+            files.extend(manifest.map_err(|_| too_few(0, copies, earlier))?.shard_files().cloned());
+        }
+        files.retain(|file| inventory.lasting_holders(file).len() < copies);
+        let complete = async |file: &FileId| match inventory.replicate(file, None, copies).await.len() {
+            stored if stored < copies => Err(too_few(stored, copies, file)),
+            _ => Ok(()),
+        };
+        stream::iter(Vec::from_iter(files.iter().map(complete))).buffered(FILES_AT_ONCE).try_collect().await
+    }
+}
+
+/// The request is sent again, and then writes the file again.
+pub(super) fn too_few(stored: usize, copies: usize, file: &FileId) -> LeaderError {
+    LeaderError::Unavailable(format!("only {stored} of {copies} hosts could store {file}"))
 }

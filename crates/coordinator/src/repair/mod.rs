@@ -197,7 +197,9 @@ impl Repairer {
         let mut known = std::mem::take(&mut self.manifests);
         let mut all_safe = self.term.state().register.is_settled();
         drained.retain(|host| inventory.host(host).is_some());
-        for peer in self.unclaimed(&inventory).into_iter().flat_map(|file| inventory.sources(file)) {
+        for peer in
+            self.unclaimed(&inventory, &snapshots).into_iter().flat_map(|file| inventory.sources(file))
+        {
             drained.remove(&peer.id);
         }
         let mut files = Vec::new();
@@ -239,11 +241,16 @@ impl Repairer {
         Ok(if is_idle { Outlook::Safe } else { Outlook::Unsafe })
     }
 
-    /// The files of unknown jobs whose submission may still be on an absent host.
-    fn unclaimed<'a>(&self, inventory: &'a Inventory) -> Vec<&'a FileId> {
+    /// The files of jobs that had no record when the `snapshots` were taken, and have one now or may get one: from an
+    /// import that is under way, or from a submission on an absent host.
+    fn unclaimed<'a>(&self, inventory: &'a Inventory, snapshots: &[(JobId, Snapshot)]) -> Vec<&'a FileId> {
+        // Before the records are looked at, since an import ends only after it has written one.
+        let is_importing = self.term.imports.try_write().is_err();
         let state = self.term.state();
         let may_turn_up = |id: &&JobId| {
-            !state.register.is_settled() && !state.jobs.contains_key(id) && **id != register_id()
+            (is_importing || state.jobs.contains_key(id) || !state.register.is_settled())
+                && snapshots.binary_search_by_key(id, |(known, _)| known).is_err()
+                && **id != register_id()
         };
         inventory.jobs.keys().filter(may_turn_up).flat_map(|id| inventory.files(id)).collect()
     }

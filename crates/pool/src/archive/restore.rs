@@ -50,7 +50,9 @@ impl Archive {
                 Importer { archive: self, leader, id, copies, imported: &imported, names: BTreeMap::new() };
             match importer.copy_job(&index).await {
                 Ok((name, manifest)) => {
-                    return Ok(leader.import(as_restored(index.submission), &name, &manifest).await?);
+                    return Ok(leader
+                        .import(as_restored(index.submission), &name, &manifest, copies)
+                        .await?);
                 }
                 Err(error @ ArchiveError::Store(object_store::Error::NotFound { .. })) => {
                     let name = index.manifest_id()?;
