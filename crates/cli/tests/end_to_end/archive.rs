@@ -8,7 +8,7 @@ use std::process::Stdio;
 
 use serde_json::{Value, json};
 
-use crate::support::{Background, Workspace, wait_for, wait_until};
+use crate::support::{Background, Workspace, digests, wait_for, wait_until};
 
 const ENDLESS: &str = "--set steps=1000000";
 
@@ -234,4 +234,33 @@ fn a_restore_writes_again_what_was_lost_while_it_ran() {
     drop(lease);
     assert_eq!(restored.next().unwrap()["saved_step"], 12);
     assert_sound(&workspace, "again");
+}
+
+#[test]
+fn a_job_or_a_fork_may_take_the_id_of_a_restore_that_has_just_failed() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir old --hosts 2 --archive archive");
+    let records = workspace.run("submit job.toml --id done --set save.keep_every=3 --dir old");
+    workspace.run("archive done --dir old");
+    workspace.run("cluster down --dir old");
+    let shard = files(&workspace, "archive")
+        .into_iter()
+        .rfind(|it| it.extension().is_some_and(|it| it == "shard"))
+        .unwrap();
+    fs::write(&shard, vec![0; fs::metadata(&shard).unwrap().len() as usize]).unwrap();
+
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    assert_refused(&workspace, "restore done --id anew --dir pool", "is damaged");
+    let anew = workspace.run("submit job.toml --id anew --set save.keep_every=3 --dir pool");
+    assert_eq!(digests(&anew), digests(&records));
+    assert!(
+        anew[0]["saved_at"].as_f64() > records[11]["saved_at"].as_f64(),
+        "it adopted the restore's steps"
+    );
+    assert_sound(&workspace, "anew");
+
+    assert_refused(&workspace, "restore done --id forked --dir pool", "is damaged");
+    let forked = workspace.run("fork anew --step 3 --id forked --set optimizer.lr=0.001 --dir pool");
+    assert_eq!((&forked[..3], forked.len()), (&anew[..3], 12));
+    assert_sound(&workspace, "forked");
 }

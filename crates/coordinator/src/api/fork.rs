@@ -79,6 +79,7 @@ impl Fork {
             check_present(&leader, &id, point.step).await?;
             return leader.submit(&id, user, job).await;
         };
+        leader.check_no_leftovers_after(&id, point.step).await?;
         let _importing = leader.begin_import(&id).await?;
         // The repairer adds any further copies that the fork asks for.
         let copies = job.spec.save.copies.min(parent.spec.save.copies);

@@ -4,6 +4,7 @@
 //! - The job's record is created only once an inventory, taken after the last file was written, shows that every file has
 //!   all its copies on hosts that are not draining.
 //! - No host that has a file of an import is drained while that import runs.
+//! - No job begins under an id while the disks may have files of an import whose names would prove later steps of it.
 
 use std::collections::BTreeSet;
 
@@ -15,6 +16,7 @@ use trimtab_checkpoint::saved::Manifest;
 
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::view::JobView;
+use crate::jobs::records;
 use crate::jobs::restore::read_manifest;
 use crate::record::{JobRecord, Saved, Submission};
 use crate::register::{self, Change};
@@ -41,7 +43,41 @@ impl Leader {
             self.term.handle(Event::Register(Change::ImportBegins(id)));
         }
         register::publish(&self.term).await?;
+        // A submission may have been on its way to the store. Any later one waits for this import.
+        records::settle(&self.term, id).await;
+        if !self.is_unused(id) {
+            return Err(LeaderError::Unavailable(format!("the id {id} was taken meanwhile")));
+        }
         Ok(importing)
+    }
+
+    /// Fails while an earlier import under this id has left files of steps after `step`, which another is to begin with.
+    pub async fn check_no_leftovers_after(&self, id: &JobId, step: u64) -> Result<(), LeaderError> {
+        if !self.term.state().register.imports().contains(id) {
+            return Ok(());
+        }
+        // The files of a fork have generation 0, and prove nothing.
+        let is_later = |file: &FileId| file.step > step && file.generation > 0;
+        let has_leftovers = self.term.inventory(Some(id)).await.files(id).any(is_later);
+        if has_leftovers { self.check_no_import(id) } else { Ok(()) }
+    }
+
+    /// Fails while an import under this id is running, or has been cut short and may still have files on some disk.
+    pub(super) fn check_no_import(&self, id: &JobId) -> Result<(), LeaderError> {
+        let state = self.term.state();
+        if !state.register.imports().contains(id) {
+            return Ok(());
+        }
+        self.term.repair.notify_one();
+        let advice = match state.hosts.iter().find(|(_, host)| host.session.is_none()) {
+            Some((host, _)) => {
+                format!("; that needs host {host}, so start it, forget it, or choose another id")
+            }
+            None => String::new(),
+        };
+        Err(LeaderError::Unavailable(format!(
+            "a restore or a fork has begun under the id {id}, which is free only once its files have been removed{advice}"
+        )))
     }
 
     /// Stores one file of a job that [`Leader::import`] is about to add.

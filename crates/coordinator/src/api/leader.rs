@@ -231,6 +231,7 @@ impl Leader {
                 if job.spec.fork.is_some() {
                     return Err(no_such_job(id));
                 }
+                self.check_no_import(id)?;
                 let submitted_at = (self.term.config.platform.unix_time_s)();
                 return Ok(Some(JobRecord::new(Submission::new(user, job, submitted_at))));
             };

@@ -42,6 +42,7 @@ impl Archive {
             return Err(LeaderError::Conflict(taken).into());
         }
 
+        leader.check_no_leftovers_after(id, index.manifest_id()?.step).await?;
         let _importing = leader.begin_import(id).await?;
         let imported = Mutex::default();
         loop {
