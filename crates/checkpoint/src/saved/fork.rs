@@ -41,6 +41,19 @@ impl Names<'_> {
         renamed.after(0)
     }
 
+    /// The fork's name for its `share` of a file that its parent has lost. A part's hash is unknown, so it gets one that
+    /// no content has.
+    pub fn lost(&self, file: &FileId, share: Share) -> FileId {
+        let bytes = match share {
+            Share::Whole => return self.rename(file),
+            // Places in a drop log are sums of its files' lengths.
+            Share::Bytes(count) => count,
+            Share::Entries(_) | Share::SealedRecords(_) => file.bytes,
+        };
+        let hash = blake3::derive_key("trimtab lost part of a file", file.hash().as_bytes());
+        self.rename(file).sibling(file.kind, bytes, hash.into())
+    }
+
     /// A file of the fork with new content.
     pub fn file(&self, kind: Kind, content: Bytes) -> File {
         File::new(self.job.clone(), self.step, 0, kind, content).after(0)

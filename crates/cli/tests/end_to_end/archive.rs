@@ -264,3 +264,33 @@ fn a_job_or_a_fork_may_take_the_id_of_a_restore_that_has_just_failed() {
     assert_eq!((&forked[..3], forked.len()), (&anew[..3], 12));
     assert_sound(&workspace, "forked");
 }
+
+#[test]
+fn a_job_that_has_lost_some_history_is_archived_restored_and_forked_with_that_gap() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let records = workspace.run("submit job.toml --id holed --set save.keep_every=3 --dir pool");
+    workspace.run("cluster down --dir pool");
+    let lost = on_hosts(&workspace, "holed.000000008.", ".records");
+    assert_eq!(lost.len(), 2);
+    lost.iter().for_each(|copy| fs::remove_file(copy).unwrap());
+
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    assert_eq!(workspace.ask("archive holed")["lost_files"], 1);
+    // Each request is sent twice, as after a lost answer. Step 6 lies inside the lost file.
+    for request in [
+        "restore holed --id again",
+        "fork holed --id whole --no-wait",
+        "fork holed --id cut --step 6 --no-wait",
+    ] {
+        assert_eq!(workspace.ask(request)["id"], workspace.ask(request)["id"]);
+    }
+    for job in ["again", "whole", "cut"] {
+        let later = workspace.run(&format!("steps {job} --from 9 --follow --dir pool"));
+        assert_eq!(
+            later.iter().map(|it| &it["digest"]).collect::<Vec<_>>(),
+            Vec::from_iter(records[8..].iter().map(|it| &it["digest"]))
+        );
+        assert!(workspace.try_run(&format!("steps {job} --dir pool")).stderr.contains("data was lost"));
+    }
+}

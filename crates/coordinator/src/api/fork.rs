@@ -5,16 +5,18 @@
 //! - The fork's record is created only once each of its files has its copies. Until then the files are those of an
 //!   import, and are swept away if it is interrupted.
 //! - A request may be repeated, even after the parent has saved more steps, and makes one fork.
+//! - History that the parent has lost is lost to the fork too. Its manifest names a file that no host has.
 //!
 //! The hosts that hold the parent's files link them under the fork's id, or replay its gradient log, so no
 //! state passes through the server.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::saved::fork::{Names, Share, inherit};
 use trimtab_checkpoint::saved::{Manifest, history};
 use trimtab_history::sealed;
@@ -76,7 +78,7 @@ impl Fork {
         assert_eq!(job.spec.fork.as_ref(), Some(&self.point));
         let Self { leader, id, point, parent, step } = self;
         let Some(saved) = step else {
-            check_present(&leader, &id, point.step).await?;
+            check_present(&leader, &id, &point).await?;
             return leader.submit(&id, user, job).await;
         };
         leader.check_no_leftovers_after(&id, point.step).await?;
@@ -84,12 +86,12 @@ impl Fork {
         // The repairer adds any further copies that the fork asks for.
         let copies = job.spec.save.copies.min(parent.spec.save.copies);
         let copier = Copier { saved: &saved, names: Names { job: &id, step: saved.manifest().step }, copies };
-        let manifest = copier.copy_step(&job).await?;
+        let (manifest, lost) = copier.copy_step(&job).await?;
         let file = manifest.to_file(id.clone(), 0);
         leader.import_file(&file, copies).await?;
 
         let submission = Submission::new(user, Arc::new(job), (leader.term.config.platform.unix_time_s)());
-        leader.import(submission, file.id(), &manifest, copies).await.map_err(|error| match error {
+        leader.import(submission, file.id(), &manifest, &lost, copies).await.map_err(|error| match error {
             // That was most likely a repeat of this request, which the next attempt finds out.
             LeaderError::Conflict(taken) => LeaderError::Unavailable(taken),
             other => other,
@@ -99,13 +101,21 @@ impl Fork {
 
 /// If the store has lost the sweep's fence, a deposed leader may have written a fork's record after its files were swept
 /// away. That fork is never confirmed.
-async fn check_present(leader: &Leader, id: &JobId, forked_at: u64) -> Result<(), LeaderError> {
+async fn check_present(leader: &Leader, id: &JobId, point: &ForkPoint) -> Result<(), LeaderError> {
+    let forked_at = point.step;
     if leader.job(id)?.saved_step > forked_at {
         return Ok(());
     }
     let saved = leader.open(id, None).await?;
-    let mut files = saved.manifest().files();
-    let missing = files.find(|file| saved.inventory.sources(file).is_empty());
+    let is_missing = |file: &&FileId| saved.inventory.sources(file).is_empty();
+    let mut missing = saved.manifest().files().find(is_missing);
+    // The state comes first among the files, so only history is missing.
+    if missing.is_some_and(|file| saved.is_lost_history(file))
+        && let Ok(parent) = point.job.parse()
+    {
+        let parent = leader.open(&parent, None).await?;
+        missing.take_if(|_| parent.manifest().history_files().any(|file| parent.is_lost_history(file)));
+    }
     missing.map_or(Ok(()), |file| Err(saved.missing(file, &format!("part of step {forked_at} of job {id}"))))
 }
 
@@ -116,13 +126,13 @@ struct Copier<'a> {
 }
 
 impl Copier<'_> {
-    /// Stores every file that the fork's first manifest names, and returns that manifest.
-    async fn copy_step(&self, job: &Job) -> Result<Manifest, LeaderError> {
+    /// Stores every file that the fork's first manifest names. Returns that manifest, and those of its files that are lost.
+    async fn copy_step(&self, job: &Job) -> Result<(Manifest, BTreeSet<FileId>), LeaderError> {
         let step = self.saved.manifest();
         let (manifest, shares) = inherit(step, self.saved.newest.as_deref().unwrap_or(step));
         // The fork may have another optimizer, under which its parent's log would not replay.
         let mut manifest = manifest.with_whole_forms(self.saved.manifest_id(), |_| true);
-        let mut links = Vec::new();
+        let (mut links, mut lost) = (Vec::new(), BTreeSet::new());
         let mut rename = |file: &mut FileId| {
             let new = self.names.rename(file);
             links.push((std::mem::replace(file, new.clone()), new));
@@ -131,16 +141,27 @@ impl Copier<'_> {
         manifest.shards.iter_mut().for_each(|shard| rename(&mut shard.file));
         let files: Vec<&mut FileId> = manifest.history_files_mut().collect();
         for (file, share) in files.into_iter().zip(shares) {
-            if share == Share::Whole {
+            // A copy that is marked as damaged may still be readable.
+            let is_lost = self.saved.is_lost_history(file);
+            if is_lost && self.saved.file(file).await.is_err() {
+                *file = self.names.lost(file, share);
+                lost.insert(file.clone());
+            } else if share == Share::Whole && !is_lost {
                 rename(file);
             } else {
-                let part = self.names.file(file.kind, self.cut(file, share).await?);
+                let content = self.cut(file, share).await?;
+                let part = match share {
+                    Share::Whole => {
+                        File::checked(&self.names.rename(file), content).expect("only its name differs")
+                    }
+                    _ => self.names.file(file.kind, content),
+                };
                 self.saved.leader.import_file(&part, self.copies).await?;
                 file.clone_from(part.id());
             }
         }
         self.link(&links).await?;
-        Ok(Manifest { numerics: NUMERICS_VERSION, fingerprint: job.fingerprint(), ..manifest })
+        Ok((Manifest { numerics: NUMERICS_VERSION, fingerprint: job.fingerprint(), ..manifest }, lost))
     }
 
     /// Has the hosts write the whole form of each chunk that has none yet, under the fork's name for it.

@@ -94,16 +94,18 @@ impl Leader {
         }
     }
 
-    /// Adds a job whose saved step is `manifest`. Every file of it must have been imported.
+    /// Adds a job whose saved step is `manifest`. Every file of it must have been imported, except the history
+    /// that was `lost` before.
     pub async fn import(
         &self,
         submission: Submission,
         name: &FileId,
         manifest: &Manifest,
+        lost: &BTreeSet<FileId>,
         copies: usize,
     ) -> Result<JobView, LeaderError> {
         let id = &name.job;
-        self.complete_copies(name, manifest, copies).await?;
+        self.complete_copies(name, manifest, lost, copies).await?;
         // A later leader may have swept the files away.
         self.confirm().await?;
         self.change(id, |record| {
@@ -122,6 +124,7 @@ impl Leader {
         &self,
         name: &FileId,
         newest: &Manifest,
+        lost: &BTreeSet<FileId>,
         copies: usize,
     ) -> Result<(), LeaderError> {
         let inventory = self.term.inventory(Some(&name.job)).await;
@@ -130,7 +133,7 @@ impl Leader {
             let manifest = read_manifest(&inventory, earlier).await;
             files.extend(manifest.map_err(|_| too_few(0, copies, earlier))?.shard_files().cloned());
         }
-        files.retain(|file| inventory.lasting_holders(file).len() < copies);
+        files.retain(|file| !lost.contains(file) && inventory.lasting_holders(file).len() < copies);
         let complete = async |file: &FileId| match inventory.replicate(file, None, copies).await.len() {
             stored if stored < copies => Err(too_few(stored, copies, file)),
             _ => Ok(()),

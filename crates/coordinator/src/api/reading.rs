@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::{BlobStoreError, File, FileError, FileId, Source};
+use trimtab_checkpoint::files::{BlobStoreError, File, FileError, FileId, Kind, Source};
 use trimtab_checkpoint::saved::history::Section;
 use trimtab_checkpoint::saved::{Manifest, Segment, history};
 use trimtab_history::{FormatError, sealed};
@@ -67,6 +67,11 @@ impl SavedStep {
     /// One whole file of the job.
     pub async fn file(&self, id: &FileId) -> Result<File, LeaderError> {
         self.inventory.fetch(id).await.map_err(|_| self.missing(id, &describe_file(id)))
+    }
+
+    /// Whether `file` is part of the history, and every host has answered that it has no good copy. A job goes on without it.
+    pub fn is_lost_history(&self, file: &FileId) -> bool {
+        matches!(file.kind, Kind::Records | Kind::Drops) && self.inventory.is_lost(file)
     }
 
     /// The error for `what`, which lies in `file` and cannot be read.

@@ -5,6 +5,8 @@
 //!   and only have to parse.
 //! - A damaged index is replaced only if no intact manifest beside it belongs to another job.
 
+use std::collections::BTreeSet;
+
 use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -25,11 +27,18 @@ pub(super) struct Index {
     #[serde(rename = "card")]
     pub submission: Submission,
     manifest: String,
+    /// The files of the history that the pool had lost.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    lost: BTreeSet<String>,
 }
 
 impl Index {
     pub fn manifest_id(&self) -> Result<FileId, ArchiveError> {
         FileId::parse(&self.manifest).ok_or_else(|| ArchiveError::Damaged(self.manifest.clone()))
+    }
+
+    pub fn lacks(&self, file: &FileId) -> bool {
+        !self.lost.is_empty() && self.lost.contains(&file.to_string())
     }
 
     fn encode(&self) -> Vec<u8> {
@@ -59,8 +68,10 @@ impl Archive {
         &self,
         submission: Submission,
         manifest: &FileId,
+        lost: &BTreeSet<FileId>,
     ) -> Result<(), ArchiveError> {
-        let index = Index { submission, manifest: manifest.to_string() };
+        let lost = lost.iter().map(ToString::to_string).collect();
+        let index = Index { submission, manifest: manifest.to_string(), lost };
         self.objects.put(&index_path(&manifest.job, manifest.step), index.encode().into()).await?;
         Ok(())
     }
@@ -106,7 +117,9 @@ impl Archive {
         let identity = |manifest: &Manifest| (manifest.fingerprint, manifest.numerics);
         match newest_intact {
             Some((manifest, _)) if identity(&manifest) != identity(ours.manifest()) => return Ok(false),
-            Some((_, name)) if name.step == step => self.write_index(job.submission.clone(), &name).await?,
+            Some((_, name)) if name.step == step => {
+                self.write_index(job.submission.clone(), &name, &BTreeSet::new()).await?
+            }
             _ => self.objects.delete(&index_path(&job.id, step)).await?,
         }
         tracing::warn!(job = %job.id, "the archive's index of step {step} was damaged, and is replaced");

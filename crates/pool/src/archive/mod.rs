@@ -8,6 +8,7 @@
 //!
 //! Invariants:
 //! - An index is written after every file that it leads to, so the newest index can always be restored.
+//!   It lists any history that the pool had lost, which a restored job then lacks too.
 //! - Steps are stored whole. A manifest may name a gradient log, but the archive has the whole forms in its place.
 //! - A pool that is behind the archive changes nothing there, and no index replaces one that keeps other steps.
 //! - A file is removed only once every index that led to it has been [replaced](retire).
@@ -122,19 +123,30 @@ impl Archive {
         let step = saved.manifest().step;
         self.check_may_replace(leader, &job, &saved).await?;
         let named = files_of(&saved).await?;
-        let mut copied_bytes = self.copy_missing(&saved, &named, damaged).await?;
+        let mut copied = Copied::default();
+        self.copy_missing(&saved, &named, damaged, &mut copied).await?;
 
         // Copying may have taken hours, in which another pool may have written or removed anything.
-        if copied_bytes > 0 {
+        if copied.bytes > 0 {
             self.check_may_replace(leader, &job, &saved).await?;
-            copied_bytes += self.copy_missing(&saved, &named, &BTreeSet::new()).await?;
+            self.copy_missing(&saved, &named, &BTreeSet::new(), &mut copied).await?;
         }
-        let replaced = self.replaced_by(&saved, &named).await?;
-        self.write_index(job.submission, saved.manifest_id()).await?;
+        let replaced = self.replaced_by(&saved, &named, &copied.lost).await?;
+        self.write_index(job.submission, saved.manifest_id(), &copied.lost).await?;
         // Now that the index leads to them, no other pool begins to remove them.
-        copied_bytes += self.copy_missing(&saved, &named, &BTreeSet::new()).await?;
+        self.copy_missing(&saved, &named, &BTreeSet::new(), &mut copied).await?;
         self.retire(saved.manifest_id(), replaced).await?;
-        Ok(Archived { id: id.to_string(), step, files: named.len(), copied_bytes })
+        let lost_files = copied.lost.len();
+        if lost_files > 0 {
+            tracing::warn!(job = %id, "the archive lacks {lost_files} files of the history, which the pool has lost");
+        }
+        Ok(Archived {
+            id: id.to_string(),
+            step,
+            files: named.len() - lost_files,
+            copied_bytes: copied.bytes,
+            lost_files,
+        })
     }
 
     /// Fails unless an index of `saved` would give all that the newest index gives.
@@ -162,33 +174,44 @@ impl Archive {
         }
     }
 
-    /// Returns how many bytes it copied.
     async fn copy_missing(
         &self,
         saved: &SavedStep,
         named: &Files,
         damaged: &BTreeSet<FileId>,
-    ) -> Result<u64, ArchiveError> {
+        copied: &mut Copied,
+    ) -> Result<(), ArchiveError> {
         let present = self.files(&saved.manifest_id().job).await?;
         let missing =
             Vec::from_iter(named.keys().filter(|file| !present.contains(file) || damaged.contains(file)));
         let copies = Vec::from_iter(missing.iter().map(|file| self.copy_out(saved, file, &named[file])));
-        stream::iter(copies).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
-        Ok(missing.iter().map(|file| file.bytes).sum())
+        let outcomes: Vec<_> = stream::iter(copies).buffer_unordered(FILES_AT_ONCE).try_collect().await?;
+        for (file, is_copied) in outcomes {
+            if is_copied {
+                copied.bytes += file.bytes;
+            } else {
+                copied.lost.insert(file);
+            }
+        }
+        Ok(())
     }
 
+    /// Gives `false` for history that the pool has lost.
     async fn copy_out(
         &self,
         saved: &SavedStep,
         file: &FileId,
         to_replay: &Option<Source>,
-    ) -> Result<(), ArchiveError> {
+    ) -> Result<(FileId, bool), ArchiveError> {
         let bytes = match to_replay {
             Some(source) => saved.read(source, file.step).await?,
-            None => saved.file(file).await?.bytes().clone(),
+            None => match saved.file(file).await {
+                Err(_) if saved.is_lost_history(file) => return Ok((file.clone(), false)),
+                read => read?.bytes().clone(),
+            },
         };
         self.objects.put(&file_path(file), bytes.into()).await?;
-        Ok(())
+        Ok((file.clone(), true))
     }
 
     async fn read(&self, id: &FileId) -> Result<File, ArchiveError> {
@@ -258,6 +281,14 @@ impl Archive {
         let Some(archived) = self.manifest_if_intact(&index.manifest_id()?).await? else { return Ok(true) };
         Ok(archived.numerics == leader.open(&job.id, None).await?.manifest().numerics)
     }
+}
+
+/// What an update has done so far.
+#[derive(Default)]
+struct Copied {
+    bytes: u64,
+    /// The history that neither the pool nor the archive has.
+    lost: BTreeSet<FileId>,
 }
 
 fn taken(id: &JobId) -> ArchiveError {

@@ -50,9 +50,9 @@ impl Archive {
             let importer =
                 Importer { archive: self, leader, id, copies, imported: &imported, names: BTreeMap::new() };
             match importer.copy_job(&index).await {
-                Ok((name, manifest)) => {
+                Ok((name, manifest, lost)) => {
                     return Ok(leader
-                        .import(as_restored(index.submission), &name, &manifest, copies)
+                        .import(as_restored(index.submission), &name, &manifest, &lost, copies)
                         .await?);
                 }
                 Err(error @ ArchiveError::Store(object_store::Error::NotFound { .. })) => {
@@ -99,8 +99,8 @@ struct Importer<'a> {
 }
 
 impl Importer<'_> {
-    /// Returns the newest manifest, under its new name.
-    async fn copy_job(mut self, index: &Index) -> Result<(FileId, Manifest), ArchiveError> {
+    /// Returns the newest manifest, under its new name, and those of its files that the archive never had.
+    async fn copy_job(mut self, index: &Index) -> Result<(FileId, Manifest, BTreeSet<FileId>), ArchiveError> {
         let name = index.manifest_id()?;
         let newest = self.archive.read_whole(&name).await?;
         // The kept steps come first. A newer index has them too, so a second attempt has little left to do.
@@ -109,8 +109,12 @@ impl Importer<'_> {
             self.copy_in(manifest.shard_files().collect()).await?;
             self.add_manifest(&earlier, manifest).await?;
         }
-        self.copy_in(newest.files().collect()).await?;
-        self.add_manifest(&name, newest).await
+        let (lost, files): (Vec<_>, _) = newest.files().partition(|file| index.lacks(file));
+        let mut lost = Vec::from_iter(lost.into_iter().cloned());
+        lost.iter_mut().for_each(|file| file.job = self.id.clone());
+        self.copy_in(files).await?;
+        let (name, manifest) = self.add_manifest(&name, newest).await?;
+        Ok((name, manifest, lost.into_iter().collect()))
     }
 
     async fn copy_in(&self, mut files: Vec<&FileId>) -> Result<(), ArchiveError> {

@@ -12,18 +12,21 @@ use std::time::{Duration, SystemTime};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use trimtab_checkpoint::files::FileId;
-use trimtab_coordinator::SavedStep;
+use trimtab_checkpoint::saved::Manifest;
+use trimtab_coordinator::{LeaderError, SavedStep};
 
 use super::{Archive, ArchiveError, Files, file_path, index_path, keeps};
 
 const LEFTOVERS_STAY: Duration = Duration::from_secs(24 * 3600);
 
 impl Archive {
-    /// What may be removed once `saved`, whose files are `named`, has its index. The indices come first.
+    /// What may be removed once `saved`, whose files are `named` and lack those that are `lost`, has its index. The
+    /// indices come first. Fails if that index would overwrite one that must stay.
     pub(super) async fn replaced_by(
         &self,
         saved: &SavedStep,
         named: &Files,
+        lost: &BTreeSet<FileId>,
     ) -> Result<Vec<Path>, ArchiveError> {
         let (id, ours) = (&saved.manifest_id().job, saved.manifest());
         let (mut paths, mut replaced, mut staying) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
@@ -34,8 +37,18 @@ impl Archive {
                     let index = index?;
                     let (files, kept) = self.led_to(&index.manifest_id()?, named).await?;
                     let own = Some(step).filter(|&step| index.submission.job.spec.save.keeps(step));
-                    let is_replaced =
-                        step <= ours.step && kept.into_iter().chain(own).all(|step| keeps(ours, step));
+                    // A lost file may have taken in the history of files that the archive still has.
+                    let has_more_history = index.manifest_id()? != *saved.manifest_id()
+                        && lost.iter().any(|file| !index.lacks(file) && first_step(ours, file) <= step);
+                    let is_replaced = step <= ours.step
+                        && !has_more_history
+                        && kept.into_iter().chain(own).all(|step| keeps(ours, step));
+                    if step == ours.step && !is_replaced {
+                        let why = format!(
+                            "the archive has step {step} of job {id} already, with more than this pool has"
+                        );
+                        return Err(LeaderError::Conflict(why).into());
+                    }
                     if is_replaced { &mut replaced } else { &mut staying }.extend(files);
                     is_replaced
                 }
@@ -82,4 +95,10 @@ impl Archive {
         }
         Ok(())
     }
+}
+
+/// The first step whose history may be in `file`.
+fn first_step(manifest: &Manifest, file: &FileId) -> u64 {
+    let segment = manifest.records.iter().chain(&manifest.drops).find(|segment| segment.file == *file);
+    segment.map_or(1, |segment| segment.first_step)
 }

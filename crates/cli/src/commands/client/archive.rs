@@ -10,7 +10,12 @@ use crate::output::Output;
 pub async fn store(target: Target, output: Output) -> Outcome {
     let (session, job) = target.find().await?;
     let archived = session.client.archive(&job.id).await?;
-    let Archived { id, step, files, copied_bytes } = &archived;
+    let Archived { id, step, files, copied_bytes, lost_files } = &archived;
+    if *lost_files > 0 {
+        output.note(format_args!(
+            "warning: the archive lacks {lost_files} files of the history, which the pool has lost"
+        ));
+    }
     let copied = HumanBytes(*copied_bytes);
     output.result(
         &archived,
