@@ -294,3 +294,28 @@ fn a_job_that_has_lost_some_history_is_archived_restored_and_forked_with_that_ga
         assert!(workspace.try_run(&format!("steps {job} --dir pool")).stderr.contains("data was lost"));
     }
 }
+
+#[test]
+fn restoring_a_job_that_is_in_the_pool_puts_back_its_lost_files_or_fails() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id done --set save.keep_every=5 --dir pool");
+    workspace.ask("archive done");
+    let lose = |start: &str, end: &str| {
+        let copies = on_hosts(&workspace, start, end);
+        assert!(!copies.is_empty());
+        copies.iter().for_each(|copy| fs::remove_file(copy).unwrap());
+    };
+    workspace.run("cluster down --dir pool");
+    lose("done.000000012.", "");
+    lose("done.000000005.", "");
+    assert_eq!(workspace.ask("restore done")["saved_step"], 12);
+    assert_sound(&workspace, "done");
+
+    lose("done.000000012.", ".shard");
+    let is_that = |file: &PathBuf| {
+        file.to_str().is_some_and(|it| it.contains("done.000000012.") && it.ends_with(".shard"))
+    };
+    files(&workspace, "archive").into_iter().filter(is_that).for_each(|file| fs::remove_file(file).unwrap());
+    assert_refused(&workspace, "restore done --dir pool", "--id");
+}

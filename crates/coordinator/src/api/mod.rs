@@ -5,6 +5,7 @@ pub(crate) mod fork;
 pub(crate) mod import;
 pub(crate) mod leader;
 pub(crate) mod losses;
+pub(crate) mod missing;
 mod quarantine;
 pub(crate) mod reading;
 mod recompute;

@@ -37,6 +37,12 @@ impl Index {
         FileId::parse(&self.manifest).ok_or_else(|| ArchiveError::Damaged(self.manifest.clone()))
     }
 
+    /// Whether `job` has the same owner, and no other key that changes the result.
+    pub fn has_job_file_of(&self, job: &JobView) -> bool {
+        job.submission.user == self.submission.user
+            && job.submission.job.fingerprint() == self.submission.job.fingerprint()
+    }
+
     pub fn lacks(&self, file: &FileId) -> bool {
         !self.lost.is_empty() && self.lost.contains(&file.to_string())
     }

@@ -272,9 +272,7 @@ impl Archive {
     /// The same job file gives different weights under another numerics version, which only the manifests
     /// record.
     async fn is_same_job(&self, leader: &Leader, job: &JobView, index: &Index) -> Result<bool, ArchiveError> {
-        if job.submission.user != index.submission.user
-            || job.submission.job.fingerprint() != index.submission.job.fingerprint()
-        {
+        if !index.has_job_file_of(job) {
             return Ok(false);
         }
         // Nothing can be restored without that manifest, and refusing here would prevent its repair.

@@ -18,7 +18,7 @@ use super::{Archive, ArchiveError, FILES_AT_ONCE};
 
 impl Archive {
     /// Adds the archived job to the pool as `id`. An unfinished job is added paused, because its data may be
-    /// at another path in this pool.
+    /// at another path in this pool. If the pool has the job already, this puts back the files that it has lost.
     pub(crate) async fn restore(
         &self,
         leader: &Leader,
@@ -31,11 +31,13 @@ impl Archive {
             .ok_or_else(|| LeaderError::NotFound(format!("the archive has no job with the id {archived}")))?;
         if !leader.is_unused(id) {
             // An earlier attempt may have succeeded.
-            if let Ok(job) = leader.job(id)
-                && job.saved_step >= index.manifest_id()?.step
-                && self.is_same_job(leader, &job, &index).await?
-            {
-                return Ok(job);
+            if let Some(job) = leader.job(id).ok().filter(|job| index.has_job_file_of(job)) {
+                self.put_back(leader, archived, &job, &index).await?;
+                if job.saved_step >= index.manifest_id()?.step
+                    && self.is_same_job(leader, &job, &index).await?
+                {
+                    return Ok(leader.status(id)?);
+                }
             }
             let taken =
                 format!("the id {id} has been used in this pool; restore the job under another, with --id");
@@ -63,6 +65,59 @@ impl Archive {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Fails unless `job` then has all its files. They are found by their content, since it may have another id here.
+    async fn put_back(
+        &self,
+        leader: &Leader,
+        archived: &JobId,
+        job: &JobView,
+        index: &Index,
+    ) -> Result<(), ArchiveError> {
+        let content = |file: &FileId| (*file.hash().as_bytes(), file.bytes);
+        let by_content =
+            BTreeMap::from_iter(self.files(archived).await?.into_iter().map(|file| (content(&file), file)));
+        let mut tried = BTreeSet::new();
+        // A manifest that is put back may name more files that are missing.
+        let missing = loop {
+            let missing = leader.missing_files(&job.id).await?;
+            let mut has_progressed = false;
+            for file in &missing.files {
+                let Some(source) = by_content.get(&content(file)).filter(|_| tried.insert(file.clone()))
+                else {
+                    continue;
+                };
+                let bytes = match self.read(source).await {
+                    Err(error) if error.is_missing_or_damaged() => continue,
+                    read => read?.bytes().clone(),
+                };
+                leader.put_back(&File::checked(file, bytes).expect("it has that content")).await?;
+                has_progressed = true;
+            }
+            if !has_progressed {
+                break missing;
+            }
+        };
+        // A job that was restored with a gap in its history has all that it was given.
+        let was_never_there = |file: &&FileId| {
+            let mut file = FileId::clone(file);
+            file.job = archived.clone();
+            job.submission.initial_step.is_some() && index.lacks(&file)
+        };
+        let Some(file) = missing.files.iter().find(|file| !was_never_there(file)) else { return Ok(()) };
+        let (holders, error): (_, fn(_) -> _) = match missing.are_lost {
+            true => ("the pool", LeaderError::Conflict),
+            false => ("any present host", LeaderError::Unavailable),
+        };
+        Err(error(format!(
+            "job {} still lacks {} files, such as {file}, which neither {holders} nor the archive has; with --id, the \
+             archived step {} is restored as another job",
+            job.id,
+            missing.files.len(),
+            index.manifest_id()?.step
+        ))
+        .into())
     }
 
     /// A manifest that names the files which the archive has of its step.
