@@ -2,6 +2,7 @@
 //!
 //! A file's content survives a power loss only after `sync`, and its name only after `sync_folder`.
 
+use std::os::unix::fs::DirBuilderExt;
 use std::{
     fs,
     io::{self, Read, Seek, SeekFrom, Write},
@@ -139,7 +140,8 @@ impl LocalDisk {
     ) -> io::Result<T> {
         let (folder, counted, release) = (self.folder.clone(), progress.clone(), self.release_thread_memory);
         let task = tokio::task::spawn_blocking(move || {
-            let created = if folder.is_dir() { Ok(()) } else { fs::create_dir_all(&folder) };
+            let create = || fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder);
+            let created = if folder.is_dir() { Ok(()) } else { create() };
             let outcome = created.and_then(|()| work(&folder, &counted));
             release();
             outcome

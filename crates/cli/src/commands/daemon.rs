@@ -1,8 +1,9 @@
 //! What `server`, `host` and `etcd` have in common: a name, a disk, and the pool's secret.
 
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,10 +12,13 @@ use anyhow::Context;
 use trimtab_checkpoint::HostId;
 use trimtab_net::{Acceptor, Endpoint, Network, Secret, Tcp};
 
+use crate::launcher::cluster::create_private;
 use crate::launcher::failure::{BadInput, Failure, Outcome};
 use crate::launcher::process::presence::Claim;
 use crate::launcher::process::{machine_name, raise_open_file_limit};
 
+/// The mode bit of folders such as /tmp.
+const STICKY: u32 = 0o1000;
 const PORT_TIMEOUT: Duration = Duration::from_secs(5);
 const PORT_POLL: Duration = Duration::from_millis(10);
 
@@ -49,6 +53,22 @@ impl Daemon {
             .as_ref()
             .map(|folder| Claim::take(&folder.join(id.as_str()), address))
             .transpose()?)
+    }
+
+    /// Creates this process's folder if need be, and closes it to other accounts. A disk that is broken shows later.
+    pub fn close_folder(&self) {
+        let close = || {
+            create_private(&self.dir)?;
+            let mode = fs::metadata(&self.dir)?.permissions().mode();
+            match (mode & 0o077, mode & STICKY) {
+                (0, _) => Ok(()),
+                (_, 0) => fs::set_permissions(&self.dir, fs::Permissions::from_mode(mode & !0o077)),
+                _ => Err(io::Error::other("all accounts share it; give a folder inside it")),
+            }
+        };
+        if let Err(error) = close() {
+            tracing::warn!("cannot close {} to other accounts: {error}", self.dir.display());
+        }
     }
 
     /// What no job may read. In a local cluster, that includes the other processes' folders.

@@ -95,6 +95,7 @@ pub fn run(args: Args) -> Outcome {
 }
 
 async fn serve(args: Args) -> Outcome {
+    args.daemon.close_folder();
     let address = match &args.listen {
         Some(address) => address.clone(),
         None => interface_towards(&args.servers)?.to_string(),

@@ -118,7 +118,10 @@ async fn serve(args: Args) -> Outcome {
 
 fn open_store(args: &Args) -> Outcome<Arc<dyn MetaStore>> {
     match &args.store {
-        Store::Embedded => Ok(Arc::new(Embedded::open(&args.daemon.dir)?)),
+        Store::Embedded => {
+            args.daemon.close_folder();
+            Ok(Arc::new(Embedded::open(&args.daemon.dir)?))
+        }
         Store::Etcd => {
             Err(Failure::bad_input("--store needs etcd's URLs here; `trimtab etcd` runs a member"))
         }

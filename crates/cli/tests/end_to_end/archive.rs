@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
@@ -318,4 +319,30 @@ fn restoring_a_job_that_is_in_the_pool_puts_back_its_lost_files_or_fails() {
     };
     files(&workspace, "archive").into_iter().filter(is_that).for_each(|file| fs::remove_file(file).unwrap());
     assert_refused(&workspace, "restore done --dir pool", "--id");
+}
+
+#[test]
+fn no_other_account_can_enter_the_folders_that_hold_a_job() {
+    let workspace = Workspace::new();
+    let mode = |folder: &Path| fs::metadata(folder).unwrap().permissions().mode() & 0o777;
+    let open = |folder: &Path| fs::set_permissions(folder, fs::Permissions::from_mode(0o755)).unwrap();
+    let up = "cluster up --dir pool --hosts 2 --host-disks scratch --archive archive";
+    workspace.run(up);
+    assert_eq!(mode(&workspace.path("archive")), 0o700);
+    open(&workspace.path("archive"));
+    workspace.run("submit job.toml --id hers --set steps=2 --dir pool");
+    workspace.ask("archive hers");
+    let folders = [
+        workspace.process("pool", "h0").dir,
+        workspace.process("pool", "s0").dir,
+        workspace.path("archive/hers"),
+    ];
+    assert_eq!(folders.each_ref().map(|folder| mode(folder)), [0o700; 3]);
+
+    // As earlier versions left them.
+    workspace.ask("delete hers");
+    workspace.run("cluster down --dir pool");
+    folders.iter().for_each(|folder| open(folder));
+    workspace.run(up);
+    assert_eq!(folders.each_ref().map(|folder| mode(folder)), [0o700; 3]);
 }

@@ -7,6 +7,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,11 +30,16 @@ pub struct Embedded {
     database: Arc<Mutex<Database>>,
 }
 
+/// The store has every job's file and code.
+fn create_private(folder: &Path) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)
+}
+
 impl Embedded {
     /// Opens the store in `folder`, creating both if need be. Fails if another process keeps it open.
     pub fn open(folder: &Path) -> Result<Self, MetaStoreError> {
         let failed = |why: String| MetaStoreError(format!("cannot open {}: {why}", folder.display()));
-        fs::create_dir_all(folder).map_err(|error| failed(error.to_string()))?;
+        create_private(folder).map_err(|error| failed(error.to_string()))?;
         let lock = File::create(folder.join("lock")).map_err(|error| failed(error.to_string()))?;
         let started = std::time::Instant::now();
         while lock.try_lock().is_err() {
@@ -147,7 +153,7 @@ impl Database {
     }
 
     fn connect_or_start_afresh(&self) -> Result<Connection, Fault> {
-        fs::create_dir_all(&self.folder)?;
+        create_private(&self.folder)?;
         let why = match connect(&self.folder) {
             Err(Fault::Damaged(why)) => why,
             other => return other,

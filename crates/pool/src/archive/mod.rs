@@ -17,6 +17,7 @@
 
 mod check;
 mod claim;
+mod folder;
 mod index;
 mod restore;
 mod retire;
@@ -73,6 +74,8 @@ impl ArchiveError {
 #[derive(Clone)]
 pub(crate) struct Archive {
     objects: Arc<dyn ObjectStore>,
+    /// Unless it is on S3.
+    folder: Option<Arc<std::path::Path>>,
     locks: Arc<Mutex<BTreeMap<JobId, Weak<RwLock<()>>>>>,
 }
 
@@ -87,12 +90,14 @@ impl Archive {
         if place.contains("://") {
             return Err("give a folder, or s3://BUCKET/PREFIX".into());
         }
-        std::fs::create_dir_all(place)?;
-        Ok(Self::on(LocalFileSystem::new_with_prefix(place)?.with_fsync(true)))
+        let root = std::path::Path::new(place);
+        folder::open(root)?;
+        let objects = LocalFileSystem::new_with_prefix(root)?.with_fsync(true);
+        Ok(Self { folder: Some(root.into()), ..Self::on(objects) })
     }
 
     fn on(objects: impl ObjectStore) -> Self {
-        Self { objects: Arc::new(objects), locks: Arc::default() }
+        Self { objects: Arc::new(objects), folder: None, locks: Arc::default() }
     }
 
     /// This server changes a job's archive only while it holds this for writing. Other pools know nothing of it.
@@ -121,6 +126,10 @@ impl Archive {
     ) -> Result<Archived, ArchiveError> {
         let (job, saved) = (leader.job(id)?, leader.open(id, None).await?);
         let step = saved.manifest().step;
+        if let Some(root) = self.folder.clone() {
+            let id = id.clone();
+            let _ = tokio::task::spawn_blocking(move || folder::close_job(&root, id.as_str())).await;
+        }
         self.check_may_replace(leader, &job, &saved).await?;
         let named = files_of(&saved).await?;
         let mut copied = Copied::default();

@@ -19,7 +19,7 @@ mod settings;
 pub mod supervisor;
 
 pub use control::{ClusterLock, Running};
-pub use folder::{Folder, write_private};
+pub use folder::{Folder, create_private, write_private};
 pub(crate) use layout::require_program;
 pub use layout::{Layout, Lifetime, find_program};
 pub use session::{Session, connect};
