@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use serde_json::{Value, json};
+use trimtab_checkpoint::files::{File, Kind};
 
 use crate::support::{Background, Workspace, digests, wait_for, wait_until};
 
@@ -137,6 +138,10 @@ fn a_later_step_replaces_the_index_and_the_files_of_an_earlier_one() {
     let mut step = 0;
     for _ in 0..2 {
         step = pause_after(&workspace, "long", step + 3);
+        let leftover = File::new("long".parse().unwrap(), 1, 1, Kind::Shard, "of an interrupted copy".into());
+        fs::create_dir_all(workspace.path("archive/long/files")).unwrap();
+        fs::write(workspace.path(&format!("archive/long/files/{}", leftover.id())), leftover.bytes())
+            .unwrap();
         let count = workspace.ask("archive long")["files"].as_u64().unwrap() as usize;
         assert_eq!(files(&workspace, "archive/long/files").len(), count);
         assert_eq!(

@@ -25,6 +25,7 @@ mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3Builder;
@@ -114,7 +115,8 @@ impl Archive {
     pub(crate) async fn store(&self, leader: &Leader, id: &JobId) -> Result<Archived, ArchiveError> {
         let damaged = self.damaged_files(id, ReadRate::Unlimited).await?;
         let _writing = self.lock(id).write_owned().await;
-        self.update(leader, id, &damaged).await
+        // The job may be about to be deleted, and then no later update would remove any leftovers.
+        self.update(leader, id, &damaged, Duration::ZERO).await
     }
 
     /// Copies the files that the archive lacks, and those in `damaged`. It does not check the others.
@@ -123,6 +125,7 @@ impl Archive {
         leader: &Leader,
         id: &JobId,
         damaged: &BTreeSet<FileId>,
+        leftovers_stay: Duration,
     ) -> Result<Archived, ArchiveError> {
         let (job, saved) = (leader.job(id)?, leader.open(id, None).await?);
         let step = saved.manifest().step;
@@ -140,7 +143,7 @@ impl Archive {
             self.check_may_replace(leader, &job, &saved).await?;
             self.copy_missing(&saved, &named, &BTreeSet::new(), &mut copied).await?;
         }
-        let replaced = self.replaced_by(&saved, &named, &copied.lost).await?;
+        let replaced = self.replaced_by(&saved, &named, &copied.lost, leftovers_stay).await?;
         self.write_index(job.submission, saved.manifest_id(), &copied.lost).await?;
         // Now that the index leads to them, no other pool begins to remove them.
         self.copy_missing(&saved, &named, &BTreeSet::new(), &mut copied).await?;

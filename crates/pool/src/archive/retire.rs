@@ -3,8 +3,8 @@
 //! Invariants:
 //! - An index is replaced only by one that gives all that it gives. Any other stays, with its files.
 //! - Nothing is removed once another writer's index is the newest.
-//! - A file that no index leads to may be part of another pool's copy in progress, so it stays for a day. A writer that
-//!   takes longer finds it missing before it writes its index, and copies it again.
+//! - A file that no index leads to may be part of another pool's copy in progress, so it stays for a day unless a
+//!   client has asked for the update. Such a writer finds it missing before it writes its index, and copies it again.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
@@ -17,7 +17,7 @@ use trimtab_coordinator::{LeaderError, SavedStep};
 
 use super::{Archive, ArchiveError, Files, file_path, index_path, keeps};
 
-const LEFTOVERS_STAY: Duration = Duration::from_secs(24 * 3600);
+pub(super) const LEFTOVERS_STAY: Duration = Duration::from_secs(24 * 3600);
 
 impl Archive {
     /// What may be removed once `saved`, whose files are `named` and lack those that are `lost`, has its index. The
@@ -27,6 +27,7 @@ impl Archive {
         saved: &SavedStep,
         named: &Files,
         lost: &BTreeSet<FileId>,
+        leftovers_stay: Duration,
     ) -> Result<Vec<Path>, ArchiveError> {
         let (id, ours) = (&saved.manifest_id().job, saved.manifest());
         let (mut paths, mut replaced, mut staying) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
@@ -57,7 +58,7 @@ impl Archive {
         }
         for (file, object) in self.listing(id).await? {
             let age = SystemTime::from(object.last_modified).elapsed().unwrap_or_default();
-            let is_spent = replaced.contains(&file) || file.step < ours.step && age > LEFTOVERS_STAY;
+            let is_spent = replaced.contains(&file) || file.step < ours.step && age >= leftovers_stay;
             if is_spent && !named.contains_key(&file) && !staying.contains(&file) {
                 paths.push(file_path(&file));
             }

@@ -10,6 +10,7 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::FileId;
 use trimtab_coordinator::{JobView, Leader, Role};
 
+use super::retire::LEFTOVERS_STAY;
 use super::{Archive, ArchiveError, ReadRate};
 
 const PASS_EVERY: Duration = Duration::from_secs(2);
@@ -66,7 +67,7 @@ impl Archive {
             *archived = self.newest_step(leader, job).await?;
         }
         if *archived < due || damaged.is_some() {
-            match self.update(leader, &job.id, damaged.unwrap_or(&BTreeSet::new())).await {
+            match self.update(leader, &job.id, damaged.unwrap_or(&BTreeSet::new()), LEFTOVERS_STAY).await {
                 // Trying again is of no use until the job has caught up, and then a step is due anyway.
                 Err(ahead @ ArchiveError::Ahead { .. }) => {
                     tracing::warn!(job = %job.id, "not archived: {ahead}")
