@@ -1,7 +1,8 @@
 //! Putting a prepared data set on S3.
 //!
 //! The manifest goes last, so an interrupted upload leaves nothing that opens, and may simply be repeated. A data
-//! set that is there already is never replaced.
+//! set that is there already is never replaced, and nor is any other object: a prefix must be empty when it is claimed, and
+//! only the data set that has claimed it is written there.
 
 use std::fs::{self, File};
 use std::io::Read;
@@ -20,6 +21,8 @@ use crate::{DataError, Dataset};
 const PART_BYTES_MIN: u64 = 16 << 20;
 /// S3's limit.
 const PARTS_MAX: u64 = 10_000;
+/// Holds the digest of the one data set that may be written under a prefix. It is created first, and stays.
+const CLAIM_FILE: &str = ".trimtab-claim";
 
 /// A data set that is made on this machine's disk and then uploaded.
 pub(crate) struct Upload {
@@ -31,7 +34,7 @@ impl Upload {
     /// Fails at once if the bucket cannot be reached, and not after hours of tokenizing.
     pub fn start(url: &Path) -> Result<Self, DataError> {
         let (bucket, prefix) = Bucket::at(url, Bucket::FIRST_CONTACT_TIMEOUT)?;
-        bucket.list(&prefix)?;
+        check_is_free(&bucket, &prefix, url)?;
         // Not in /tmp, which is often in memory.
         let root = cache::root();
         let local = fs::create_dir_all(&root).and_then(|()| TempDir::with_prefix_in("upload-", &root));
@@ -52,6 +55,10 @@ impl Upload {
             _ => return Err(crate::writer::holds_another(&self.url)),
         }
         let (bucket, prefix) = Bucket::at(&self.url, TRANSFER_RETRY_TIMEOUT)?;
+        check_is_free(&bucket, &prefix, &self.url)?;
+        if !claim(&bucket, &prefix, local.digest().to_string())? {
+            return Err(crate::writer::holds_another(&self.url));
+        }
         for entry in fs::read_dir(self.folder()).map_err(DataError::io(self.folder()))? {
             let name =
                 entry.map_err(DataError::io(self.folder()))?.file_name().to_string_lossy().into_owned();
@@ -72,6 +79,31 @@ impl Upload {
         let uploaded = Some(open()?).filter(|data| data.digest() == local.digest());
         uploaded.ok_or_else(|| crate::writer::holds_another(&self.url))
     }
+}
+
+/// Fails if the prefix has objects that are no part of a data set, finished or not. Empty ones may stand for folders.
+fn check_is_free(bucket: &Bucket, prefix: &Key, url: &Path) -> Result<(), DataError> {
+    let objects = bucket.list(prefix)?;
+    let has = |name: &str| objects.iter().any(|object| object.location == prefix.clone().join(name));
+    if objects.iter().any(|object| object.size > 0) && !has(MANIFEST_FILE) && !has(CLAIM_FILE) {
+        return Err(DataError::bad_input(url, "is not empty; name a new prefix to write into"));
+    }
+    Ok(())
+}
+
+/// Whether the prefix now belongs to the data set with this `digest`.
+fn claim(bucket: &Bucket, prefix: &Key, digest: String) -> Result<bool, DataError> {
+    let key = prefix.clone().join(CLAIM_FILE);
+    let claim = bucket.request(&key, async move |store, key| {
+        match store.put_opts(&key, digest.clone().into(), PutMode::Create.into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) => {
+                let found = store.get(&key).await?.bytes().await?;
+                Ok(digest.into_bytes() == found)
+            }
+            answer => answer.map(|_| true),
+        }
+    });
+    bucket.wait(&key, claim)
 }
 
 fn put_file(bucket: &Bucket, key: &Key, path: &Path) -> Result<(), DataError> {
