@@ -75,3 +75,26 @@ fn a_job_that_must_start_again_says_which_step_it_lost() {
     let reason = workspace.ask("status dear")["reason"].as_str().unwrap().to_owned();
     assert!(reason.contains("data was lost: it had saved step 12"), "{reason}");
 }
+
+#[test]
+fn an_event_file_keeps_the_steps_whose_records_are_lost_and_goes_on_after_them() {
+    let workspace = Workspace::new();
+    workspace.run("run job.toml --dir run --hosts 2 --set steps=14");
+    let path = workspace.path(workspace.run("tensorboard small logs --dir run")[0]["path"].as_str().unwrap());
+    let whole = fs::read(&path).unwrap();
+    let disks = fs::read_dir(workspace.path("run/hosts")).unwrap().flatten();
+    let files = disks.flat_map(|disk| fs::read_dir(disk.path()).unwrap().flatten()).map(|file| file.path());
+    let is_of_steps_1_to_8 = |name: &str| name.contains(".000000008.") && name.ends_with(".records");
+    files
+        .filter(|file| is_of_steps_1_to_8(file.to_str().unwrap()))
+        .for_each(|file| fs::remove_file(file).unwrap());
+
+    // It was interrupted in the middle of a late step.
+    fs::write(&path, &whole[..whole.len() * 5 / 6]).unwrap();
+    for _ in 0..2 {
+        workspace.try_run("tensorboard small logs --dir run");
+        assert!(fs::read(&path).unwrap() == whole);
+    }
+    let anew = workspace.try_run("tensorboard small anew --dir run --json");
+    assert!(anew.stderr.contains("steps 1 to 8 are left out") && anew.records()[0]["steps"] == 6, "{anew:?}");
+}

@@ -1,19 +1,22 @@
 //! `trimtab tensorboard`: a job's saved steps as a TensorBoard event file.
 //!
-//! The file's name and bytes depend on the job's records alone, so running again rewrites the same file with
-//! more at its end, and never shows a step twice.
+//! The file's name and bytes depend on the job's records alone, so running again goes on after the file's last step, and
+//! never shows a step twice. No whole event is ever removed, since the pool may have lost its record.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{BufReader, Seek, SeekFrom, Write};
 use std::path::PathBuf;
 
 use anyhow::Context;
-use trimtab_pool::tensorboard;
+use trimtab_pool::api::{JobStatus, StepRecord, StepsQuery};
+use trimtab_pool::{Client, ClientError, tensorboard};
 
 use super::Target;
 use super::follow::Feed;
 use crate::launcher::failure::{BadInput, Outcome};
 use crate::output::Output;
+
+const PAGE_STEPS_MAX: u32 = 1024;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,24 +32,86 @@ pub struct Args {
 pub async fn run(args: Args, output: Output) -> Outcome {
     let (session, job) = args.target.find().await?;
     let path = args.out.join(tensorboard::file_path(&job));
-    let created = path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| File::create(&path));
+    let open = || {
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        let mut file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+        let written = tensorboard::written(BufReader::new(&file))?;
+        file.set_len(written.bytes)?;
+        file.seek(SeekFrom::Start(written.bytes))?;
+        if written.bytes == 0 {
+            file.write_all(&tensorboard::opening(&job))?;
+        }
+        std::io::Result::Ok((file, written))
+    };
     let cannot_write = || format!("cannot write {}", path.display());
-    let mut file = created.with_context(cannot_write).bad_input()?;
-    file.write_all(&tensorboard::opening(&job)).with_context(cannot_write)?;
+    let (mut file, written) = open().with_context(cannot_write).bad_input()?;
     output.note(format!(
         "Writing {}\nView it with: tensorboard --logdir {}",
         path.display(),
         args.out.display()
     ));
 
-    let follows = args.follow && !session.stopped;
-    let mut feed = Feed::new(&session.client, &job, 0, follows);
-    let mut encoder = tensorboard::Encoder::default();
-    let mut steps = 0;
-    while let Some(page) = feed.next().await? {
-        let events: Vec<u8> = page.steps.iter().flat_map(|record| encoder.step(record)).collect();
-        file.write_all(&events).with_context(cannot_write)?;
-        steps += page.steps.len();
+    let (mut encoder, mut steps) = (tensorboard::Encoder::default(), written.steps);
+    let mut append = |records: &[StepRecord]| -> Outcome {
+        let events = records.iter().map(|record| (record.step, encoder.step(record)));
+        let new =
+            Vec::from_iter(events.filter(|(step, _)| *step > written.last_step).map(|(_, event)| event));
+        steps += new.len() as u64;
+        Ok(file.write_all(&new.concat()).with_context(cannot_write)?)
+    };
+    // The speed of a step is measured from the one before it.
+    let (mut after, mut limit) = (written.last_step.saturating_sub(1), PAGE_STEPS_MAX);
+    while after < job.saved_step {
+        match records_after(&session.client, &job, after, limit).await? {
+            Some(records) => {
+                append(&records)?;
+                (after, limit) =
+                    (records.last().map_or(job.saved_step, |it| it.step), PAGE_STEPS_MAX.min(2 * limit));
+            }
+            None if limit > 1 => limit /= 2,
+            None => {
+                let first = after.max(written.last_step) + 1;
+                after = last_lost_step(&session.client, &job, after + 1).await?;
+                if first <= after {
+                    output.note(format_args!(
+                        "warning: steps {first} to {after} are left out, because records were lost"
+                    ));
+                }
+            }
+        }
     }
-    output.result(&serde_json::json!({ "path": path, "steps": steps }), format!("Wrote {steps} steps."))
+    if args.follow && !session.stopped {
+        let mut feed = Feed::new(&session.client, &job, after, true);
+        while let Some(page) = feed.next().await? {
+            append(&page.steps)?;
+        }
+    }
+    output
+        .result(&serde_json::json!({ "path": path, "steps": steps }), format!("The file has {steps} steps."))
+}
+
+/// `None` if one of them is lost.
+async fn records_after(
+    client: &Client,
+    job: &JobStatus,
+    after: u64,
+    limit: u32,
+) -> Outcome<Option<Vec<StepRecord>>> {
+    match client.steps(&job.id, StepsQuery { after: Some(after), limit: Some(limit), wait_ms: None }).await {
+        Err(ClientError::Refused { status: 410, .. }) => Ok(None),
+        page => Ok(Some(page?.steps)),
+    }
+}
+
+/// The end of the gap in which the record of step `lost` lies. It may take two gaps that are close together for one.
+async fn last_lost_step(client: &Client, job: &JobStatus, mut lost: u64) -> Outcome<u64> {
+    let (mut readable, mut stride) = (job.saved_step + 1, 1);
+    while lost + 1 < readable {
+        let step = lost + stride.min((readable - lost) / 2);
+        match records_after(client, job, step - 1, 1).await? {
+            Some(_) => readable = step,
+            None => (lost, stride) = (step, 2 * stride),
+        }
+    }
+    Ok(lost)
 }
