@@ -132,3 +132,30 @@ fn a_fork_that_cannot_be_made_is_refused_and_writes_nothing() {
     assert_eq!(workspace.run("fork hers --no-wait")[0]["user"], "eve");
     assert_eq!(workspace.run("fork hers --no-wait --dir pool")[0]["state"], "done");
 }
+
+#[test]
+fn a_fork_is_submitted_again_with_its_data_elsewhere_after_its_parent_is_deleted() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("submit job.toml --dir pool --id parent --set steps=2");
+    workspace.ask("fork parent --id longer --no-wait --set steps=1000000 --set tokens_per_step=512");
+    workspace.ask("pause longer");
+    workspace.ask("delete parent");
+    fs::write(workspace.path("fork.toml"), workspace.ask("status longer")["job_file"].as_str().unwrap())
+        .unwrap();
+    fs::rename(workspace.path("data"), workspace.path("moved")).unwrap();
+
+    let submit = "submit fork.toml --no-wait --set data.path=moved";
+    for (arguments, words) in [
+        ("", "`trimtab fork parent --step 2`"),
+        ("--id new", "`trimtab fork parent --step 2`"),
+        ("--id longer --set fork.step=3", "belongs to another job"),
+        ("--id longer --set optimizer.lr=1", "belongs to another job"),
+    ] {
+        let refused = workspace.try_run(&format!("{submit} {arguments} --dir pool"));
+        assert!(refused.status == Some(2) && refused.stderr.contains(words), "{arguments}: {refused:?}");
+    }
+    assert_eq!(workspace.ask(&format!("{submit} --id longer --set priority=3"))["priority"], 3);
+    workspace.ask("resume longer");
+    workspace.saves_on("longer", 2);
+}

@@ -30,11 +30,17 @@ pub(super) fn admit(
     server: &Server,
     leader: &Leader,
     caller: &User,
-    Submission { job_file, code, probe, .. }: Submission,
+    Submission { id, job_file, code, probe }: Submission,
     speeds: MachineSpeeds,
 ) -> Result<(Job, Estimate), ApiError> {
     check_may_submit(server, caller)?;
-    let mut spec = JobSpec::parse(&job_file, &[]).map_err(ApiError::invalid)?;
+    // `Leader::submit` checks that a job with this id is the same job, and lets no submission create a fork.
+    let exists = id.and_then(|id| id.parse().ok()).is_some_and(|id| !leader.is_unused(&id));
+    let mut spec = JobSpec::parse_resubmitted(&job_file, &[])?;
+    if spec.fork.is_some() && !exists {
+        leader.check_informed()?;
+        spec = spec.refuse_fork()?;
+    }
     spec.attach(code.as_ref(), probe).map_err(ApiError::invalid)?;
     let upload = code.map(|code| Upload { code, is_trusted: caller.role == Role::Admin });
     spec.hosts.get_or_insert(trainers(leader).len().min(DEFAULT_HOSTS_MAX).max(spec.min_hosts()));

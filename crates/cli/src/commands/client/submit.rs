@@ -1,11 +1,11 @@
 //! `trimtab submit`, and the job file arguments that `trimtab run` shares.
 
 use std::num::NonZeroU32;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use indicatif::{HumanBytes, HumanCount};
 use trimtab_engine_torch::sandbox::{Contents, Environment, Isolation, Limits, Sandbox};
-use trimtab_job::JobSpec;
+use trimtab_job::{JobError, JobSpec};
 use trimtab_model::torch::Code;
 use trimtab_pool::api::{Estimate, JobStatus, SpeedsQuery, Submission};
 
@@ -34,9 +34,17 @@ impl JobFile {
     /// Also returns the code that `model.code` names. Its model is built with the one of `pythons` that the job names,
     /// or else with `python3`.
     pub fn read(&self, pythons: &[NamedPython]) -> Outcome<(JobSpec, Option<Code>)> {
+        self.read_with(JobSpec::read, pythons)
+    }
+
+    fn read_with(
+        &self,
+        read: fn(&Path, &[String]) -> Result<JobSpec, JobError>,
+        pythons: &[NamedPython],
+    ) -> Outcome<(JobSpec, Option<Code>)> {
         let hosts = self.hosts.map(|hosts| format!("hosts={hosts}"));
         let sets: Vec<String> = self.sets.iter().cloned().chain(hosts).collect();
-        let mut spec = JobSpec::read(&self.path, &sets).bad_input()?;
+        let mut spec = read(&self.path, &sets).bad_input()?;
         let code = spec.pack_code().bad_input()?;
         if let Some(code) = &code {
             probe_own_model(&mut spec, code, pythons)?;
@@ -105,7 +113,8 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
-    let (mut spec, code) = args.job.read(&[])?;
+    let read = if args.id.is_some() { JobSpec::read_resubmitted } else { JobSpec::read };
+    let (mut spec, code) = args.job.read_with(read, &[])?;
     for (key, path) in spec.paths_mut() {
         // A folder that is not on this machine is left for the server to find under its data roots.
         if path.exists() {
