@@ -496,6 +496,10 @@ pub struct DeleteQuery {
     #[serde(default)]
     #[param(required = false)]
     pub force: bool,
+    /// Answer only once the present hosts have removed the job's files, or after 20 s.
+    #[serde(default)]
+    #[param(required = false)]
+    pub wait: bool,
     /// With a ticket, the answer is 202 while the job is being archived, as for any long task. Without one it is 503.
     #[param(max_length = 64)]
     pub ticket: Option<String>,

@@ -196,3 +196,12 @@ fn a_folder_saved_with_other_arithmetic_is_refused() {
     let refused = workspace.try_run("run job.toml --dir run --hosts 2");
     assert!(refused.status == Some(2) && refused.stderr.contains("arithmetic version 1"), "{refused:?}");
 }
+
+#[test]
+fn deleting_a_job_in_a_stopped_folder_frees_its_space() {
+    let workspace = Workspace::new();
+    workspace.run("run job.toml --dir run --hosts 2");
+    workspace.run("delete small --dir run");
+    let files = walkdir::WalkDir::new(workspace.path("run/hosts")).into_iter().flatten();
+    assert_eq!(files.filter(|file| file.path().extension().is_some_and(|it| it == "shard")).count(), 0);
+}

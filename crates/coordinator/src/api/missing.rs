@@ -1,11 +1,15 @@
-//! The files that a job's saved steps lack, so that they can be put back from elsewhere.
+//! Which of a job's files the disks lack: those to be put back from elsewhere, and those of a deleted job.
+
+use std::time::Duration;
 
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::{File, FileId};
+use trimtab_checkpoint::files::{File, FileId, Kind};
 
 use crate::api::leader::{Leader, LeaderError, no_such_job};
 use crate::jobs::restore::read_manifest;
 use crate::term::{Event, Pin};
+
+const REMOVAL_POLL: Duration = Duration::from_millis(200);
 
 /// While this lives, the job's saved step stays on the disks.
 pub struct Missing {
@@ -44,6 +48,14 @@ impl Leader {
         files.sort();
         files.dedup();
         Ok(Missing { files, are_lost: inventory.hosts.len() >= inventory.pool_size, _pin })
+    }
+
+    /// Returns once no present host has any file of a deleted job but its submission.
+    pub async fn await_removal(&self, id: &JobId) {
+        while self.term.inventory(Some(id)).await.files(id).any(|file| file.kind != Kind::Submission) {
+            self.term.repair.notify_one();
+            tokio::time::sleep(REMOVAL_POLL).await;
+        }
     }
 
     /// Stores a file that was missing, and lets its job try again.

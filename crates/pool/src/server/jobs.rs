@@ -1,5 +1,7 @@
 //! The routes that queue and control jobs.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -21,6 +23,8 @@ use crate::client::fresh_job_id;
 
 /// Protects the metadata store and the scheduler from a runaway script.
 const LIVE_JOBS_PER_USER_MAX: usize = 2000;
+/// Less than a client waits for an answer.
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl From<&JobView> for JobStatus {
     fn from(view: &JobView) -> Self {
@@ -202,5 +206,8 @@ pub(super) async fn delete(
     }
     leader.set_desired_state(&id, DesiredState::Delete).await?;
     tracing::info!(by = caller.user, job = %id, "deleted");
+    if query.wait {
+        let _ = tokio::time::timeout(REMOVAL_TIMEOUT, leader.await_removal(&id)).await;
+    }
     Ok(StatusCode::NO_CONTENT)
 }

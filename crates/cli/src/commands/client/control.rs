@@ -34,7 +34,8 @@ pub struct DeleteArgs {
 
 pub async fn delete(DeleteArgs { target, force }: DeleteArgs, output: Output) -> Outcome {
     let (session, JobStatus { id, .. }) = target.find().await?;
-    session.client.delete(&id, DeleteQuery { force, ticket: None }).await?;
+    // A cluster that runs only for this command would stop before it has removed anything.
+    session.client.delete(&id, DeleteQuery { force, wait: session.stopped, ticket: None }).await?;
     output.result(
         &json!({ "id": id, "deleted": true }),
         format_args!("{id} is deleted; hosts free its space shortly"),
