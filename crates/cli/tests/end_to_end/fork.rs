@@ -2,9 +2,10 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{Workspace, digests, is_alive, wait_until};
+use crate::support::{Workspace, digests, is_alive, signal, wait_until};
 
 /// Enough drops for the hosts to keep drop logs of their own.
 const KEPT: &str = "--set save.keep_every=3 --set balance.capacity_factor=0.8";
@@ -158,4 +159,22 @@ fn a_fork_is_submitted_again_with_its_data_elsewhere_after_its_parent_is_deleted
     assert_eq!(workspace.ask(&format!("{submit} --id longer --set priority=3"))["priority"], 3);
     workspace.ask("resume longer");
     workspace.saves_on("longer", 2);
+}
+
+#[test]
+fn a_forks_own_command_finds_it_after_the_parent_has_trained_on() {
+    let workspace = Workspace::new();
+    let train_past = |step: u64| {
+        let (mut run, mut records) = workspace.start("run job.toml --dir run --hosts 2 --set steps=1000000");
+        records.nth(step as usize).unwrap();
+        signal(run.0.id(), Signal::INT);
+        run.0.wait().unwrap();
+    };
+    let fork = "fork small --dir run --set optimizer.lr=0.001 --no-wait";
+    train_past(0);
+    let first = workspace.run(fork).remove(0);
+    workspace.run(&format!("pause {} --dir run", first["id"].as_str().unwrap()));
+    train_past(first["parent"]["step"].as_u64().unwrap());
+    assert_eq!(workspace.run(fork)[0]["id"], first["id"]);
+    assert_ne!(workspace.run(&fork.replace("0.001", "0.002"))[0]["parent"], first["parent"]);
 }

@@ -43,12 +43,22 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     let folder = pool.dir.as_deref().map(Folder::at).transpose()?;
     let run_folder = folder.filter(|folder| session.stopped && folder.job().exists());
 
-    let step = args.step.unwrap_or(parent.saved_step);
-    let repeatable_id = || {
+    let repeatable_id = |step: u64| {
         let request = format!("{} {step} {:?}", parent.id, args.sets);
         format!("fork-{:.10}", blake3::hash(request.as_bytes()).to_hex())
     };
-    let id = args.id.or_else(|| run_folder.is_some().then(repeatable_id));
+    let mut id = args.id;
+    if id.is_none() && run_folder.is_some() {
+        // The parent may have trained on since this command made its fork.
+        let unfinished = |entry: &QueueEntry| match entry {
+            QueueEntry::Confirmed(job) if !job.state.has_ended() => {
+                job.parent.as_ref().map(|it| it.step).filter(|&step| repeatable_id(step) == job.id)
+            }
+            _ => None,
+        };
+        let step = args.step.or(session.client.queue().await?.iter().rev().find_map(unfinished));
+        id = Some(repeatable_id(step.unwrap_or(parent.saved_step)));
+    }
     let set = args.sets.into_iter().chain(args.hosts.map(|hosts| format!("hosts={hosts}"))).collect();
     let fork = session.client.fork(&parent.id, ForkRequest { id, step: args.step, set }).await?;
     if session.stopped {
