@@ -106,7 +106,8 @@ async fn recent_figures(
     let first = view.saved_step.saturating_sub(count as u64) + 1;
     let records = timeout(RECENT_TIMEOUT, read_steps(leader, view, first, count)).await;
     let records = records.map_err(|_| ApiError::unavailable("the hosts are slow to answer"))??;
-    Ok(summarize(&records).inspect(|recent| server.recent.insert(view, recent)))
+    let forked_at = view.submission.job.spec.fork.as_ref().map_or(0, |fork| fork.step);
+    Ok(summarize(&records, forked_at).inspect(|recent| server.recent.insert(view, recent)))
 }
 
 /// Waits for the first repair pass, because a new leader knows nothing about any job's copies until then.

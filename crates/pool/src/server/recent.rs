@@ -42,8 +42,8 @@ impl RecentCache {
     }
 }
 
-/// `None` if there are no records.
-pub(super) fn summarize(records: &[StepRecord]) -> Option<Recent> {
+/// `None` if there are no records. Those up to step `forked_at` say nothing of this job's speed.
+pub(super) fn summarize(records: &[StepRecord], forked_at: u64) -> Option<Recent> {
     let (first, last) = (records.first()?, records.last()?);
     let dropped = records.iter().map(StepRecord::dropped).sum();
     let assignments: u64 = records.iter().map(StepRecord::assignments).sum();
@@ -65,7 +65,9 @@ pub(super) fn summarize(records: &[StepRecord]) -> Option<Recent> {
         to_step: last.step,
         loss: last.loss,
         heldout_loss: records.iter().rev().find_map(|record| record.heldout_loss),
-        tokens_per_second: median_step_seconds(records).map(|seconds| last.tokens as f64 / seconds),
+        tokens_per_second: median_speed(
+            &records[records.partition_point(|record| record.step <= forked_at)..],
+        ),
         busiest_host: layers
             .clone()
             .map(|layer| busiest_host(of_layer(layer).map(|layer| &layer.host_load)))
@@ -89,11 +91,12 @@ fn share(part: u64, whole: u64) -> f64 {
 }
 
 /// The median leaves out pauses and recoveries.
-fn median_step_seconds(records: &[StepRecord]) -> Option<f64> {
-    let mut gaps: Vec<f64> =
-        records.windows(2).map(|pair| pair[1].finished_at() - pair[0].finished_at()).collect();
-    gaps.sort_by(f64::total_cmp);
-    gaps.get(gaps.len() / 2).copied().filter(|&seconds| seconds > 0.0)
+fn median_speed(records: &[StepRecord]) -> Option<f64> {
+    let seconds_per_token =
+        |pair: &[StepRecord]| (pair[1].finished_at() - pair[0].finished_at()) / pair[1].tokens as f64;
+    let mut paces: Vec<f64> = records.windows(2).map(seconds_per_token).collect();
+    paces.sort_by(f64::total_cmp);
+    paces.get(paces.len() / 2).filter(|&&seconds| seconds > 0.0).map(|seconds| seconds.recip())
 }
 
 /// The most that any host's summed load is above the summed means of the steps that it took part in.
@@ -136,9 +139,22 @@ mod tests {
     fn a_host_is_measured_against_the_steps_that_it_took_part_in() {
         let records =
             [record(1, 0, &[("a", 100), ("b", 100)]), record(2, 20, &[("a", 45), ("b", 45), ("c", 90)])];
-        let recent = summarize(&records).unwrap();
+        let recent = summarize(&records, 0).unwrap();
         assert_eq!((recent.busiest_host, recent.tokens_per_second), (1.5, Some(50.0)));
         assert_eq!(recent.dropped_share_by_layer, [0.05]);
         assert_eq!(Vec::from_iter(recent.dropped_share_by_source.into_values()), [0.0, 0.2]);
+    }
+
+    #[test]
+    fn a_forks_speed_is_that_of_its_own_steps() {
+        let parents = (1..=9).map(|step| record(step, 0, &[]));
+        let own = (10..=12).map(|step| StepRecord {
+            tokens: 1600,
+            saved_at: step as f64 * 25.0,
+            ..record(step, 0, &[])
+        });
+        let records = Vec::from_iter(parents.chain(own));
+        assert_eq!(summarize(&records, 9).unwrap().tokens_per_second, Some(64.0));
+        assert_eq!(summarize(&records[..10], 9).unwrap().tokens_per_second, None);
     }
 }
