@@ -14,6 +14,7 @@ from s3_server import free_port, is_listening
 from wandb.proto.wandb_internal_pb2 import Record
 
 import trimtab
+from trimtab.tracking import to_mlflow
 
 ROOT = Path(__file__).parents[2]
 TIMEOUT_S = 240
@@ -31,7 +32,7 @@ def submit(tmp_path_factory):
         "eval": {"every": 4, "tokens": 256},
     }
     with trimtab.Cluster(folder / "cluster", hosts=2) as cluster:
-        yield lambda **keys: cluster.submit(job | keys)
+        yield lambda id=None, **keys: cluster.submit(job | keys, id=id)
 
 
 @pytest.fixture
@@ -102,6 +103,15 @@ def test_mlflow_shows_a_running_job_and_each_step_once_after_the_tracker_restart
         (metric.step, metric.value) for metric in client.get_metric_history(run.info.run_id, "loss/train")
     ]
     assert sorted(logged) == list(job.steps().loss.items()) and run.info.status == "KILLED"
+
+
+def test_mlflow_goes_on_after_the_job_was_submitted_again_with_another_priority(submit, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("MLFLOW_DISABLE_TELEMETRY", "true")
+    store = f"sqlite:///{tmp_path}/mlflow.db"
+    runs = {to_mlflow(submit(id="changed", steps=2, priority=it).wait(), tracking_uri=store) for it in (0, 3)}
+    (run,) = map(MlflowClient(store).get_run, runs)
+    assert (run.data.params["priority"], run.data.tags["trimtab.now.priority"]) == ("0", "3")
 
 
 def test_wandb_gets_every_step_and_the_job_file(submit, start, tmp_path):

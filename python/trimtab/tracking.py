@@ -23,6 +23,8 @@ from .job import Job
 from .pool import Pool
 
 _MLFLOW_KEY_TAG = "trimtab.job"
+# MLflow never lets a parameter change, so the present value of a key such as `hosts` goes into a tag.
+_MLFLOW_CHANGED_TAG = "trimtab.now."
 _MLFLOW_ENDINGS = {"done": "FINISHED", "failed": "FAILED", "cancelled": "KILLED"}
 # Every step has it, so its newest step is the run's.
 _PROGRESS_METRIC = "loss/train"
@@ -47,7 +49,7 @@ def to_wandb(job: Job, **init: Any) -> str:
 def to_mlflow(job: Job, experiment: str = "trimtab", tracking_uri: str | None = None) -> str:
     """Logs a job to MLflow until it ends, and returns the run's id. The server is `MLFLOW_TRACKING_URI` by default."""
     from mlflow import MlflowClient
-    from mlflow.entities import Metric, Param
+    from mlflow.entities import Metric, Param, RunTag
 
     key, name, config = _describe(job)
     client = MlflowClient(tracking_uri)
@@ -61,7 +63,14 @@ def to_mlflow(job: Job, experiment: str = "trimtab", tracking_uri: str | None = 
     )
     run_id = str(run.info.run_id)
     client.update_run(run_id, status="RUNNING")
-    client.log_batch(run_id, params=[Param(key, str(value)) for key, value in _flatten(config)])
+    params, tags = [], []
+    for name, value in _flatten(config):
+        tag = _MLFLOW_CHANGED_TAG + name
+        if name not in run.data.params:
+            params.append(Param(name, str(value)))
+        elif run.data.tags.get(tag, run.data.params[name]) != str(value):
+            tags.append(RunTag(tag, str(value)))
+    client.log_batch(run_id, params=params, tags=tags)
 
     # The last step is sent again, in case only a part of it arrived. MLflow ignores exact repeats.
     logged = (metric.step for metric in client.get_metric_history(run_id, _PROGRESS_METRIC))
