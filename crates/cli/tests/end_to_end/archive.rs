@@ -36,8 +36,8 @@ fn on_hosts(workspace: &Workspace, start: &str, end: &str) -> Vec<PathBuf> {
 /// Makes whoever opens the file wait, by a lease, until the result is dropped or the kernel's 45 s have passed. The
 /// iterator has an item once somebody has tried.
 fn hold_up_readers(workspace: &Workspace, file: &Path) -> (Background, impl Iterator<Item = String> + use<>) {
-    const SCRIPT: &str = r#"$| = 1; $SIG{IO} = sub { print "opened\n" }; open(my $file, "<", $ARGV[0]) or die;
-        select(undef, undef, undef, 0.05) until fcntl($file, 1024, 1); print "held\n"; sleep 1 for 1..240"#;
+    const SCRIPT: &str = r#"$| = 1; alarm 240; $SIG{IO} = sub { print "opened\n" }; open(my $file, "<", $ARGV[0]) or die;
+        select(undef, undef, undef, 0.05) until fcntl($file, 1024, 1); print "held\n"; sleep 1 while 1"#;
     let mut child =
         workspace.command("perl", "-e").arg(SCRIPT).arg(file).stdout(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map_while(Result::ok);
@@ -88,11 +88,11 @@ fn a_pool_that_is_behind_the_archive_or_keeps_fewer_steps_leaves_it_alone() {
     let workspace = Workspace::new();
     // The two pools train the same job, and only the second keeps steps.
     workspace.run("cluster up --dir pool --hosts 2");
-    workspace.ask(&format!("submit job.toml --id twin --no-wait {ENDLESS}"));
+    workspace.ask("submit job.toml --id twin --no-wait --set steps=20000");
     let behind = pause_after(&workspace, "twin", 5);
     workspace.run("cluster up --dir ahead --hosts 3 --archive archive");
     workspace
-        .run(&format!("submit job.toml --id twin --no-wait {ENDLESS} --set save.keep_every=4 --dir ahead"));
+        .run("submit job.toml --id twin --no-wait --set steps=20000 --set save.keep_every=4 --dir ahead");
     wait_until("a later step", || {
         workspace.run("status twin --dir ahead")[0]["saved_step"].as_u64() > Some(behind)
     });
