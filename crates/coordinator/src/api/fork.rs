@@ -28,6 +28,7 @@ use crate::api::import::too_few;
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::SavedStep;
 use crate::api::view::JobView;
+use crate::jobs::records;
 use crate::record::Submission;
 use crate::repair::whole_forms::replay_on_holders;
 
@@ -81,6 +82,8 @@ impl Fork {
             check_present(&leader, &id, &point).await?;
             return leader.submit(&id, user, job).await;
         };
+        let job = Arc::new(job);
+        records::check_room(&leader.term, &id, &Submission::new(user, job.clone(), 0.0))?;
         leader.check_no_leftovers_after(&id, point.step).await?;
         let _importing = leader.begin_import(&id).await?;
         // The repairer adds any further copies that the fork asks for.
@@ -90,7 +93,7 @@ impl Fork {
         let file = manifest.to_file(id.clone(), 0);
         leader.import_file(&file, copies).await?;
 
-        let submission = Submission::new(user, Arc::new(job), (leader.term.config.platform.unix_time_s)());
+        let submission = Submission::new(user, job, (leader.term.config.platform.unix_time_s)());
         leader.import(submission, file.id(), &manifest, &lost, copies).await.map_err(|error| match error {
             // That was most likely a repeat of this request, which the next attempt finds out.
             LeaderError::Conflict(taken) => LeaderError::Unavailable(taken),

@@ -9,14 +9,14 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::StepRecord;
 use trimtab_protocol::{self as protocol, CommitAck, Fault};
 
-use crate::health;
 use crate::jobs::blame::{Suspicion, Verdict};
 use crate::jobs::generation::{Ending, Generation};
 use crate::jobs::hung_data::Occasion;
 use crate::jobs::recoveries::push_bounded;
-use crate::jobs::{blame, full_disks, own_code, recoveries};
+use crate::jobs::{blame, full_disks, own_code, recoveries, suitability};
 use crate::record::Recovery;
 use crate::term::{Duty, Interruption, JobEntry, Live, Order, State};
+use crate::{cause, health};
 
 /// A job is called stalled once this many generations in a row have failed without saving a step.
 const STALLED_AFTER_GENERATIONS: u32 = 3;
@@ -99,7 +99,8 @@ impl State {
         self.interrupt(job, outcome, began_at);
     }
 
-    fn interrupt(&mut self, job: &JobId, (cause, is_fatal): Outcome, began_at: Instant) {
+    fn interrupt(&mut self, job: &JobId, (mut cause, is_fatal): Outcome, began_at: Instant) {
+        cause::shorten(&mut cause, cause::BYTES_MAX);
         tracing::warn!(%job, "the generation ended: {cause}");
         let live = &mut self.job(job).live;
         live.failures += 1;
@@ -152,10 +153,10 @@ impl State {
     /// Like [`Self::judge`], for the faults that a job's own code can cause. `None` if there are none.
     fn judge_own_code(&mut self, id: &JobId, faults: &[(HostId, Fault)]) -> Option<Outcome> {
         let JobEntry { record, live } = &self.jobs[id];
-        let usable = self.trainers().into_iter().filter(|host| !live.unsuitable.contains_key(host));
+        let can_spare_a_host = suitability::hosts_to_spare(self, id, |_| true) > Some(0);
         let (job, mut strikes) = (&record.submission.job, live.strikes.clone());
-        let judgement = own_code::judge(faults, usable.count() > job.min_hosts(), &mut strikes)
-            .filter(|_| job.runs_code())?;
+        let judgement =
+            own_code::judge(faults, can_spare_a_host, &mut strikes).filter(|_| job.runs_code())?;
         for (host, why) in judgement.unsuitable {
             if let Some(number) = self.session(&host).map(|session| session.number) {
                 self.job(id).live.unsuitable.insert(host, (number, why));
