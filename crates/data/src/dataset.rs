@@ -84,7 +84,11 @@ impl Dataset {
 
     /// Like [`Self::open_with`]. While the S3 server is down, the cache answers if `known` is this path, with the digest that
     /// it had before. The server is asked first, so that data which has changed is still noticed.
-    pub fn open_again(path: &Path, opener: Opener, known: Option<(&Path, blake3::Hash)>) -> Result<Self, DataError> {
+    pub fn open_again(
+        path: &Path,
+        opener: Opener,
+        known: Option<(&Path, blake3::Hash)>,
+    ) -> Result<Self, DataError> {
         Self::open_with(path, opener.clone()).or_else(|error| {
             let known = known.filter(|(before, _)| error.is_outage() && *before == path);
             let cached = known.and_then(|(_, digest)| S3Dataset::open_cached(path, digest));

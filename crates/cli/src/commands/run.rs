@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
-use trimtab_data::Dataset;
+use trimtab_data::{Dataset, Opener};
 use trimtab_job::{Change, Job, JobSpec, Upload};
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_pool::Client;
@@ -135,7 +135,7 @@ fn load(file: &JobFile, cluster: &LocalSettings, dir: Option<&Path>) -> Outcome<
     }
     let earlier = recorded(&Folder::at(dir.unwrap_or(&default_folder(&spec.name)))?);
     let known = earlier.as_ref().map(|earlier| earlier.job.known_data());
-    let data = Dataset::open_again(&spec.data.path, known).map_err(data_failure)?;
+    let data = Dataset::open_again(&spec.data.path, Opener::default(), known).map_err(data_failure)?;
     let job = Job { upload, ..Job::bind(spec, &data).bad_input()? };
     // Hosts check what they read, but then a changed file would fail the job halfway through.
     data.verify_before_training().map_err(data_failure)?;

@@ -148,6 +148,7 @@ async fn serve(args: Args) -> Outcome {
 async fn open_store(args: &Args) -> Outcome<(Arc<dyn MetaStore>, Option<Arc<Identity>>)> {
     match &args.store {
         Store::Embedded => {
+            args.daemon.close_folder();
             let identity = args.daemon.claim_folder(Owner::Store)?;
             identity.unseal_if_replaced(Embedded::FILE)?;
             let store = Embedded::open(&args.daemon.dir)?;

@@ -5,16 +5,18 @@
 //! - The fork's record is created only once each of its files has its copies. Until then the files are those of an
 //!   import, and are swept away if it is interrupted.
 //! - A request may be repeated, even after the parent has saved more steps, and makes one fork.
+//! - History that the parent has lost is lost to the fork too. Its manifest names a file that no host has.
 //!
 //! The hosts that hold the parent's files link them under the fork's id, or replay its gradient log, so no
 //! state passes through the server.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::saved::fork::{Names, Share, inherit};
 use trimtab_checkpoint::saved::{Manifest, history};
 use trimtab_history::sealed;
@@ -22,6 +24,7 @@ use trimtab_job::{ForkPoint, Job};
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::replay::encode_job;
 
+use crate::api::import::too_few;
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::SavedStep;
 use crate::api::view::JobView;
@@ -76,23 +79,22 @@ impl Fork {
         assert_eq!(job.spec.fork.as_ref(), Some(&self.point));
         let Self { leader, id, point, parent, step } = self;
         let Some(saved) = step else {
-            check_present(&leader, &id, point.step).await?;
+            check_present(&leader, &id, &point).await?;
             return leader.submit(&id, user, job).await;
         };
         let job = Arc::new(job);
         records::check_room(&leader.term, &id, &Submission::new(user, job.clone(), 0.0))?;
+        leader.check_no_leftovers_after(&id, point.step).await?;
         let _importing = leader.begin_import(&id).await?;
         // The repairer adds any further copies that the fork asks for.
         let copies = job.spec.save.copies.min(parent.spec.save.copies);
         let copier = Copier { saved: &saved, names: Names { job: &id, step: saved.manifest().step }, copies };
-        let manifest = copier.copy_step(&job).await?;
+        let (manifest, lost) = copier.copy_step(&job).await?;
         let file = manifest.to_file(id.clone(), 0);
         leader.import_file(&file, copies).await?;
 
-        // A later leader may have swept the files away.
-        leader.confirm().await?;
         let submission = Submission::new(user, job, (leader.term.config.platform.unix_time_s)());
-        leader.import(submission, file.id(), &manifest).await.map_err(|error| match error {
+        leader.import(submission, file.id(), &manifest, &lost, copies).await.map_err(|error| match error {
             // That was most likely a repeat of this request, which the next attempt finds out.
             LeaderError::Conflict(taken) => LeaderError::Unavailable(taken),
             other => other,
@@ -102,13 +104,21 @@ impl Fork {
 
 /// If the store has lost the sweep's fence, a deposed leader may have written a fork's record after its files were swept
 /// away. That fork is never confirmed.
-async fn check_present(leader: &Leader, id: &JobId, forked_at: u64) -> Result<(), LeaderError> {
+async fn check_present(leader: &Leader, id: &JobId, point: &ForkPoint) -> Result<(), LeaderError> {
+    let forked_at = point.step;
     if leader.job(id)?.saved_step > forked_at {
         return Ok(());
     }
     let saved = leader.open(id, None).await?;
-    let mut files = saved.manifest().files();
-    let missing = files.find(|file| saved.inventory.sources(file).is_empty());
+    let is_missing = |file: &&FileId| saved.inventory.sources(file).is_empty();
+    let mut missing = saved.manifest().files().find(is_missing);
+    // The state comes first among the files, so only history is missing.
+    if missing.is_some_and(|file| saved.is_lost_history(file))
+        && let Ok(parent) = point.job.parse()
+    {
+        let parent = leader.open(&parent, None).await?;
+        missing.take_if(|_| parent.manifest().history_files().any(|file| parent.is_lost_history(file)));
+    }
     missing.map_or(Ok(()), |file| Err(saved.missing(file, &format!("part of step {forked_at} of job {id}"))))
 }
 
@@ -119,13 +129,13 @@ struct Copier<'a> {
 }
 
 impl Copier<'_> {
-    /// Stores every file that the fork's first manifest names, and returns that manifest.
-    async fn copy_step(&self, job: &Job) -> Result<Manifest, LeaderError> {
+    /// Stores every file that the fork's first manifest names. Returns that manifest, and those of its files that are lost.
+    async fn copy_step(&self, job: &Job) -> Result<(Manifest, BTreeSet<FileId>), LeaderError> {
         let step = self.saved.manifest();
         let (manifest, shares) = inherit(step, self.saved.newest.as_deref().unwrap_or(step));
         // The fork may have another optimizer, under which its parent's log would not replay.
         let mut manifest = manifest.with_whole_forms(self.saved.manifest_id(), |_| true);
-        let mut links = Vec::new();
+        let (mut links, mut lost) = (Vec::new(), BTreeSet::new());
         let mut rename = |file: &mut FileId| {
             let new = self.names.rename(file);
             links.push((std::mem::replace(file, new.clone()), new));
@@ -134,16 +144,27 @@ impl Copier<'_> {
         manifest.shards.iter_mut().for_each(|shard| rename(&mut shard.file));
         let files: Vec<&mut FileId> = manifest.history_files_mut().collect();
         for (file, share) in files.into_iter().zip(shares) {
-            if share == Share::Whole {
+            // A copy that is marked as damaged may still be readable.
+            let is_lost = self.saved.is_lost_history(file);
+            if is_lost && self.saved.file(file).await.is_err() {
+                *file = self.names.lost(file, share);
+                lost.insert(file.clone());
+            } else if share == Share::Whole && !is_lost {
                 rename(file);
             } else {
-                let part = self.names.file(file.kind, self.cut(file, share).await?);
+                let content = self.cut(file, share).await?;
+                let part = match share {
+                    Share::Whole => {
+                        File::checked(&self.names.rename(file), content).expect("only its name differs")
+                    }
+                    _ => self.names.file(file.kind, content),
+                };
                 self.saved.leader.import_file(&part, self.copies).await?;
                 file.clone_from(part.id());
             }
         }
         self.link(&links).await?;
-        Ok(Manifest { numerics: NUMERICS_VERSION, fingerprint: job.fingerprint(), ..manifest })
+        Ok((Manifest { numerics: NUMERICS_VERSION, fingerprint: job.fingerprint(), ..manifest }, lost))
     }
 
     /// Has the hosts write the whole form of each chunk that has none yet, under the fork's name for it.
@@ -177,7 +198,10 @@ impl Copier<'_> {
     async fn link(&self, links: &[(FileId, FileId)]) -> Result<(), LeaderError> {
         let (term, before) = (&self.saved.leader.term, &self.saved.inventory);
         let link = async |(old, new): &(FileId, FileId)| {
-            let holders = before.holders(old).intact.into_iter().map(|host| &before.hosts[host]);
+            // A host that is drained must not become needed again.
+            let lasting = Some(before.lasting_holders(old)).filter(|holders| !holders.is_empty());
+            let holders =
+                lasting.unwrap_or(before.holders(old).intact).into_iter().map(|host| &before.hosts[host]);
             // A link that fails is a missing copy in the next inventory.
             join_all(
                 holders.map(|host| host.gone.run_until_cancelled(term.files.link(&host.peer, old, new))),
@@ -193,10 +217,7 @@ impl Copier<'_> {
                 0 => Err(self
                     .saved
                     .missing(old, &format!("part of step {} of job {}", self.names.step, old.job))),
-                stored => Err(LeaderError::Unavailable(format!(
-                    "only {stored} of {} hosts could store {new}",
-                    self.copies
-                ))),
+                stored => Err(too_few(stored, self.copies, new)),
             };
         stream::iter(Vec::from_iter(links.iter().map(complete))).buffered(FILES_AT_ONCE).try_collect().await
     }

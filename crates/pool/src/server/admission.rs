@@ -34,7 +34,13 @@ pub(super) fn admit(
     speeds: MachineSpeeds,
 ) -> Result<(Job, Estimate), ApiError> {
     check_may_submit(server, caller)?;
-    let mut spec = JobSpec::parse(&job_file, &[]).map_err(ApiError::invalid)?;
+    // `Leader::submit` checks that a job with this id is the same job, and lets no submission create a fork.
+    let exists = id.as_ref().and_then(|id| id.parse().ok()).is_some_and(|id| !leader.is_unused(&id));
+    let mut spec = JobSpec::parse_resubmitted(&job_file, &[])?;
+    if spec.fork.is_some() && !exists {
+        leader.check_informed()?;
+        spec = spec.refuse_fork()?;
+    }
     let code = code.map(Code::try_from).transpose().map_err(ApiError::invalid)?;
     spec.attach(code.as_ref(), probe).map_err(ApiError::invalid)?;
     let upload = code.map(|code| Upload { code, is_trusted: caller.role == Role::Admin });
@@ -105,7 +111,11 @@ fn check_can_run_code(job: &Job, hosts: &[HostView]) -> Result<(), ApiError> {
 
 /// The data set that a job file has `named`. `earlier` is the job that is submitted again or forked, whose data may be in
 /// the cache.
-pub(super) fn open_checked(roots: &DataRoots, named: &Path, earlier: Option<&Job>) -> Result<Dataset, ApiError> {
+pub(super) fn open_checked(
+    roots: &DataRoots,
+    named: &Path,
+    earlier: Option<&Job>,
+) -> Result<Dataset, ApiError> {
     let refusal = |error: DataError| {
         if error.is_outage() { ApiError::unavailable(error.to_string()) } else { ApiError::invalid(error) }
     };
