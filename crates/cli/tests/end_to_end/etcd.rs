@@ -415,3 +415,73 @@ fn a_member_keeps_its_id_only_if_its_disk_is_beyond_doubt() {
     }));
     assert_eq!(users(&workspace), ["witness"]);
 }
+
+#[test]
+fn the_member_that_begins_the_store_may_be_killed_before_it_has_a_log() {
+    let mut workspace = Workspace::new();
+    let (path, killed) = (std::env::var("PATH").unwrap(), workspace.path("killed"));
+    // The first etcd that begins a store gets as far as its folder.
+    let script = format!(
+        r#"#!/bin/sh
+case "$*" in *--initial-cluster-token*)
+    if mkdir {killed:?}; then
+        while [ "$1" != --data-dir ]; do shift; done
+        mkdir -p "$2/member/snap"
+        kill -9 $$
+    fi
+esac
+PATH={path:?} exec etcd "$@"
+"#
+    );
+    fs::write(workspace.path("script"), script).unwrap();
+    // A file that this process has written may still be open in another test's child, and could not be run.
+    assert!(workspace.command("install", "-D script bin/etcd").status().unwrap().success());
+    workspace.environment.insert("PATH", format!("{}:{path}", workspace.path("bin").display()));
+    workspace.run(UP);
+    assert!(killed.exists());
+    voters(&workspace);
+}
+
+/// Shows files' times as the kernel would have stamped them, had the clock been set back by an hour when the file `STEP`
+/// was made.
+const CLOCK_SET_BACK: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+static void shift(struct statx_timestamp *time, struct statx_timestamp step) {
+    if (time->tv_sec > step.tv_sec) time->tv_sec -= 3600;
+}
+int statx(int folder, const char *path, int flags, unsigned mask, struct statx *out) {
+    int (*real)(int, const char *, int, unsigned, struct statx *) = dlsym(RTLD_NEXT, "statx");
+    struct statx step;
+    int result = real(folder, path, flags, mask, out);
+    if (result == 0 && real(AT_FDCWD, STEP, 0, STATX_MTIME, &step) == 0) {
+        shift(&out->stx_ctime, step.stx_mtime), shift(&out->stx_mtime, step.stx_mtime);
+        shift(&out->stx_btime, step.stx_mtime);
+    }
+    return result;
+}
+"#;
+
+#[test]
+fn members_and_hosts_keep_their_disks_after_the_clock_is_set_back() {
+    let mut workspace = Workspace::new();
+    let step = workspace.path("step");
+    fs::write(workspace.path("clock.c"), format!("#define STEP {step:?}{CLOCK_SET_BACK}")).unwrap();
+    assert!(workspace.command("cc", "-shared -fPIC -o clock.so clock.c -ldl").status().unwrap().success());
+    workspace.environment.insert("LD_PRELOAD", workspace.path("clock.so").display().to_string());
+    workspace.run(UP);
+    workspace.run("user add ada --dir pool");
+
+    fs::write(&step, "").unwrap();
+    let written = |file: &Path| fs::metadata(file).unwrap().modified().unwrap();
+    let after_the_step = written(&step) + std::time::Duration::from_secs(2);
+    for (member, seal) in members(&workspace).iter().flat_map(|member| [(member, "seal"), (member, "seal-2")])
+    {
+        wait_until("a seal from after the step", || written(&member.dir.join(seal)) > after_the_step);
+    }
+    workspace.run("cluster down --dir pool");
+    workspace.run(UP);
+    assert_eq!(users(&workspace), ["ada"]);
+}

@@ -154,7 +154,7 @@ impl Leader {
             return Ok(());
         }
         self.check_known_current(&view.id)?;
-        let why = view.reason.as_deref().unwrap_or("its record is being rebuilt");
+        let why = view.public_reason.as_deref().unwrap_or("its record is being rebuilt");
         Err(LeaderError::Unavailable(format!("job {}: {why}", view.id)))
     }
 
@@ -231,6 +231,7 @@ impl Leader {
                 if job.spec.fork.is_some() {
                     return Err(no_such_job(id));
                 }
+                self.check_no_import(id)?;
                 let submitted_at = (self.term.config.platform.unix_time_s)();
                 return Ok(Some(JobRecord::new(Submission::new(user, job, submitted_at))));
             };
