@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::files::{
-    DiskLimit, File, FileClient, FileError, FileId, Kind, Peer, Source, disk_reserve,
+    Continuity, DiskLimit, File, FileClient, FileError, FileId, Kind, Peer, Source, disk_reserve,
 };
 use trimtab_checkpoint::saved::{Manifest, repair_targets};
 use trimtab_checkpoint::{HostId, JobId};
@@ -32,6 +32,7 @@ pub(crate) struct HostInventory {
     pub free_bytes: u64,
     /// The size of the files of all jobs. What forks share counts once.
     pub listed_bytes: u64,
+    pub continuity: Continuity,
     pub gone: CancellationToken,
 }
 
@@ -81,6 +82,7 @@ impl Inventory {
             };
             host.free_bytes = listing.free_bytes;
             host.listed_bytes = listing.stored_bytes;
+            host.continuity = listing.continuity;
             for held in listing.files {
                 let jobs =
                     if held.id.kind == Kind::Commit { &mut inventory.commits } else { &mut inventory.jobs };
@@ -314,6 +316,7 @@ impl Inventory {
             in_backoff: false,
             free_bytes: 0,
             listed_bytes: 0,
+            continuity: Continuity::default(),
             gone: CancellationToken::new(),
         };
         let endpoint =
@@ -330,7 +333,9 @@ impl Inventory {
             };
             let holders = Holders { intact: find(hosts), damaged: find(&hosts.to_uppercase()) };
             if !holders.intact.is_empty() || !holders.damaged.is_empty() {
-                inventory.jobs.entry(file.job.clone()).or_default().insert(file.clone(), holders);
+                let jobs =
+                    if file.kind == Kind::Commit { &mut inventory.commits } else { &mut inventory.jobs };
+                jobs.entry(file.job.clone()).or_default().insert(file.clone(), holders);
             }
         }
         inventory

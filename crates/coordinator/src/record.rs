@@ -92,6 +92,11 @@ impl Submission {
         }
     }
 
+    /// Whether both are versions of one job. A job keeps its owner and its result for good.
+    pub(crate) fn is_same_job(&self, other: &Self) -> bool {
+        self.user == other.user && self.job.fingerprint() == other.job.fingerprint()
+    }
+
     /// Orders its copies by age.
     pub(crate) fn age(&self) -> (u64, u64) {
         (self.version, self.revision)

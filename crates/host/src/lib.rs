@@ -84,6 +84,7 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     let disk_meter = Meter::default();
     let metered = vitals::MeteredDisk { disk: disk.clone(), meter: disk_meter.clone() };
     let blob_store = BlobStore::new(info.peer.id.clone(), Arc::new(metered));
+    blob_store.begin_incarnation(((machine.platform.unix_time_s)() * 1e9) as u64);
     let config = JobConfig { info: info.clone(), endpoint: endpoint.clone(), disk, machine, python };
     let (starter, mesh_listener) = (Starter { config, program: job_program }, MeshListener::default());
     let lender = Arc::new(recompute::Lender::new(starter.clone()));

@@ -31,6 +31,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::acknowledged::{Acknowledged, Continuity};
 use super::disk_limit::{Usage, has_ample_room, stored_bytes};
 use super::file::PARTIAL_SUFFIX;
 use super::{Disk, DiskEntry, DiskLimit, File, FileId, NoRoom};
@@ -92,6 +93,8 @@ pub struct DiskListing {
     pub free_bytes: u64,
     /// What the files of all jobs take, listed or not. What forks share counts once.
     pub stored_bytes: u64,
+    /// Whether the disk can have gone back unnoticed.
+    pub continuity: Continuity,
 }
 
 /// A host's files. Cheap to clone.
@@ -102,6 +105,7 @@ struct Inner {
     host: HostId,
     disk: Arc<dyn Disk>,
     damaged: Mutex<BTreeSet<FileId>>,
+    acknowledged: Mutex<Acknowledged>,
     writing: Mutex<BTreeMap<String, Weak<()>>>,
     puts: AtomicU64,
     /// What all files took, and when.
@@ -131,12 +135,18 @@ impl BlobStore {
             host,
             disk,
             damaged: Mutex::default(),
+            acknowledged: Mutex::default(),
             writing: Mutex::default(),
             puts: AtomicU64::new(0),
             stored_bytes: Mutex::default(),
             writer,
             job_writes: Mutex::default(),
         }))
+    }
+
+    /// Gives this process a number that is far from that of any other which has served these files.
+    pub fn begin_incarnation(&self, number: u64) {
+        self.0.acknowledged.lock().begin(number);
     }
 
     /// Tells the scrubber that the job's process is writing the files of this generation.
@@ -153,6 +163,10 @@ impl BlobStore {
 
     /// Stores a file durably, replacing a damaged one of the same name. Without a `limit` it may take any free space.
     pub async fn put(&self, file: &File, limit: Option<DiskLimit>) -> Result<(), BlobStoreError> {
+        self.write(file, limit).await.map(|()| self.0.acknowledged.lock().stored(file))
+    }
+
+    async fn write(&self, file: &File, limit: Option<DiskLimit>) -> Result<(), BlobStoreError> {
         let (disk, id) = (&self.0.disk, file.id());
         let number = self.0.puts.fetch_add(1, Ordering::Relaxed);
         let partial = id.partial_name(&format!("{}{number}", self.0.writer));
@@ -286,6 +300,7 @@ impl BlobStore {
     /// Removes a file, if it is here.
     pub async fn remove(&self, id: &FileId) -> Result<(), BlobStoreError> {
         self.0.damaged.lock().remove(id);
+        self.0.acknowledged.lock().forget(id);
         match with_timeout(id.bytes, self.0.disk.remove(&id.to_string())).await {
             Err(BlobStoreError::Absent) => Ok(()),
             other => other,
@@ -295,7 +310,7 @@ impl BlobStore {
     /// Lists the files of one job, or of all.
     pub async fn listing(&self, job: Option<&JobId>) -> Result<DiskListing, BlobStoreError> {
         let free_bytes = with_timeout(0, self.0.disk.free_bytes()).await?;
-        let entries = with_timeout(0, self.0.disk.list()).await?;
+        let (entries, continuity) = self.entries_with_revision().await?;
         let stored_bytes = stored_bytes(&entries);
         let found = entries
             .into_iter()
@@ -315,7 +330,23 @@ impl BlobStore {
             .iter_mut()
             .for_each(|held| held.damaged |= folder_synced.is_err() || damaged.contains(&held.id));
         files.sort_by(|left, right| left.id.cmp(&right.id));
-        Ok(DiskListing { files, free_bytes, stored_bytes })
+        Ok(DiskListing { files, free_bytes, stored_bytes, continuity })
+    }
+
+    /// Lists the disk, after writing the newest revision again if the disk has lost it.
+    async fn entries_with_revision(&self) -> Result<(Vec<DiskEntry>, Continuity), BlobStoreError> {
+        let expected = self.0.acknowledged.lock().files();
+        let mut entries = with_timeout(0, self.0.disk.list()).await?;
+        let (lost_revision, continuity) = {
+            let mut acknowledged = self.0.acknowledged.lock();
+            (acknowledged.compare(&expected, &entries), acknowledged.continuity())
+        };
+        if let Some(revision) = lost_revision
+            && self.write(&revision, None).await.is_ok()
+        {
+            entries = with_timeout(0, self.0.disk.list()).await?;
+        }
+        Ok((entries, continuity))
     }
 
     /// Makes the content of a file durable, unless it is known to be. Returns `None` if the file has gone meanwhile.

@@ -3,6 +3,7 @@
 //! A file's name contains the hash of its content, and every reader checks the content against the name in a
 //! manifest. No disk has to be trusted: an old or copied disk can lack files, but cannot supply wrong ones.
 
+mod acknowledged;
 mod blob_store;
 mod client;
 mod disk;
@@ -14,6 +15,7 @@ mod service;
 mod source;
 mod synced;
 
+pub use acknowledged::Continuity;
 pub use blob_store::{BlobStore, BlobStoreError, DiskListing, Held, JobWrites};
 pub use client::{FileClient, FileError};
 pub use disk::{Disk, DiskEntry, LocalDisk};

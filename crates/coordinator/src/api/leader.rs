@@ -16,11 +16,11 @@ use crate::api::segment_cache::SegmentCache;
 use crate::api::view;
 use crate::api::view::{HostView, JobView};
 use crate::election::store::Deposed;
-use crate::jobs::records;
+use crate::jobs::{records, restore};
 use crate::record::{DesiredState, JobRecord, Submission};
 use crate::register::register_id;
 use crate::register::witness::witness_again;
-use crate::term::{Copies, Event, JobEntry, State, Term};
+use crate::term::{Copies, Event, State, Term};
 use crate::{membership, register};
 
 /// Why a request was not carried out.
@@ -158,6 +158,13 @@ impl Leader {
         if self.term.state().register.has_quorum() {
             return Ok(());
         }
+        if self.term.state().register.number() == 0 {
+            return Err(LeaderError::Unavailable(format!(
+                "the metadata store is empty, and too few hosts have reported to show whether the pool is new; start all {} \
+                 that this server expects, or lower --expect-hosts",
+                self.term.known_hosts()
+            )));
+        }
         Err(self.awaiting(
             "this server has just taken the lead, and too few hosts have reported to show that its records are current",
         ))
@@ -221,6 +228,8 @@ impl Leader {
     /// other setting that does not affect the result.
     pub async fn submit(&self, id: &JobId, user: &str, job: Job) -> Result<JobView, LeaderError> {
         let job = Arc::new(job);
+        self.check_may_change(id)?;
+        restore::check_replaces_nothing(&self.term, id, &job).await.map_err(LeaderError::Conflict)?;
         self.change(id, |record| {
             let Some(record) = record else {
                 if job.spec.fork.is_some() {
@@ -289,9 +298,8 @@ impl Leader {
     /// Whether the job is on its way back to a step that clients may have seen. Stopping it now would leave it short of that.
     fn is_catching_up(&self, id: &JobId) -> bool {
         let state = self.term.state();
-        state.jobs.get(id).is_some_and(|JobEntry { record, live }| {
-            record.wants_hosts() && live.blocked.is_none() && state.register.doubt(id, record).is_some()
-        })
+        let is_in_doubt = |record| state.register.doubt(id, record).is_some();
+        state.jobs.get(id).is_some_and(|entry| entry.record.wants_hosts() && is_in_doubt(&entry.record))
     }
 
     /// Starts or stops moving all work and copies off a host. `hosts` shows when it is drained.
@@ -299,9 +307,7 @@ impl Leader {
         if !self.term.state().hosts.contains_key(id) {
             return Err(no_such_host(id));
         }
-        // Like `forget`, it must work without a quorum, when no revision can be written.
-        let is_safe = self.change_membership(Event::Drain(id, draining)).await?;
-        (is_safe || self.check_quorum().is_err()).then_some(()).ok_or_else(too_few_disks)
+        self.change_membership(Event::Drain(id, draining)).await
     }
 
     /// Forgets a host that is gone for good, so that no new leader waits for it.
@@ -315,15 +321,16 @@ impl Leader {
                 "host {id} is still running; drain it and stop it first"
             )));
         }
-        self.change_membership(Event::Forget(id)).await.map(drop)
+        self.change_membership(Event::Forget(id)).await
     }
 
-    /// Says whether the change is on the hosts' disks.
-    async fn change_membership(&self, change: Event<'_>) -> Result<bool, LeaderError> {
+    /// This must work without a quorum too, when no revision can be written.
+    async fn change_membership(&self, change: Event<'_>) -> Result<(), LeaderError> {
         self.term.handle(change);
         membership::store(&self.term).await?;
         let is_safe = register::publish_surely(&self.term).await?;
-        self.confirm().await.map(|()| is_safe)
+        self.confirm().await?;
+        (is_safe || self.check_quorum().is_err()).then_some(()).ok_or_else(too_few_disks)
     }
 
     pub(super) fn check_may_change(&self, id: &JobId) -> Result<(), LeaderError> {

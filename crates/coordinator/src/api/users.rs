@@ -8,13 +8,19 @@ impl Leader {
     /// Whose token has this hash, unless it is unknown or revoked.
     pub fn account(&self, token_hash: blake3::Hash) -> Result<Option<Account>, LeaderError> {
         self.check_quorum()?;
-        Ok(self.term.state().register.accounts().find(token_hash).cloned())
+        let register = &self.term.state().register;
+        let account = register.accounts().find(token_hash);
+        // A token that is being issued or revoked is neither accepted nor denied.
+        let is_witnessed = register.safe_accounts().is_none_or(|safe| safe.find(token_hash) == account);
+        is_witnessed.then(|| account.cloned()).ok_or_else(too_few_disks)
     }
 
-    /// Every token that is in force, by user.
+    /// Every token that is in force, by user. A change shows only once it is on the hosts' disks.
     pub fn accounts(&self) -> Result<Vec<Account>, LeaderError> {
         self.check_quorum()?;
-        let mut all = Vec::from_iter(self.term.state().register.accounts().all().cloned());
+        let state = self.term.state();
+        let mut all =
+            Vec::from_iter(state.register.safe_accounts().ok_or_else(too_few_disks)?.all().cloned());
         all.sort_by(|left, right| left.user.cmp(&right.user));
         Ok(all)
     }
@@ -31,7 +37,11 @@ impl Leader {
 
     /// Revokes a user's token for good. Returns false if there was none.
     pub async fn revoke_account(&self, user: &str) -> Result<bool, LeaderError> {
-        let had_token = self.accounts()?.iter().any(|account| account.user == user);
+        let had_token = {
+            let register = &self.term.state().register;
+            let known = register.safe_accounts().into_iter().chain([register.accounts()]);
+            known.flat_map(|accounts| accounts.all()).any(|account| account.user == user)
+        };
         self.change_register(Change::RevokeAccount(user)).await.map(|()| had_token)
     }
 

@@ -139,7 +139,8 @@ pub struct HostView {
 pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Option<JobView> {
     let (entry @ JobEntry { record, live }, register) = (state.jobs.get(id)?, &state.register);
     let lost = || live.blocked.clone().or_else(|| live.copies.as_ref()?.0.lost.clone());
-    let (state, reason) = match &record.submission.desired_state {
+    let submission = live.last_witnessed.as_ref().unwrap_or(&record.submission);
+    let (state, reason) = match &submission.desired_state {
         DesiredState::Delete => return None,
         DesiredState::Run if !live.is_current && !record.is_done() => {
             (JobState::Stalled, lost().or(Some(NOT_KNOWN_CURRENT.into())))
@@ -148,6 +149,7 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
         DesiredState::Fail(why) => (JobState::Failed, Some(why.clone())),
         DesiredState::Cancel => (JobState::Cancelled, lost()),
         DesiredState::Pause => (JobState::Paused, lost()),
+        DesiredState::Run if live.is_unwitnessed => (JobState::Stalled, lost()),
         DesiredState::Run => state_of_a_runnable_job(entry, trainers),
     };
     let set_back =
@@ -157,13 +159,15 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
     });
     let doubt = register.doubt(id, record).map(|doubt| {
         format!(
-            "it may have saved step {}, which only host {} could show if the metadata store has forgotten it, so it has no \
-             status until it saves that step; bring that host back, or forget it if it is gone for good",
+            "it has saved step {}, which only host {} can have, so it has no status until it saves that step again; bring \
+             that host back, or forget it if it is gone for good",
             doubt.step,
             Vec::from_iter(doubt.holders.iter().map(HostId::as_str)).join(" or ")
         )
     });
-    let is_current = live.is_witnessed() && live.proven_step <= record.saved_step() && doubt.is_none();
+    let is_witnessed = live.is_witnessed() || live.last_witnessed.is_some();
+    let may_be_behind = live.awaits_adoption || live.proven_step > record.saved_step() || doubt.is_some();
+    let is_current = is_witnessed && !may_be_behind;
     let unwitnessed = live.is_unwitnessed.then(|| TOO_FEW_DISKS.to_owned());
     let reason = [unwitnessed, set_back, doubt, reason]
         .into_iter()
@@ -173,7 +177,7 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
     let current = record.saved.as_ref().filter(|saved| saved.manifest.step >= live.proven_step);
     Some(JobView {
         id: id.clone(),
-        submission: record.submission.clone(),
+        submission: submission.clone(),
         state,
         reason,
         stall: live.health.stall.clone().filter(|_| state == JobState::Stalled),

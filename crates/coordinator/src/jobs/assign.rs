@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{Peer, Source};
 use trimtab_checkpoint::saved::{drop_log, history, scattered_copysets};
-use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::placement::{HostShape, OwnerHint, Placement, SavePlan};
 use trimtab_protocol::{Assignment, DropLogEnd, GenerationId, Head, HostInfo, LastRank};
 
@@ -71,24 +71,7 @@ pub(crate) fn assignments(
         confirm_step: None,
         reference: record.submission.reference.clone(),
     };
-    let mut assignments = Vec::from_iter(copysets.iter().enumerate().map(assign));
-    if state_holders(&assignments).next().is_none() {
-        // Every log lies on the holders of the manifests. One moves, so that a third disk can say how far the job has come.
-        let manifest_holders = assignments[0].copyset.clone();
-        let mut others = assignments.iter_mut().filter(|it| !manifest_holders.contains(&members[it.rank]));
-        others.find_map(|assignment| assignment.log_holders.pop_last());
-    }
-    assignments
-}
-
-/// The members that hold no manifests, and write a file of every saved step to their own disks.
-pub(crate) fn state_holders(assignments: &[Assignment]) -> impl Iterator<Item = &HostId> {
-    assignments.iter().filter_map(|Assignment { members, rank, placement, log_holders, .. }| {
-        let member = &members[*rank];
-        let is_local = |chunk| log_holders.get(&chunk).is_none_or(|holders| holders.contains(member));
-        (!assignments[0].copyset.contains(member) && placement.owned_by(*rank).any(is_local))
-            .then_some(&member.id)
-    })
+    copysets.iter().enumerate().map(assign).collect()
 }
 
 /// What placement needs to know of each host. Hosts share a machine if they listen on the same one, in one failure domain.

@@ -16,7 +16,7 @@ use trimtab_protocol::{self as protocol, Assignment, Fault, GenerationId, HostIn
 
 use crate::election::store::Deposed;
 use crate::health::{is_too_slow_to_hold, links};
-use crate::jobs::assign::{assignments, state_holders};
+use crate::jobs::assign::assignments;
 use crate::jobs::ranks::in_rank_order;
 use crate::jobs::restore::{Restored, restore};
 use crate::jobs::schedule::offers;
@@ -218,7 +218,6 @@ impl State {
         self.change_register(Change::RunBegins {
             job: &id.job,
             manifest_holders: copyset.iter().map(|peer| peer.id.clone()).collect(),
-            state_holders: state_holders(&assignments).cloned().collect(),
         });
         let live = &mut self.job(&id.job).live;
         live.health.begin_generation(&assignments[0]);

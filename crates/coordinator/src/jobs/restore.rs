@@ -11,6 +11,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, Shard, adoptable, drop_log, history, proven_step};
 use trimtab_checkpoint::{HostId, JobId};
@@ -24,7 +25,7 @@ use crate::jobs::adoption::Adoption;
 use crate::jobs::{adoption, records};
 use crate::membership;
 use crate::record::{DesiredState, JobRecord, Saved, Submission};
-use crate::register::{self, Change, witness};
+use crate::register::{Change, witness};
 use crate::term::{Event, Term};
 
 const NAMED_CHUNKS_MAX: usize = 12;
@@ -117,8 +118,7 @@ async fn adopt_floor(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Res
     };
     if records::update(term, id, adopt).await? {
         tracing::info!(job = %id, "moved the record from step {} to step {}, which was committed", record.saved_step(), floor.step);
-        term.handle(Event::EvictRecords(id));
-        term.announce();
+        term.handle(Event::Adopted(id));
     }
     Ok(())
 }
@@ -137,16 +137,18 @@ fn mergeable_files(manifest: &Manifest) -> impl Iterator<Item = &FileId> {
         .chain(manifest.drop_logs.iter().flat_map(|log| drop_log::still_open(log)))
 }
 
+/// What to say if the newest manifest under this id is not of `job`.
+async fn another_jobs_steps(id: &JobId, job: &Job, inventory: &Inventory) -> Option<String> {
+    let newest = inventory.files(id).rfind(|file| file.kind == Kind::Manifest)?;
+    (read_manifest(inventory, newest).await.ok()?.fingerprint != job.fingerprint()).then(|| {
+        format!("the hosts' disks hold steps of another job that had the id {id}; submit under a new id")
+    })
+}
+
 /// Why the record cannot be moved to the step that the disks prove.
 async fn why_behind(id: &JobId, job: &Job, proven: u64, inventory: &Inventory) -> String {
-    if let Some(newest) = inventory.files(id).rfind(|file| file.kind == Kind::Manifest)
-        && read_manifest(inventory, newest)
-            .await
-            .is_ok_and(|manifest| manifest.fingerprint != job.fingerprint())
-    {
-        return format!(
-            "the hosts' disks hold steps of another job that had the id {id}; submit under a new id"
-        );
+    if let Some(why) = another_jobs_steps(id, job, inventory).await {
+        return why;
     }
     format!(
         "the metadata store has gone back: step {proven} or the next was saved, and the present hosts lack part of it; \
@@ -155,35 +157,68 @@ async fn why_behind(id: &JobId, job: &Job, proven: u64, inventory: &Inventory) -
 }
 
 /// Creates or updates the job's record from a newer submission on the disks, if there is one.
+///
+/// Two jobs can have one id if a disk returns that no leader knew of. The one that has saved steps keeps it.
 pub(crate) async fn adopt_submission(
     term: &Arc<Term>,
     id: &JobId,
     inventory: &Inventory,
 ) -> Result<(), Deposed> {
+    let record = || term.state().jobs.get(id).map(|entry| entry.record.clone());
     let age = || term.state().jobs.get(id).map(|entry| entry.record.submission.age());
     if inventory.submissions_after(id, age()).next().is_some() {
         // It may be of an order that is being witnessed.
         records::settle(term, id).await;
     }
-    for file in inventory.submissions_after(id, age()) {
-        let Ok(file) = inventory.fetch(file).await else { continue };
-        let Ok(submission) = serde_json::from_slice::<Submission>(file.bytes()) else { continue };
+    let (age, old) = (age(), record());
+    let has_no_step = |record: &JobRecord| {
+        record.saved.is_none() && record.submission.desired_state != DesiredState::Delete
+    };
+    let manifests = inventory.files(id).filter(|file| file.kind == Kind::Manifest);
+    let rivals_manifest = manifests.max().filter(|_| old.as_ref().is_some_and(has_no_step));
+    for file in inventory.submissions_after(id, age.filter(|_| rivals_manifest.is_none())) {
+        let Ok(content) = inventory.fetch(file).await else { continue };
+        let Ok(submission) = serde_json::from_slice::<Submission>(content.bytes()) else { continue };
+        let is_foreign = old.as_ref().is_some_and(|old| !old.submission.is_same_job(&submission));
+        if is_foreign {
+            let manifest = OptionFuture::from(rivals_manifest.map(|it| read_manifest(inventory, it))).await;
+            if !manifest.is_some_and(|it| it.is_ok_and(|it| it.fingerprint == submission.job.fingerprint())) {
+                term.handle(Event::Register(Change::ForeignSubmission(file)));
+                continue;
+            }
+        } else if Some(submission.age()) <= age {
+            continue;
+        }
         term.handle(Event::Register(Change::SubmissionFound));
         // A leader that finds this record in a store with no revision must know which hosts to wait for.
         membership::store(term).await?;
-        let adopt = |record: Option<&JobRecord>| match record.cloned() {
-            None => Some(JobRecord::new(submission.clone()).with_submission(submission)),
+        let rebuilt = |submission: Submission| JobRecord::new(submission.clone()).with_submission(submission);
+        let adopt = |record: Option<&JobRecord>| match record {
+            None => Some(rebuilt(submission)),
+            Some(record) if !record.submission.is_same_job(&submission) => {
+                let version = submission.version.max(record.submission.version) + 1;
+                let next = rebuilt(Submission { version, ..submission });
+                let generation = next.generation.max(record.generation + 1);
+                (is_foreign && has_no_step(record)).then_some(JobRecord { generation, ..next })
+            }
             Some(record) if record.submission.age() >= submission.age() => None,
-            Some(record) => Some(record.with_submission(submission)),
+            Some(record) => Some(record.clone().with_submission(submission)),
         };
         if records::update(term, id, adopt).await? {
             tracing::warn!(job = %id, "the metadata store was lost or has gone back; took the job from the hosts' disks");
-            term.repair.notify_one();
-            term.announce();
+            term.handle(Event::Adopted(id));
         }
         break;
     }
     Ok(())
+}
+
+/// Fails if the disks hold the steps of a job that has lost its record, and `job` would not go on from them.
+pub(crate) async fn check_replaces_nothing(term: &Arc<Term>, id: &JobId, job: &Job) -> Result<(), String> {
+    if !term.state().register.is_unclaimed(id) || term.state().jobs.contains_key(id) {
+        return Ok(());
+    }
+    another_jobs_steps(id, job, &term.inventory(Some(id)).await).await.map_or(Ok(()), Err)
 }
 
 /// Moves the record forward as far as it can. Returns the step that has to wait, if there is one.
@@ -194,8 +229,6 @@ async fn adopt_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Resu
         Newest::Pending(step) => return Ok(Some(step)),
         Newest::None => return Ok(None),
     };
-    let holders = inventory.sources(file).into_iter().map(|peer| peer.id).collect();
-    register::announce_adoption(term, id, holders).await?;
     let adopt = |now: Option<&JobRecord>| {
         let mut next = now
             .filter(|now| **now == record && record.submission.desired_state != DesiredState::Delete)?
@@ -206,8 +239,7 @@ async fn adopt_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Resu
     };
     if records::update(term, id, adopt).await? {
         tracing::info!(job = %id, "moved the record from step {} to step {}, which the disks hold", record.saved_step(), file.step);
-        term.handle(Event::EvictRecords(id));
-        term.announce();
+        term.handle(Event::Adopted(id));
     }
     Ok(None)
 }

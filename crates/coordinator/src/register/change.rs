@@ -1,9 +1,6 @@
 //! Everything that can change the register, and what follows from it for the hosts and jobs of a term. No I/O.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use tokio::time::Instant;
 use trimtab_checkpoint::files::{FileId, Kind};
@@ -17,21 +14,16 @@ use crate::inventory::Inventory;
 use crate::record::JobRecord;
 use crate::term::{HostEntry, JobEntry, Order, State};
 
-/// After a known loss, how far into a term an absent holder may bring a step that is in doubt, which would otherwise get a new
-/// record. It is half of the 30 s in which a job must go on without a dead host.
-const HOLDER_WAIT: Duration = Duration::from_secs(15);
-
 /// A change of the register in memory. It is safe only once [`super::publish`] has returned.
 pub(crate) enum Change<'a> {
     /// Issues the token with this hash, unless the user has another or it was revoked.
     AddAccount(blake3::Hash, &'a Account),
     RevokeAccount(&'a str),
     Readmit(&'a HostId),
-    /// The next steps of this job will have files on these hosts. No host is in both lists.
+    /// The next steps of this job will have their manifests on these hosts.
     RunBegins {
         job: &'a JobId,
         manifest_holders: Vec<HostId>,
-        state_holders: Vec<HostId>,
     },
     /// This commit file is on its job's witnesses, but for these.
     CommitWritten(&'a FileId, BTreeSet<HostId>),
@@ -50,6 +42,8 @@ pub(crate) enum Change<'a> {
     ImportsEnd(&'a Inventory),
     /// A disk had a submission which the store lacked. That proves a loss even if no revision shows one.
     SubmissionFound,
+    /// This submission is of another job than the record with its id, and is not to be taken up.
+    ForeignSubmission(&'a FileId),
     /// A disk had this revision.
     Read(&'a FileId, Box<Revision>),
     /// The disks hold these files, and the newest intact revision among them has this number.
@@ -69,19 +63,13 @@ impl State {
     pub fn change_register(&mut self, change: Change<'_>) {
         let State { register, jobs, hosts, .. } = self;
         match change {
-            Change::AddAccount(token_hash, account) => {
-                register.accounts.add(token_hash, account);
-                register.news += 1;
-            }
-            Change::RevokeAccount(user) => {
-                register.accounts.revoke(user);
-                register.news += 1;
-            }
+            Change::AddAccount(token_hash, account) => register.accounts.add(token_hash, account),
+            Change::RevokeAccount(user) => register.accounts.revoke(user),
             Change::Readmit(host) => {
                 register.quarantine.readmit(host);
                 self.order([Order::Announce]);
             }
-            Change::RunBegins { job, manifest_holders, state_holders } => {
+            Change::RunBegins { job, manifest_holders } => {
                 self.job(job).live.failed_witnesses.clear();
                 let (witnesses, lists_every_commit) = self.choose_witnesses(job, &manifest_holders);
                 let (record, register) = (&self.jobs[job].record, &mut self.register);
@@ -92,7 +80,6 @@ impl State {
                     lists_every_commit,
                     generation: record.generation,
                     floor: register.runs.get(job).and_then(|run| run.floor.clone()).max(saved),
-                    state_holders,
                     submission_version: record.submission.version,
                     saved_step: record.saved_step(),
                     first_revision: register.head.number + 1,
@@ -110,6 +97,8 @@ impl State {
                     let chosen = self.choose_witnesses(job, &run.manifest_holders);
                     let run = self.register.runs.entry(job.clone());
                     run.and_modify(|run| (run.witnesses, run.lists_every_commit) = chosen);
+                    // No revision may name the new witnesses without the steps that they have missed.
+                    self.change_register(Change::RaiseFloor(job));
                 }
             }
             Change::Proposed(job, record) => {
@@ -125,6 +114,7 @@ impl State {
                 let JobEntry { record, live } = self.job(job);
                 live.is_unwitnessed &=
                     record.submission != witnessed.submission || record.saved != witnessed.saved;
+                live.last_witnessed.take_if(|_| !live.is_unwitnessed);
                 self.order([Order::Announce]);
             }
             Change::CommitFound(manifest) => {
@@ -145,6 +135,7 @@ impl State {
                 (register.is_rewound, register.head.resting) = (true, None);
                 self.doubt_every_job();
             }
+            Change::ForeignSubmission(file) => drop(register.foreign_submissions.insert(file.clone())),
             Change::Read(file, revision) => {
                 if register.read.insert(file.clone()) {
                     self.learn_from(*revision);
@@ -164,6 +155,7 @@ impl State {
                 (register.news_spread, register.is_spread) = (news, register.is_spread || was_written);
                 if was_written {
                     register.safe_runs.clone_from(&register.head.running);
+                    register.safe_accounts = Some(register.head.accounts.clone());
                 }
             }
             Change::LapsesCleared(lapses) => register.cleared_lapses = lapses,
@@ -201,41 +193,46 @@ impl State {
 
     /// Takes in a revision that did not come from the store.
     pub(super) fn learn_from(&mut self, revision: Revision) {
+        let listed = BTreeSet::from_iter(self.register.head.hosts().cloned());
         match self.register.learn_from(revision) {
             Finding::Consistent => return,
-            Finding::Behind => self.add_hosts_of_revision(true),
+            Finding::Behind => {
+                // A host that the later revision no longer lists was forgotten in between.
+                let still_listed = BTreeSet::from_iter(self.register.head.hosts().cloned());
+                listed.difference(&still_listed).for_each(|id| self.forget(id));
+                self.add_hosts_of_revision(true);
+            }
             Finding::Forked => {}
         }
         self.doubt_every_job();
     }
 
     fn doubt_every_job(&mut self) {
-        self.jobs.values_mut().for_each(|entry| entry.live.is_current = false);
+        self.jobs
+            .values_mut()
+            .for_each(|entry| (entry.live.is_current, entry.live.last_witnessed) = (false, None));
     }
 
     /// Marks the jobs that an inventory of all jobs shows to be current.
     pub fn mark_current_jobs(&mut self, inventory: &Inventory) {
-        let expected_hosts = self.expected_hosts;
-        self.knows_every_job |= expected_hosts < self.hosts.len() + 2;
+        self.knows_every_job |= self.expected_hosts < self.hosts.len() + 2;
+        let expected_hosts = self.expected_hosts.saturating_sub(self.forgotten.len());
         let pool = snapshot(&self.hosts, &self.jobs, inventory, expected_hosts);
         if let Some(number) = self.register.lost_revision(&pool) {
             self.learn_from(Revision { number, resting: None, ..self.register.head.clone() });
         }
         let pool = snapshot(&self.hosts, &self.jobs, inventory, expected_hosts);
         self.register.review(&pool);
-        let (mut current, is_early) = (Vec::new(), self.began.elapsed() < HOLDER_WAIT);
+        let mut current = Vec::new();
         for (id, JobEntry { live, .. }) in self.jobs.iter().filter(|(_, entry)| !entry.live.is_current) {
-            self.register.find_old_holders(id, &pool);
-            if !is_early {
-                self.register.settle_for_one_witness(id, &pool);
-            }
+            self.register.find_old_witnesses(id, &pool);
             if !live.awaits_adoption && self.register.job_is_current(id, &pool) {
-                self.register.raise_doubt(id, &pool);
-                if !(is_early && self.register.awaits_a_holder(id, &pool)) {
-                    current.push(id.clone());
-                }
+                current.push(id.clone());
             }
         }
+        let has_a_step = |id: &&JobId| inventory.files(id).any(|file| file.kind == Kind::Manifest);
+        let unclaimed = inventory.jobs.keys().filter(|id| !self.jobs.contains_key(id)).filter(has_a_step);
+        self.register.unclaimed = unclaimed.cloned().collect();
         let has_ended_a_doubt = self.register.end_doubts(&pool);
         let rest_is_listed = self.register.head.resting == Some(self.register.hash_of_resting(&pool.records));
         let absent = BTreeSet::from_iter(pool.absent.into_iter().cloned());

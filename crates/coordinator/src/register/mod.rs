@@ -1,14 +1,13 @@
 //! The register, which lets a leader detect a metadata store that was lost or rolled back.
 //!
-//! **The rule.** Every change that a client may rely on, except a further step of a running generation, creates a new
-//! numbered [`Revision`]. It is written to the store and then to every connected host, so a later revision on any
-//! host proves that the store has lost changes. A new leader answers nothing until half of the hosts have reported
-//! their revisions. If none is later, the store is current. Otherwise the leader first rebuilds the job records from
-//! the disks. Running jobs are checked one by one, by asking the hosts that store their manifests.
+//! **The rule.** Every change that a client may rely on is [witnessed](witness) on the hosts' disks before anybody learns of
+//! it. A further step of a running generation goes to that job's witnesses. Anything else creates a new numbered [`Revision`],
+//! which is written to the store and then to every connected host, so a later revision on any host proves that the store has
+//! lost changes. A new leader answers nothing until half of the hosts have reported their revisions. If none is later, the
+//! store is current. Otherwise the leader first rebuilds the job records from the disks. Running jobs are checked one by one,
+//! by asking their witnesses. No timeout takes the place of an answer.
 //!
-//! **The limit.** A leader is deceived if every server and host that it hears has missed all that the store lost, and
-//! those hosts are at least half of the pool. That looks exactly as if the other half had died, so no rule can avoid it
-//! and still continue without half of the hosts. journal/an-old-store.md has the cases, and those with old disks.
+//! docs/architecture.md states the fault model, under "Losing the metadata store".
 //!
 //! Its state is private to this module, and others change it through [`Change`]. `staleness` makes the decisions, without
 //! I/O. `sync` publishes revisions, and `upkeep` reads and tidies those on the disks.
@@ -44,7 +43,7 @@ pub use self::quarantine::SuspectSteps;
 use self::revision::Revision;
 pub(crate) use self::revision::register_id;
 use self::run::{Doubt, Run};
-pub(crate) use self::sync::{announce_adoption, load, observe, publish, publish_surely};
+pub(crate) use self::sync::{load, observe, publish, publish_surely};
 use crate::record::JobRecord;
 
 /// The newest revision that this process has seen, whether or not it was the leader then.
@@ -66,6 +65,8 @@ pub(crate) struct Register {
     /// The records that are in the store, and wait for a revision before they are shown.
     proposed: BTreeMap<JobId, JobRecord>,
     accounts: Accounts,
+    /// Those of the newest revision that this term knows to be on enough disks.
+    safe_accounts: Option<Accounts>,
     quarantine: Quarantine,
     imports: BTreeSet<JobId>,
     /// Whether enough hosts have reported to be sure that `head` is the newest revision.
@@ -87,6 +88,10 @@ pub(crate) struct Register {
     news_spread: u64,
     /// The revision files that have been read already.
     read: BTreeSet<FileId>,
+    /// The submissions on the disks that are of another job than the record with their id.
+    foreign_submissions: BTreeSet<FileId>,
+    /// The ids that have a manifest on some disk, and no record.
+    unclaimed: BTreeSet<JobId>,
 }
 
 /// What a revision from outside the store shows about the store.
@@ -106,6 +111,15 @@ impl Register {
 
     pub fn accounts(&self) -> &Accounts {
         &self.accounts
+    }
+
+    pub fn safe_accounts(&self) -> Option<&Accounts> {
+        self.safe_accounts.as_ref()
+    }
+
+    /// Whether the disks have steps under this id that are all that is left of a job.
+    pub fn is_unclaimed(&self, id: &JobId) -> bool {
+        self.unclaimed.contains(id) && !self.imports.contains(id)
     }
 
     pub fn quarantine(&self) -> &Quarantine {
@@ -173,9 +187,9 @@ impl Register {
         floor.filter(|floor| (floor.step, floor.generation) > record.saved_position())
     }
 
-    /// The newest generation of this job that is known to have begun.
+    /// The newest generation that this job's record is known to have had.
     pub fn generation(&self, id: &JobId) -> u64 {
-        self.runs.get(id).map_or(0, |run| run.generation)
+        self.runs.get(id).map_or(0, |run| run.generation.max(run.fence))
     }
 
     /// Whether no order that `record` lacks can have cut off a step which is durable and not known to be committed.
@@ -198,11 +212,6 @@ impl Register {
         self.runs.contains_key(id) || self.lost_step(id, record).is_some()
     }
 
-    /// Call this when the disks prove a step that the job's record lacks. No revision need show that loss.
-    pub fn note_rewound(&mut self, id: &JobId) {
-        self.runs.entry(id.clone()).and_modify(|run| run.was_rewound = true);
-    }
-
     /// Makes `revision` the head.
     fn adopt(&mut self, revision: Revision) {
         assert!(revision.number >= self.head.number, "revision numbers only rise");
@@ -210,6 +219,7 @@ impl Register {
         self.read.insert(revision.to_file().id().clone());
         (self.runs, self.imports) = (revision.running.clone(), revision.imports.clone());
         (self.head, self.has_quorum, self.is_spread) = (revision, false, false);
+        self.safe_accounts = None;
     }
 
     /// Takes in a revision from a disk or from this process's memory.
@@ -248,8 +258,9 @@ impl Register {
             .collect::<JobRecords<'_>>();
         let mut running = self.runs.clone();
         for (id, run) in &mut running {
-            let version = records.get(id).map_or(0, |record| record.submission.version);
-            run.submission_version = run.submission_version.max(version);
+            let Some(record) = records.get(id) else { continue };
+            run.submission_version = run.submission_version.max(record.submission.version);
+            run.fence = run.fence.max(record.generation);
         }
         Revision {
             number: self.head.number,

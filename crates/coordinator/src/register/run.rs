@@ -2,7 +2,7 @@
 //!
 //! Invariant: whatever a leader has learned of a loss is kept here, and so outlives that leader and the store.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::files::FileId;
@@ -10,24 +10,27 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use crate::inventory::Inventory;
 
+/// Hosts, each with the incarnation that it had when it was chosen, if that was known.
+pub(crate) type Witnesses = BTreeMap<HostId, Option<u64>>;
+
 /// Which hosts know a job's newest step, and lower bounds for its record.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Run {
     /// Each of these has the manifest of a step before that step is committed.
     #[serde(rename = "scribes")]
     pub manifest_holders: Vec<HostId>,
-    /// Each of these has some other file of the step by then.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub state_holders: Vec<HostId>,
     #[serde(rename = "card_version")]
     pub submission_version: u64,
     pub saved_step: u64,
-    /// The generation whose commits the `witnesses` hold.
+    /// The generation whose commits the `witnesses` hold. It is 0 if a version without witnesses began the run.
     #[serde(default)]
     pub generation: u64,
+    /// The record's own number, which is higher once that generation is fenced off. No earlier one's step may be adopted.
+    #[serde(default)]
+    pub fence: u64,
     /// Each of these has a file for every commit after `floor`, before anybody learns of it.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub witnesses: Vec<HostId>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub witnesses: Witnesses,
     /// Whether the witnesses are too few to outlast a fault, so that every commit raises `floor` instead.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lists_every_commit: bool,
@@ -37,18 +40,23 @@ pub(crate) struct Run {
     /// No revision before this one lists the run.
     #[serde(default)]
     pub first_revision: u64,
-    /// Whether the store is known to have lost changes since, so that only the disks can say how far the job has come.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub was_rewound: bool,
-    /// The holders of either kind that were then found with a disk from before the run.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub old_holders: BTreeSet<HostId>,
+    /// The witnesses that a later leader found with a disk which has gone back. Once they are sent a revision they look whole.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty", alias = "old_holders")]
+    pub old_witnesses: BTreeSet<HostId>,
     /// It passes from one generation to the next, and keeps the job listed while it has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub doubt: Option<Doubt>,
 }
 
 impl Run {
+    /// Before there were commit files, the manifests themselves showed the commits.
+    pub fn witnesses_or_holders(&self) -> Witnesses {
+        match self.generation {
+            0 => self.manifest_holders.iter().map(|host| (host.clone(), None)).collect(),
+            _ => self.witnesses.clone(),
+        }
+    }
+
     /// The newest commit of its generation on the disks, if that is beyond the floor.
     pub fn unread_commit<'a>(&self, job: &JobId, inventory: &'a Inventory) -> Option<&'a FileId> {
         let newest = inventory.commits(job).rfind(|file| file.generation == self.generation)?;
@@ -61,10 +69,10 @@ impl Run {
     }
 }
 
-/// A step that clients may have seen if the store has forgotten it. The job trains, but is not shown until it is there again.
+/// A step that was committed, and that only absent hosts can have. The job trains, but is not shown until it is there again.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Doubt {
     pub step: u64,
-    /// The hosts that would have its manifest, and were absent.
+    /// The hosts that were absent.
     pub holders: BTreeSet<HostId>,
 }

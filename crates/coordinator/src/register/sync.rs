@@ -13,7 +13,6 @@ use tokio::{
     sync::oneshot,
     time::{sleep, timeout},
 };
-use trimtab_checkpoint::{HostId, JobId};
 
 use crate::election::store::{Deposed, TermStore};
 use crate::metastore::{MetaStore, MetaStoreError, decode, encode};
@@ -63,24 +62,6 @@ fn remember(memory: &Memory, revision: &Revision) {
     if revision.number >= newest.number {
         newest.clone_from(revision);
     }
-}
-
-/// Before a step of `job` is adopted from `holders`, makes sure that a revision names one of them.
-pub(crate) async fn announce_adoption(
-    term: &Arc<Term>,
-    job: &JobId,
-    holders: Vec<HostId>,
-) -> Result<(), Deposed> {
-    {
-        let state = term.state();
-        let manifest_holders = state.register.runs.get(job).map_or(&[][..], |run| &run.manifest_holders);
-        if !state.jobs[job].live.is_current || manifest_holders.iter().any(|known| holders.contains(known)) {
-            return Ok(());
-        }
-    }
-    let begins = Change::RunBegins { job, manifest_holders: holders, state_holders: Vec::new() };
-    term.handle(Event::Register(begins));
-    publish(term).await
 }
 
 /// Publishes a revision that describes the pool as it is now, and returns once it is safe. Without a quorum

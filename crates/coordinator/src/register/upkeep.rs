@@ -71,7 +71,9 @@ pub(crate) async fn refresh(term: &Arc<Term>, inventory: &Inventory) -> Result<(
         inventory.holders(file).intact.into_iter().for_each(|host| newest[host] = file.step);
     }
     if head.id().step == before {
-        let behind = inventory.hosts.iter().zip(&newest).filter(|(_, number)| **number < before);
+        let behind = inventory.hosts.iter().zip(&newest).filter(|(host, number)| {
+            **number < before || host.continuity.has_gone_back || !host.continuity.remembers_a_revision
+        });
         join_all(behind.map(|(host, _)| inventory.write(host, head.id(), Some(&head)))).await;
     }
     term.handle(Event::Register(Change::Listed(inventory, newest.iter().copied().max().unwrap_or(0))));

@@ -5,7 +5,8 @@
 //! - Anything else is witnessed by a revision that lists it, after its submission has its copies. So is a step that one of
 //!   those hosts could not store.
 //!
-//! A change that is in the store and not witnessed makes its job wait, until the repairer has witnessed it.
+//! A change that is in the store and not witnessed makes its job wait, until the repairer has witnessed it. If it is an order,
+//! clients go on seeing the job as it was before.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,6 +22,7 @@ use trimtab_checkpoint::saved::history;
 use trimtab_checkpoint::{HostId, JobId};
 
 use super::Change;
+use super::run::Witnesses;
 use super::sync::publish_surely;
 use crate::election::store::Deposed;
 use crate::inventory::Inventory;
@@ -126,8 +128,8 @@ async fn store_commit(term: &Arc<Term>, id: &JobId, record: &JobRecord, records_
     let Some(run) = term.state().register.runs.get(id).cloned() else { return false };
     let hosts = &term.present_hosts();
     let put = |host| async move { hosts.write(host, file.id(), Some(file)).await.then_some(host) };
-    let mut puts = FuturesUnordered::from_iter(run.witnesses.iter().filter_map(|id| hosts.host(id)).map(put));
-    let (mut failed, began) = (BTreeSet::from_iter(run.witnesses.iter().cloned()), Instant::now());
+    let mut puts = FuturesUnordered::from_iter(run.witnesses.keys().filter_map(|id| hosts.host(id)).map(put));
+    let (mut failed, began) = (BTreeSet::from_iter(run.witnesses.keys().cloned()), Instant::now());
     let mut limit = COMMIT_TIMEOUT;
     while let Ok(Some(outcome)) = timeout_at(began + limit, puts.next()).await {
         if outcome.is_some_and(|host| failed.remove(&host.peer.id)) && run.witnesses.len() - failed.len() == 2
@@ -138,7 +140,7 @@ async fn store_commit(term: &Arc<Term>, id: &JobId, record: &JobRecord, records_
     drop(puts);
     let has_failed = !failed.is_empty();
     let replaced = term.state().jobs[id].live.last_commit.clone().filter(|_| !has_failed);
-    for host in run.witnesses.iter().filter_map(|id| hosts.host(id)).filter(|_| replaced.is_some()) {
+    for host in run.witnesses.keys().filter_map(|id| hosts.host(id)).filter(|_| replaced.is_some()) {
         // The repairer removes any that this misses.
         let (term, peer, replaced) = (term.clone(), host.peer.clone(), Vec::from_iter(replaced.clone()));
         tokio::spawn(async move { timeout(COMMIT_TIMEOUT, term.files.remove(&peer, replaced)).await });
@@ -196,7 +198,7 @@ pub(crate) fn spent_commits<'a>(term: &Term, inventory: &'a Inventory) -> Vec<&'
 impl State {
     /// The job's own hosts, from as many racks as possible, and others until two would outlast any fault that the job does.
     /// Also says whether they are too few for that.
-    pub(super) fn choose_witnesses(&self, job: &JobId, manifest_holders: &[HostId]) -> (Vec<HostId>, bool) {
+    pub(super) fn choose_witnesses(&self, job: &JobId, manifest_holders: &[HostId]) -> (Witnesses, bool) {
         let (live, copies) = (&self.jobs[job].live, self.jobs[job].record.submission.job.spec.save.copies);
         let is_fit = |id: &&HostId| {
             self.session(id).is_some()
@@ -226,6 +228,6 @@ impl State {
             }
         }
         let are_too_few = !are_enough(&witnesses);
-        (witnesses.into_iter().cloned().collect(), are_too_few)
+        (witnesses.into_iter().map(|id| (id.clone(), self.hosts[id].incarnation)).collect(), are_too_few)
     }
 }

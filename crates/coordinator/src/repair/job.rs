@@ -10,6 +10,7 @@ use trimtab_checkpoint::saved::{Manifest, Shard};
 use super::Snapshot;
 use crate::inventory::Inventory;
 use crate::jobs::restore::{describe_chunks, describe_file};
+use crate::record::DesiredState;
 use crate::repair::needs::{Manifests, Needs, Wanted};
 use crate::term::{Copies, Event, Term};
 
@@ -68,6 +69,10 @@ impl<'a> JobRepair<'a> {
 
     /// Says whether the job is current, and has all its copies.
     pub fn publish(&self, term: &Arc<Term>, inventory: &Inventory) -> bool {
+        if term.state().jobs[&self.files.id].live.adopted_step > self.files.snapshot.record.saved_step() {
+            // The files that were counted are those of a step which later ones have replaced.
+            return false;
+        }
         let mut holder_sets = BTreeMap::new();
         for holders in &self.holders {
             let ids = holders.iter().map(|&host| inventory.hosts[host].peer.id.clone());
@@ -96,7 +101,12 @@ impl<'a> JobRepair<'a> {
 
     pub fn garbage<'b>(&'b self, inventory: &'b Inventory) -> impl Iterator<Item = &'b FileId> {
         let keeps_all = self.files.snapshot.in_use || self.files.snapshot.may_be_given_up;
-        let submission_is_safe = self.holders[0].len() >= self.files.copies();
+        // If the disks have a step and the record none, an older submission may be that of the job which saved it.
+        let record = &self.files.snapshot.record;
+        let is_behind = record.saved.is_none()
+            && record.submission.desired_state != DesiredState::Delete
+            && inventory.files(&self.files.id).any(|file| file.kind == Kind::Manifest);
+        let submission_is_safe = self.holders[0].len() >= self.files.copies() && !is_behind;
         inventory
             .files(&self.files.id)
             .filter(move |file| !keeps_all && self.needs.is_garbage(file, submission_is_safe))

@@ -165,6 +165,7 @@ impl Repairer {
                     || state.register.floor_above(id, record).is_some()
                     || !adoptable(inventory.files(id), record.saved_step(), record.generation).is_empty();
                 if alive && (behind || live.blocked.is_some())
+                    || live.awaits_adoption
                     || inventory.submissions_after(id, Some(record.submission.age())).next().is_some()
                 {
                     suspects.push((id.clone(), live.turn.clone()));

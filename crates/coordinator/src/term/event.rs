@@ -77,7 +77,9 @@ pub(crate) enum Event<'a> {
     Blocked(&'a JobId, Option<String>),
     /// Whether a job must wait for a later step on the disks, which clients may have seen.
     AwaitsAdoption(&'a JobId, bool),
-    /// A job's newest records are out of date, or not worth their memory.
+    /// A job's record has been moved forward to a step on the disks.
+    Adopted(&'a JobId),
+    /// A job's newest records are not worth their memory.
     EvictRecords(&'a JobId),
     Counted(&'a JobId, (Copies, HolderSets)),
     /// A repair pass has ended, and no file depends on these hosts.
@@ -131,6 +133,7 @@ impl State {
             Event::CaughtUp(inventory) => self.mark_current_jobs(inventory),
             Event::Blocked(job, why) => self.block(job, why),
             Event::AwaitsAdoption(job, awaits) => self.job(job).live.awaits_adoption = awaits,
+            Event::Adopted(job) => self.note_adoption(job),
             Event::EvictRecords(job) => self.job(job).live.recent.clear(),
             Event::Counted(job, copies) => self.job(job).live.copies = Some(copies),
             Event::Repaired(unneeded) => self.mark_drained(unneeded),

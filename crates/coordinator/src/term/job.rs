@@ -17,7 +17,7 @@ use crate::jobs::blame::Suspicion;
 use crate::jobs::following::Trail;
 use crate::jobs::full_disks::FullDisks;
 use crate::jobs::own_code::Strikes;
-use crate::record::{JobRecord, Recovery};
+use crate::record::{DesiredState, JobRecord, Recovery, Submission};
 use crate::register::CachedSuspects;
 use crate::term::{Order, State};
 
@@ -76,15 +76,19 @@ pub(crate) struct Live {
     pub over_limit_at: Option<Instant>,
     /// The newest step that the disks have proved to be committed.
     pub proven_step: u64,
+    /// The newest step that the record has been moved to from the disks, with no regard for pins.
+    pub adopted_step: u64,
     /// Whether the record is known not to have gone back. See [`crate::register`].
     pub is_current: bool,
     /// Whether its record is in the store alone. See [`crate::register::witness`].
     pub is_unwitnessed: bool,
+    /// What clients are shown meanwhile, if this term knows that only an order waits for that.
+    pub last_witnessed: Option<Submission>,
     /// The commit file that this term wrote last.
     pub last_commit: Option<FileId>,
     /// The hosts that could not store a commit of the running generation in time, and when.
     pub failed_witnesses: BTreeMap<HostId, Instant>,
-    /// Whether it is kept from being current by a later step on the disks, which can be neither adopted nor ruled out.
+    /// Whether the disks have a later step that has been neither adopted nor ruled out, so that it is not shown.
     pub awaits_adoption: bool,
     /// From the last repair pass.
     pub copies: Option<(Copies, HolderSets)>,
@@ -155,11 +159,20 @@ impl State {
     pub(super) fn record_written(&mut self, id: &JobId, record: JobRecord, is_witnessed: bool) {
         self.register.note_change(id, self.jobs.get(id).map(|entry| &entry.record), &record);
         let is_current = self.register.is_settled();
-        let fresh = || JobEntry { record: record.clone(), live: Live { is_current, ..Live::default() } };
+        // A job that is submitted again after its record was lost goes on from the steps on the disks.
+        let awaits_adoption = record.saved.is_none() && self.register.is_unclaimed(id);
+        let live = || Live { is_current, awaits_adoption, ..Live::default() };
+        let fresh = || JobEntry { record: record.clone(), live: live() };
         let JobEntry { record: old, live } = self.jobs.entry(id.clone()).or_insert_with(fresh);
         if old.saved_step() != record.saved_step() {
             live.earlier_pins.push((old.saved_step(), Arc::downgrade(&std::mem::take(&mut live.pin))));
             live.earlier_pins.retain(|(_, pin)| pin.strong_count() > 0);
+        }
+        // The files of a deleted job may go at once, since that may be what makes room.
+        if old.saved != record.saved || record.submission.desired_state == DesiredState::Delete {
+            live.last_witnessed = None;
+        } else if !is_witnessed && live.is_witnessed() && old.submission != record.submission {
+            live.last_witnessed = Some(old.submission.clone());
         }
         (*old, live.written_at) = (record, Some(Instant::now()));
         live.is_unwitnessed |= !is_witnessed;
@@ -171,14 +184,19 @@ impl State {
     pub(super) fn note_proven_steps(&mut self, inventory: &Inventory) {
         for (id, JobEntry { record, live }) in &mut self.jobs {
             live.proven_step = live.proven_step.max(proven_step(inventory.files(id)));
-            if live.proven_step > record.saved_step() {
-                self.register.note_rewound(id);
-            }
             // This ends a running generation, whose driver then restores the job itself.
             if !live.involved.is_empty() && live.proven_step > record.saved_step() {
                 self.orders.push(Order::Announce);
             }
         }
+    }
+
+    /// What is known of the step before is out of date.
+    pub(super) fn note_adoption(&mut self, job: &JobId) {
+        let JobEntry { record, live } = self.job(job);
+        (live.adopted_step, live.copies) = (record.saved_step(), None);
+        live.recent.clear();
+        self.order([Order::Announce, Order::Repair]);
     }
 
     pub(super) fn block(&mut self, job: &JobId, why: Option<String>) {

@@ -23,7 +23,7 @@ use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::FileClient;
+use trimtab_checkpoint::files::{Continuity, FileClient};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 
 pub(crate) use self::event::Event;
@@ -145,6 +145,7 @@ impl Term {
                 in_backoff: host.backoff.active(now).is_some(),
                 free_bytes: u64::MAX,
                 listed_bytes: 0,
+                continuity: Continuity::default(),
                 gone: session.gone.clone(),
             })
         });

@@ -296,10 +296,9 @@ async fn a_job_never_takes_up_the_steps_of_another_that_had_its_id() {
     };
 
     let leader = forget_the_job(&mut cluster).await;
-    leader.submit(&id(), "ada", cluster.job(1)).await.unwrap();
-    let view = job_when(&leader, |view| matches!(view.state, JobState::Done | JobState::Stalled)).await;
-    assert_eq!(view.digest, None);
-    assert!(view.reason.unwrap().contains("another job"));
+    let refusal = leader.submit(&id(), "ada", cluster.job(1)).await.unwrap_err();
+    assert!(refusal.to_string().contains("another job"), "{refusal}");
+    assert!(leader.job(&id()).is_err());
 
     let leader = forget_the_job(&mut cluster).await;
     leader.submit(&id(), "ada", (*before.submission.job).clone()).await.unwrap();

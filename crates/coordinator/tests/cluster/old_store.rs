@@ -26,6 +26,12 @@ impl Cluster {
         self.start(&copy, hosts).await
     }
 
+    /// Each file of a host, with its content.
+    fn contents(&self, host: usize) -> Vec<(PathBuf, Vec<u8>)> {
+        let paths = std::fs::read_dir(self.disk(host)).unwrap().map(|entry| entry.unwrap().path());
+        paths.filter_map(|path| std::fs::read(&path).ok().map(|bytes| (path, bytes))).collect()
+    }
+
     /// Waits until each of `hosts` has a revision in which just they are present.
     async fn await_revision(&self, hosts: &[usize]) {
         let names: Vec<String> = hosts.iter().map(|host| format!("h{host}")).collect();
@@ -90,6 +96,7 @@ async fn a_job_that_may_have_saved_more_is_listed_and_has_no_status() {
     until(async || leader.status(&id()).is_ok()).await;
 }
 
+/// The third witness has a disk from before the job, so host 0 would have to answer alone, and it has restarted.
 #[tokio::test(flavor = "multi_thread")]
 async fn after_a_loss_a_job_on_two_hosts_goes_on_with_one_only_if_the_other_is_forgotten() {
     let mut cluster = Cluster::new();
@@ -98,8 +105,13 @@ async fn after_a_loss_a_job_on_two_hosts_goes_on_with_one_only_if_the_other_is_f
     let leader = cluster.start("store", &[0, 1]).await;
     cluster.start_odd_host(2, |config| config.info.threads = 0).await;
     cluster.await_revision(&[0, 1, 2]).await;
+    let before_the_job = cluster.contents(2);
     leader.submit(&id(), "ada", job).await.unwrap();
     let shown = job_when(&leader, |job| job.saved_step > 2).await.saved_step;
+    cluster.stop().await;
+    until(async || std::fs::remove_dir_all(cluster.disk(2)).is_ok()).await;
+    std::fs::create_dir_all(cluster.disk(2)).unwrap();
+    before_the_job.into_iter().for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
 
     let leader = cluster.start_without_store(&[0, 2]).await;
     until(async || leader.check_informed().is_ok()).await;

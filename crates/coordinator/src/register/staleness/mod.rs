@@ -7,13 +7,12 @@ use std::collections::BTreeSet;
 
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::sabotage::{Bug, planted};
-use trimtab_checkpoint::saved::{adoptable, proven_step};
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::inventory::Inventory;
 use crate::record::{DesiredState, JobRecord};
 use crate::register::revision::{Revision, register_id};
-use crate::register::run::{Doubt, Run};
+use crate::register::run::Run;
 use crate::register::{JobRecords, Register};
 
 /// The pool at one moment, after the records have been moved forward to what `inventory` shows.
@@ -36,16 +35,17 @@ impl Snapshot<'_> {
         let holders = revisions.flat_map(|file| inventory.holders(file).intact);
         holders.map(|host| &inventory.hosts[host].peer.id).collect()
     }
-
-    /// Whether a disk lists a newer submission of the job, of which a good copy may still be read.
-    fn lacks_a_submission(&self, id: &JobId) -> bool {
-        let version = self.records.get(id).map(|record| record.submission.age());
-        let mut newer = self.inventory.submissions_after(id, version);
-        newer.any(|file| !self.absent.is_empty() || !self.inventory.holders(file).intact.is_empty())
-    }
 }
 
 impl Register {
+    /// Whether a disk lists a newer submission of the job, of which a good copy may still be read.
+    fn lacks_a_submission(&self, id: &JobId, pool: &Snapshot<'_>) -> bool {
+        let age = pool.records.get(id).map(|record| record.submission.age());
+        let mut newer =
+            pool.inventory.submissions_after(id, age).filter(|it| !self.foreign_submissions.contains(it));
+        newer.any(|file| !pool.absent.is_empty() || !pool.inventory.holders(file).intact.is_empty())
+    }
+
     /// The number of a later revision of which every copy is damaged, so that nothing else can be known of it.
     pub(super) fn lost_revision(&self, pool: &Snapshot<'_>) -> Option<u64> {
         let newest = pool.inventory.files(&register_id()).next_back()?;
@@ -55,9 +55,10 @@ impl Register {
 
     /// Updates `has_quorum` and `is_rewound`.
     pub(super) fn review(&mut self, pool: &Snapshot<'_>) {
-        self.runs.values_mut().for_each(|run| run.was_rewound |= self.is_rewound);
         let voters = pool.voters_since(0);
-        let is_empty = |id: &&HostId| pool.inventory.host(id).is_some() && !voters.contains(id);
+        let is_empty = |id: &&HostId| {
+            pool.inventory.host(id).is_some_and(|host| host.continuity.has_gone_back || !voters.contains(id))
+        };
         self.emptied.extend(self.head.hosts().filter(is_empty).cloned());
         if !self.has_quorum && !self.is_behind(pool) {
             self.has_quorum = self.head_is_newest(pool, &voters);
@@ -69,39 +70,29 @@ impl Register {
         }
     }
 
-    /// Notes which holders of a job's files have no revision that lists its run. The note goes into the next revision,
-    /// because once they have been sent that, they look whole.
+    /// Notes which of a job's witnesses say that their disks have gone back, or have no revision that lists its run.
     ///
-    /// While the store is trusted this proves nothing, since a leader may have died just after it wrote the revision.
-    pub(super) fn find_old_holders(&mut self, id: &JobId, pool: &Snapshot<'_>) {
-        let Some(run) = self.runs.get_mut(id).filter(|run| run.was_rewound) else { return };
+    /// If no host at all has such a revision, the last leader died before it could send one.
+    pub(super) fn find_old_witnesses(&mut self, id: &JobId, pool: &Snapshot<'_>) {
+        let Some(run) = self.runs.get_mut(id) else { return };
         let voters = pool.voters_since(run.first_revision);
-        let is_old = |host: &&HostId| pool.inventory.host(host).is_some() && !voters.contains(host);
-        run.old_holders.extend(run.manifest_holders.iter().chain(&run.state_holders).filter(is_old).cloned());
-    }
-
-    /// Stops waiting for a job's other witnesses if one has answered, and nothing shows that the store has lost anything.
-    pub(super) fn settle_for_one_witness(&mut self, id: &JobId, pool: &Snapshot<'_>) {
-        let Some(run) = self.runs.get_mut(id).filter(|run| self.has_quorum && !run.was_rewound) else {
-            return;
+        let is_old = |id: &HostId| {
+            let lacks_the_run = !voters.is_empty() && !voters.contains(id);
+            pool.inventory.host(id).is_some_and(|host| host.continuity.has_gone_back || lacks_the_run)
         };
-        let voters = pool.voters_since(run.first_revision);
-        let knows = |host: &HostId| pool.inventory.still_has(host) && voters.contains(host);
-        if run.unread_commit(id, pool.inventory).is_none() && run.witnesses.iter().any(knows) {
-            run.witnesses.clear();
-        }
+        run.old_witnesses.extend(run.witnesses_or_holders().into_keys().filter(is_old));
     }
 
     /// Whether no later step or change of the job can have been confirmed. Call [`Register::review`] first.
     pub(super) fn job_is_current(&self, id: &JobId, pool: &Snapshot<'_>) -> bool {
-        if !self.has_quorum || pool.lacks_a_submission(id) {
+        if !self.has_quorum || self.lacks_a_submission(id, pool) {
             return false;
         }
         match self.runs.get(id) {
             Some(run) => {
                 witnesses_have_answered(id, run, pool)
                     && self.has_taken_its_floor(id, pool)
-                    && self.run_is_current(id, pool.records[id], run, pool)
+                    && (pool.absent.is_empty() || may_go_on_without_the_absent(pool.records[id], run, pool))
             }
             None => !self.is_rewound,
         }
@@ -124,29 +115,6 @@ impl Register {
         let has_quorum = !present.is_empty() && 2 * heard(present) >= present.len()
             || 2 * (heard(present) + heard(away)) >= present.len() + away.len();
         has_quorum && !inventory.files(&register_id()).any(is_foreign)
-    }
-
-    /// Notes the newest step that a job has begun, if it may have been committed. Call it when the job is found current.
-    ///
-    /// Its manifest may be on an absent holder, and the other holder's disk may have gone back by one step. That looks
-    /// exactly like a step that was never finished, so waiting would stop the job for as long as any holder is dead. The store
-    /// may have gone back by that step too, which nothing would show, so this does not depend on a known loss.
-    pub(super) fn raise_doubt(&mut self, id: &JobId, pool: &Snapshot<'_>) {
-        let Some(run) = self.runs.get_mut(id) else { return };
-        let absent = Vec::from_iter(run.manifest_holders.iter().filter(|host| pool.absent.contains(host)));
-        let files = pool.inventory.files(id).filter(|file| file.kind != Kind::Submission);
-        let (step, record) = (files.map(|file| file.step).max().unwrap_or(0), pool.records[id]);
-        if !absent.is_empty() && record.wants_hosts() && step > record.saved_step() {
-            let doubt = run.doubt.get_or_insert(Doubt { step, holders: BTreeSet::new() });
-            doubt.step = doubt.step.max(step);
-            doubt.holders.extend(absent.into_iter().cloned());
-        }
-    }
-
-    /// Whether the store has lost changes of this job, and a host that may have its step in doubt is still absent.
-    pub(super) fn awaits_a_holder(&self, id: &JobId, pool: &Snapshot<'_>) -> bool {
-        let doubt = self.doubt(id, pool.records[id]).filter(|_| self.runs[id].was_rewound);
-        doubt.is_some_and(|doubt| doubt.holders.iter().any(|host| pool.absent.contains(host)))
     }
 
     /// Ends each doubt whose step is saved again, or whose holders are forgotten or have returned with no later manifest.
@@ -177,14 +145,12 @@ impl Register {
     /// so half of them are enough.
     fn head_is_newest(&self, pool: &Snapshot<'_>, voters: &BTreeSet<&HostId>) -> bool {
         if self.head.number == 0 {
-            if !pool.records.is_empty() {
-                // The store may have been halfway through a rebuild, and the hosts heard so far have no vote.
-                return !pool.inventory.hosts.is_empty() && pool.absent.is_empty();
-            }
-            // An empty store names no hosts, so only `--expect-hosts` can say how many are half.
+            // Neither an empty store nor an empty disk has a vote, so a pool is new only if all of its hosts say so. A store
+            // with jobs may have been halfway through a rebuild.
             let heard = pool.inventory.hosts.len();
-            return heard > 0 && 2 * heard >= pool.expected_hosts
-                || pool.hosts.len().max(pool.expected_hosts) == 0;
+            let is_empty = pool.hosts.is_empty() && pool.records.is_empty();
+            let may_be_new = pool.records.is_empty() || pool.absent.is_empty();
+            return heard >= pool.expected_hosts && (heard > 0 || is_empty) && may_be_new;
         }
         let is_half = |group: &BTreeSet<&HostId>, counts: &dyn Fn(&HostId) -> bool| {
             let count = group.iter().filter(|id| counts(id)).count();
@@ -218,59 +184,34 @@ impl Register {
         if self.head.resting.is_some() && !pool.absent.is_empty() {
             return false;
         }
-        let is_missing = |id: &JobId| !pool.records.contains_key(id) && pool.lacks_a_submission(id);
+        let is_missing = |id: &JobId| !pool.records.contains_key(id) && self.lacks_a_submission(id, pool);
         self.nothing_is_hidden(pool) && !pool.inventory.jobs.keys().any(is_missing)
     }
-
-    /// Whether a job that the head lists as running can have saved no step after that of `record`.
-    fn run_is_current(&self, id: &JobId, record: &JobRecord, run: &Run, pool: &Snapshot<'_>) -> bool {
-        let (inventory, step) = (pool.inventory, record.saved_step());
-        if record.submission.version < run.submission_version || step < run.saved_step {
-            return pool.absent.is_empty();
-        }
-        let manifests = inventory.files(id).filter(|file| file.kind == Kind::Manifest && file.step >= step);
-        let holders: Vec<usize> = manifests.flat_map(|file| inventory.holders(file).intact).collect();
-        // A listed holder that has no manifest may have lost its disk, so its answer counts only with all the others.
-        let knows = |id: &HostId| run.manifest_holders.contains(id) && !run.old_holders.contains(id);
-        let holders_answered = holders.iter().any(|&host| knows(&inventory.hosts[host].peer.id))
-            || run.manifest_holders.iter().all(|holder| !pool.absent.contains(holder));
-        if !holders_answered && !run.old_holders.is_empty() {
-            return false;
-        }
-        if run.was_rewound && record.wants_hosts() && !has_second_opinion(run, pool) {
-            return false;
-        }
-        let has_later_manifest =
-            !adoptable(inventory.files(id), step, record.generation.max(run.generation)).is_empty();
-        if self.nothing_is_hidden(pool) {
-            // A later manifest that was not adopted may be damaged here, and intact on the one absent host.
-            let may_be_adopted_later = has_later_manifest && !pool.absent.is_empty();
-            return !may_be_adopted_later && (holders_answered || !holders.is_empty() || step == 0);
-        }
-        holders_answered && proven_step(inventory.files(id)) <= step && !has_later_manifest
-    }
 }
 
-/// Whether the newest commit has been read, even if one of the witnesses' disks is old.
+/// Whether the record has every order that the run lists, and a holder of its manifests is here.
+fn may_go_on_without_the_absent(record: &JobRecord, run: &Run, pool: &Snapshot<'_>) -> bool {
+    record.submission.version >= run.submission_version
+        && (run.floor.is_some() || record.saved_step() >= run.saved_step)
+        && run.manifest_holders.iter().any(|holder| !pool.absent.contains(holder))
+}
+
+/// Whether the newest commit has been read, even if the disk of one witness has gone back unnoticed. That takes two
+/// witnesses, or one whose own process vouches for its disk, or all of them.
 fn witnesses_have_answered(id: &JobId, run: &Run, pool: &Snapshot<'_>) -> bool {
-    let (voters, witnesses) = (pool.voters_since(run.first_revision), || run.witnesses.iter());
-    let absent = witnesses().filter(|host| pool.absent.contains(host)).count();
-    let knowing = witnesses().filter(|host| pool.inventory.still_has(host) && voters.contains(host)).count();
-    let heard = witnesses().filter(|host| pool.inventory.still_has(host)).count();
-    let is_enough = knowing >= 2 || knowing == 1 && heard >= 2 && absent == 1;
+    let witnesses = run.witnesses_or_holders();
+    let heard = || witnesses.iter().filter(|(host, _)| pool.inventory.still_has(host));
+    let vouches = |(host, incarnation): (&HostId, &Option<u64>)| {
+        pool.inventory.host(host).map(|host| host.continuity.incarnation) == *incarnation
+    };
+    let is_enough = heard().filter(|(host, _)| !run.old_witnesses.contains(host)).count() >= 2
+        || heard().any(vouches)
+        || run.lists_every_commit;
+    let none_is_absent = witnesses.keys().all(|host| !pool.absent.contains(host));
     match run.unread_commit(id, pool.inventory) {
-        Some(commit) => absent == 0 && pool.inventory.holders(commit).intact.is_empty(),
-        None => absent == 0 || is_enough || run.lists_every_commit,
+        Some(commit) => none_is_absent && pool.inventory.holders(commit).intact.is_empty(),
+        None => none_is_absent || is_enough,
     }
-}
-
-/// Whether two hosts have answered that get a file of every step, or else all that hold the manifests.
-///
-/// A disk that has gone back within a generation looks whole, so one alone never answers for an absent holder.
-fn has_second_opinion(run: &Run, pool: &Snapshot<'_>) -> bool {
-    let knows = |id: &&HostId| pool.inventory.still_has(id) && !run.old_holders.contains(id);
-    run.manifest_holders.iter().chain(&run.state_holders).filter(knows).count() >= 2
-        || run.manifest_holders.iter().all(|holder| !pool.absent.contains(holder))
 }
 
 #[cfg(test)]

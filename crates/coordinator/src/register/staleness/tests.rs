@@ -3,6 +3,7 @@
 use super::*;
 use crate::record::tests::{file, record_at};
 use crate::register::Finding;
+use crate::register::run::Doubt;
 
 fn ids(letters: &str) -> BTreeSet<HostId> {
     letters.chars().map(|name| name.to_string().parse().unwrap()).collect()
@@ -27,16 +28,24 @@ impl Pool {
         Self { register, hosts: ids(hosts), record }
     }
 
-    fn running_on(mut self, manifest_holders: &str) -> Self {
+    /// Its run began with revision 5. The first two of the `witnesses` hold its manifests, and all have restarted since.
+    fn witnessed_by(mut self, witnesses: &str) -> Self {
         let run = Run {
-            manifest_holders: Vec::from_iter(ids(manifest_holders)),
-            state_holders: Vec::from_iter(self.hosts.difference(&ids(manifest_holders)).cloned()),
+            manifest_holders: Vec::from_iter(ids(&witnesses[..2])),
+            witnesses: ids(witnesses).into_iter().map(|host| (host, Some(1))).collect(),
+            generation: 1,
             submission_version: 1,
             saved_step: 2,
             first_revision: 5,
             ..Run::default()
         };
         self.register.runs.insert(job(), run);
+        self.register.head.resting = Some(self.register.hash_of_resting(&JobRecords::new()));
+        self
+    }
+
+    fn with_run(mut self, change: impl FnOnce(&mut Run)) -> Self {
+        change(self.register.runs.get_mut(&job()).unwrap());
         self
     }
 
@@ -62,7 +71,7 @@ impl Pool {
         let inventory = Inventory::for_test(answered, &[&[(head.id(), voters)], files].concat());
         self.with_snapshot(&inventory, |register, pool| {
             register.review(pool);
-            register.find_old_holders(&job(), pool);
+            register.find_old_witnesses(&job(), pool);
             register.job_is_current(&job(), pool)
         })
     }
@@ -158,78 +167,65 @@ fn a_damaged_newer_submission_keeps_its_job_in_doubt_while_a_host_is_absent() {
 }
 
 #[test]
-fn a_running_job_needs_an_answer_from_a_holder_of_its_manifests() {
-    let (seventh, eighth) = (file(7, 1, Kind::Manifest), file(8, 1, Kind::Manifest));
-    let pool = || Pool::of("abcde").running_on("ab");
-    assert!(pool().is_current("bcd", "bcd", &[(&seventh, "ab")]));
-    assert!(!pool().is_current("cde", "cde", &[(&seventh, "ab")]));
-    assert!(!pool().is_current("bcd", "bcd", &[(&seventh, "a")]), "b may have lost its disk");
-    assert!(!pool().is_current("bcd", "bcd", &[(&seventh, "ab"), (&eighth, "ab")]));
+fn a_running_job_needs_two_witnesses_and_a_holder_of_its_manifests() {
+    for after_a_loss in [false, true] {
+        let is_current = |witnesses, answered| {
+            let mut pool = Pool::of("abcdefg").witnessed_by(witnesses);
+            pool.register.is_rewound = after_a_loss;
+            pool.is_current(answered, answered, &[])
+        };
+        assert!(is_current("abc", "acdefg") && is_current("abc", "abdefg"));
+        assert!(!is_current("abc", "adefg"), "its disk may have gone back");
+        assert!(!is_current("abcde", "cdefg"));
+    }
 }
 
 #[test]
-fn after_a_loss_a_holder_with_a_disk_from_before_the_run_does_not_answer_for_an_absent_one() {
-    let (seventh, earlier) =
-        (file(7, 1, Kind::Manifest), Revision { number: 4, ..Revision::default() }.to_file());
-    let files = [(&seventh, "abc"), (earlier.id(), "a")];
-    let pool = |holders| {
-        let mut pool = Pool::of("abcde").running_on(holders);
-        pool.register.head.resting = None;
-        pool
+fn one_witness_answers_alone_only_if_it_has_run_since_it_was_chosen() {
+    let is_current = |incarnation| {
+        let chosen = |run: &mut Run| run.witnesses.values_mut().for_each(|it| *it = incarnation);
+        Pool::of("abcdefg").witnessed_by("abc").with_run(chosen).is_current("adefg", "adefg", &[])
     };
-    let mut after_a_loss = pool("ab").rewound();
-    assert!(!after_a_loss.is_current("acde", "cde", &files));
-    assert!(!after_a_loss.is_current("acde", "acde", &files), "a new revision does not make it whole");
-    assert!(after_a_loss.is_current("abcde", "abcde", &files));
-    assert!(pool("abc").rewound().is_current("acde", "cde", &files), "c is a holder too");
-    assert!(pool("ab").is_current("acde", "cde", &files), "the last leader died before it had told a");
+    assert!(is_current(Some(0)));
+    assert!(!is_current(Some(1)) && !is_current(None));
 }
 
 #[test]
-fn a_step_without_a_manifest_is_in_doubt_while_a_holder_is_absent() {
-    let (seventh, shard) = (file(7, 1, Kind::Manifest), file(8, 1, Kind::Shard));
-    let doubt = |mut pool: Pool, answered, shard_holders| {
-        let files = [(&seventh, "ab"), (&shard, shard_holders)];
-        assert!(pool.is_current(answered, answered, &files));
-        pool.with_snapshot(&Inventory::for_test(answered, &files), |register, pool| {
-            register.raise_doubt(&job(), pool);
-            register.doubt(&job(), pool.records[&job()]).map(|doubt| doubt.step)
-        })
-    };
-    let pool = || {
-        let mut pool = Pool::of("abcde").running_on("ab");
-        pool.register.head.resting = None;
-        pool
-    };
-    assert_eq!(doubt(pool().rewound(), "acde", "cd"), Some(8));
-    assert_eq!(doubt(pool().rewound(), "abcd", "cd"), None, "both holders have answered");
-    assert_eq!(doubt(pool(), "acde", "cd"), Some(8), "the store may have gone back by one step");
-    assert_eq!(doubt(pool(), "acde", ""), None, "it was never begun");
+fn a_witness_with_a_disk_from_before_the_run_does_not_answer_for_an_absent_one() {
+    let earlier = Revision { number: 4, ..Revision::default() }.to_file();
+    let (files, pool) = ([(earlier.id(), "a")], |witnesses| Pool::of("abcde").witnessed_by(witnesses));
+    let mut three = pool("abc");
+    assert!(!three.is_current("acde", "cde", &files));
+    assert!(!three.is_current("acde", "acde", &files), "a new revision does not make it whole");
+    assert!(three.is_current("abcde", "abcde", &files));
+    assert!(pool("abcd").is_current("acde", "cde", &files), "c and d are enough");
+    let mut never_sent = pool("abc");
+    assert!(never_sent.is_current("acde", "", &[(earlier.id(), "acde")]), "the last leader died too soon");
 }
 
 #[test]
-fn after_a_loss_one_disk_alone_does_not_answer_for_an_absent_holder() {
-    let seventh = file(7, 1, Kind::Manifest);
-    let is_current = |pool: Pool, state_holders, answered, voters| {
-        let mut pool = pool.running_on("ab");
-        pool.register.head.resting = Some(pool.register.hash_of_resting(&JobRecords::new()));
-        pool.register.runs.get_mut(&job()).unwrap().state_holders = Vec::from_iter(ids(state_holders));
-        pool.is_current(answered, voters, &[(&seventh, "ab")])
+fn a_commit_beyond_the_floor_must_be_read_unless_no_witness_is_left_to_wait_for() {
+    let eighth = file(8, 1, Kind::Commit);
+    let is_current = |answered, holders| {
+        Pool::of("abcde").witnessed_by("abc").is_current(answered, answered, &[(&eighth, holders)])
     };
-    let after_a_loss = || Pool::of("abcdefg").rewound();
-    assert!(!is_current(after_a_loss(), "", "acdefg", "acdefg"));
-    assert!(is_current(after_a_loss(), "c", "acdefg", "acdefg"));
-    assert!(!is_current(after_a_loss(), "c", "adefg", "adefg"), "c is away too");
-    assert!(!is_current(after_a_loss(), "c", "acdefg", "adefg"), "c has lost its disk");
-    assert!(is_current(after_a_loss(), "", "abcd", "abcd"), "both holders have answered");
-    assert!(is_current(Pool::of("abcdefg"), "", "acdefg", "acdefg"), "the store would have a later step");
+    assert!(!is_current("abcde", "abc") && !is_current("acde", "AbC"));
+    assert!(is_current("abcde", "ABC"));
+}
+
+#[test]
+fn a_run_that_an_older_version_began_needs_both_holders_of_its_manifests() {
+    let older = |run: &mut Run| (run.generation, run.witnesses) = Default::default();
+    let pool = || Pool::of("abcde").witnessed_by("ab").with_run(older);
+    assert!(pool().is_current("abc", "abc", &[]));
+    assert!(!pool().is_current("acde", "acde", &[]));
 }
 
 #[test]
 fn a_doubt_ends_with_its_step_or_once_no_host_can_have_that() {
     let eighth = file(8, 1, Kind::Manifest);
     let ends = |hosts, answered, manifest_holders, saved_step| {
-        let mut pool = Pool { record: record_at(saved_step), ..Pool::of(hosts).running_on("ac") };
+        let mut pool = Pool { record: record_at(saved_step), ..Pool::of(hosts).witnessed_by("ac") };
         pool.register.runs.get_mut(&job()).unwrap().doubt = Some(Doubt { step: 8, holders: ids("b") });
         let inventory = Inventory::for_test(answered, &[(&eighth, manifest_holders)]);
         pool.with_snapshot(&inventory, |register, pool| register.end_doubts(pool))
@@ -239,16 +235,4 @@ fn a_doubt_ends_with_its_step_or_once_no_host_can_have_that() {
     assert!(ends("abc", "abc", "", 7), "it has returned without");
     assert!(ends("ac", "ac", "", 7), "it is forgotten");
     assert!(ends("abc", "ac", "ac", 8));
-}
-
-#[test]
-fn a_damaged_later_manifest_keeps_its_job_in_doubt_while_one_host_is_absent() {
-    let (seventh, eighth) = (file(7, 1, Kind::Manifest), file(8, 1, Kind::Manifest));
-    let pool = || Pool::of("abc").running_on("ab");
-    assert!(pool().is_current("ac", "ac", &[(&seventh, "ab")]));
-    assert!(!pool().is_current("ac", "ac", &[(&seventh, "ab"), (&eighth, "Ab")]));
-    assert!(
-        pool().is_current("abc", "abc", &[(&seventh, "ab"), (&eighth, "AB")]),
-        "nobody is left to wait for"
-    );
 }

@@ -1,0 +1,74 @@
+//! Histories in which a leader is still deceived. Each test is expected to fail; see the README's known issues.
+
+use super::*;
+
+/// N1. Two hosts of five must go on alone, and so must a new leader with the other three.
+#[test]
+#[should_panic(expected = "it is Some(Paused)")]
+fn a_cancel_is_not_confirmed_by_two_hosts_of_five() {
+    run(HOSTS, &[], |cluster| {
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.wait(WATCH_MS);
+        let backup = store(cluster);
+        cluster.disrupt(&[0, 1, 2], Disruption::Kill);
+        cluster.wait(10_000);
+        let is_confirmed = order(cluster, "job", DesiredState::Cancel);
+        crash(cluster, backup);
+        start_all_but(cluster, &[3, 4]);
+        let state = status(cluster, "job").map(|it| it.unwrap().state);
+        assert!(!is_confirmed || state.is_none_or(|it| it == JobState::Cancelled), "it is {state:?}");
+    });
+}
+
+/// N2. It looks as if one host had died and another had returned, with no other fault.
+#[test]
+#[should_panic(expected = "a client was told")]
+fn one_old_disk_of_three_takes_no_step_away_while_the_other_two_change_places() {
+    run_on(3, 2, &[], |cluster| {
+        let [old, knowing] = manifest_holders(cluster, 3)[..] else { panic!("there are two copies") };
+        cluster.disrupt(&[3 - old - knowing], Disruption::Kill);
+        cluster.wait(LIMIT_MS);
+        let (old_disk, backup) = (cluster.files(old), store(cluster));
+        let step = cluster.committed_step().unwrap() + 50;
+        let shown = await_shown(cluster, step);
+        crash(cluster, backup);
+        cluster.replace_files(old, old_disk);
+        let since_s = cluster.now_s();
+        start_all_but(cluster, &[knowing]);
+        cluster.wait(WATCH_MS);
+        assert_not_set_back(cluster, since_s, shown.step, true);
+    });
+}
+
+/// N3. It is the pool as it was at that time.
+#[test]
+#[should_panic(expected = "a client was told")]
+fn a_snapshot_of_every_machine_takes_no_step_away() {
+    run(HOSTS, &[], |cluster| {
+        let (disks, backup) = (Vec::from_iter((0..HOSTS).map(|host| cluster.files(host))), store(cluster));
+        let shown = await_shown(cluster, 50);
+        crash(cluster, backup);
+        disks.into_iter().enumerate().for_each(|(host, files)| cluster.replace_files(host, files));
+        let since_s = cluster.now_s();
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert_not_set_back(cluster, since_s, shown.step, true);
+    });
+}
+
+/// N4. A leader without a quorum can write no revision, so the drain is in the store alone.
+#[test]
+#[should_panic(expected = "the drain was lost")]
+fn a_drain_that_was_given_without_a_quorum_outlives_the_store() {
+    run(HOSTS, &[], |cluster| {
+        let kept = store(cluster);
+        crash(cluster, kept);
+        start_all_but(cluster, &[0, 1, 2]);
+        let drain = |leader: Leader| async move { leader.drain(&host_id(4), true).await };
+        let is_confirmed = cluster.ask(LIMIT_MS, drain).is_some();
+        crash(cluster, Files::new());
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert!(!is_confirmed || host_state(cluster, 4) == HostState::Drained, "the drain was lost");
+    });
+}

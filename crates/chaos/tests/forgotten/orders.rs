@@ -1,0 +1,288 @@
+//! An order that was confirmed outlives the store, and one that was not undoes nothing.
+
+use super::*;
+
+/// One host's disk is slow while `confirm` is answered, and then the store is lost. No disk loses anything.
+fn with_a_slow_disk(cluster: &mut Scripted<'_>, confirm: impl FnOnce(&mut Scripted<'_>) -> bool) {
+    cluster.set_ailing(0, SLOW_DISK, true);
+    assert!(confirm(cluster), "one slow disk of five must not keep an order from being confirmed");
+    crash(cluster, Files::new());
+    cluster.set_ailing(0, SLOW_DISK, false);
+    start_all_but(cluster, &[]);
+}
+
+#[test]
+fn a_cancel_outlives_the_store_though_one_disk_was_slow() {
+    run(HOSTS, &[], |cluster| {
+        with_a_slow_disk(cluster, |it| order(it, "job", DesiredState::Cancel));
+        assert_eq!(state(cluster, "job"), Ok(JobState::Cancelled));
+    });
+}
+
+#[test]
+fn a_pause_outlives_the_store_though_one_disk_was_slow() {
+    run(HOSTS, &[], |cluster| {
+        with_a_slow_disk(cluster, |it| order(it, "job", DesiredState::Pause));
+        assert_eq!(state(cluster, "job"), Ok(JobState::Paused));
+    });
+}
+
+#[test]
+fn a_resume_outlives_the_store_though_one_disk_was_slow() {
+    run(HOSTS, &[], |cluster| {
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.wait(WATCH_MS);
+        with_a_slow_disk(cluster, |it| order(it, "job", DesiredState::Run));
+        assert_ne!(state(cluster, "job"), Ok(JobState::Paused));
+    });
+}
+
+#[test]
+fn a_delete_outlives_the_store_though_one_disk_was_slow() {
+    run(HOSTS, &[], |cluster| {
+        with_a_slow_disk(cluster, |it| order(it, "job", DesiredState::Delete));
+        let state = state(cluster, "job");
+        assert!(matches!(state, Err(LeaderError::NotFound(_))), "a deleted job is {state:?}");
+    });
+}
+
+#[test]
+fn a_submission_outlives_the_store_though_one_disk_was_slow() {
+    run(HOSTS, &[], |cluster| {
+        with_a_slow_disk(cluster, |it| submit(it, "second", &["min_hosts=9", "hosts=9"]));
+        assert_eq!(state(cluster, "second"), Ok(JobState::Queued));
+    });
+}
+
+#[test]
+fn a_new_save_interval_outlives_the_store_though_one_disk_was_slow() {
+    run(HOSTS, &[], |cluster| {
+        with_a_slow_disk(cluster, |it| submit(it, "job", &["save.keep_every=2"]));
+        let view = status(cluster, "job").unwrap().unwrap();
+        assert_eq!(
+            view.submission.job.spec.save.keep_every,
+            cluster.job_file(&["save.keep_every=2"]).spec.save.keep_every
+        );
+    });
+}
+
+#[test]
+fn a_fork_outlives_the_store_though_one_disk_was_slow() {
+    run(HOSTS, &[], |cluster| {
+        assert!(order(cluster, "job", DesiredState::Pause));
+        with_a_slow_disk(cluster, |it| {
+            it.fork(("job", None), "fork", &["min_hosts=9", "hosts=9"], |_| ());
+            true
+        });
+        cluster.wait(WATCH_MS);
+        let has_state = |it: &FileId| it.job == id("fork") && it.kind == Kind::Shard;
+        assert_ne!(holders(cluster, has_state), [0; 0], "the fork's files were swept away");
+        assert_eq!(problems(cluster, "fork"), [""; 0]);
+    });
+}
+
+/// The host need not be slow. A frozen one stays connected for four seconds.
+#[test]
+fn a_cancel_outlives_the_store_and_one_frozen_host() {
+    run(HOSTS, &[], |cluster| {
+        cluster.disrupt(&[0], Disruption::Freeze);
+        assert!(order(cluster, "job", DesiredState::Cancel));
+        crash(cluster, Files::new());
+        start_all_but(cluster, &[]);
+        assert_eq!(state(cluster, "job"), Ok(JobState::Cancelled));
+    });
+}
+
+fn add_eve(cluster: &mut Scripted<'_>) {
+    let add = async |leader: Leader| {
+        leader.add_account(blake3::hash(b"eve"), &Account { user: "eve".into(), is_admin: true }).await
+    };
+    assert_eq!(cluster.ask(LIMIT_MS, move |leader| add(leader)), Some(true));
+}
+
+fn is_accepted(cluster: &mut Scripted<'_>) -> Option<bool> {
+    cluster.ask(WATCH_MS, |leader| async move { Ok(leader.account(blake3::hash(b"eve"))?.is_some()) })
+}
+
+/// The hosts are `disturbed` while a token is revoked. Then the store goes back, and all but those `away` start.
+fn revoke(disturb: impl Fn(&mut Scripted<'_>, bool), away: &[Node]) {
+    run(HOSTS, &[], |cluster| {
+        add_eve(cluster);
+        let backup = store(cluster);
+        disturb(cluster, true);
+        cluster.wait(10_000);
+        let revoked = cluster.ask(LIMIT_MS, |leader| async move { leader.revoke_account("eve").await });
+        crash(cluster, backup);
+        disturb(cluster, false);
+        start_all_but(cluster, away);
+        assert!(revoked.is_none() || is_accepted(cluster) != Some(true), "a revoked token works again");
+    });
+}
+
+#[test]
+fn a_revocation_is_not_confirmed_while_no_host_is_up() {
+    revoke(|it, _| it.disrupt(&[0, 1, 2, 3, 4], Disruption::Kill), &[]);
+}
+
+#[test]
+fn a_revocation_is_not_confirmed_while_no_disk_takes_it() {
+    revoke(|it, is_full| (0..HOSTS).for_each(|host| it.set_full(host, is_full)), &[]);
+}
+
+#[test]
+fn a_revocation_is_not_confirmed_by_one_host_of_five() {
+    revoke(|it, _| it.disrupt(&[1, 2, 3, 4], Disruption::Kill), &[0]);
+}
+
+#[test]
+fn a_drain_outlives_the_store() {
+    run(HOSTS, &[], |cluster| {
+        assert!(cluster.order(Order::Drain(4), 300_000));
+        cluster.wait(WATCH_MS);
+        let member = cluster.layout().store().start;
+        cluster.replace_files(member, Files::new());
+        cluster.wait(WATCH_MS);
+        assert_eq!(host_state(cluster, 4), HostState::Drained);
+    });
+}
+
+/// The servers know that there are five hosts, and hear only one, whose disk is empty.
+fn with_one_empty_host(cluster: &mut Scripted<'_>) {
+    crash(cluster, Files::new());
+    cluster.replace_files(4, Files::new());
+    cluster.expected_hosts = Some(HOSTS);
+    start_all_but(cluster, &[0, 1, 2, 3]);
+}
+
+#[test]
+fn one_empty_disk_does_not_make_the_queue_empty() {
+    run(HOSTS, &[], |cluster| {
+        with_one_empty_host(cluster);
+        let queue = cluster.ask(WATCH_MS, |leader| async move { Ok(leader.queue()?.len()) });
+        assert_ne!(queue, Some(0), "the queue was shown as empty");
+    });
+}
+
+#[test]
+fn one_empty_disk_does_not_let_a_repeated_submission_begin_again() {
+    run(HOSTS, &[], |cluster| {
+        with_one_empty_host(cluster);
+        let since_s = cluster.now_s();
+        submit(cluster, "job", &["save.keep_every=0"]);
+        cluster.wait(WATCH_MS);
+        assert_not_set_back(cluster, since_s, 3, false);
+    });
+}
+
+/// An order that was never confirmed has the same version as a later one that was.
+#[test]
+fn an_order_that_was_never_confirmed_does_not_undo_a_later_cancel() {
+    run(HOSTS, &[], |cluster| {
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.wait(WATCH_MS);
+        let backup = store(cluster);
+        // A new setting reaches one disk, and then everything stops.
+        let job = cluster.job_file(&["save.keep_every=1000000"]);
+        let answer = cluster.begin_request(move |leader| {
+            let job = job.clone();
+            async move { leader.submit(&id("job"), "ada", job).await }
+        });
+        let has_it = |it: &Scripted<'_>| holders(it, |file| file.kind == Kind::Submission && file.step == 3);
+        cluster.poll_until("one disk has it", 1, |it| !has_it(it).is_empty());
+        crash(cluster, backup);
+        cluster.give_up_request();
+        let away = has_it(cluster);
+        assert!(answer.lock().is_none());
+
+        start_all_but(cluster, &away);
+        assert!(order(cluster, "job", DesiredState::Cancel));
+        cluster.wait(WATCH_MS);
+        crash(cluster, Files::new());
+        start_all_but(cluster, &[]);
+        assert_eq!(state(cluster, "job"), Ok(JobState::Cancelled));
+    });
+}
+
+/// One machine had the store and half of the disks, and the other's hosts are late.
+#[test]
+fn no_number_of_empty_disks_makes_a_pool_new_while_an_expected_host_is_away() {
+    for away in [&[0, 1][..], &[0]] {
+        run_on(4, 2, &[], |cluster| {
+            crash(cluster, Files::new());
+            (0..4)
+                .filter(|host| !away.contains(host))
+                .for_each(|host| cluster.replace_files(host, Files::new()));
+            cluster.expected_hosts = Some(4);
+            start_all_but(cluster, away);
+            assert_eq!(cluster.ask(WATCH_MS, |leader| async move { Ok(leader.queue()?.len()) }), None);
+            assert!(!submit(cluster, "job", &["seed=99"]), "another job was accepted under its id");
+            start_all_but(cluster, &[]);
+            assert!(status(cluster, "job").unwrap().unwrap().saved_step >= 3);
+        });
+    }
+}
+
+/// The servers expect only the hosts that are empty, so they take the pool for new. Then the others return.
+#[test]
+fn of_two_jobs_with_one_id_that_which_has_saved_steps_keeps_it() {
+    run(2, &[], |cluster| {
+        assert!(order(cluster, "job", DesiredState::Pause));
+        let before = status(cluster, "job").unwrap().unwrap();
+        cluster.wait(WATCH_MS);
+        let away = holders(cluster, |file| file.job == id("job"));
+        crash(cluster, Files::new());
+        (0..HOSTS)
+            .filter(|host| !away.contains(host))
+            .for_each(|host| cluster.replace_files(host, Files::new()));
+        cluster.expected_hosts = Some(HOSTS - away.len());
+        start_all_but(cluster, &away);
+        assert!(submit(cluster, "job", &["seed=99", "min_hosts=9", "hosts=9"]));
+        for wish in [DesiredState::Pause, DesiredState::Run, DesiredState::Pause] {
+            assert!(order(cluster, "job", wish));
+        }
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        let after = status(cluster, "job").expect("every host is here").unwrap();
+        assert_eq!((after.saved_step, after.digest), (before.saved_step, before.digest));
+        assert_eq!(problems(cluster, "job"), [""; 0]);
+    });
+}
+
+/// The store and both copies of the submission are lost, and the steps are not.
+#[test]
+fn another_job_is_refused_the_id_of_steps_that_have_lost_their_record() {
+    run(2, &[], |cluster| {
+        let shown = cluster.recorder().newest().unwrap().step;
+        crash(cluster, Files::new());
+        (0..HOSTS).for_each(|host| unwrite(cluster, host, |file| file.kind == Kind::Submission));
+        start_all_but(cluster, &[]);
+        assert!(!submit(cluster, "job", &["seed=99"]), "another job was accepted under its id");
+        assert!(submit(cluster, "job", &["save.keep_every=0"]));
+        assert!(status(cluster, "job").unwrap().unwrap().saved_step >= shown);
+    });
+}
+
+#[test]
+fn a_revocation_that_no_disk_has_taken_is_not_shown() {
+    run(HOSTS, &[], |cluster| {
+        add_eve(cluster);
+        (0..HOSTS).for_each(|host| cluster.set_full(host, true));
+        assert_eq!(cluster.ask(5000, |leader| async move { leader.revoke_account("eve").await }), None);
+        let users = cluster.ask(LIMIT_MS, |leader| async move { Ok(leader.accounts()?.len()) });
+        assert_ne!(users, Some(0), "an administrator would believe that it will last");
+        assert_eq!(is_accepted(cluster), None, "the token must neither work nor be called revoked");
+    });
+}
+
+#[test]
+fn a_host_stays_forgotten_when_the_store_goes_back() {
+    run(2, &[], |cluster| {
+        let backup = store(cluster);
+        cluster.disrupt(&[4], Disruption::Kill);
+        assert!(cluster.ask(LIMIT_MS, |leader| async move { leader.forget(&host_id(4)).await }).is_some());
+        crash(cluster, backup);
+        start_all_but(cluster, &[4]);
+        let hosts = |leader: Leader| async move { leader.check_informed().map(|()| leader.hosts().len()) };
+        assert_eq!(cluster.ask(WATCH_MS, hosts), Some(HOSTS - 1));
+    });
+}

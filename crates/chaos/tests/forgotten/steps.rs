@@ -1,0 +1,331 @@
+//! A step that was shown outlives the store, with its record and its files.
+
+use super::*;
+
+/// Has the leader send the swap of a pause, and holds that back until the step after the committed one is durable.
+/// Returns what lets the swap through, and that step.
+fn hold_a_pause(cluster: &mut Scripted<'_>) -> (impl FnOnce() + use<>, u64) {
+    // The hosts stand still, so that no commit comes first.
+    let (hosts, step) = (Vec::from_iter(cluster.layout().hosts()), cluster.committed_step().unwrap() + 1);
+    cluster.wait(100);
+    cluster.disrupt(&hosts, Disruption::Freeze);
+    cluster.begin_request(
+        |leader| async move { leader.set_desired_state(&id("job"), DesiredState::Pause).await },
+    );
+    let let_through = cluster.hold_next_swap("jobs/job");
+    cluster.give_up_request();
+    hosts.iter().for_each(|&host| cluster.revive(host));
+    cluster.poll_until("the next step is durable", 1, |it| manifest_holders(it, step).len() == 2);
+    cluster.wait(20);
+    assert_eq!(cluster.committed_step(), Some(step - 1));
+    (let_through, step)
+}
+
+#[test]
+fn a_swap_that_arrives_after_the_store_went_back_takes_no_step_away() {
+    run(HOSTS, &[], |cluster| {
+        let (let_through, _) = hold_a_pause(cluster);
+        let (old_leader, backup) = (cluster.leader(), store(cluster));
+        cluster.disrupt(&[old_leader], Disruption::Kill);
+        // The next leader adopts the durable step, and the owner repeats the pause.
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.wait(WATCH_MS);
+        let shown = cluster.recorder().newest().unwrap().step;
+        crash(cluster, backup);
+        let_through();
+        let since_s = cluster.now_s();
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert!(order(cluster, "job", DesiredState::Run));
+        cluster.wait(WATCH_MS);
+        assert_eq!(problems(cluster, "job"), [""; 0]);
+        assert_not_set_back(cluster, since_s, shown, false);
+    });
+}
+
+#[test]
+fn a_leftover_of_a_higher_generation_takes_no_step_away() {
+    run(HOSTS, &[], |cluster| {
+        // Each order raises the generation, and the submission of a job that should run does not say how far.
+        for wish in [DesiredState::Pause, DesiredState::Run, DesiredState::Pause] {
+            assert!(order(cluster, "job", wish));
+        }
+        cluster.wait(WATCH_MS);
+        let step = cluster.committed_step().unwrap() + 1;
+        let generation = status(cluster, "job").unwrap().unwrap().generation;
+        assert!(order(cluster, "job", DesiredState::Run));
+        let is_leftover =
+            |it: &FileId| it.kind == Kind::Shard && it.step == step && it.generation > generation;
+        cluster.poll_until("a shard is written", 1, |it| !holders(it, is_leftover).is_empty());
+        crash(cluster, Files::new());
+        let away = *holders(cluster, is_leftover).last().unwrap();
+        (0..HOSTS).filter(|&host| host != away).for_each(|host| unwrite(cluster, host, is_after(step - 1)));
+
+        start_all_but(cluster, &[away]);
+        let shown = await_shown(cluster, step);
+        crash(cluster, Files::new());
+        (0..HOSTS).for_each(|host| unwrite(cluster, host, is_after(shown.step)));
+        let since_s = cluster.now_s();
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert_not_set_back(cluster, since_s, shown.step, false);
+        assert_same_record(cluster, since_s, &shown);
+    });
+}
+
+fn assert_same_record(cluster: &Scripted<'_>, since_s: f64, shown: &Step) {
+    let answers = cluster.recorder().history().into_iter().filter(|it| it.asked_at > since_s);
+    let mut records = answers.flat_map(|it| it.seen.records().to_vec());
+    let record = records.find(|it| it.step == shown.step).expect("the step is shown again");
+    assert_eq!(record.saved_at, shown.saved_at, "step {} has another record", shown.step);
+}
+
+#[test]
+fn a_pause_that_turns_up_late_neither_adds_a_step_nor_takes_one_away() {
+    run(2, &[], |cluster| {
+        let (backup, job_hosts) = (store(cluster), manifest_holders(cluster, 3));
+        let (let_through, durable) = hold_a_pause(cluster);
+        // The job's own disks are full for a moment, so the pause goes to two others.
+        job_hosts.iter().for_each(|&host| cluster.set_full(host, true));
+        let_through();
+        assert!(order(cluster, "job", DesiredState::Pause));
+        let paused_at = status(cluster, "job").unwrap().unwrap().saved_step;
+        assert_eq!(paused_at, durable - 1);
+        crash(cluster, backup);
+        job_hosts.iter().for_each(|&host| cluster.set_full(host, false));
+        let away = holders(cluster, |it| it.kind == Kind::Submission && it.step == 2);
+
+        start_all_but(cluster, &away);
+        cluster.wait(WATCH_MS);
+        start_all_but(cluster, &[]);
+        let first = status(cluster, "job").unwrap().unwrap().saved_step;
+        cluster.wait(WATCH_MS);
+        crash(cluster, Files::new());
+        start_all_but(cluster, &[]);
+        let second = status(cluster, "job").unwrap().unwrap().saved_step;
+        assert_eq!([first, second], [paused_at; 2], "it was paused at step {paused_at}");
+    });
+}
+
+/// Crashes the pool just after a step is shown. One holder's disk goes back by that step. Returns it and the other holder.
+fn crash_with_an_old_disk(cluster: &mut Scripted<'_>, store_is_lost: bool) -> (Step, Node) {
+    await_shown(cluster, 6);
+    let [old, knowing] = manifest_holders(cluster, 6)[..] else { panic!("there are two copies") };
+    let (old_disk, backup) = (cluster.files(old), store(cluster));
+    let shown = await_shown(cluster, 7);
+    crash(cluster, if store_is_lost { Files::new() } else { backup });
+    cluster.replace_files(old, old_disk);
+    (0..HOSTS).for_each(|host| unwrite(cluster, host, is_after(shown.step)));
+    (shown, knowing)
+}
+
+#[test]
+fn a_job_on_two_hosts_is_not_set_back_by_one_old_disk() {
+    run(2, &[], |cluster| {
+        let (shown, knowing) = crash_with_an_old_disk(cluster, false);
+        let since_s = cluster.now_s();
+        start_all_but(cluster, &[knowing]);
+        cluster.wait(WATCH_MS);
+        assert_not_set_back(cluster, since_s, shown.step, false);
+    });
+}
+
+#[test]
+fn a_step_that_was_shown_keeps_its_record() {
+    run(HOSTS, &[], |cluster| {
+        let (shown, knowing) = crash_with_an_old_disk(cluster, true);
+        let since_s = cluster.now_s();
+        start_all_but(cluster, &[knowing]);
+        cluster.wait(WATCH_MS);
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert_same_record(cluster, since_s, &shown);
+    });
+}
+
+/// The store and both hosts of the job are restored from one backup. The three other hosts lose nothing.
+#[test]
+fn a_job_that_goes_on_from_an_older_step_says_so() {
+    run(2, &["save.keep_every=5"], |cluster| {
+        await_shown(cluster, 5);
+        let job_hosts = manifest_holders(cluster, 5);
+        let disks = Vec::from_iter(job_hosts.iter().map(|&host| (host, cluster.files(host))));
+        let shown = await_shown(cluster, 9);
+        crash(cluster, Files::new());
+        disks.into_iter().for_each(|(host, files)| cluster.replace_files(host, files));
+        let since_s = cluster.now_s();
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert_not_set_back(cluster, since_s, shown.step, true);
+    });
+}
+
+/// The job is blocked, since the old disk is two steps behind, and its owner cancels it.
+#[test]
+fn a_job_that_is_cancelled_while_it_waits_for_a_holder_gets_its_steps_back() {
+    run(HOSTS, &[], |cluster| {
+        let [old, knowing] = manifest_holders(cluster, 3)[..] else { panic!("there are two copies") };
+        let (old_disk, backup) = (cluster.files(old), store(cluster));
+        let shown = await_shown(cluster, 5);
+        crash(cluster, backup);
+        cluster.replace_files(old, old_disk);
+        (0..HOSTS).for_each(|host| unwrite(cluster, host, is_after(shown.step)));
+        start_all_but(cluster, &[knowing]);
+        cluster.wait(WATCH_MS);
+        order(cluster, "job", DesiredState::Cancel);
+        for _ in 0..2 {
+            start_all_but(cluster, &[]);
+            cluster.wait(10 * WATCH_MS);
+            let view = status(cluster, "job").expect("every host is back, and it still has no status");
+            assert!(view.unwrap().saved_step >= shown.step);
+            crash(cluster, Files::new());
+        }
+    });
+}
+
+/// Nothing is forgotten here. The store is only slow, and the request is abandoned while the fork's record is on its way.
+#[test]
+fn the_sweep_spares_a_fork_whose_record_arrives_while_it_waits() {
+    run(2, &[], |cluster| {
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.begin_request(|leader| async move {
+            let fork = leader.begin_fork(&id("job"), None, &id("fork")).await?;
+            let job = fork
+                .parent
+                .fork(fork.point.clone(), &[], |path| Dataset::open(path).map_err(JobError::from))
+                .unwrap();
+            let _ = tokio::time::timeout(Duration::from_millis(500), fork.finish("ada", job)).await;
+            Ok(())
+        });
+        // The leader sends the swap again after three seconds.
+        drop(cluster.hold_next_swap("jobs/fork"));
+        cluster.give_up_request();
+        cluster.wait(600);
+        // An idle host restarts, which calls the repairer.
+        cluster.disrupt(&[4], Disruption::Kill);
+        cluster.revive(4);
+        cluster.wait(WATCH_MS);
+        if !matches!(state(cluster, "fork"), Err(LeaderError::NotFound(_))) {
+            assert_eq!(problems(cluster, "fork"), [""; 0]);
+        }
+    });
+}
+
+/// The holders of the manifests of a job on two hosts, and its third witness.
+fn witnesses(cluster: &Scripted<'_>) -> [Node; 3] {
+    let mut all = holders(cluster, |file| file.kind == Kind::Commit);
+    all.sort_by_key(|host| !manifest_holders(cluster, 3).contains(host));
+    all.try_into().expect("there are three witnesses")
+}
+
+/// Nothing shows that the store has gone back. The witness has restarted, so it cannot vouch for its disk.
+#[test]
+fn one_old_witness_never_answers_for_the_others_however_long_they_are_away() {
+    run_on(8, 2, &[], |cluster| {
+        let [old, second, third] = witnesses(cluster);
+        await_shown(cluster, 6);
+        let (old_disk, backup) = (cluster.files(old), store(cluster));
+        let shown = await_shown(cluster, 12);
+        crash(cluster, backup);
+        cluster.replace_files(old, old_disk);
+        (0..8)
+            .filter(|host| ![old, second, third].contains(host))
+            .for_each(|it| unwrite(cluster, it, is_after(6)));
+        let since_s = cluster.now_s();
+        start_all_but(cluster, &[second, third]);
+        cluster.wait(10 * WATCH_MS);
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert_not_set_back(cluster, since_s, shown.step, false);
+        assert_same_record(cluster, since_s, &shown);
+    });
+}
+
+/// Its process has run throughout, and so notices that its disk has gone back.
+#[test]
+fn nor_does_one_whose_disk_went_back_while_it_ran() {
+    run_on(8, 2, &[], |cluster| {
+        let [old, second, third] = witnesses(cluster);
+        await_shown(cluster, 6);
+        let (old_disk, backup) = (cluster.files(old), store(cluster));
+        let shown = await_shown(cluster, 12);
+        let layout = cluster.layout();
+        cluster.disrupt(&Vec::from_iter(layout.all().filter(|&node| node != old)), Disruption::Kill);
+        cluster.replace_files(layout.store().start, backup);
+        cluster.replace_files(old, old_disk);
+        let since_s = cluster.now_s();
+        start_all_but(cluster, &[second, third]);
+        cluster.wait(2 * WATCH_MS);
+        assert_not_set_back(cluster, since_s, shown.step, false);
+    });
+}
+
+/// Both are soon sent a revision, after which they look whole to this leader and the next.
+#[test]
+fn two_witnesses_with_empty_disks_do_not_answer_for_the_third() {
+    run_on(8, 2, &[], |cluster| {
+        let [first, knowing, third] = witnesses(cluster);
+        let backup = store(cluster);
+        let shown = await_shown(cluster, 12);
+        crash(cluster, backup);
+        [first, third].into_iter().for_each(|host| cluster.replace_files(host, Files::new()));
+        let since_s = cluster.now_s();
+        start_all_but(cluster, &[knowing]);
+        cluster.wait(WATCH_MS);
+        let leader = cluster.leader();
+        cluster.disrupt(&[leader], Disruption::Kill);
+        cluster.wait(WATCH_MS);
+        assert_not_set_back(cluster, since_s, shown.step, false);
+    });
+}
+
+/// Loses the store and one host. Says whether the job saves two more steps within 30 s.
+fn goes_on_without_the_store_and(cluster: &mut Scripted<'_>, dead: Node) -> bool {
+    let (store, step) = (cluster.layout().store().start, cluster.committed_step().unwrap());
+    cluster.disrupt(&[store, dead], Disruption::Kill);
+    cluster.replace_files(store, Files::new());
+    cluster.revive(store);
+    cluster.wait(LIMIT_MS);
+    cluster.recorder().newest().unwrap().step > step + 1
+}
+
+#[test]
+fn a_job_on_two_hosts_goes_on_after_the_store_and_one_of_them_are_lost() {
+    for place in 0..2 {
+        run(2, &[], |cluster| {
+            let dead = manifest_holders(cluster, 3)[place];
+            assert!(goes_on_without_the_store_and(cluster, dead));
+        });
+    }
+}
+
+#[test]
+fn a_host_that_is_wiped_while_it_runs_keeps_its_vote() {
+    for (wiped, dead) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        run_on(3, 3, &[], |cluster| {
+            await_shown(cluster, 6);
+            cluster.replace_files(wiped, Files::new());
+            cluster.wait(5000);
+            assert!(goes_on_without_the_store_and(cluster, dead), "host {wiped} was wiped, and {dead} died");
+        });
+    }
+}
+
+/// The repairer begins a pass with the old record, whose files are long gone, and moves it forward in that pass.
+#[test]
+fn a_job_is_not_called_lost_while_its_record_catches_up() {
+    run_on(8, 2, &[], |cluster| {
+        let (away, backup) = (manifest_holders(cluster, 3), store(cluster));
+        await_shown(cluster, 40);
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.wait(WATCH_MS);
+        crash(cluster, backup);
+        start_all_but(cluster, &away);
+        cluster.wait(WATCH_MS);
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        let history = cluster.recorder().history();
+        let mut reasons = history.iter().filter_map(|answer| answer.seen.status()?.reason.as_ref());
+        assert_eq!(reasons.find(|reason| reason.contains("data was lost")), None);
+    });
+}
