@@ -51,6 +51,8 @@ pub(crate) struct Inventory {
     pub jobs: BTreeMap<JobId, BTreeMap<FileId, Holders>>,
     /// The files of [`Kind::Commit`], which are part of no step.
     pub commits: BTreeMap<JobId, BTreeMap<FileId, Holders>>,
+    /// The files of [`Kind::JobList`].
+    pub job_lists: BTreeMap<FileId, Holders>,
     /// How many hosts may hold files, present or not.
     pub pool_size: usize,
     /// What [`Inventory::write`] has added to each host since, or is adding.
@@ -61,8 +63,8 @@ pub(crate) struct Inventory {
 impl Inventory {
     /// An inventory of `hosts`, sorted by id, that lists no files yet.
     pub fn of_hosts(hosts: Vec<HostInventory>, client: FileClient) -> Self {
-        let (unanswered, jobs, commits, added_bytes) = Default::default();
-        Self { hosts, unanswered, jobs, commits, pool_size: usize::MAX, added_bytes, client }
+        let (unanswered, jobs, commits, job_lists, added_bytes) = Default::default();
+        Self { hosts, unanswered, jobs, commits, job_lists, pool_size: usize::MAX, added_bytes, client }
     }
 
     /// Asks the hosts for the files of one job, or of all. Unless it `is_patient`, hosts in backoff get less time.
@@ -84,15 +86,21 @@ impl Inventory {
             host.listed_bytes = listing.stored_bytes;
             host.continuity = listing.continuity;
             for held in listing.files {
-                let jobs =
-                    if held.id.kind == Kind::Commit { &mut inventory.commits } else { &mut inventory.jobs };
-                let holders = jobs.entry(held.id.job.clone()).or_default().entry(held.id).or_default();
-                if held.damaged { &mut holders.damaged } else { &mut holders.intact }
-                    .push(inventory.hosts.len());
+                let (host, holders) = (inventory.hosts.len(), inventory.holders_mut(held.id));
+                if held.damaged { &mut holders.damaged } else { &mut holders.intact }.push(host);
             }
             inventory.hosts.push(host);
         }
         inventory
+    }
+
+    fn holders_mut(&mut self, file: FileId) -> &mut Holders {
+        let files = match file.kind {
+            Kind::JobList => &mut self.job_lists,
+            Kind::Commit => self.commits.entry(file.job.clone()).or_default(),
+            _ => self.jobs.entry(file.job.clone()).or_default(),
+        };
+        files.entry(file).or_default()
     }
 
     pub fn host(&self, id: &HostId) -> Option<&HostInventory> {
@@ -143,8 +151,12 @@ impl Inventory {
     }
 
     pub fn holders(&self, file: &FileId) -> Holders {
-        let jobs = if file.kind == Kind::Commit { &self.commits } else { &self.jobs };
-        jobs.get(&file.job).and_then(|files| files.get(file)).cloned().unwrap_or_default()
+        let files = match file.kind {
+            Kind::JobList => Some(&self.job_lists),
+            Kind::Commit => self.commits.get(&file.job),
+            _ => self.jobs.get(&file.job),
+        };
+        files.and_then(|files| files.get(file)).cloned().unwrap_or_default()
     }
 
     /// The hosts from which `file` can be read, most reliable first.
@@ -333,9 +345,7 @@ impl Inventory {
             };
             let holders = Holders { intact: find(hosts), damaged: find(&hosts.to_uppercase()) };
             if !holders.intact.is_empty() || !holders.damaged.is_empty() {
-                let jobs =
-                    if file.kind == Kind::Commit { &mut inventory.commits } else { &mut inventory.jobs };
-                jobs.entry(file.job.clone()).or_default().insert(file.clone(), holders);
+                *inventory.holders_mut(file.clone()) = holders;
             }
         }
         inventory

@@ -53,6 +53,9 @@ pub struct Submission {
     /// The newest revision of the register when it was changed. A version may be used again if it was never confirmed.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub revision: u64,
+    /// Whether it stands in for one of which every copy was lost, and of which only the desired state is known.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_restated: bool,
     /// Where it stood when it was stopped; `None` while it should run.
     #[serde(default)]
     #[serde(rename = "halt")]
@@ -108,6 +111,7 @@ impl Submission {
             desired_state: DesiredState::Run,
             version: 1,
             revision: 0,
+            is_restated: false,
             stop_marker: None,
             initial_step: None,
             reference: None,
@@ -117,7 +121,11 @@ impl Submission {
 
     /// Whether both are versions of one job. A job keeps its owner and its result for good.
     pub(crate) fn is_same_job(&self, other: &Self) -> bool {
-        self.user == other.user && self.job.fingerprint() == other.job.fingerprint()
+        // A deleted job has lost the job file that its fingerprint came from.
+        let is_deleted = [self, other].iter().any(|it| it.desired_state == DesiredState::Delete);
+        self.user == other.user
+            && (self.job.fingerprint() == other.job.fingerprint()
+                || is_deleted && self.submitted_at == other.submitted_at)
     }
 
     /// Orders its copies by age.
@@ -219,8 +227,13 @@ impl JobRecord {
         if desired_state == DesiredState::Delete {
             (old.job, old.reference) = (old.job.without_details().into(), None);
         }
-        let submission =
-            Submission { desired_state, version: self.submission.version + 1, stop_marker, ..old };
+        let submission = Submission {
+            desired_state,
+            version: self.submission.version + 1,
+            is_restated: false,
+            stop_marker,
+            ..old
+        };
         Self { submission, generation, ..self.clone() }
     }
 

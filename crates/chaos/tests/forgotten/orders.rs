@@ -286,3 +286,62 @@ fn a_host_stays_forgotten_when_the_store_goes_back() {
         assert_eq!(cluster.ask(WATCH_MS, hosts), Some(HOSTS - 1));
     });
 }
+
+/// Two hosts have both copies of the order, and the older submission is still on a third.
+#[test]
+fn an_order_outlives_the_store_and_every_copy_of_its_submission() {
+    for (wish, expected) in [(DesiredState::Cancel, Some(JobState::Cancelled)), (DesiredState::Delete, None)]
+    {
+        run(2, &[], |cluster| {
+            let is_submission =
+                |name: &String| FileId::parse(name).is_some_and(|it| it.kind == Kind::Submission);
+            let mut older = cluster.files(holders(cluster, |file| file.kind == Kind::Submission)[0]);
+            older.retain(|name, _| is_submission(name));
+            assert!(order(cluster, "job", wish));
+            crash(cluster, Files::new());
+            (0..HOSTS).for_each(|host| unwrite(cluster, host, |file| file.kind == Kind::Submission));
+            older.extend(cluster.files(4));
+            cluster.replace_files(4, older);
+            start_all_but(cluster, &[]);
+            let view = status(cluster, "job").expect("every host is here").ok();
+            assert_eq!(view.as_ref().map(|it| it.state), expected);
+            assert!(view.is_none_or(|it| it.reason.unwrap().contains("its newest submission")));
+        });
+    }
+}
+
+/// The register has had several checkpoints since the oldest job was submitted.
+#[test]
+fn the_oldest_of_many_jobs_is_reported_lost_and_not_denied() {
+    run(2, &[], |cluster| {
+        assert!(order(cluster, "job", DesiredState::Pause));
+        let queued = cluster.job_file(&["min_hosts=9", "hosts=9"]);
+        for batch in 0..6 {
+            let queued = queued.clone();
+            let submit_many = move |leader: Leader| {
+                let queued = queued.clone();
+                async move {
+                    for number in 0..100 {
+                        leader
+                            .submit(&id(&format!("j{batch}-{number}")), &format!("u{batch}"), queued.clone())
+                            .await?;
+                    }
+                    Ok(())
+                }
+            };
+            assert!(cluster.ask(10 * WATCH_MS, submit_many).is_some());
+        }
+        cluster.wait(WATCH_MS);
+        let files = Vec::from_iter(cluster.files(0).into_keys().filter_map(|name| FileId::parse(&name)));
+        assert_eq!(files.iter().filter(|file| file.kind == Kind::JobList).count(), 1);
+        assert!(files.iter().all(|file| file.kind != Kind::Register || file.bytes < 30_000), "{files:?}");
+        for _ in 0..2 {
+            crash(cluster, Files::new());
+            (0..HOSTS).for_each(|host| unwrite(cluster, host, |_| true));
+            start_all_but(cluster, &[]);
+            let state = state(cluster, "job");
+            assert!(matches!(state, Err(LeaderError::Lost(_))), "it is {state:?}");
+            cluster.wait(WATCH_MS);
+        }
+    });
+}

@@ -31,6 +31,8 @@ pub enum Kind {
     Gradients,
     /// Says that a step was committed, and holds its records.
     Commit,
+    /// The register's list of all jobs, from which later revisions list only the differences.
+    JobList,
 }
 
 impl Kind {
@@ -40,7 +42,7 @@ impl Kind {
     }
 }
 
-const KIND_NAMES: [(Kind, &str); 8] = [
+const KIND_NAMES: [(Kind, &str); 9] = [
     (Kind::Shard, "shard"),
     (Kind::Manifest, "manifest"),
     (Kind::Records, "records"),
@@ -49,6 +51,7 @@ const KIND_NAMES: [(Kind, &str); 8] = [
     (Kind::Register, "register"),
     (Kind::Gradients, "gradients"),
     (Kind::Commit, "commit"),
+    (Kind::JobList, "jobs"),
 ];
 
 /// The full name of a file. Ids of one job sort by step, then by generation.

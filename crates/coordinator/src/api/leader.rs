@@ -258,7 +258,7 @@ impl Leader {
                     "the id {id} belongs to another job; submit under a new id"
                 )));
             }
-            Ok((submission.job != job).then(|| {
+            Ok((submission.job != job || submission.is_restated).then(|| {
                 let mut next = record.with_desired_state(submission.desired_state.clone());
                 next.submission.job = job;
                 next
@@ -362,7 +362,10 @@ impl Leader {
                 refusal = Some(too_few_disks());
                 return None;
             }
-            next.submission.revision = revision;
+            // A job that is submitted again after it was lost must not give way to an order from before.
+            let listed = self.term.state().register.listed_jobs().order(id).map_or(0, |order| order.0);
+            (next.submission.version, next.submission.revision) =
+                (next.submission.version.max(listed + 1), revision);
             Some(next)
         };
         records::update_on_request(&self.term, id, change).await?;

@@ -18,6 +18,8 @@ const NOT_KNOWN_CURRENT: &str = "the hosts that could confirm its saved step are
                          back, or forget those that are gone for good";
 pub(super) const TOO_FEW_DISKS: &str = "too few hosts could store the last change, so it is not confirmed; start hosts, make \
                                         room on their disks, or forget those that are gone for good";
+const RESTATED: &str = "data was lost: no host has its newest submission, so settings that were changed may be as before; \
+                        submit it again";
 const NAMED_PEERS_MAX: usize = 4;
 
 /// The state of a job.
@@ -169,7 +171,8 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
     let may_be_behind = live.awaits_adoption || live.proven_step > record.saved_step() || doubt.is_some();
     let is_current = is_witnessed && !may_be_behind;
     let unwitnessed = live.is_unwitnessed.then(|| TOO_FEW_DISKS.to_owned());
-    let reason = [unwitnessed, set_back, doubt, reason]
+    let restated = submission.is_restated.then(|| RESTATED.to_owned());
+    let reason = [unwitnessed, restated, set_back, doubt, reason]
         .into_iter()
         .flatten()
         .reduce(|first, second| format!("{first}; {second}"));

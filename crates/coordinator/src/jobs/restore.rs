@@ -48,6 +48,7 @@ pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
     witness::read_commits(term, &inventory).await;
     adopt_floor(term, id, &inventory).await?;
     let pending = adopt_step(term, id, &inventory).await?;
+    restate_lost_order(term, id, &inventory).await?;
 
     term.handle(Event::StepsFound(&inventory));
     let proven = term.state().jobs[id].live.proven_step;
@@ -209,6 +210,29 @@ pub(crate) async fn adopt_submission(
             term.handle(Event::Adopted(id));
         }
         break;
+    }
+    Ok(())
+}
+
+/// Gives the job the order that the register lists, if every host has answered and none has that submission.
+async fn restate_lost_order(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<(), Deposed> {
+    let restate = |record: Option<&JobRecord>| {
+        let (record, state) = (record?, term.state());
+        let (version, desired_state) = state.register.lost_order(id, record)?;
+        let mut newer = inventory.submissions_after(id, Some(record.submission.age()));
+        let is_lost = state.register.has_quorum()
+            && state.hosts.keys().all(|host| inventory.still_has(host))
+            && newer.all(|file| inventory.holders(file).intact.is_empty() || state.register.is_foreign(file));
+        let mut next = record.with_desired_state(match desired_state {
+            DesiredState::Fail(_) => DesiredState::Fail("it had failed, for a reason that was lost".into()),
+            other => other,
+        });
+        // With the lowest revision, it gives way to the true submission if a disk with that returns.
+        (next.submission.version, next.submission.revision, next.submission.is_restated) = (version, 0, true);
+        is_lost.then_some(next)
+    };
+    if !term.state().jobs[id].live.is_current && records::update(term, id, restate).await? {
+        tracing::warn!(job = %id, "every copy of its newest submission is lost; took its state from the register");
     }
     Ok(())
 }

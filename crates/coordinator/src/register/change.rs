@@ -1,11 +1,13 @@
 //! Everything that can change the register, and what follows from it for the hosts and jobs of a term. No I/O.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tokio::time::Instant;
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::{HostId, JobId};
 
+use super::job_list::{CHANGES_PER_CHECKPOINT, Checkpoint};
 use super::revision::Revision;
 use super::run::{Doubt, Run};
 use super::staleness::Snapshot;
@@ -50,6 +52,10 @@ pub(crate) enum Change<'a> {
     Listed(&'a Inventory, u64),
     /// This term has written a revision to the store.
     Stored(&'a FileId, Box<Revision>),
+    /// A disk had this checkpoint of the list of jobs.
+    CheckpointRead(Arc<Checkpoint>),
+    /// Most hosts have this one, so that the next revision can name it.
+    CheckpointWritten(Arc<Checkpoint>),
     /// Clients may see so much `news`, because a revision `was_written` to the disks or none was needed.
     Published {
         news: u64,
@@ -148,8 +154,17 @@ impl State {
                 register.read.insert(file.clone());
                 // A later revision may have been found on a disk meanwhile.
                 if revision.number >= register.head.number {
-                    (register.head, register.is_spread) = (*revision, false);
+                    register.set_head(*revision);
                 }
+            }
+            Change::CheckpointRead(checkpoint) => {
+                if register.unread_checkpoint() == Some(checkpoint.file.id()) {
+                    register.checkpoint = Some(checkpoint);
+                    register.list_jobs();
+                }
+            }
+            Change::CheckpointWritten(checkpoint) => {
+                register.next_checkpoint = Some(checkpoint).filter(|_| register.is_settled())
             }
             Change::Published { news, was_written } => {
                 (register.news_spread, register.is_spread) = (news, register.is_spread || was_written);
@@ -267,6 +282,13 @@ impl State {
         if has_ended_a_doubt || !current.is_empty() {
             self.order([Order::Announce]);
         }
+    }
+
+    /// A new checkpoint of the list of jobs, if the head lists too many changes.
+    pub(super) fn due_checkpoint(&self) -> Option<Checkpoint> {
+        let register = &self.register;
+        (register.is_settled() && register.head.jobs.len() > CHANGES_PER_CHECKPOINT)
+            .then(|| Checkpoint::new(register.head.number, register.next_list(&records(&self.jobs))))
     }
 
     /// The pool as it is now, under the number of the newest revision.

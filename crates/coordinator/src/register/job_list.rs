@@ -1,27 +1,32 @@
-//! The register's list of jobs, which lets the pool say what it has lost.
+//! The register's list of jobs, which says where each must stand and lets the pool say what it has lost.
 //!
 //! A job's record is in the store, and its files are on a few hosts. If all of those are lost, this list on the other
-//! hosts is the only trace of the job. It never decides what is loaded or removed.
+//! hosts is the only trace of the job. Every revision goes to every host, so it has only the differences from a
+//! [`Checkpoint`] of the whole list, which is a file of its own on every host.
 //!
 //! Invariants:
 //! - A job counts as lost for exactly as long as the pool has no record of it that reaches its listed step.
 //! - No client learns that a job has saved a step, or where it has stopped, before a revision lists that.
+//! - A job's listed order never goes back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::files::{File, FileId, Kind};
 
+use crate::metastore::encode;
 use crate::record::{DesiredState, JobRecord};
 use crate::register::run::Run;
+use crate::register::{JobRecords, register_id};
 
-/// Every revision goes to every host, so only the newest jobs are listed.
-const LISTED_MAX: usize = 256;
+/// A new checkpoint is written once a revision would list more jobs.
+pub(super) const CHANGES_PER_CHECKPOINT: usize = 256;
+/// While none can be written, the changes of the oldest jobs beyond these are left out, so that the store can take the revision.
+const CHANGES_MAX: usize = 4 * CHANGES_PER_CHECKPOINT;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct JobList {
-    /// The newest jobs that are not deleted.
     present: BTreeMap<JobId, ListedJob>,
     /// Jobs that an earlier revision listed, and that were then found to be lost.
     lost: BTreeMap<JobId, ListedJob>,
@@ -32,9 +37,31 @@ pub(crate) struct ListedJob {
     pub name: String,
     /// A step that it had saved. A running job may have saved later ones.
     pub saved_step: u64,
-    /// The name of that step's manifest, if the job is at rest and no stop marker has it.
+    /// The name of that step's manifest, if the job is at rest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub manifest: Option<String>,
+    /// The version of its newest submission, and what that asks for. Earlier versions did not list it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub order: Option<(u64, DesiredState)>,
+}
+
+/// The whole list at some moment.
+pub(crate) struct Checkpoint {
+    pub file: File,
+    pub jobs: JobList,
+}
+
+impl Checkpoint {
+    /// One that the revisions after this `number` can name.
+    pub fn new(number: u64, jobs: JobList) -> Self {
+        Self { file: File::new(register_id(), number, 0, Kind::JobList, encode(&jobs).into()), jobs }
+    }
+}
+
+impl ListedJob {
+    fn new(record: &JobRecord, saved_step: u64) -> Self {
+        Self { name: record.submission.job.spec.name.clone(), saved_step, manifest: None, order: None }
+    }
 }
 
 impl JobList {
@@ -42,33 +69,70 @@ impl JobList {
         self.present.is_empty() && self.lost.is_empty()
     }
 
+    fn ids(&self) -> BTreeSet<&JobId> {
+        self.present.keys().chain(self.lost.keys()).collect()
+    }
+
+    pub fn len(&self) -> usize {
+        self.ids().len()
+    }
+
     /// The list that follows this one. It does not change while running jobs save further steps.
-    pub fn next(
-        &self,
-        records: &BTreeMap<&JobId, &JobRecord>,
-        runs: &BTreeMap<JobId, Run>,
-        heard: &Self,
-    ) -> Self {
-        let mut newest: Vec<_> = records.iter().filter(|(_, record)| !is_deleted(record)).collect();
-        newest
-            .sort_by(|one, other| other.1.submission.submitted_at.total_cmp(&one.1.submission.submitted_at));
-        let list = |(&id, record): (&&JobId, &&JobRecord)| {
+    pub fn next(&self, records: &JobRecords<'_>, runs: &BTreeMap<JobId, Run>, heard: &Self) -> Self {
+        let list = |(&id, &record): (&&JobId, &&JobRecord)| {
             let saved_step =
                 runs.get(id).map_or(record.saved_step(), |run| run.saved_step.max(step_to_list(record)));
-            let is_marked = record.submission.stop_marker.is_some() && !record.is_past_its_stop_marker();
-            let is_unmarked = !runs.contains_key(id) && !is_marked;
-            let manifest =
-                record.saved.as_ref().filter(|_| is_unmarked).map(|saved| saved.manifest.to_string());
-            (id.clone(), ListedJob { name: record.submission.job.spec.name.clone(), saved_step, manifest })
+            let saved = record.saved.as_ref().filter(|_| !runs.contains_key(id) && !is_deleted(record));
+            let desired_state = match &record.submission.desired_state {
+                DesiredState::Fail(_) => DesiredState::Fail(String::new()),
+                other => other.clone(),
+            };
+            let order = self.lost_order(id, record).or(Some((record.submission.version, desired_state)));
+            let manifest = saved.map(|saved| saved.manifest.to_string());
+            (id.clone(), ListedJob { manifest, order, ..ListedJob::new(record, saved_step) })
         };
         // An old revision may list a job that has been deleted since, so it counts only for a job that has a record.
         let set_back = heard.lost(|id| records.get(id).copied()).filter(|(id, _)| records.contains_key(id));
         let mut lost = BTreeMap::new();
         keep_latest(&mut lost, self.lost(|id| records.get(id).copied()).chain(set_back));
-        Self {
-            present: newest.into_iter().take(LISTED_MAX).map(list).collect(),
-            lost: lost.into_iter().take(LISTED_MAX).collect(),
+        let mut present = self.present.clone();
+        present.retain(|_, job| was_deleted(job));
+        present.extend(records.iter().map(list));
+        Self { present, lost }
+    }
+
+    /// The jobs that are listed otherwise than in `earlier`.
+    pub fn changes_since(mut self, earlier: &Self, records: &JobRecords<'_>) -> Self {
+        let entries = |list: &Self, id| (list.present.get(id).cloned(), list.lost.get(id).cloned());
+        let ids = Vec::from_iter(self.ids().into_iter().cloned());
+        let mut changed = Vec::from_iter(ids.iter().filter(|id| entries(&self, id) != entries(earlier, id)));
+        let submitted_at = |id: &JobId| records.get(id).map_or(f64::MAX, |it| it.submission.submitted_at);
+        changed.sort_by(|one, other| submitted_at(other).total_cmp(&submitted_at(one)));
+        let changed = BTreeSet::from_iter(changed.into_iter().take(CHANGES_MAX));
+        self.present.retain(|id, _| changed.contains(id));
+        self.lost.retain(|id, _| changed.contains(id));
+        self
+    }
+
+    /// The reverse of [`Self::changes_since`].
+    pub fn with_changes(mut self, changes: &Self) -> Self {
+        for id in changes.ids() {
+            self.present.remove(id);
+            self.lost.remove(id);
         }
+        self.present.extend(changes.present.clone());
+        self.lost.extend(changes.lost.clone());
+        self
+    }
+
+    /// The newest order that the job with this id is known to have had.
+    pub fn order(&self, id: &JobId) -> Option<&(u64, DesiredState)> {
+        self.present.get(id).or(self.lost.get(id))?.order.as_ref()
+    }
+
+    /// The same, if `record` lacks it.
+    pub fn lost_order(&self, id: &JobId, record: &JobRecord) -> Option<(u64, DesiredState)> {
+        self.order(id).filter(|(version, _)| *version > record.submission.version).cloned()
     }
 
     pub fn manifest(&self, id: &JobId) -> Option<FileId> {
@@ -77,8 +141,7 @@ impl JobList {
 
     /// Notes that the job of `record` had saved this step.
     pub fn note(&mut self, id: &JobId, record: &JobRecord, saved_step: u64) {
-        let job = ListedJob { name: record.submission.job.spec.name.clone(), saved_step, manifest: None };
-        keep_latest(&mut self.present, [(id, &job)].into_iter());
+        keep_latest(&mut self.present, [(id, &ListedJob::new(record, saved_step))].into_iter());
     }
 
     /// Takes in the steps that `other` lists, wherever they are later.
@@ -120,7 +183,12 @@ fn keep_latest<'a>(
 }
 
 fn is_behind(record: Option<&JobRecord>, listed: &ListedJob) -> bool {
-    record.is_none_or(|record| !is_deleted(record) && record.saved_step() < listed.saved_step)
+    !was_deleted(listed)
+        && record.is_none_or(|record| !is_deleted(record) && record.saved_step() < listed.saved_step)
+}
+
+fn was_deleted(listed: &ListedJob) -> bool {
+    matches!(listed.order, Some((_, DesiredState::Delete)))
 }
 
 fn is_deleted(record: &JobRecord) -> bool {

@@ -36,7 +36,7 @@ use trimtab_checkpoint::{HostId, JobId};
 pub use self::accounts::Account;
 use self::accounts::Accounts;
 pub(crate) use self::change::Change;
-use self::job_list::{JobList, step_to_list};
+use self::job_list::{Checkpoint, JobList, step_to_list};
 pub(crate) use self::quarantine::CachedSuspects;
 use self::quarantine::Quarantine;
 pub use self::quarantine::SuspectSteps;
@@ -44,7 +44,7 @@ use self::revision::Revision;
 pub(crate) use self::revision::register_id;
 use self::run::{Doubt, Run};
 pub(crate) use self::sync::{load, observe, publish, publish_surely};
-use crate::record::JobRecord;
+use crate::record::{DesiredState, JobRecord};
 
 /// The newest revision that this process has seen, whether or not it was the leader then.
 pub(crate) type Memory = Arc<Mutex<Revision>>;
@@ -57,6 +57,11 @@ type JobRecords<'a> = BTreeMap<&'a JobId, &'a JobRecord>;
 pub(crate) struct Register {
     /// The newest known revision.
     head: Revision,
+    /// Every job that the head lists, once its checkpoint has been read.
+    listed: JobList,
+    /// The checkpoint of the head, once it has been read, and a later one for the next revision.
+    checkpoint: Option<Arc<Checkpoint>>,
+    next_checkpoint: Option<Arc<Checkpoint>>,
     memory: Memory,
     /// The running jobs that the next revision will list.
     runs: BTreeMap<JobId, Run>,
@@ -122,13 +127,18 @@ impl Register {
         self.unclaimed.contains(id) && !self.imports.contains(id)
     }
 
+    /// Whether this submission is of another job than the record with its id.
+    pub fn is_foreign(&self, submission: &FileId) -> bool {
+        self.foreign_submissions.contains(submission)
+    }
+
     pub fn quarantine(&self) -> &Quarantine {
         &self.quarantine
     }
 
     /// The jobs that the newest revision lists.
     pub fn listed_jobs(&self) -> &JobList {
-        &self.head.jobs
+        &self.listed
     }
 
     /// The ids under which an import has begun and not ended.
@@ -169,7 +179,12 @@ impl Register {
     /// The step that this job is known to have saved, if its `record` no longer reaches it.
     pub fn lost_step(&self, id: &JobId, record: &JobRecord) -> Option<u64> {
         let record = self.proposed(id).unwrap_or(record);
-        self.head.jobs.lost_step(id, record).max(self.heard.lost_step(id, record))
+        self.listed.lost_step(id, record).max(self.heard.lost_step(id, record))
+    }
+
+    /// The order that the job is known to have had, if its `record` lacks it.
+    pub fn lost_order(&self, id: &JobId, record: &JobRecord) -> Option<(u64, DesiredState)> {
+        self.listed.lost_order(id, self.proposed(id).unwrap_or(record))
     }
 
     /// The record that is being witnessed, which the newest revision may list already.
@@ -183,7 +198,7 @@ impl Register {
 
     /// The manifest of a step that this job is known to have committed, if that is later than its `record`'s.
     pub fn floor_above(&self, id: &JobId, record: &JobRecord) -> Option<FileId> {
-        let floor = self.runs.get(id).map_or_else(|| self.head.jobs.manifest(id), |run| run.floor.clone());
+        let floor = self.runs.get(id).map_or_else(|| self.listed.manifest(id), |run| run.floor.clone());
         floor.filter(|floor| (floor.step, floor.generation) > record.saved_position())
     }
 
@@ -195,7 +210,7 @@ impl Register {
     /// Whether no order that `record` lacks can have cut off a step which is durable and not known to be committed.
     pub fn may_adopt(&self, id: &JobId, record: &JobRecord) -> bool {
         let has_every_order = |run: &Run| record.submission.version >= run.submission_version;
-        self.runs.get(id).map_or(self.head.jobs.manifest(id).is_none(), has_every_order)
+        self.runs.get(id).map_or(self.listed.manifest(id).is_none(), has_every_order)
     }
 
     /// The step beyond `record` that this job may have shown to clients, if there is one.
@@ -218,8 +233,30 @@ impl Register {
         self.merge(&revision);
         self.read.insert(revision.to_file().id().clone());
         (self.runs, self.imports) = (revision.running.clone(), revision.imports.clone());
-        (self.head, self.has_quorum, self.is_spread) = (revision, false, false);
-        self.safe_accounts = None;
+        (self.has_quorum, self.safe_accounts, self.next_checkpoint) = (false, None, None);
+        self.set_head(revision);
+    }
+
+    fn set_head(&mut self, revision: Revision) {
+        let is_named = |it: &&Arc<Checkpoint>| Some(it.file.id()) == revision.checkpoint.as_ref();
+        self.checkpoint = self.next_checkpoint.iter().chain(&self.checkpoint).find(is_named).cloned();
+        (self.head, self.is_spread) = (revision, false);
+        self.list_jobs();
+    }
+
+    fn list_jobs(&mut self) {
+        let earlier = self.checkpoint.as_ref().map(|it| it.jobs.clone()).unwrap_or_default();
+        self.listed = earlier.with_changes(&self.head.jobs);
+    }
+
+    /// The checkpoint that the head names, until it has been read.
+    fn unread_checkpoint(&self) -> Option<&FileId> {
+        self.head.checkpoint.as_ref().filter(|_| self.checkpoint.is_none())
+    }
+
+    fn next_list(&self, records: &JobRecords<'_>) -> JobList {
+        // Records that may be out of date must not replace the list by which they are rebuilt.
+        if self.is_rewound { self.listed.clone() } else { self.listed.next(records, &self.runs, &self.heard) }
     }
 
     /// Takes in a revision from a disk or from this process's memory.
@@ -262,17 +299,18 @@ impl Register {
             run.submission_version = run.submission_version.max(record.submission.version);
             run.fence = run.fence.max(record.generation);
         }
+        let checkpoint = self.next_checkpoint.as_ref().or(self.checkpoint.as_ref());
         Revision {
             number: self.head.number,
             term_id,
             running,
             // Records that may be out of date must not replace the hash that will show when they are rebuilt.
             resting: if self.is_rewound { self.head.resting } else { Some(self.hash_of_resting(records)) },
-            jobs: if self.is_rewound {
-                self.head.jobs.clone()
-            } else {
-                self.head.jobs.next(records, &self.runs, &self.heard)
+            jobs: match checkpoint {
+                Some(checkpoint) => self.next_list(records).changes_since(&checkpoint.jobs, records),
+                None => self.next_list(records).changes_since(&JobList::default(), records),
             },
+            checkpoint: checkpoint.map(|it| it.file.id().clone()),
             accounts: self.accounts.clone(),
             quarantine: self.quarantine.clone(),
             imports: self.imports.clone(),

@@ -1,11 +1,11 @@
 //! One revision of the register, as it is kept in the store and on every host's disk.
 //!
-//! Its size grows with the hosts, the users and the running jobs. Of the other jobs it lists a bounded number.
+//! Its size grows with the hosts, the users and the running jobs. Of the other jobs it lists a bounded number of changes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use trimtab_checkpoint::files::{File, Kind};
+use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::metastore::encode;
@@ -35,8 +35,12 @@ pub(crate) struct Revision {
     pub running: BTreeMap<JobId, Run>,
     /// A hash of the records of all other jobs, which are *at rest*. `None` if it is not known.
     pub resting: Option<blake3::Hash>,
+    /// The changes since the `checkpoint`.
     #[serde(default, skip_serializing_if = "JobList::is_empty")]
     pub jobs: JobList,
+    /// Most hosts had this file before any revision named it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checkpoint: Option<FileId>,
     pub accounts: Accounts,
     #[serde(default, skip_serializing_if = "Quarantine::is_empty")]
     pub quarantine: Quarantine,

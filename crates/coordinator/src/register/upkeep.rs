@@ -9,6 +9,7 @@ use trimtab_checkpoint::files::FileId;
 
 use crate::election::store::Deposed;
 use crate::inventory::Inventory;
+use crate::register::job_list::Checkpoint;
 use crate::register::revision::register_id;
 use crate::register::{Change, publish};
 use crate::term::{Event, Term};
@@ -17,6 +18,12 @@ use crate::term::{Event, Term};
 pub(crate) async fn examine(term: &Arc<Term>, inventory: &Inventory) {
     let number = term.state().register.head.number;
     read(term, inventory, |file| file.step >= number).await;
+    let Some(unread) = term.state().register.unread_checkpoint().cloned() else { return };
+    if let Ok(file) = inventory.fetch(&unread).await
+        && let Ok(jobs) = serde_json::from_slice(file.bytes())
+    {
+        term.handle(Event::Register(Change::CheckpointRead(Checkpoint { file, jobs }.into())));
+    }
 }
 
 /// Reads every revision that has not been read yet, however old it is.
@@ -62,6 +69,7 @@ pub(crate) async fn refresh(term: &Arc<Term>, inventory: &Inventory) -> Result<(
         return Ok(());
     }
     term.handle(Event::Register(Change::RunsEnd));
+    refresh_checkpoint(term, inventory).await;
     let before = term.state().register.head.number;
     publish(term).await?;
 
@@ -84,4 +92,25 @@ pub(crate) async fn refresh(term: &Arc<Term>, inventory: &Inventory) -> Result<(
     };
     inventory.remove_where(spent, |host, file| file.step < newest[host]).await;
     Ok(())
+}
+
+/// Gives every host the checkpoint of the list of jobs, or a new one if that is due, and clears away older ones.
+async fn refresh_checkpoint(term: &Arc<Term>, inventory: &Inventory) {
+    let (due, named, is_spread) = {
+        let state = term.state();
+        (state.due_checkpoint().map(Arc::new), state.register.checkpoint.clone(), state.register.is_spread)
+    };
+    if let Some(named) = named.as_ref().filter(|_| is_spread) {
+        let is_older = |file: &&FileId| file.step < named.file.id().step;
+        inventory.remove(inventory.job_lists.keys().filter(is_older).collect()).await;
+    }
+    let Some(Checkpoint { file, .. }) = due.as_deref().or(named.as_deref()) else { return };
+    let holders = inventory.holders(file.id()).intact;
+    let lacking = inventory.hosts.iter().enumerate().filter(|(index, _)| !holders.contains(index));
+    let written = join_all(lacking.map(|(_, host)| inventory.write(host, file.id(), Some(file)))).await;
+    let copies = holders.len() + written.into_iter().filter(|&is_written| is_written).count();
+    let asked = inventory.hosts.len() + inventory.unanswered.len();
+    if let Some(due) = due.filter(|_| 2 * copies > asked && copies >= inventory.pool_size.min(2)) {
+        term.handle(Event::Register(Change::CheckpointWritten(due)));
+    }
 }

@@ -166,6 +166,7 @@ impl Repairer {
                     || !adoptable(inventory.files(id), record.saved_step(), record.generation).is_empty();
                 if alive && (behind || live.blocked.is_some())
                     || live.awaits_adoption
+                    || state.register.lost_order(id, record).is_some()
                     || inventory.submissions_after(id, Some(record.submission.age())).next().is_some()
                 {
                     suspects.push((id.clone(), live.turn.clone()));

@@ -41,8 +41,7 @@ impl Register {
     /// Whether a disk lists a newer submission of the job, of which a good copy may still be read.
     fn lacks_a_submission(&self, id: &JobId, pool: &Snapshot<'_>) -> bool {
         let age = pool.records.get(id).map(|record| record.submission.age());
-        let mut newer =
-            pool.inventory.submissions_after(id, age).filter(|it| !self.foreign_submissions.contains(it));
+        let mut newer = pool.inventory.submissions_after(id, age).filter(|it| !self.is_foreign(it));
         newer.any(|file| !pool.absent.is_empty() || !pool.inventory.holders(file).intact.is_empty())
     }
 
@@ -61,7 +60,7 @@ impl Register {
         };
         self.emptied.extend(self.head.hosts().filter(is_empty).cloned());
         if !self.has_quorum && !self.is_behind(pool) {
-            self.has_quorum = self.head_is_newest(pool, &voters);
+            self.has_quorum = self.head_is_newest(pool, &voters) && !self.awaits_its_checkpoint(pool);
             self.is_spread =
                 2 * pool.inventory.holders(self.head.to_file().id()).intact.len() > pool.hosts.len();
         }
@@ -85,7 +84,10 @@ impl Register {
 
     /// Whether no later step or change of the job can have been confirmed. Call [`Register::review`] first.
     pub(super) fn job_is_current(&self, id: &JobId, pool: &Snapshot<'_>) -> bool {
-        if !self.has_quorum || self.lacks_a_submission(id, pool) {
+        if !self.has_quorum
+            || self.lacks_a_submission(id, pool)
+            || self.lost_order(id, pool.records[id]).is_some()
+        {
             return false;
         }
         match self.runs.get(id) {
@@ -133,6 +135,13 @@ impl Register {
             has_ended |= ended.is_some();
         }
         has_ended
+    }
+
+    /// Whether the head's checkpoint may still be read. A store that has lost nothing can do without one that is not here.
+    fn awaits_its_checkpoint(&self, pool: &Snapshot<'_>) -> bool {
+        self.unread_checkpoint().is_some_and(|file| {
+            !pool.inventory.holders(file).intact.is_empty() || self.is_rewound && !pool.absent.is_empty()
+        })
     }
 
     /// Whether a disk lists a revision after the head.

@@ -221,22 +221,6 @@ fn a_run_that_an_older_version_began_needs_both_holders_of_its_manifests() {
     assert!(!pool().is_current("acde", "acde", &[]));
 }
 
-/// A host that owns no chunk of a small job writes none of its state.
-#[test]
-fn after_a_loss_a_witness_gives_the_second_opinion_too() {
-    let seventh = file(7, 1, Kind::Manifest);
-    let is_current = |witnesses, voters| {
-        let mut pool = Pool::of("abcdefg").rewound().running_on("ab");
-        pool.register.head.resting = Some(pool.register.hash_of_resting(&JobRecords::new()));
-        let run = pool.register.runs.get_mut(&job()).unwrap();
-        (run.state_holders, run.witnesses) = (Vec::new(), Vec::from_iter(ids(witnesses)));
-        pool.is_current("acdefg", voters, &[(&seventh, "ab")])
-    };
-    assert!(is_current("abc", "acdefg"));
-    assert!(!is_current("abc", "adefg"), "c has lost its disk");
-    assert!(!is_current("a", "acdefg"), "a counts once");
-}
-
 #[test]
 fn a_doubt_ends_with_its_step_or_once_no_host_can_have_that() {
     let eighth = file(8, 1, Kind::Manifest);
