@@ -1,5 +1,7 @@
 # Noticing an old store
 
+**Partly gone.** [Witnessed records](witnessed-records.md) have replaced the rules for running jobs that are described here.
+
 **The problem.** Only the hosts that held a job could show that the store had forgotten something of it. With those away, an old store
 looked current: `status` went back, and a paused or cancelled job ran again. Users were in the store alone, so an old one revived revoked
 tokens and an empty one lost them all. The fault tests kept "the store forgets" apart from "hosts are away".
