@@ -33,6 +33,8 @@ pub(crate) struct HostInventory {
     /// The size of the files of all jobs. What forks share counts once.
     pub listed_bytes: u64,
     pub continuity: Continuity,
+    /// If not, its folder is new or a restored copy, and has been sent no revision since.
+    pub is_sealed: bool,
     pub gone: CancellationToken,
 }
 
@@ -85,6 +87,7 @@ impl Inventory {
             host.free_bytes = listing.free_bytes;
             host.listed_bytes = listing.stored_bytes;
             host.continuity = listing.continuity;
+            host.is_sealed = listing.is_sealed;
             for held in listing.files {
                 let (host, holders) = (inventory.hosts.len(), inventory.holders_mut(held.id));
                 if held.damaged { &mut holders.damaged } else { &mut holders.intact }.push(host);
@@ -329,6 +332,7 @@ impl Inventory {
             free_bytes: 0,
             listed_bytes: 0,
             continuity: Continuity::default(),
+            is_sealed: true,
             gone: CancellationToken::new(),
         };
         let endpoint =

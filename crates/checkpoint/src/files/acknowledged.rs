@@ -15,7 +15,7 @@ use crate::JobId;
 pub struct Continuity {
     /// Changes when the host restarts, and when it finds that its disk has gone back.
     pub incarnation: u64,
-    /// Whether it has found that since it was last sent a revision.
+    /// Whether this process has ever found that, or has sealed a folder that was new or a restored copy.
     pub has_gone_back: bool,
     /// Whether it has a revision in memory.
     pub remembers_a_revision: bool,
@@ -41,13 +41,18 @@ impl Acknowledged {
         Continuity { incarnation, has_gone_back, remembers_a_revision: self.revision.is_some() }
     }
 
+    /// Call this before an unsealed folder is sealed, after which it looks whole.
+    pub fn note_unsealed(&mut self) {
+        self.has_gone_back = true;
+    }
+
     /// Call this once `file` is durable.
     pub fn stored(&mut self, file: &File) {
         let id = file.id();
         let is_newer = |old: &FileId| (id.generation, id.step) >= (old.generation, old.step);
         match id.kind {
             Kind::Register if self.revision.as_ref().is_none_or(|old| is_newer(old.id())) => {
-                (self.revision, self.has_gone_back) = (Some(file.clone()), false)
+                self.revision = Some(file.clone())
             }
             Kind::Commit if self.commits.get(&id.job).is_none_or(is_newer) => {
                 self.commits.insert(id.job.clone(), id.clone());

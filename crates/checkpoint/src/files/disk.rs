@@ -2,6 +2,7 @@
 //!
 //! A file's content survives a power loss only after `sync`, and its name only after `sync_folder`.
 
+use std::os::unix::fs::DirBuilderExt;
 use std::{
     fs,
     io::{self, Read, Seek, SeekFrom, Write},
@@ -21,6 +22,7 @@ use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_setfl};
 use tokio::time::timeout;
 
+use super::Identity;
 use super::synced::Synced;
 
 /// The alignment of direct I/O, both in memory and on disk.
@@ -73,6 +75,14 @@ pub trait Disk: Send + Sync {
     async fn list(&self) -> io::Result<Vec<DiskEntry>>;
     /// The space left.
     async fn free_bytes(&self) -> io::Result<u64>;
+    /// Whether nothing shows that the folder is new, or a restored copy, since it was last sealed.
+    async fn is_sealed(&self) -> io::Result<bool> {
+        Ok(true)
+    }
+    /// Declares the folder to be current.
+    async fn seal(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// A folder on this machine. It is recreated if it disappears, so a wiped disk behaves like an empty one.
@@ -83,6 +93,7 @@ pub struct LocalDisk {
     hung: Mutex<Weak<Progress>>,
     capacity_bytes: Option<u64>,
     release_thread_memory: fn(),
+    identity: Option<Arc<Identity>>,
 }
 
 impl LocalDisk {
@@ -94,6 +105,7 @@ impl LocalDisk {
             hung: Mutex::default(),
             capacity_bytes: None,
             release_thread_memory: || (),
+            identity: None,
         }
     }
 
@@ -105,6 +117,11 @@ impl LocalDisk {
     /// Has each thread call `release_thread_memory` when it has done an operation.
     pub fn with_release(self, release_thread_memory: fn()) -> Self {
         Self { release_thread_memory, ..self }
+    }
+
+    /// Lists nothing while the folder is somebody else's, and keeps its seal.
+    pub fn with_identity(self, identity: Arc<Identity>) -> Self {
+        Self { identity: Some(identity), ..self }
     }
 
     /// Runs `work`, which only reads.
@@ -139,7 +156,8 @@ impl LocalDisk {
     ) -> io::Result<T> {
         let (folder, counted, release) = (self.folder.clone(), progress.clone(), self.release_thread_memory);
         let task = tokio::task::spawn_blocking(move || {
-            let created = if folder.is_dir() { Ok(()) } else { fs::create_dir_all(&folder) };
+            let create = || fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder);
+            let created = if folder.is_dir() { Ok(()) } else { create() };
             let outcome = created.and_then(|()| work(&folder, &counted));
             release();
             outcome
@@ -265,8 +283,13 @@ impl Disk for LocalDisk {
     }
 
     async fn list(&self) -> io::Result<Vec<DiskEntry>> {
-        let synced = self.synced.clone();
-        self.look(move |folder, _| synced.list(folder)).await
+        let (synced, identity) = (self.synced.clone(), self.identity.clone());
+        self.look(move |folder, _| {
+            let entries = synced.list(folder)?;
+            identity.map_or(Ok(()), |identity| identity.check()).map_err(io::Error::other)?;
+            Ok(entries)
+        })
+        .await
     }
 
     async fn free_bytes(&self) -> io::Result<u64> {
@@ -277,6 +300,16 @@ impl Disk for LocalDisk {
             Ok(space.f_bavail.saturating_mul(space.f_frsize).min(unused))
         })
         .await
+    }
+
+    async fn is_sealed(&self) -> io::Result<bool> {
+        let Some(identity) = self.identity.clone() else { return Ok(true) };
+        self.look(move |_, _| Ok(identity.is_sealed())).await
+    }
+
+    async fn seal(&self) -> io::Result<()> {
+        let Some(identity) = self.identity.clone() else { return Ok(()) };
+        self.change(move |_, _| identity.seal()).await
     }
 }
 

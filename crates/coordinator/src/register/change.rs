@@ -263,6 +263,7 @@ impl State {
         }
         for (id, JobEntry { record, .. }) in self.jobs.iter().filter(|(_, entry)| entry.live.is_current) {
             let register = &mut self.register;
+            register.runs.entry(id.clone()).and_modify(|run| run.renew_witnesses(record, inventory));
             let floor = register.floor_above(id, register.proposed.get(id).unwrap_or(record));
             let (Some(floor), Some(run)) = (floor, register.runs.get_mut(id)) else { continue };
             if floor.step > record.saved_step()

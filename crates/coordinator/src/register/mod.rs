@@ -43,6 +43,7 @@ pub use self::quarantine::SuspectSteps;
 use self::revision::Revision;
 pub(crate) use self::revision::register_id;
 use self::run::{Doubt, Run};
+pub use self::sync::note_restored_store;
 pub(crate) use self::sync::{load, observe, publish, publish_surely};
 use crate::record::{DesiredState, JobRecord};
 

@@ -9,6 +9,7 @@ use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::inventory::Inventory;
+use crate::record::JobRecord;
 
 /// Hosts, each with the incarnation that it had when it was chosen, if that was known.
 pub(crate) type Witnesses = BTreeMap<HostId, Option<u64>>;
@@ -62,6 +63,18 @@ impl Run {
         let newest = inventory.commits(job).rfind(|file| file.generation == self.generation)?;
         let position = |file: &FileId| (file.step, file.generation);
         (Some(position(newest)) > self.floor.as_ref().map(position)).then_some(newest)
+    }
+
+    /// Takes in the witnesses that have restarted or lost files, for a `record` that is current. Each can vouch for the
+    /// commits after it.
+    pub fn renew_witnesses(&mut self, record: &JobRecord, inventory: &Inventory) {
+        let found = |host| Some(inventory.host(host)?.continuity.incarnation);
+        let renewed = self.witnesses.iter().map(|(host, listed)| (host.clone(), found(host).or(*listed)));
+        let renewed = Witnesses::from_iter(renewed);
+        if renewed != self.witnesses {
+            self.witnesses = renewed;
+            self.raise_floor(record.saved.as_ref().map(|saved| &saved.manifest));
+        }
     }
 
     pub fn raise_floor(&mut self, manifest: Option<&FileId>) {

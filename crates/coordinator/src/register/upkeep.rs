@@ -61,7 +61,7 @@ async fn read(term: &Arc<Term>, inventory: &Inventory, wanted: impl Fn(&FileId) 
     }
 }
 
-/// Publishes what has changed, gives the newest revision to the hosts that lack it, and clears away older ones.
+/// Publishes what has changed, gives the newest revision to the hosts that lack it or a seal, and clears away older ones.
 pub(crate) async fn refresh(term: &Arc<Term>, inventory: &Inventory) -> Result<(), Deposed> {
     // Even an old revision may come from a history that the store has lost, and contain a revoked token.
     examine_all(term, inventory).await;
@@ -80,7 +80,7 @@ pub(crate) async fn refresh(term: &Arc<Term>, inventory: &Inventory) -> Result<(
     }
     if head.id().step == before {
         let behind = inventory.hosts.iter().zip(&newest).filter(|(host, number)| {
-            **number < before || host.continuity.has_gone_back || !host.continuity.remembers_a_revision
+            **number < before || !host.is_sealed || !host.continuity.remembers_a_revision
         });
         join_all(behind.map(|(host, _)| inventory.write(host, head.id(), Some(&head)))).await;
     }

@@ -146,6 +146,7 @@ impl Term {
                 free_bytes: u64::MAX,
                 listed_bytes: 0,
                 continuity: Continuity::default(),
+                is_sealed: false,
                 gone: session.gone.clone(),
             })
         });

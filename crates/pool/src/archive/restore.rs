@@ -18,7 +18,7 @@ use super::{Archive, ArchiveError, FILES_AT_ONCE};
 
 impl Archive {
     /// Adds the archived job to the pool as `id`. An unfinished job is added paused, because its data may be
-    /// at another path in this pool.
+    /// at another path in this pool. If the pool has the job already, this puts back the files that it has lost.
     pub(crate) async fn restore(
         &self,
         leader: &Leader,
@@ -31,17 +31,20 @@ impl Archive {
             .ok_or_else(|| LeaderError::NotFound(format!("the archive has no job with the id {archived}")))?;
         if !leader.is_unused(id) {
             // An earlier attempt may have succeeded.
-            if let Ok(job) = leader.job(id)
-                && job.saved_step >= index.manifest_id()?.step
-                && self.is_same_job(leader, &job, &index).await?
-            {
-                return Ok(job);
+            if let Some(job) = leader.job(id).ok().filter(|job| index.has_job_file_of(job)) {
+                self.put_back(leader, archived, &job, &index).await?;
+                if job.saved_step >= index.manifest_id()?.step
+                    && self.is_same_job(leader, &job, &index).await?
+                {
+                    return Ok(leader.status(id)?);
+                }
             }
             let taken =
                 format!("the id {id} has been used in this pool; restore the job under another, with --id");
             return Err(LeaderError::Conflict(taken).into());
         }
 
+        leader.check_no_leftovers_after(id, index.manifest_id()?.step).await?;
         let _importing = leader.begin_import(id).await?;
         let imported = Mutex::default();
         loop {
@@ -49,8 +52,10 @@ impl Archive {
             let importer =
                 Importer { archive: self, leader, id, copies, imported: &imported, names: BTreeMap::new() };
             match importer.copy_job(&index).await {
-                Ok((name, manifest)) => {
-                    return Ok(leader.import(as_restored(index.submission), &name, &manifest).await?);
+                Ok((name, manifest, lost)) => {
+                    return Ok(leader
+                        .import(as_restored(index.submission), &name, &manifest, &lost, copies)
+                        .await?);
                 }
                 Err(error @ ArchiveError::Store(object_store::Error::NotFound { .. })) => {
                     let name = index.manifest_id()?;
@@ -60,6 +65,59 @@ impl Archive {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Fails unless `job` then has all its files. They are found by their content, since it may have another id here.
+    async fn put_back(
+        &self,
+        leader: &Leader,
+        archived: &JobId,
+        job: &JobView,
+        index: &Index,
+    ) -> Result<(), ArchiveError> {
+        let content = |file: &FileId| (*file.hash().as_bytes(), file.bytes);
+        let by_content =
+            BTreeMap::from_iter(self.files(archived).await?.into_iter().map(|file| (content(&file), file)));
+        let mut tried = BTreeSet::new();
+        // A manifest that is put back may name more files that are missing.
+        let missing = loop {
+            let missing = leader.missing_files(&job.id).await?;
+            let mut has_progressed = false;
+            for file in &missing.files {
+                let Some(source) = by_content.get(&content(file)).filter(|_| tried.insert(file.clone()))
+                else {
+                    continue;
+                };
+                let bytes = match self.read(source).await {
+                    Err(error) if error.is_missing_or_damaged() => continue,
+                    read => read?.bytes().clone(),
+                };
+                leader.put_back(&File::checked(file, bytes).expect("it has that content")).await?;
+                has_progressed = true;
+            }
+            if !has_progressed {
+                break missing;
+            }
+        };
+        // A job that was restored with a gap in its history has all that it was given.
+        let was_never_there = |file: &&FileId| {
+            let mut file = FileId::clone(file);
+            file.job = archived.clone();
+            job.submission.initial_step.is_some() && index.lacks(&file)
+        };
+        let Some(file) = missing.files.iter().find(|file| !was_never_there(file)) else { return Ok(()) };
+        let (holders, error): (_, fn(_) -> _) = match missing.are_lost {
+            true => ("the pool", LeaderError::Conflict),
+            false => ("any present host", LeaderError::Unavailable),
+        };
+        Err(error(format!(
+            "job {} still lacks {} files, such as {file}, which neither {holders} nor the archive has; with --id, the \
+             archived step {} is restored as another job",
+            job.id,
+            missing.files.len(),
+            index.manifest_id()?.step
+        ))
+        .into())
     }
 
     /// A manifest that names the files which the archive has of its step.
@@ -96,8 +154,8 @@ struct Importer<'a> {
 }
 
 impl Importer<'_> {
-    /// Returns the newest manifest, under its new name.
-    async fn copy_job(mut self, index: &Index) -> Result<(FileId, Manifest), ArchiveError> {
+    /// Returns the newest manifest, under its new name, and those of its files that the archive never had.
+    async fn copy_job(mut self, index: &Index) -> Result<(FileId, Manifest, BTreeSet<FileId>), ArchiveError> {
         let name = index.manifest_id()?;
         let newest = self.archive.read_whole(&name).await?;
         // The kept steps come first. A newer index has them too, so a second attempt has little left to do.
@@ -106,8 +164,12 @@ impl Importer<'_> {
             self.copy_in(manifest.shard_files().collect()).await?;
             self.add_manifest(&earlier, manifest).await?;
         }
-        self.copy_in(newest.files().collect()).await?;
-        self.add_manifest(&name, newest).await
+        let (lost, files): (Vec<_>, _) = newest.files().partition(|file| index.lacks(file));
+        let mut lost = Vec::from_iter(lost.into_iter().cloned());
+        lost.iter_mut().for_each(|file| file.job = self.id.clone());
+        self.copy_in(files).await?;
+        let (name, manifest) = self.add_manifest(&name, newest).await?;
+        Ok((name, manifest, lost.into_iter().collect()))
     }
 
     async fn copy_in(&self, mut files: Vec<&FileId>) -> Result<(), ArchiveError> {

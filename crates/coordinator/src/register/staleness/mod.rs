@@ -28,12 +28,17 @@ pub(super) struct Snapshot<'a> {
 }
 
 impl Snapshot<'_> {
-    /// The hosts that hold an intact revision with this number or a later one. A host with an empty disk has no vote.
+    /// The hosts that hold an intact revision with this number or a later one. A host whose disk is empty or a restored
+    /// copy has no vote.
     fn voters_since(&self, number: u64) -> BTreeSet<&HostId> {
         let inventory = self.inventory;
         let revisions = inventory.files(&register_id()).filter(|file| file.step >= number);
         let holders = revisions.flat_map(|file| inventory.holders(file).intact);
-        holders.map(|host| &inventory.hosts[host].peer.id).collect()
+        holders
+            .map(|host| &inventory.hosts[host])
+            .filter(|host| host.is_sealed)
+            .map(|host| &host.peer.id)
+            .collect()
     }
 }
 
@@ -55,9 +60,7 @@ impl Register {
     /// Updates `has_quorum` and `is_rewound`.
     pub(super) fn review(&mut self, pool: &Snapshot<'_>) {
         let voters = pool.voters_since(0);
-        let is_empty = |id: &&HostId| {
-            pool.inventory.host(id).is_some_and(|host| host.continuity.has_gone_back || !voters.contains(id))
-        };
+        let is_empty = |id: &&HostId| pool.inventory.host(id).is_some() && !voters.contains(id);
         self.emptied.extend(self.head.hosts().filter(is_empty).cloned());
         if !self.has_quorum && !self.is_behind(pool) {
             self.has_quorum = self.head_is_newest(pool, &voters) && !self.awaits_its_checkpoint(pool);
@@ -69,7 +72,7 @@ impl Register {
         }
     }
 
-    /// Notes which of a job's witnesses say that their disks have gone back, or have no revision that lists its run.
+    /// Notes which of a job's witnesses have disks that are restored copies or have gone back, or have no revision that lists its run.
     ///
     /// If no host at all has such a revision, the last leader died before it could send one.
     pub(super) fn find_old_witnesses(&mut self, id: &JobId, pool: &Snapshot<'_>) {
@@ -77,7 +80,9 @@ impl Register {
         let voters = pool.voters_since(run.first_revision);
         let is_old = |id: &HostId| {
             let lacks_the_run = !voters.is_empty() && !voters.contains(id);
-            pool.inventory.host(id).is_some_and(|host| host.continuity.has_gone_back || lacks_the_run)
+            pool.inventory
+                .host(id)
+                .is_some_and(|host| host.continuity.has_gone_back || !host.is_sealed || lacks_the_run)
         };
         run.old_witnesses.extend(run.witnesses_or_holders().into_keys().filter(is_old));
     }
@@ -113,7 +118,8 @@ impl Register {
     pub(super) fn no_other_term_began(&self, inventory: &Inventory) -> bool {
         let Revision { number, present, away, .. } = &self.head;
         let is_foreign = |file: &FileId| file.step >= *number && !self.read.contains(file);
-        let heard = |hosts: &BTreeSet<HostId>| hosts.iter().filter(|id| inventory.host(id).is_some()).count();
+        let is_heard = |id: &&HostId| inventory.host(id).is_some_and(|host| host.is_sealed);
+        let heard = |hosts: &BTreeSet<HostId>| hosts.iter().filter(is_heard).count();
         let has_quorum = !present.is_empty() && 2 * heard(present) >= present.len()
             || 2 * (heard(present) + heard(away)) >= present.len() + away.len();
         has_quorum && !inventory.files(&register_id()).any(is_foreign)
