@@ -157,6 +157,33 @@ fn a_leader_that_froze_in_a_sweep_does_not_remove_the_files_of_the_next_attempt(
 }
 
 #[test]
+fn a_removal_that_the_network_holds_up_does_not_take_the_files_of_the_next_attempt() {
+    let script = |cluster: &mut Scripted<'_>| {
+        let mut cuts = Vec::new();
+        cluster.fork(("job", Some(5)), "short", &["steps=8", "min_hosts=9", "hosts=9"], |cluster| {
+            cluster.without_retries(|cluster| {
+                let (first, _lost) = (cluster.leader(), cluster.hold_next_swap("jobs/short"));
+                cluster.disrupt(&[first], Disruption::Kill);
+                cluster.poll_until("the sweep is about to remove", 1, |it| it.record("jobs/short").is_some());
+                let sweeper = cluster.leader();
+                cuts.extend(cluster.layout().hosts().map(|host| (sweeper, host)));
+                cluster.cut(&cuts);
+                cluster.wait(100);
+                cluster.disrupt(&[sweeper], Disruption::Freeze);
+                cluster.revive(first);
+            });
+        });
+        let files = files_of(cluster, "short");
+        cluster.mend(&cuts);
+        cluster.wait(30_000);
+        assert!(files_of(cluster, "short") >= files);
+        cluster.verify("short");
+    };
+    assert!((0..3).all(|seed| passes(seed, None, script)));
+    assert!(!passes(0, Some(Bug::SweepsWithALapsedLease), script));
+}
+
+#[test]
 fn forks_reach_their_parents_digests_whatever_fails_while_they_are_made() {
     assert_forks_endure(false);
 }

@@ -27,7 +27,7 @@ pub enum Bug {
     TrustsAnOldLease,
     /// The files of an interrupted fork are swept away while their writer may still write its record.
     SweepsUnfenced,
-    /// A leader that was frozen goes on with a sweep.
+    /// A leader that was frozen goes on with a sweep, and no host fences it off.
     SweepsWithALapsedLease,
     /// Entries are added to a gradient log that one of its holders has lost.
     ContinuesAnIncompleteLog,

@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::files::{
     Continuity, DiskLimit, File, FileClient, FileError, FileId, Kind, Peer, Source, disk_reserve,
 };
+use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::{Manifest, repair_targets};
 use trimtab_checkpoint::{HostId, JobId};
 
@@ -33,6 +34,7 @@ pub(crate) struct HostInventory {
     /// The size of the files of all jobs. What forks share counts once.
     pub listed_bytes: u64,
     pub continuity: Continuity,
+    pub fencing_token: u64,
     /// If not, its folder is new or a restored copy, and has been sent no revision since.
     pub is_sealed: bool,
     pub gone: CancellationToken,
@@ -70,12 +72,13 @@ impl Inventory {
     }
 
     /// Asks the hosts for the files of one job, or of all. Unless it `is_patient`, hosts in backoff get less time.
-    pub async fn fill(self, job: Option<&JobId>, is_patient: bool) -> Self {
+    /// If it `fences`, no removal that was decided from an earlier inventory takes a file that this one lists.
+    pub async fn fill(self, job: Option<&JobId>, is_patient: bool, fences: bool) -> Self {
         let mut inventory = self;
         let asked = std::mem::take(&mut inventory.hosts);
         let answers = join_all(asked.iter().map(|host| {
             let limit = if host.in_backoff && !is_patient { TIMEOUT_IN_BACKOFF } else { TIMEOUT };
-            host.gone.run_until_cancelled(timeout(limit, inventory.client.listing(&host.peer, job)))
+            host.gone.run_until_cancelled(timeout(limit, inventory.client.listing(&host.peer, job, fences)))
         }))
         .await;
 
@@ -86,7 +89,7 @@ impl Inventory {
             };
             host.free_bytes = listing.free_bytes;
             host.listed_bytes = listing.stored_bytes;
-            host.continuity = listing.continuity;
+            (host.continuity, host.fencing_token) = (listing.continuity, listing.fencing_token);
             host.is_sealed = listing.is_sealed;
             for held in listing.files {
                 let (host, holders) = (inventory.hosts.len(), inventory.holders_mut(held.id));
@@ -292,7 +295,7 @@ impl Inventory {
         )
     }
 
-    /// Removes `files` from every host. A failure is ignored, because the next repair pass tries again.
+    /// Removes `files` from every host that has not fenced this inventory off. A failure is ignored, because the next repair pass tries again.
     pub async fn remove(&self, files: Vec<&FileId>) {
         self.remove_where(files, |_, _| true).await;
     }
@@ -311,7 +314,11 @@ impl Inventory {
         join_all(by_host.into_iter().map(|(host, files)| {
             let host = &self.hosts[host];
             let limit = if host.in_backoff { REMOVAL_TIMEOUT_IN_BACKOFF } else { Duration::MAX };
-            host.gone.run_until_cancelled(timeout(limit, self.client.remove(&host.peer, files)))
+            let token = Some(host.fencing_token).filter(|_| !planted(Bug::SweepsWithALapsedLease));
+            host.gone.run_until_cancelled(timeout(
+                limit,
+                self.client.remove_unless_fenced(&host.peer, files, token),
+            ))
         }))
         .await;
     }
@@ -332,6 +339,7 @@ impl Inventory {
             free_bytes: 0,
             listed_bytes: 0,
             continuity: Continuity::default(),
+            fencing_token: 0,
             is_sealed: true,
             gone: CancellationToken::new(),
         };

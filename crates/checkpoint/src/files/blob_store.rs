@@ -12,6 +12,8 @@
 //!   a file that passes it is removed before it gets its final name.
 //! - A folder that is new or a restored copy is listed as unsealed, until it is given a revision of the register. Only a
 //!   leader with a quorum sends one.
+//! - A removal that comes with the token of a listing takes no file once a later listing has fenced that one off, however
+//!   long it was held up.
 //! - A damaged file is marked and kept, because its other chunks may be the last good copies.
 
 use std::{
@@ -31,6 +33,7 @@ use futures::future::{join, ready};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::acknowledged::{Acknowledged, Continuity};
@@ -97,6 +100,8 @@ pub struct DiskListing {
     pub stored_bytes: u64,
     /// Whether the disk can have gone back unnoticed.
     pub continuity: Continuity,
+    /// For the removals that are decided from this listing.
+    pub fencing_token: u64,
     /// If not, the folder may have gone back in time, so the lack of a file proves nothing.
     pub is_sealed: bool,
 }
@@ -110,6 +115,9 @@ struct Inner {
     disk: Arc<dyn Disk>,
     damaged: Mutex<BTreeSet<FileId>>,
     acknowledged: Mutex<Acknowledged>,
+    fencing_token: AtomicU64,
+    /// Held for reading while a file is removed under a token.
+    removing: RwLock<()>,
     writing: Mutex<BTreeMap<String, Weak<()>>>,
     puts: AtomicU64,
     /// What all files took, and when.
@@ -140,6 +148,8 @@ impl BlobStore {
             disk,
             damaged: Mutex::default(),
             acknowledged: Mutex::default(),
+            fencing_token: AtomicU64::new(0),
+            removing: RwLock::default(),
             writing: Mutex::default(),
             puts: AtomicU64::new(0),
             stored_bytes: Mutex::default(),
@@ -151,6 +161,7 @@ impl BlobStore {
     /// Gives this process a number that is far from that of any other which has served these files.
     pub fn begin_incarnation(&self, number: u64) {
         self.0.acknowledged.lock().begin(number);
+        self.0.fencing_token.store(number, Ordering::SeqCst);
     }
 
     /// Tells the scrubber that the job's process is writing the files of this generation.
@@ -319,8 +330,30 @@ impl BlobStore {
         }
     }
 
+    /// Removes files, and stops as soon as the `fencing_token` is out of date.
+    pub async fn remove_all(&self, ids: &[FileId], fencing_token: Option<u64>) -> Result<(), BlobStoreError> {
+        for id in ids {
+            let _removing = match fencing_token {
+                Some(_) => Some(self.0.removing.read().await),
+                None => None,
+            };
+            if fencing_token.is_some_and(|token| token != self.0.fencing_token.load(Ordering::SeqCst)) {
+                break;
+            }
+            self.remove(id).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns once no removal that was decided from an earlier listing can take another file.
+    pub async fn fence_removals(&self) {
+        self.0.fencing_token.fetch_add(1, Ordering::SeqCst);
+        drop(self.0.removing.write().await);
+    }
+
     /// Lists the files of one job, or of all.
     pub async fn listing(&self, job: Option<&JobId>) -> Result<DiskListing, BlobStoreError> {
+        let fencing_token = self.0.fencing_token.load(Ordering::SeqCst);
         let free_bytes = with_timeout(0, self.0.disk.free_bytes()).await?;
         // The folder may be sealed, or swapped, while it is read.
         let was_sealed = with_timeout(0, self.0.disk.is_sealed()).await?;
@@ -345,7 +378,7 @@ impl BlobStore {
             .iter_mut()
             .for_each(|held| held.damaged |= folder_synced.is_err() || damaged.contains(&held.id));
         files.sort_by(|left, right| left.id.cmp(&right.id));
-        Ok(DiskListing { files, free_bytes, stored_bytes, is_sealed, continuity })
+        Ok(DiskListing { files, free_bytes, stored_bytes, is_sealed, continuity, fencing_token })
     }
 
     /// Lists the disk, after writing the newest revision again if the disk has lost it.

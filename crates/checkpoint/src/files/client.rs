@@ -138,16 +138,31 @@ impl FileClient {
 
     /// Removes files from `peer`.
     pub async fn remove(&self, peer: &Peer, ids: Vec<FileId>) -> Result<(), FileError> {
-        let Some(blob_store) = self.own(peer) else { return self.order(peer, Request::Remove(ids)).await };
-        for id in &ids {
-            blob_store.remove(id).await.map_err(refused_by(peer))?;
-        }
-        Ok(())
+        self.remove_unless_fenced(peer, ids, None).await
     }
 
-    /// Lists the files that `peer` holds for one job, or for all jobs.
-    pub async fn listing(&self, peer: &Peer, job: Option<&JobId>) -> Result<DiskListing, FileError> {
-        match self.call(peer, Request::List(job.cloned()), Bytes::new()).await? {
+    /// The same, but nothing goes once `peer` has fenced off the listing that had this token.
+    pub async fn remove_unless_fenced(
+        &self,
+        peer: &Peer,
+        ids: Vec<FileId>,
+        fencing_token: Option<u64>,
+    ) -> Result<(), FileError> {
+        match self.own(peer) {
+            Some(blob_store) => blob_store.remove_all(&ids, fencing_token).await.map_err(refused_by(peer)),
+            None => self.order(peer, Request::Remove(ids, fencing_token)).await,
+        }
+    }
+
+    /// Lists the files that `peer` holds for one job, or for all jobs. If it `fences`, no removal that was decided from an
+    /// earlier listing takes any of them afterwards.
+    pub async fn listing(
+        &self,
+        peer: &Peer,
+        job: Option<&JobId>,
+        fences: bool,
+    ) -> Result<DiskListing, FileError> {
+        match self.call(peer, Request::List(job.cloned(), fences), Bytes::new()).await? {
             (Reply::Listed(listing), _) => Ok(listing),
             _ => Err(FileError::Unreachable(peer.id.clone(), "it answered out of turn".into())),
         }

@@ -28,8 +28,10 @@ pub(super) enum Request {
     Put(FileId),
     Read(FileId, Range<u64>),
     Check(FileId),
-    Remove(Vec<FileId>),
-    List(Option<JobId>),
+    /// With the fencing token of the listing that it was decided from, if there was one.
+    Remove(Vec<FileId>, Option<u64>),
+    /// If the flag is set, the removals that were decided from earlier listings are fenced off first.
+    List(Option<JobId>, bool),
     /// Fetch the file from one of these peers, and store it.
     Copy(FileId, Vec<Peer>),
     /// Store the content of the first file under the second name too.

@@ -56,7 +56,10 @@ async fn answer(
 ) -> Result<(Reply, Bytes), BlobStoreError> {
     match request {
         Request::Read(id, range) => return Ok((Reply::Done, blob_store.read(&id, range).await?)),
-        Request::List(job) => {
+        Request::List(job, fences) => {
+            if fences {
+                blob_store.fence_removals().await;
+            }
             return Ok((Reply::Listed(blob_store.listing(job.as_ref()).await?), Bytes::new()));
         }
         Request::Put(id) => {
@@ -64,11 +67,7 @@ async fn answer(
         }
         Request::Link(from, to) => blob_store.link(&from, &to).await?,
         Request::Check(id) => blob_store.check(&id).await?,
-        Request::Remove(ids) => {
-            for id in &ids {
-                blob_store.remove(id).await?;
-            }
-        }
+        Request::Remove(ids, fencing_token) => blob_store.remove_all(&ids, fencing_token).await?,
         Request::Replay(sources, name) => {
             let content = replay.replay(payload, sources).await?;
             if let Some(name) = name {

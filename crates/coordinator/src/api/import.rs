@@ -127,7 +127,7 @@ impl Leader {
         lost: &BTreeSet<FileId>,
         copies: usize,
     ) -> Result<(), LeaderError> {
-        let inventory = self.term.inventory(Some(&name.job)).await;
+        let inventory = self.term.fencing_inventory(Some(&name.job)).await;
         let mut files = BTreeSet::from_iter(newest.files().chain(newest.earlier()).chain([name]).cloned());
         for earlier in Vec::from_iter(newest.earlier()) {
             let manifest = read_manifest(&inventory, earlier).await;

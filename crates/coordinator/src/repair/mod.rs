@@ -189,7 +189,7 @@ impl Repairer {
         let (snapshots, mut drained) = self.snapshot();
         let term = self.term.clone();
         let no_import = term.imports.try_write().ok().filter(|_| !term.state().register.imports().is_empty());
-        let inventory = term.inventory(None).await;
+        let inventory = term.fencing_inventory(None).await;
         self.catch_up(&inventory).await?;
         if let Some(_no_import) = no_import {
             sweep::sweep(&term, &inventory).await?;

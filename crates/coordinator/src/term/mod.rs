@@ -146,6 +146,7 @@ impl Term {
                 free_bytes: u64::MAX,
                 listed_bytes: 0,
                 continuity: Continuity::default(),
+                fencing_token: 0,
                 is_sealed: false,
                 gone: session.gone.clone(),
             })
@@ -158,9 +159,19 @@ impl Term {
 
     /// Asks every connected host for the files of one job, or of all, and notes how full its disk is.
     pub async fn inventory(self: &Arc<Self>, job: Option<&JobId>) -> Inventory {
+        self.take_inventory(job, false).await
+    }
+
+    /// The same, for a caller that will rely on the copies that it counts. No removal that was decided earlier, by this leader
+    /// or another, can take any of them.
+    pub async fn fencing_inventory(self: &Arc<Self>, job: Option<&JobId>) -> Inventory {
+        self.take_inventory(job, true).await
+    }
+
+    async fn take_inventory(self: &Arc<Self>, job: Option<&JobId>, fences: bool) -> Inventory {
         // A slow host may have the only copy of what a blocked job lacks.
         let is_patient = self.state().jobs.values().any(|entry| entry.live.blocked.is_some());
-        let inventory = self.present_hosts().fill(job, is_patient).await;
+        let inventory = self.present_hosts().fill(job, is_patient, fences).await;
         self.handle(Event::Inventoried(&inventory, job));
         inventory
     }
