@@ -1,6 +1,7 @@
 //! `trimtab server`: the API and a candidate for leader, on real sockets and a real metadata store.
 
 use std::net::ToSocketAddrs;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -49,15 +50,9 @@ pub struct Args {
     /// Copy each job here after every kept step and when it ends. S3 takes the usual AWS_* variables
     #[arg(long, value_name = "FOLDER|s3://BUCKET/PREFIX")]
     archive: Option<String>,
-    /// How many hosts the pool has. A server whose store is empty cannot otherwise tell a new pool from a lost store
-    #[arg(
-        long,
-        value_name = "N",
-        env = "TRIMTAB_EXPECT_HOSTS",
-        default_value_t = 0,
-        hide_default_value = true
-    )]
-    expect_hosts: usize,
+    /// Required: how many hosts the pool has. A server whose store is empty cannot otherwise tell a new pool from a lost store
+    #[arg(long, value_name = "N", env = "TRIMTAB_EXPECT_HOSTS")]
+    expect_hosts: Option<NonZeroUsize>,
     /// Answer and repair, but give no job any hosts
     #[arg(long)]
     no_training: bool,
@@ -82,6 +77,12 @@ pub fn run(args: Args) -> Outcome {
 }
 
 async fn serve(args: Args) -> Outcome {
+    let expected_hosts = args.expect_hosts.ok_or_else(|| {
+        Failure::bad_input(
+            "give --expect-hosts or set TRIMTAB_EXPECT_HOSTS, with the number of the pool's hosts; without it, a server \
+             that has lost its store would deny their jobs",
+        )
+    })?;
     let advertised = args.advertise_api.as_ref().unwrap_or(&args.api);
     check_reachable(advertised, "--advertise-api")?;
     let token =
@@ -108,7 +109,7 @@ async fn serve(args: Args) -> Outcome {
         server_id: args.daemon.id()?.to_string(),
         api_url: format!("{}://{advertised}", if tls.is_some() { "https" } else { "http" }),
         nonce: getrandom::u64()?,
-        expected_hosts: args.expect_hosts,
+        expected_hosts: expected_hosts.get(),
         trains: !args.no_training,
         store: store.clone(),
         endpoint,

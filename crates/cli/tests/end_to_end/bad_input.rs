@@ -85,3 +85,12 @@ fn a_folder_in_use_is_refused() {
     assert_refused(&workspace, "cluster up --dir run --hosts 2", "in use");
     assert_eq!(workspace.run("status small --dir run")[0]["state"], "running");
 }
+
+#[test]
+fn a_server_must_be_told_how_many_hosts_to_expect() {
+    let workspace = Workspace::new();
+    // Without the check, the missing files are named instead.
+    let server = "server --id s --dir s --secret-file absent --token-file absent";
+    assert_refused(&workspace, server, "--expect-hosts");
+    assert_refused(&workspace, &format!("{server} --expect-hosts 0"), "--expect-hosts");
+}

@@ -146,7 +146,13 @@ fn beyond_loopback_there_is_only_tls() {
     }
     fs::write(workspace.path("secret"), "1".repeat(64)).unwrap();
     let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
-    let server = "server --id s --dir s --secret-file secret --token-file secret --listen 127.0.0.1:0";
+    // The address is this process's alone, so that its port is free.
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    let control = format!("127.{}.{middle}.{low}:7401", 193 + high % 62);
+    let server = format!(
+        "server --id s --dir s --secret-file secret --token-file secret --listen {control} --expect-hosts 1"
+    );
+    let _host = workspace.start(&format!("host --id h --dir h --secret-file secret --servers {control}"));
     let plain = workspace.try_run(&format!("{server} --api 0.0.0.0:{port} --advertise-api localhost:{port}"));
     assert!(plain.status == Some(2) && plain.stderr.contains("TLS"), "{plain:?}");
 

@@ -60,7 +60,7 @@ kind: ConfigMap
 metadata:
   name: {{ include "trimtab.name" . }}
 data:
-  hosts: {{ quote .Values.hosts.replicas }}
+  hosts: {{ max 1 .Values.hosts.replicas | quote }}
 ---
 apiVersion: v1
 kind: Service
