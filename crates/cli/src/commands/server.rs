@@ -51,14 +51,8 @@ pub struct Args {
     #[arg(long, value_name = "FOLDER|s3://BUCKET/PREFIX")]
     archive: Option<String>,
     /// Required: how many hosts the pool has. A server whose store is empty cannot otherwise tell a new pool from a lost store
-    #[arg(
-        long,
-        value_name = "N",
-        env = "TRIMTAB_EXPECT_HOSTS",
-        default_value_t = 0,
-        hide_default_value = true
-    )]
-    expect_hosts: usize,
+    #[arg(long, value_name = "N", env = "TRIMTAB_EXPECT_HOSTS")]
+    expect_hosts: Option<NonZeroUsize>,
     /// Answer and repair, but give no job any hosts
     #[arg(long)]
     no_training: bool,
