@@ -369,6 +369,36 @@ def A10():
 
 
 @racy
+def N81():
+    """A job is paused just as the first step of a generation has reached the disks, and is then queued. The store is
+    lost, and the job is paused again while the hosts with that step are slow to return."""
+    pool = start(store="own", hosts=7)
+    train(pool, "a")
+    stopped, delay = pool.ask("POST", "jobs/a/pause")[1]["saved_step"], 0.1
+    for _ in range(150):
+        pool.ask("POST", "jobs/a/resume")
+        time.sleep(delay)
+        earlier, stopped = stopped, pool.ask("POST", "jobs/a/pause")[1]["saved_step"]
+        time.sleep(0.3)
+        late = holders(pool, lambda name: name.startswith(f"a.{stopped + 1:09}.") and "manifest" in name)
+        if stopped == earlier and len(late) == 2:
+            break
+        delay *= 1.15 if stopped == earlier else 0.85
+    else:
+        raise RuntimeError("no pause met a first step that was on the disks and not yet committed")
+    text = job_file("drop", 100_000, name="a").replace("hosts = 2", "hosts = 9\nmin_hosts = 9")
+    assert pool.ask("POST", "jobs", {"id": "a", "job_file": text})[0] == 200
+    pool.ask("POST", "jobs/a/resume")
+    for host in late:
+        host.kill()
+    restart_with_store(pool, old=False)
+    threading.Timer(15, pool.start).start()
+    stopped = pool.ask("POST", "jobs/a/pause")[1]["saved_step"]
+    if line := until(pool, "jobs/a", lambda line: line["saved_step"] != stopped, patience=35):
+        return [f"pause answered with step {stopped}, and the job is then at step {line['saved_step']}"]
+
+
+@racy
 def W1():
     """The leader dies together with one rack of two. The store and every disk are intact."""
     pool = start(store="own", hosts=4, racks=2)

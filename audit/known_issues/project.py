@@ -1,6 +1,7 @@
 """Cases from the project's own records: its earlier audits and its documents."""
 
 import json
+import os
 import re
 import subprocess
 import sys
@@ -26,7 +27,9 @@ def K6():
             "0.25",
             f"--program={PROGRAM}",
         ]
-        done = subprocess.run(command, capture_output=True, text=True)
+        done = subprocess.run(
+            command, capture_output=True, text=True, env=os.environ | {"AUDIT_WORKLOAD": "fifth"}
+        )
     verdict = need(done.stdout, done.stderr[-300:]).splitlines()[0]
     return verdict.startswith("BROKEN") and verdict.removeprefix("BROKEN")
 
