@@ -33,6 +33,8 @@ pub enum Bug {
     ContinuesAnIncompleteLog,
     /// A sealed file leaves one disk without having reached another.
     MovesWithoutCopying,
+    /// Rank 0 waits for the commit of a step that it has not reported.
+    PreparedStepIsNotReported,
 }
 
 #[cfg(feature = "sabotage")]

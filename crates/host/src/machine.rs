@@ -2,6 +2,7 @@
 
 use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use trimtab_checkpoint::sabotage::{NO_TAMPERING, Tamper};
 use trimtab_checkpoint::saved::history::SEAL_BYTES;
 use trimtab_net::{Crashed, Platform};
@@ -63,7 +64,9 @@ impl Machine {
     ) -> Result<T, Crashed> {
         let threads = if self.platform.compute_thread { threads } else { 0 };
         let work = work(Compute { threads, clocks: self.clocks, ..Compute::default() });
-        self.platform.compute(unless_busy(self.busy_for, work)).await
+        // Without a thread of its own it would be polled whenever its caller is, and each poll counts as computing.
+        let mut polled_when_woken = FuturesUnordered::from_iter([unless_busy(self.busy_for, work)]);
+        self.platform.compute(async move { polled_when_woken.select_next_some().await }).await
     }
 }
 

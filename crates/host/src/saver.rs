@@ -260,7 +260,9 @@ impl<'a> Saver<'a> {
         tracing::debug!(target: "phase", step, phase = "commit");
         let records_json =
             entry.records_json.split_off(entry.records_json.len().saturating_sub(RECORDS_SENT_MAX));
-        leader.report(Report::Prepared { manifest: entry.manifest.id().clone(), records_json }).await;
+        if !planted(Bug::PreparedStepIsNotReported) {
+            leader.report(Report::Prepared { manifest: entry.manifest.id().clone(), records_json }).await;
+        }
         // This wait is bounded: the coordinator either answers, ends the generation, or misses its
         // heartbeats.
         leader.commit_acks.recv().await.ok_or_else(|| Fault::Refused("the generation has ended".into()))

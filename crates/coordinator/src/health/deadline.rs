@@ -3,6 +3,7 @@
 //! Invariants:
 //! - Deadlines are learned from the job's own steps. A step that is long on all hosts alike, such as one with an
 //!   evaluation, is never cut short.
+//! - No generation waits for ever: one in which no host has computed, loaded or written for long is ended, whatever the cause.
 //! - The time allowed to a stuck host doubles until a step is saved, so a computation that is merely slow ends in the end.
 
 use std::time::Duration;
@@ -23,6 +24,12 @@ const BLOCKED_MAX: Duration = Duration::from_secs(12);
 /// A task is a small part of a step, so one that outlasts whole steps will not end.
 const UNFINISHED_STEPS_MAX: f64 = 1.5;
 const UNFINISHED_MIN_S: f64 = 20.0;
+/// Longer than every timeout that would name the host at fault.
+const IDLE_MAX: Duration = Duration::from_secs(60);
+/// Hosts do not measure their reads from other hosts, so one that loads may look idle for this long.
+const LOADING_MAX: Duration = Duration::from_secs(300);
+/// A job's own model is built, and then tested twice.
+const CALLS_TO_LOAD: u32 = 3;
 /// Hosts that got stuck together report at different moments.
 const TOGETHER: Duration = Duration::from_secs(2);
 const NAMED_HOSTS_MAX: usize = 4;
@@ -123,13 +130,32 @@ pub(super) struct Patience {
     pub sees_processor_time: bool,
     /// `None` until this generation has saved a step, because a model may be compiled in its first.
     pub usual_s: Option<f64>,
-    /// The generations since the last saved step that have ended with a stuck host.
+    /// The generations since the last saved step that have ended with a stuck host or a deadlock.
     pub times_stuck: u32,
+}
+
+impl Patience {
+    fn doubling(&self) -> u32 {
+        1 << self.times_stuck.min(6)
+    }
+}
+
+/// Why the generation will never save its step, if all its hosts have been idle for long. `call_max` is the time that one
+/// call of the job's own code may take.
+pub(super) fn deadlock(hosts: &[Work], patience: &Patience, call_max: Duration) -> Option<String> {
+    let mut limit =
+        IDLE_MAX.max(Duration::from_secs_f64(USUAL_STEPS_ALLOWED * patience.usual_s.unwrap_or(0.0)));
+    if hosts.iter().any(|work| !work.has_begun) {
+        limit = limit.max(LOADING_MAX + CALLS_TO_LOAD * call_max);
+    }
+    let idle_for = hosts.iter().map(|work| work.idle_for).min()?;
+    (idle_for >= limit * patience.doubling())
+        .then(|| format!("none of its hosts has computed or written anything for {} s", idle_for.as_secs()))
 }
 
 /// The ranks that are stuck, and the words for each.
 pub(super) fn stuck(hosts: &[Work], patience: &Patience) -> Vec<(usize, String)> {
-    let doubling = 1 << patience.times_stuck.min(6);
+    let doubling = patience.doubling();
     let past = |limit: Duration, waited: fn(&Work) -> Duration, why: &str| {
         let is_reached = hosts.iter().any(|work| waited(work) >= limit);
         let ranks = (0..hosts.len()).filter(|&rank| is_reached && waited(&hosts[rank]) + TOGETHER >= limit);

@@ -53,6 +53,8 @@ pub(crate) struct JobHealth {
     pub(super) avoided: BTreeMap<HostId, (Instant, u32)>,
     /// What it waits for, if its step is overdue.
     pub stall: Option<Stall>,
+    /// Why its generation must end, if all its hosts wait for each other or for the leader.
+    pub deadlock: Option<String>,
 }
 
 struct Tolerated {
@@ -74,7 +76,7 @@ impl JobHealth {
 
     pub fn end_generation(&mut self) {
         self.pace.interrupt();
-        (self.work, self.has_committed) = (Vec::new(), false);
+        (self.work, self.has_committed, self.deadlock) = (Vec::new(), false, None);
     }
 
     pub fn note_vitals(&mut self, now: Instant, host: &HostId, vitals: Vitals) {
@@ -285,7 +287,7 @@ fn leave_out_suspects(state: &mut State, job: &JobId, now: Instant) -> bool {
     has_cases
 }
 
-/// Ends the generation as if its stuck hosts had reported a fault. Says whether there were any.
+/// Ends the generation as if its stuck hosts had reported a fault, or blames nobody for a deadlock. Says whether it did either.
 fn end_if_stuck(state: &mut State, job: &JobId) -> bool {
     let JobEntry { record, live } = &state.jobs[job];
     let JobHealth { members, work, has_committed, times_stuck, .. } = &live.health;
@@ -297,7 +299,9 @@ fn end_if_stuck(state: &mut State, job: &JobId) -> bool {
     let stuck =
         deadline::stuck(work, &patience).into_iter().map(|(rank, why)| (members[rank].0.clone(), why));
     let stuck = Vec::from_iter(stuck);
-    if stuck.is_empty() {
+    let call_max_s = record.submission.job.spec.torch.as_ref().map_or(0, |torch| torch.timeout_seconds);
+    let deadlock = deadline::deadlock(work, &patience, Duration::from_secs(call_max_s));
+    if stuck.is_empty() && deadlock.is_none() {
         return false;
     }
     for (host, why) in stuck {
@@ -306,6 +310,10 @@ fn end_if_stuck(state: &mut State, job: &JobId) -> bool {
     let health = &mut state.job(job).live.health;
     health.times_stuck += 1;
     health.end_generation();
+    if deadlock.is_some() {
+        health.deadlock = deadlock;
+        state.order([Order::Announce]);
+    }
     true
 }
 

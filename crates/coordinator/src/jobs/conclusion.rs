@@ -77,7 +77,7 @@ impl State {
         let began_at = recoveries::began_at(self, &ending);
         let outcome = match ending {
             Ending::Dismissed => return,
-            Ending::Unformed(why) => (why, false),
+            Ending::Unformed(why) | Ending::Deadlock(why) => (why, false),
             Ending::Unlisted(hosts) => {
                 let why = "it does not say what its disk holds";
                 for host in self.jobs[job].live.grant.clone().into_iter().filter(|id| hosts.contains(id)) {

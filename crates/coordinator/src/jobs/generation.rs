@@ -34,6 +34,8 @@ pub(crate) enum Ending {
     /// It could not be started, and these hosts did not say what their disks hold.
     Unlisted(Vec<HostId>),
     Lost(Vec<HostId>),
+    /// All its hosts were waiting, as these words say.
+    Deadlock(String),
     Faults(Vec<(HostId, Fault)>),
     /// Its hosts have tested the job's own code, and this is the result to hold all hosts to.
     Tested(SelfTest),
@@ -182,6 +184,9 @@ impl Generation {
             return Some(Ending::Lost(lost));
         }
         let entry = &state.jobs[&self.id.job];
+        if let Some(why) = &entry.live.health.deadlock {
+            return Some(Ending::Deadlock(why.clone()));
+        }
         // A host that was moved to another job and back since the last check has abandoned this generation.
         let on_task = |id: &HostId| state.session(id).is_some_and(|session| session.is_in(&self.id));
         let goes_on = entry.record.generation == self.id.number

@@ -3,7 +3,8 @@
 use tokio::sync::mpsc;
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::Peer;
-use trimtab_protocol::{Fault, HostInfo};
+use trimtab_protocol::vitals::FromHost;
+use trimtab_protocol::{Fault, GenerationId, HostInfo, Report};
 
 use super::*;
 use crate::FairShare;
@@ -146,4 +147,20 @@ fn a_job_keeps_a_host_in_backoff_that_it_needs_for_its_memory() {
     state.hosts.get_mut(&host("a")).unwrap().backoff.slow = Some("it stutters".into());
     state.handle(Event::Tick);
     assert_eq!(state.jobs[&job()].live.grant, ["a", "b"].map(host));
+}
+
+#[test]
+fn what_a_job_prints_takes_no_room_from_other_reports_and_none_is_lost_in_silence() {
+    let (state, generation) = (&mut pool(), GenerationId { job: job(), number: 1 });
+    let (gone, (reports, _inbox)) = (join(state, "a", 10), mpsc::channel(1));
+    let session = state.hosts.get_mut(&host("a")).unwrap().session.as_mut().unwrap();
+    session.generation = Some((generation.clone(), reports));
+    let output = FromHost::Report(generation, Report::Output(vec!["forward".into()]));
+    assert!(state.handle(Event::Heard(&host("a"), output)).is_empty());
+
+    let is_ended_by_a_report = || {
+        state.session(&host("a")).unwrap().relay(Report::Serving);
+        gone.is_cancelled()
+    };
+    assert_eq!([is_ended_by_a_report(), is_ended_by_a_report()], [false, true]);
 }

@@ -68,3 +68,21 @@ fn only_a_severe_symptom_makes_a_long_first_step_overdue() {
     };
     assert!(!is_overdue(false, None) && is_overdue(true, None) && is_overdue(false, Some(20.0)));
 }
+
+#[test]
+fn a_deadlock_needs_every_host_to_be_idle_and_waits_longer_for_one_that_loads() {
+    let is_deadlock = |hosts: &[(u32, bool)], times_stuck| {
+        let idle = |&(seconds, has_begun): &(u32, bool)| {
+            let mut work = Work::default();
+            work.has_begun = has_begun;
+            (0..seconds)
+                .for_each(|_| work.note(Instant::now(), Vitals { elapsed: SECOND, ..Vitals::default() }));
+            work
+        };
+        let patience = Patience { sees_processor_time: false, usual_s: Some(1.0), times_stuck };
+        deadlock(&Vec::from_iter(hosts.iter().map(idle)), &patience, 100 * SECOND).is_some()
+    };
+    assert!(is_deadlock(&[(60, true), (70, true)], 0) && !is_deadlock(&[(60, true), (70, true)], 1));
+    assert!(!is_deadlock(&[(5000, true), (3, true)], 0));
+    assert!(!is_deadlock(&[(599, true), (599, false)], 0) && is_deadlock(&[(600, true), (600, false)], 0));
+}
