@@ -316,6 +316,22 @@ def test_unsuitable_hosts_are_left_out_with_the_reason(make_lab, tmp_path):
         assert lab.admin.submit(keys).wait(TIMEOUT_S).steps().layers[1][0]["host_load"].keys() == {"open"}
 
 
+def test_a_job_goes_on_without_a_host_whose_python_does_not_start(make_lab, tmp_path):
+    lab = make_lab(hosts=2)
+    job = lab.admin.submit(lab.job_with(MODEL, "long", steps=10**6, hosts=3, tokens_per_step=2048))
+    eventually(lambda: job.status().saved_step)
+    python = tmp_path / "hung-python"
+    python.write_text('#!/bin/sh\nwhile [ -e "$0" ]; do sleep 1; done\n')
+    python.chmod(0o755)
+    try:
+        with lab.extra_host("hung", f"--python=default={python}"):
+            eventually(lambda: "host hung is left out: Python is blocked" in (job.status().reason or ""))
+            saved_step = job.status().saved_step
+            eventually(lambda: job.status().saved_step > saved_step)
+    finally:
+        python.unlink()
+
+
 def test_workers_that_are_killed_cost_steps_and_nothing_else(make_lab):
     lab = make_lab(hosts=2)
     job = lab.admin.submit(lab.job_with(MODEL, "hunted", steps=10**6, tokens_per_step=1024))

@@ -27,6 +27,8 @@ const MESSAGE_CHARS_MAX: usize = 3000;
 #[derive(Default)]
 pub(crate) struct Engines {
     warm: Mutex<Option<Arc<Processes>>>,
+    /// A generation holds a clone while it waits for the environment to be inspected.
+    inspecting: Arc<()>,
 }
 
 struct Processes {
@@ -48,6 +50,11 @@ impl Engines {
         }
     }
 
+    /// The inspection has no limit of its own. The leader ends a generation that waits long for it.
+    pub fn is_starting_python(&self) -> bool {
+        Arc::strong_count(&self.inspecting) > 1
+    }
+
     /// `None` for a job of the built-in model.
     pub async fn own_model(&self, config: &JobConfig, job: &Arc<Job>) -> Result<Option<OwnModel>, Fault> {
         let Some(torch) = &job.spec.torch else { return Ok(None) };
@@ -64,7 +71,9 @@ impl Engines {
             let (environment, isolation) = python.open(&name, is_trusted)?;
             Ok((environment.versions_for(&code), environment, isolation))
         };
+        let inspecting = self.inspecting.clone();
         let inspected = tokio::task::spawn_blocking(inspect).await.map_err(|_| Fault::Panicked)?;
+        drop(inspecting);
         let (versions, environment, isolation) = inspected.map_err(Fault::Unsuitable)?;
 
         let (threads, meter) = (config.info.threads, config.machine.memory_meter);

@@ -40,6 +40,7 @@ pub(super) async fn report(
             processor,
             disk: host.disk_meter.take(),
             is_poll_blocked,
+            is_starting_python: host.engines.is_starting_python(),
             round_trips: mesh.round_trips(round),
             outside_writes: host
                 .outside_meters

@@ -49,6 +49,8 @@ pub struct Vitals {
     /// Whether a poll, which is where data is read, has lasted all this time and no thread has woken. A thread that
     /// waits for a job's own code does wake.
     pub is_poll_blocked: bool,
+    /// Whether it waits for its Python to say what is installed, which takes a fraction of a second on a healthy host.
+    pub is_starting_python: bool,
     /// Round trips to a few other ranks, over the links that the job uses.
     pub round_trips: Vec<(usize, Duration)>,
     /// Its writes to the few hosts that keep its copies without training the job, and so have no such links.

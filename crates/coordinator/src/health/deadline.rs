@@ -162,10 +162,12 @@ pub(super) fn stuck(hosts: &[Work], patience: &Patience) -> Vec<(usize, String)>
         Vec::from_iter(ranks.map(|rank| (rank, format!("{why} for {} s", limit.as_secs()))))
     };
     let why = "the computation is blocked, probably on the file system that has the data, and has not moved";
-    let blocked = match patience.sees_processor_time {
+    let mut blocked = match patience.sees_processor_time {
         true => past(BLOCKED_MAX * doubling, |work| work.blocked_for, why),
         false => past(BLOCKED_MAX * doubling, |work| work.poll_blocked_for, why),
     };
+    let why = "Python is blocked, probably on the file system that it is installed on, and has not started";
+    blocked.extend(past(BLOCKED_MAX * doubling, |work| work.python_blocked_for, why));
     if !blocked.is_empty() {
         return blocked;
     }

@@ -96,6 +96,8 @@ pub(super) struct Work {
     pub blocked_for: Duration,
     /// For how long the thread that reads the data has been blocked.
     pub poll_blocked_for: Duration,
+    /// For how long it has waited for its Python to start.
+    pub python_blocked_for: Duration,
     /// For how long it has neither computed, nor used its disk, nor written to a host outside the job.
     pub idle_for: Duration,
 }
@@ -112,6 +114,8 @@ impl Work {
         self.blocked_for = if is_blocked { self.blocked_for + ran_for } else { Duration::ZERO };
         self.poll_blocked_for =
             if is_poll_blocked { self.poll_blocked_for + ran_for } else { Duration::ZERO };
+        self.python_blocked_for =
+            if vitals.is_starting_python { self.python_blocked_for + ran_for } else { Duration::ZERO };
         let writes = vitals.outside_writes.iter().map(|(_, usage)| usage);
         let is_idle = [&compute, &vitals.disk].into_iter().chain(writes).all(|it| *it == Usage::default());
         self.idle_for = if is_idle { self.idle_for + ran_for } else { Duration::ZERO };

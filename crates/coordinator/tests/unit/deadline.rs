@@ -86,3 +86,14 @@ fn a_deadlock_needs_every_host_to_be_idle_and_waits_longer_for_one_that_loads() 
     assert!(!is_deadlock(&[(5000, true), (3, true)], 0));
     assert!(!is_deadlock(&[(599, true), (599, false)], 0) && is_deadlock(&[(600, true), (600, false)], 0));
 }
+
+#[test]
+fn a_host_whose_python_does_not_start_is_stuck() {
+    let is_stuck = |seconds, times_stuck| {
+        let vitals = Vitals { elapsed: SECOND, is_starting_python: true, ..Vitals::default() };
+        let mut work = Work::default();
+        (0..seconds).for_each(|_| work.note(Instant::now(), vitals.clone()));
+        !stuck(&[work], &Patience { sees_processor_time: false, usual_s: None, times_stuck }).is_empty()
+    };
+    assert_eq!([is_stuck(11, 0), is_stuck(12, 0), is_stuck(23, 1)], [false, true, false]);
+}
