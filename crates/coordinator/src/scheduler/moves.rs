@@ -83,6 +83,8 @@ impl<'a> Round<'a> {
             // find enough hosts free at once.
             let reserved: Vec<usize> = self.idle_for(job).take(needed).collect();
             self.idle.retain(|host| !reserved.contains(host));
+            // So are those of the jobs that have settled. They run on, but no job further back may take from them.
+            offer.iter().filter_map(|(_, giver)| *giver).for_each(|giver| self.may_change[giver] = false);
         }
     }
 
