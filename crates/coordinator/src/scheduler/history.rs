@@ -83,6 +83,11 @@ impl History {
         claim.held.len() != tenure.hosts || self.now >= tenure.began + settling.clamp(SETTLE_MIN, SETTLE_MAX)
     }
 
+    /// Whether the job was running at the last round, and has lost a host since.
+    pub(super) fn has_lost_hosts(&self, claim: &Claim) -> bool {
+        self.tenures.get(&claim.id).is_some_and(|tenure| claim.held.len() < tenure.hosts)
+    }
+
     pub(super) fn record(&mut self, claims: &[Claim], shares: &Shares, grants: &[Grant], pool_size: usize) {
         let running: BTreeSet<&str> = (claims.iter().zip(grants))
             .filter(|(_, grant)| !grant.hosts.is_empty())

@@ -7,7 +7,8 @@
 //! - A host is in at most one job, and only in a job that it suits.
 //! - A host in backoff suits only a job that would be below its `min_hosts` without it, whatever other jobs need.
 //! - A job has no hosts, or between `min_hosts` and `hosts_wanted`. One with fewer than it wants has a reason.
-//! - A job loses a host only to another job, and only once it has settled since its last change.
+//! - A job loses a host only to another job, and only once it has settled since its last change, or if it can run on
+//!   and the other would stop for a lost host.
 //! - History only tunes fairness. A new leader takes up the users' recent use, and nothing but fairness suffers if that is lost.
 
 pub(crate) mod fair_share;

@@ -14,7 +14,7 @@ pub(super) fn toward(shares: &Shares, claims: &[Claim], hosts: &[Host], history:
     // Jobs are started before others grow, because growth can use any number of hosts.
     for &job in order.iter().filter(|&&job| shares.deserved[job] > 0) {
         if round.given[job].len() < claims[job].min_hosts {
-            round.start(job);
+            round.start(job, history.has_lost_hosts(&claims[job]));
         }
     }
     for &job in order.iter().filter(|&&job| shares.deserved[job] > 0) {
@@ -69,12 +69,15 @@ impl<'a> Round<'a> {
         Self { shares, claims, hosts, order, given, may_change, idle }
     }
 
-    fn start(&mut self, job: usize) {
+    fn start(&mut self, job: usize, has_lost_hosts: bool) {
         let held = self.given[job].len();
         let needed = self.claims[job].min_hosts - held;
         let mut offer = self.offer(job, self.shares.deserved[job] - held);
         if offer.len() < needed && self.has_scarce_hosts(job) {
             self.add_scarce_hosts(job, needed, &mut offer);
+        }
+        if has_lost_hosts {
+            self.add_unsettled_hosts(job, needed, &mut offer);
         }
         if offer.len() >= needed {
             self.accept(job, &offer);
@@ -160,6 +163,17 @@ impl<'a> Round<'a> {
                 }
             }
         }
+    }
+
+    /// A job that a fault would stop may take the surplus of jobs that have not settled, if they can run on without it.
+    /// That happens once for each fault, so it cannot keep them from saving steps.
+    fn add_unsettled_hosts(&self, job: usize, needed: usize, offer: &mut Vec<(usize, Option<usize>)>) {
+        let runs_on = |giver: &&usize| !self.may_change[**giver] && self.shares.deserved[**giver] > 0;
+        let surplus = self.order.iter().rev().filter(runs_on).flat_map(|&giver| {
+            let count = self.given[giver].len().saturating_sub(self.shares.deserved[giver]);
+            self.suitable_in(giver, job).take(count).map(move |host| (host, Some(giver)))
+        });
+        offer.extend(surplus.take(needed.saturating_sub(offer.len())));
     }
 
     /// The hosts of `giver` that suit `job`, last first, so that the rest keep their ranks.
