@@ -18,6 +18,10 @@ pub struct Claim {
     pub submitted_at: f64,
     /// The newest saved step.
     pub saved_step: u64,
+    /// The generations that have failed since then.
+    pub failures: u32,
+    /// Whether its next step is overdue.
+    pub is_stalled: bool,
     /// The offered hosts that it has now, sorted.
     pub held: Vec<HostId>,
     /// Hosts that it cannot use.
@@ -50,6 +54,8 @@ pub struct Grant {
     pub memory_bytes: u64,
     /// Why it has fewer than it wants.
     pub reason: Option<String>,
+    /// Whether it must save its next step, whatever `save.every` says, because another job waits for that.
+    pub must_save: bool,
 }
 
 /// Decides which job runs where. It is called a few times a second, and must not block.

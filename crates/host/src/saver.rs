@@ -8,6 +8,8 @@
 //! 3. The coordinator swaps the job's record. Only then are the step, and those skipped before it, visible.
 //! 4. The commit ack travels down the tree.
 //!
+//! Until a generation has saved a step, rank 0 tells all hosts after each skipped one whether the leader wants the next saved.
+//!
 //! Invariant: no file is written before the commit ack for the previous saved step has come, and the file's name
 //! says which step that was. Every file therefore proves a commit, which is how a lost store is rebuilt.
 
@@ -59,6 +61,8 @@ pub(super) struct Saver<'a> {
     communicator: Communicator,
     /// The last step that was committed.
     saved_step: u64,
+    /// Whether all hosts have heard that the next step is to be saved out of turn.
+    must_save: bool,
     state_writer: StateWriter<'a>,
     drop_log: DropLog<'a>,
     /// Stores files within the job's limit on each disk.
@@ -84,6 +88,7 @@ impl<'a> Saver<'a> {
             assignment,
             communicator,
             saved_step: assignment.saved_step,
+            must_save: false,
             state_writer: StateWriter::new(host, files.clone(), assignment),
             drop_log: DropLog::resume(assignment),
             files,
@@ -112,7 +117,7 @@ impl<'a> Saver<'a> {
         if let Some(meter) = &machine.memory_meter {
             (machine.tune_allocator)(step, meter);
         }
-        let is_saved = step == self.next_saved_after(self.saved_step);
+        let is_saved = std::mem::take(&mut self.must_save) || step == self.next_saved_after(self.saved_step);
         let (report, drops) = self.log_drops(report).await?;
         let hashes = chunks.iter().map(|&(index, _, hash)| (index, hash)).collect();
         self.state_writer.add_gradients(gradients);
@@ -130,6 +135,10 @@ impl<'a> Saver<'a> {
             }
         }
         if !is_saved {
+            if self.saved_step == self.assignment.saved_step {
+                let order = encode(&*leader.must_save.borrow());
+                self.must_save = decode(&self.communicator.broadcast(order).await.map_err(link_fault)?)?;
+            }
             return Ok(None);
         }
         let commit_ack: CommitAck =

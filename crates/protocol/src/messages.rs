@@ -96,6 +96,8 @@ pub enum Order {
     Stop(GenerationId),
     /// Sent to rank 0, which broadcasts it to the other ranks.
     Committed(GenerationId, CommitAck),
+    /// Likewise. If the generation has saved nothing yet, it saves its next step, whatever `save.every` says.
+    Save(GenerationId),
 }
 
 /// From a host to the leader.

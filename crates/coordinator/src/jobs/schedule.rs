@@ -33,9 +33,24 @@ impl State {
             self.job(&id).live.driven = true;
             self.order([Order::Start(Task::Drive(id))]);
         }
+        self.ask_for_saves();
         for id in to_probe {
             self.job(&id).live.is_probing = true;
             self.order([Order::Start(Task::ProbeJoining(id))]);
+        }
+    }
+
+    /// The order is repeated until a step is saved, since a process that is still starting misses it.
+    fn ask_for_saves(&mut self) {
+        let owing = self.jobs.values().filter(|entry| entry.live.must_save && entry.live.awaits_first_step);
+        let ask = |id: &HostId| {
+            let (generation, _) = self.session(id)?.generation.as_ref()?;
+            let is_rank_0 = self.hosts[id].last_rank.as_ref()?.rank == 0;
+            (is_rank_0 && self.jobs[&generation.job].live.must_save)
+                .then(|| Order::Tell(id.clone(), trimtab_protocol::Order::Save(generation.clone())))
+        };
+        for order in Vec::from_iter(owing.flat_map(|entry| &entry.live.grant).filter_map(ask)) {
+            self.order([order]);
         }
     }
 
@@ -60,7 +75,8 @@ impl State {
 
         let mut changed = false;
         for (id, entry) in &mut self.jobs {
-            let Grant { mut hosts, min_hosts, memory_bytes, reason } = grants.remove(id).unwrap_or_default();
+            let Grant { mut hosts, min_hosts, memory_bytes, reason, must_save } =
+                grants.remove(id).unwrap_or_default();
             let left_out = entry.live.left_out();
             hosts.retain(|host| !left_out.contains_key(host));
             hosts.retain(|host| reserved.get(host).is_none_or(|owner| owner == id) && free.remove(host));
@@ -71,6 +87,7 @@ impl State {
             }
             (entry.live.note, entry.live.hosts_needed, entry.live.memory_needed_bytes) =
                 (reason, min_hosts, memory_bytes);
+            entry.live.must_save = must_save;
             changed |= move_toward(&mut entry.live, hosts, min_hosts);
             if !entry.record.wants_hosts() {
                 entry.live.interruption = None;
@@ -146,6 +163,8 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
                 job: record.submission.job.clone(),
                 submitted_at: record.submission.submitted_at,
                 saved_step: record.saved_step(),
+                failures: live.failures,
+                is_stalled: live.health.stall.is_some(),
                 held: held.into_iter().filter(usable).cloned().collect(),
                 avoid: left_out.into_keys().cloned().collect(),
             });

@@ -106,7 +106,16 @@ impl Policy for FairShare {
             let reason =
                 grant.reason.map(|it| it.to_string()).or_else(|| too_small_for_its_hosts(&claim.job));
             let Size { min_hosts, need, .. } = self.sizes[&claim.id];
-            (claim.id.clone(), Grant { hosts, min_hosts, memory_bytes: need.memory_bytes, reason })
+            (
+                claim.id.clone(),
+                Grant {
+                    hosts,
+                    min_hosts,
+                    memory_bytes: need.memory_bytes,
+                    reason,
+                    must_save: grant.must_save,
+                },
+            )
         });
         grants.collect()
     }
@@ -165,6 +174,8 @@ fn index(claim: &Claim, size: &Size, indices: &BTreeMap<&HostId, usize>) -> sche
         avoid: indexed(&claim.avoid),
         last_resorts: Vec::new(),
         saved_step: claim.saved_step,
+        failures: claim.failures,
+        is_stalled: claim.is_stalled,
     }
 }
 
@@ -213,7 +224,17 @@ mod tests {
         };
         let claim = |id: String, job: &Job, held| {
             let (id, job) = (id.parse().unwrap(), Arc::new(job.clone()));
-            Claim { id, user: "ada".into(), job, submitted_at: 0.0, saved_step: 0, held, avoid: Vec::new() }
+            Claim {
+                id,
+                user: "ada".into(),
+                job,
+                submitted_at: 0.0,
+                saved_step: 0,
+                failures: 0,
+                is_stalled: false,
+                held,
+                avoid: Vec::new(),
+            }
         };
         let offers = ["a", "b"].map(offer);
         let mut claims =

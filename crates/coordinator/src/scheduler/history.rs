@@ -18,8 +18,10 @@ const GRACE: Duration = Duration::from_secs(5);
 /// bounds the share of its time lost to resizing, whether its steps take milliseconds or minutes.
 const SETTLE_FACTOR: u32 = 5;
 const SETTLE_MIN: Duration = Duration::from_secs(3);
-/// Even a job that saves no step can be resized after this long.
+/// After this long a job that has saved nothing is asked to, and one that was stalled throughout can be resized all the same.
 const SETTLE_MAX: Duration = Duration::from_secs(1800);
+/// A job whose generations fail so often before it has saved a step gains nothing by keeping its hosts.
+const FAILURES_TO_SETTLE: u32 = 3;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct History {
@@ -43,6 +45,9 @@ struct Tenure {
     saved_step_then: u64,
     /// The time from getting these hosts to saving the first step on them.
     start_up: Option<Duration>,
+    failures_then: u32,
+    /// When it was last seen not to be stalled.
+    advanced_at: Duration,
     hosts: usize,
 }
 
@@ -56,10 +61,12 @@ impl History {
             account.charge_hosts > 0.0 || account.used_host_seconds > 0.01
         });
         for claim in claims {
-            if let Some(tenure) = self.tenures.get_mut(&claim.id)
-                && claim.saved_step > tenure.saved_step_then
-            {
+            let Some(tenure) = self.tenures.get_mut(&claim.id) else { continue };
+            if claim.saved_step > tenure.saved_step_then {
                 tenure.start_up.get_or_insert(now.saturating_sub(tenure.began));
+            }
+            if !claim.is_stalled {
+                tenure.advanced_at = now;
             }
         }
     }
@@ -79,8 +86,23 @@ impl History {
     /// anyway.
     pub(super) fn may_change(&self, claim: &Claim) -> bool {
         let Some(tenure) = self.tenures.get(&claim.id) else { return true };
-        let settling = tenure.start_up.map_or(SETTLE_MAX, |start_up| start_up * SETTLE_FACTOR);
-        claim.held.len() != tenure.hosts || self.now >= tenure.began + settling.clamp(SETTLE_MIN, SETTLE_MAX)
+        let has_settled = match tenure.start_up {
+            Some(start_up) => {
+                self.now >= tenure.began + (start_up * SETTLE_FACTOR).clamp(SETTLE_MIN, SETTLE_MAX)
+            }
+            None => {
+                self.now >= tenure.advanced_at + SETTLE_MAX
+                    || claim.failures >= tenure.failures_then + FAILURES_TO_SETTLE
+            }
+        };
+        claim.held.len() != tenure.hosts || has_settled
+    }
+
+    /// Whether the job has had its hosts for as long as any may keep them, and has saved no step on them.
+    pub(super) fn owes_a_step(&self, claim: &Claim) -> bool {
+        self.tenures
+            .get(&claim.id)
+            .is_some_and(|it| it.start_up.is_none() && self.now >= it.began + SETTLE_MAX)
     }
 
     /// Whether the job was running at the last round, and has lost a host since.
@@ -97,8 +119,14 @@ impl History {
         for (claim, grant) in claims.iter().zip(grants).filter(|(_, grant)| !grant.hosts.is_empty()) {
             let hosts = grant.hosts.len();
             if grant.hosts != claim.held || self.tenures.get(&claim.id).is_none_or(|old| old.hosts != hosts) {
-                let tenure =
-                    Tenure { began: self.now, saved_step_then: claim.saved_step, start_up: None, hosts };
+                let tenure = Tenure {
+                    began: self.now,
+                    saved_step_then: claim.saved_step,
+                    start_up: None,
+                    failures_then: claim.failures,
+                    advanced_at: self.now,
+                    hosts,
+                };
                 self.tenures.insert(claim.id.clone(), tenure);
             }
         }

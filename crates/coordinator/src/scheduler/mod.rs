@@ -74,6 +74,10 @@ pub(crate) struct Claim {
     pub last_resorts: Vec<usize>,
     /// Its newest saved step, which shows whether it is making progress.
     pub saved_step: u64,
+    /// The generations that have failed since then.
+    pub failures: u32,
+    /// Whether its next step is overdue.
+    pub is_stalled: bool,
 }
 
 impl Claim {
@@ -105,13 +109,20 @@ pub(crate) struct Grant {
     pub hosts: Vec<usize>,
     /// Why that is fewer than it wants.
     pub reason: Option<Reason>,
+    /// Whether another job waits for it to save a step.
+    pub must_save: bool,
 }
 
 /// Returns one grant for each claim. `claims` must be oldest first, and `now` must never decrease.
 fn decide(history: &mut History, now: Duration, claims: &[Claim], hosts: &[Host]) -> Vec<Grant> {
     history.observe(now, claims);
     let shares = shares::divide(claims, hosts, history);
-    let grants = moves::toward(&shares, claims, hosts, history);
+    let mut grants = moves::toward(&shares, claims, hosts, history);
     history.record(claims, &shares, &grants, hosts.len());
+    let is_any_short =
+        grants.iter().zip(&shares.deserved).any(|(grant, &deserved)| grant.hosts.len() < deserved);
+    for (grant, claim) in grants.iter_mut().zip(claims) {
+        grant.must_save = is_any_short && history.owes_a_step(claim);
+    }
     grants
 }

@@ -207,7 +207,7 @@ impl<'a> Round<'a> {
                     claim.held.iter().position(|held| held == host).unwrap_or(usize::MAX)
                 });
             }
-            Grant { hosts, reason: reasons.next().flatten() }
+            Grant { hosts, reason: reasons.next().flatten(), must_save: false }
         };
         self.given.into_iter().zip(self.claims).map(grant).collect()
     }

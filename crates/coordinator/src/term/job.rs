@@ -55,6 +55,8 @@ pub(crate) struct Live {
     pub involved: Vec<HostId>,
     /// Whether a generation is running that has saved nothing yet.
     pub awaits_first_step: bool,
+    /// Whether other jobs wait for it to save a step.
+    pub must_save: bool,
     /// Hosts that must not run it for now, and why.
     pub avoid: BTreeMap<HostId, (Instant, String)>,
     /// Hosts that cannot run its code, and why. Each is tried again when the session with this number has ended.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use trimtab_checkpoint::HostId;
 
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use trimtab_checkpoint::files::{BlobStore, FileClient};
@@ -62,6 +62,7 @@ impl Host {
 struct Current {
     id: GenerationId,
     commit_acks: mpsc::Sender<CommitAck>,
+    must_save: watch::Sender<bool>,
     work: AbortOnDropHandle<()>,
 }
 
@@ -100,14 +101,25 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
                         let id = assignment.generation.clone();
                         // At most one commit is outstanding at a time.
                         let (commit_acks, inbox) = mpsc::channel(1);
-                        let leader = LeaderLink { generation: id.clone(), reports: reports.clone(), commit_acks: inbox };
+                        let must_save = watch::Sender::new(false);
+                        let leader = LeaderLink {
+                            generation: id.clone(),
+                            reports: reports.clone(),
+                            commit_acks: inbox,
+                            must_save: must_save.subscribe(),
+                        };
                         let work = tokio::spawn(generation::run(host.clone(), *assignment, leader));
-                        current = Some(Current { id, commit_acks, work: AbortOnDropHandle::new(work) });
+                        current = Some(Current { id, commit_acks, must_save, work: AbortOnDropHandle::new(work) });
                     }
                     Some(ToJob::Order(Order::Stop(_))) => drop(answers.spawn(stop(host.clone(), current.take()))),
                     Some(ToJob::Order(Order::Committed(id, commit_ack))) => {
                         if let Some(current) = current.as_ref().filter(|current| current.id == id) {
                             let _ = current.commit_acks.try_send(commit_ack);
+                        }
+                    }
+                    Some(ToJob::Order(Order::Save(id))) => {
+                        if let Some(current) = current.as_ref().filter(|current| current.id == id) {
+                            current.must_save.send_replace(true);
                         }
                     }
                     Some(ToJob::ProbeData(request)) => {

@@ -62,6 +62,8 @@ impl Pool {
             avoid: Vec::new(),
             last_resorts: Vec::new(),
             saved_step: 0,
+            failures: 0,
+            is_stalled: false,
         };
         self.jobs.push(Job {
             claim,
