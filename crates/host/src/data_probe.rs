@@ -6,7 +6,7 @@ use bytes::Bytes;
 use trimtab_job::JobError;
 use trimtab_net::{Connection, ConnectionError};
 use trimtab_protocol::MESSAGE_BYTES_MAX;
-use trimtab_protocol::data_probe::Request;
+use trimtab_protocol::data_probe::{Answer, Request};
 
 use crate::Host;
 use crate::job_process::{FromJob, Starter, ToJob};
@@ -26,7 +26,7 @@ pub(crate) async fn serve(starter: Starter, connection: Connection) -> Result<()
             biased;
             hung_up = receiver.receive::<()>(0) => return hung_up.map(drop),
             message = process.receive() => match message {
-                Ok(FromJob::DataProbed) => return sender.send(&(), Bytes::new()).await,
+                Ok(FromJob::DataProbed(answer)) => return sender.send(&answer, Bytes::new()).await,
                 Ok(_) => {}
                 Err(_) => return Err(ConnectionError::Closed),
             },
@@ -34,8 +34,8 @@ pub(crate) async fn serve(starter: Starter, connection: Connection) -> Result<()
     }
 }
 
-/// The work itself, in the job's process. An error is an answer too, and the job's next generation reports it.
-pub(crate) async fn read(host: &Host, Request { job, step }: Request) {
+/// The work itself, in the job's process.
+pub(crate) async fn read(host: &Host, Request { job, step }: Request) -> Answer {
     let read = async move {
         let (batches, layout) = (job.batches(job.open_data()?)?, job.batch_layout());
         let mut tokens = vec![0; layout.seq_len + 1];
@@ -44,5 +44,6 @@ pub(crate) async fn read(host: &Host, Request { job, step }: Request) {
         }
         Ok::<_, JobError>(())
     };
-    let _ = host.config.machine.platform.compute(read).await;
+    // A crash says nothing about the data, and the job's next generation reports it.
+    host.config.machine.platform.compute(read).await.unwrap_or(Ok(())).map_err(|error| error.to_string())
 }

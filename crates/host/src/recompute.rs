@@ -123,7 +123,8 @@ async fn in_a_process(starter: &Starter, request: Request) -> Answer {
 pub(crate) async fn compute(host: &Host, request: &Request) -> Answer {
     let probe = trimtab_protocol::data_probe::Request { job: request.job.clone(), step: request.last_step };
     let read = timeout(DATA_TIMEOUT, data_probe::read(host, probe)).await;
-    read.map_err(|_| "reading the job's data does not return; mend its file system")?;
+    // The step itself reports data that is refused.
+    _ = read.map_err(|_| "reading the job's data does not return; mend its file system")?;
     let model =
         host.engines.own_model(&host.config, &request.job).await.map_err(|fault| fault.to_string())?;
     let Some(model) = model else {

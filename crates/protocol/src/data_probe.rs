@@ -14,10 +14,13 @@ pub struct Request {
     pub step: u64,
 }
 
-/// Returns once the host's reads have returned, whether or not they failed. Dropping the future ends them.
-pub async fn ask(endpoint: &Endpoint, address: &str, request: &Request) -> Result<(), ConnectionError> {
+/// Why the host refuses its copy of the data, if it does.
+pub type Answer = Result<(), String>;
+
+/// Returns once the host's reads have returned. Dropping the future ends them.
+pub async fn ask(endpoint: &Endpoint, address: &str, request: &Request) -> Result<Answer, ConnectionError> {
     let (mut sender, mut receiver) = endpoint.dial(address, Purpose::DataProbe).await?.split();
     receiver.set_timeout(None);
     sender.send(request, Bytes::new()).await?;
-    receiver.receive::<()>(0).await.map(drop)
+    Ok(receiver.receive(crate::MESSAGE_BYTES_MAX).await?.0)
 }

@@ -12,22 +12,19 @@ use crate::term::State;
 
 /// How long a job avoids a host after a [`Verdict::Avoid`].
 const AVOID_FOR: Duration = Duration::from_secs(30);
-/// The time for which a job avoids a stuck host doubles, unless this long has passed.
-const STUCK_FORGIVEN_AFTER: Duration = Duration::from_secs(900);
+/// That time doubles whenever it avoids the host again, unless this long has passed.
+const FORGIVEN_AFTER: Duration = Duration::from_secs(900);
 
 impl State {
     /// Carries out a verdict that a generation of `job` has led to.
     pub fn apply(&mut self, job: &JobId, verdict: Verdict) {
         let now = Instant::now();
         match verdict {
-            Verdict::Avoid { host, why } => {
-                drop(self.job(job).live.avoid.insert(host, (now + AVOID_FOR, why)))
-            }
             // A job that needs the host starts again on it, in a new process.
             Verdict::AvoidStuck { host, .. } if !can_do_without(self, job, &[&host], now) => {}
-            Verdict::AvoidStuck { host, why } => {
+            Verdict::Avoid { host, why } | Verdict::AvoidStuck { host, why } => {
                 let live = &mut self.job(job).live;
-                live.health.avoided.retain(|_, (at, _)| now - *at < STUCK_FORGIVEN_AFTER);
+                live.health.avoided.retain(|_, (at, _)| now - *at < FORGIVEN_AFTER);
                 let times = live.health.avoided.get(&host).map_or(0, |(_, times)| times + 1);
                 live.health.avoided.insert(host.clone(), (now, times));
                 live.avoid.insert(host, (now + doubled(AVOID_FOR, times), why));

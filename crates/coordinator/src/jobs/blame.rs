@@ -19,9 +19,9 @@ const MALFUNCTION_PENALTY: Duration = Duration::from_secs(5);
 pub(crate) enum Verdict {
     /// No job should use the host for a while.
     SetAside { host: HostId, penalty: Duration, why: String },
-    /// This job should not use the host for a while.
+    /// This job should not use the host for a while, and for longer each time.
     Avoid { host: HostId, why: String },
-    /// Likewise if the job can do without it, and for longer each time.
+    /// Likewise if the job can do without it.
     AvoidStuck { host: HostId, why: String },
 }
 

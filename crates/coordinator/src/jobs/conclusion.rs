@@ -201,8 +201,15 @@ impl State {
             live.suspicion.was_over_limit.then(|| over_limit_at.unwrap_or_else(Instant::now));
 
         let failure = self.follow_faults(job, faults);
-        for (host, _) in faults.iter().filter(|(_, fault)| matches!(fault, Fault::Stuck(_))) {
-            self.start_data_probe(job, host, Occasion::StuckHere);
+        for (host, fault) in faults {
+            match fault {
+                Fault::Stuck(_) => self.start_data_probe(job, host, Occasion::StuckHere),
+                Fault::Data(_) => self.start_data_probe(job, host, Occasion::RefusedHere),
+                _ => {}
+            }
+        }
+        if faults.iter().any(|(_, fault)| matches!(fault, Fault::Data(_))) {
+            self.probe_data_on_other_hosts(job);
         }
         self.interrupt(
             job,

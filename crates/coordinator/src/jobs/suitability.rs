@@ -49,7 +49,8 @@ pub(crate) fn spare_trainers(state: &State, job: &JobId, now: Instant) -> usize 
 /// Whether the job's other hosts and the idle ones are enough for its `min_hosts`, its memory and its copies.
 pub(crate) fn can_do_without(state: &State, job: &JobId, hosts: &[&HostId], now: Instant) -> bool {
     let JobEntry { record, live } = &state.jobs[job];
-    let staying = live.grant.iter().filter(|id| !hosts.contains(id) && !live.avoid.contains_key(*id)).count();
+    let left_out = live.left_out();
+    let staying = live.grant.iter().filter(|id| !hosts.contains(id) && !left_out.contains_key(id)).count();
     staying + spare_trainers(state, job, now) >= live.hosts_needed
         && staying + idle_hosts(state, job, now).len() >= record.submission.job.spec.save.copies
 }

@@ -61,7 +61,8 @@ pub(crate) enum Event<'a> {
     TakenBack(&'a Case, Duration),
     /// The job was no faster without the hosts of this case.
     NoFaster(&'a Case),
-    DataUnread(&'a JobId, &'a HostId),
+    /// The host cannot read the job's data, for this reason.
+    DataUnread(&'a JobId, &'a HostId, String),
     /// A read of its data has hung on a host on which the job got stuck.
     DataHung(&'a JobId),
     DataProbeEnded(&'a JobId, &'a HostId),
@@ -122,9 +123,9 @@ impl State {
             Event::Links(finding) => links::note(self, finding),
             Event::TakenBack(case, well_for) => case.close(self, well_for),
             Event::NoFaster(case) => case.tolerate(self),
-            Event::DataUnread(job, host) => self.job(job).live.avoid_for_hung_data(host),
+            Event::DataUnread(job, host, why) => self.job(job).live.note_unread_data(host, why),
             Event::DataHung(job) => self.probe_data_on_other_hosts(job),
-            Event::DataProbeEnded(job, host) => self.job(job).live.end_data_probe(host),
+            Event::DataProbeEnded(job, host) => drop(self.job(job).live.data_probes.remove(host)),
 
             Event::Inventoried(inventory, job) => self.note_disk_use(inventory, job.is_none()),
             Event::StepsFound(inventory) => self.note_proven_steps(inventory),

@@ -63,8 +63,8 @@ pub(crate) struct Live {
     pub unsuitable: BTreeMap<HostId, (u64, String)>,
     /// Where its process has hung or ended, and whether it is held back for that.
     pub trail: Trail,
-    /// The hosts on which a task is trying to read its data.
-    pub data_probes: BTreeSet<HostId>,
+    /// The hosts on which a task is trying to read its data, each with the reason if it is left out meanwhile.
+    pub data_probes: BTreeMap<HostId, Option<String>>,
     pub full_disks: FullDisks,
     /// The evidence against its code.
     pub strikes: Strikes,
@@ -118,6 +118,7 @@ impl Live {
     pub fn left_out(&self) -> BTreeMap<&HostId, &str> {
         let avoided = self.avoid.iter().map(|(host, (_, why))| (host, why.as_str()));
         avoided
+            .chain(self.data_probes.iter().filter_map(|(host, why)| Some((host, why.as_deref()?))))
             .chain(self.full_disks.reasons())
             .chain(self.unsuitable.iter().map(|(host, (_, why))| (host, why.as_str())))
             .collect()

@@ -164,3 +164,20 @@ fn what_a_job_prints_takes_no_room_from_other_reports_and_none_is_lost_in_silenc
     };
     assert_eq!([is_ended_by_a_report(), is_ended_by_a_report()], [false, true]);
 }
+
+#[test]
+fn once_a_host_refuses_the_data_no_host_is_tried_until_it_has_read_some() {
+    let state = &mut pool();
+    Arc::make_mut(&mut state.job(&job()).record.submission.job).spec.hosts = Some(2);
+    join(state, "d", 3);
+    state.handle(Event::Tick);
+    let orders = orders_after_fault(state, Fault::Data("it is missing".into()));
+    assert_eq!(orders, ["probe data", "probe data", "probe data", "announce"]);
+    state.handle(Event::DataUnread(&job(), &host("a"), "it is missing".into()));
+    state.handle(Event::Tick);
+    assert_eq!(state.jobs[&job()].live.grant, []);
+
+    state.handle(Event::DataProbeEnded(&job(), &host("d")));
+    state.handle(Event::Tick);
+    assert_eq!(state.jobs[&job()].live.grant, ["b", "d"].map(host));
+}

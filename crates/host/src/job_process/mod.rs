@@ -56,7 +56,7 @@ pub(crate) enum FromJob {
     /// The answer to a stop, once the generation's last thread has ended.
     Stopped,
     Recomputed(Answer),
-    DataProbed,
+    DataProbed(trimtab_protocol::data_probe::Answer),
 }
 
 /// Another member's call to this host's place in a mesh.

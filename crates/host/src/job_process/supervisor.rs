@@ -153,7 +153,7 @@ impl Supervisor {
         let resident = self.resident.as_mut()?;
         resident.patience_ticks = BEATS_PER_TIMEOUT;
         match message {
-            FromJob::Heartbeat | FromJob::Recomputed(_) | FromJob::DataProbed => None,
+            FromJob::Heartbeat | FromJob::Recomputed(_) | FromJob::DataProbed(_) => None,
             FromJob::Stopped => {
                 resident.state = State::Idle { ticks: 0 };
                 None

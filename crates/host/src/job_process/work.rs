@@ -124,10 +124,7 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
                     }
                     Some(ToJob::ProbeData(request)) => {
                         let host = host.clone();
-                        answers.spawn(async move {
-                            data_probe::read(&host, request).await;
-                            FromJob::DataProbed
-                        });
+                        answers.spawn(async move { FromJob::DataProbed(data_probe::read(&host, request).await) });
                     }
                     Some(ToJob::Recompute(request)) => {
                         let host = host.clone();
