@@ -174,6 +174,11 @@ impl State {
         if faults.iter().any(|(_, fault)| matches!(fault, Fault::WrongResult(..))) {
             self.order([Order::Next(Duty::DiscardUncommittedStep)]);
         }
+        let kills = faults.iter().filter(|(_, fault)| matches!(fault, Fault::WorkerKilled(_)));
+        let kills = Vec::from_iter(kills.cloned());
+        if !kills.is_empty() && !judgement.is_fatal {
+            self.follow_faults(id, &kills);
+        }
         Some((judgement.cause, judgement.is_fatal))
     }
 

@@ -11,6 +11,7 @@ use trimtab_job::SelfTest;
 use trimtab_protocol::Fault;
 
 /// A job that kills its own process cannot be told from bad luck, except by how often it happens in a row.
+/// Kills on one host alone are that host's, and `following` takes the job off it.
 const KILLS_MAX: u32 = 8;
 const NOT_REPRODUCIBLE: &str = "the model is probably not reproducible. It may draw randomness only from torch's own \
                                 generator, and must not depend on the time, the process or earlier calls";
@@ -20,8 +21,14 @@ const NOT_REPRODUCIBLE: &str = "the model is probably not reproducible. It may d
 pub(crate) struct Strikes {
     /// The hosts on which it has failed.
     pub hosts: BTreeSet<HostId>,
-    /// The generations since the last saved step that ended because a worker was killed.
-    pub kills: u32,
+    pub kills: Kills,
+}
+
+/// The generations since the last saved step that ended because a worker was killed, and the hosts where that was.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Kills {
+    generations: u32,
+    hosts: BTreeSet<HostId>,
 }
 
 #[derive(Debug, Default)]
@@ -50,17 +57,20 @@ pub(crate) fn judge(
             // An optimizer that is not reproducible looks like damaged memory.
             Fault::Corrupt(host, _) | Fault::WrongResult(host, _) => failures.push((host, differs())),
             Fault::Disputed { hosts, .. } => failures.extend(hosts.iter().map(|host| (host, differs()))),
-            Fault::WorkerKilled(why) => killed = Some(format!("on host {reporter}, {why}")),
+            Fault::WorkerKilled(why) => {
+                strikes.kills.hosts.insert(reporter.clone());
+                killed = Some(format!("on host {reporter}, {why}"));
+            }
             Fault::Unsuitable(why) => unsuitable.push((reporter.clone(), why.clone())),
             _ => {}
         }
     }
     let Some((host, cause)) = failures.first().cloned() else {
-        strikes.kills += u32::from(killed.is_some());
+        strikes.kills.generations += u32::from(killed.is_some());
         let left_out = unsuitable.first().map(|(host, why)| format!("host {host} is left out: {why}"));
         return Some(Judgement {
             cause: killed.or(left_out)?,
-            is_fatal: strikes.kills >= KILLS_MAX,
+            is_fatal: strikes.kills.generations >= KILLS_MAX && strikes.kills.hosts.len() > 1,
             unsuitable,
         });
     };
@@ -140,8 +150,11 @@ mod tests {
 
     #[test]
     fn kills_and_the_faults_of_hosts_are_not_errors_of_the_code() {
-        let kills = outcomes(true, &vec![("a", Fault::WorkerKilled(String::new())); 8]);
-        assert_eq!(kills.iter().position(|outcome| outcome != "retry"), Some(7));
+        let fails_at = |hosts: &[&str]| {
+            let kills = hosts.iter().cycle().take(20).map(|&host| (host, Fault::WorkerKilled(String::new())));
+            outcomes(true, &Vec::from_iter(kills)).iter().position(|outcome| outcome != "retry")
+        };
+        assert_eq!([fails_at(&["a", "b"]), fails_at(&["a"])], [Some(7), None]);
         let others = [("a", Fault::Cut(id("b"))), ("a", Fault::Unsuitable(String::new())), ("b", error())];
         assert_eq!(outcomes(true, &others), ["not the code", "without a", "retry"]);
     }

@@ -181,3 +181,15 @@ fn once_a_host_refuses_the_data_no_host_is_tried_until_it_has_read_some() {
     state.handle(Event::Tick);
     assert_eq!(state.jobs[&job()].live.grant, ["b", "d"].map(host));
 }
+
+#[test]
+fn a_job_with_its_own_code_leaves_a_host_that_keeps_killing_it() {
+    let state = &mut pool();
+    state.handle(Event::Tick);
+    let spec = &mut Arc::make_mut(&mut state.job(&job()).record.submission.job).spec;
+    spec.model.code = Some("model".into());
+    for _ in 0..20 {
+        assert_eq!(orders_after_fault(state, Fault::WorkerKilled("it was killed".into())), ["announce"]);
+    }
+    assert_eq!(Vec::from_iter(state.jobs[&job()].live.left_out().into_keys()), [&host("a")]);
+}
