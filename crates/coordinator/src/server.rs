@@ -10,6 +10,7 @@ use crate::api::leader::Leader;
 use crate::config::CoordinatorConfig;
 use crate::election::Tenure;
 use crate::election::store::{Deposed, POLL, TermStore};
+use crate::membership::reach::{self, Callers};
 use crate::metastore::MetaStoreError;
 use crate::register::Memory;
 use crate::register::upkeep;
@@ -37,24 +38,22 @@ pub async fn serve(config: CoordinatorConfig, mut acceptor: Acceptor, role: watc
     let (config, memory) = (Arc::new(config), Memory::default());
     for round in 0_u64.. {
         let term_id = u128::from(config.nonce) << 64 | u128::from(round);
-        let turn_away = async {
-            loop {
-                drop(acceptor.next().await);
-            }
-        };
+        let callers = Callers::default();
+        let follow = |api_url| drop(role.send_replace(Role::Following { api_url }));
         let lease = tokio::select! {
             biased;
-            lease = election::win(&config, term_id, |api_url| drop(role.send_replace(Role::Following { api_url }))) => lease,
-            never = turn_away => never,
+            lease = election::win(&config, term_id, || callers.count(), follow) => lease,
+            never = callers.turn_away(&mut acceptor) => match never {},
             never = register::observe(&*config.store, &memory) => match never {},
         };
         role.send_replace(Role::Electing);
         tracing::info!(server = config.server_id, "leading");
         let (tenure, kept) = watch::channel(election::Tenure::begin());
+        let few_hosts = watch::Sender::new(None);
         let stopped = tokio::select! {
             biased;
-            stopped = election::hold(&config, lease, &tenure) => Ok(stopped),
-            why = lead(&config, term_id, &memory, kept, &mut acceptor, &role) => Err(why),
+            stopped = election::hold(&config, lease, &tenure, &few_hosts) => Ok(stopped),
+            why = lead(&config, term_id, &memory, kept, &few_hosts, &mut acceptor, &role) => Err(why),
         };
         role.send_replace(Role::Electing);
         match stopped {
@@ -72,6 +71,7 @@ async fn lead(
     id: u128,
     memory: &Memory,
     tenure: watch::Receiver<Tenure>,
+    few_hosts: &watch::Sender<Option<usize>>,
     acceptor: &mut Acceptor,
     role: &watch::Sender<Role>,
 ) -> Deposed {
@@ -91,6 +91,7 @@ async fn lead(
         biased;
         () = term.over.cancelled() => {}
         () = membership::admit(&term, acceptor) => {}
+        never = reach::count_hosts(&term, few_hosts) => match never {},
         _ = upkeep::clear_lapses(&term) => {}
         _ = work => {}
     }

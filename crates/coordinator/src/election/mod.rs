@@ -34,6 +34,15 @@ pub(crate) struct Lease {
     /// Whether the holder would give way. See [`succession`].
     #[serde(default)]
     is_slow: bool,
+    /// How many hosts the holder has, if it would give way to a standby that more are calling.
+    #[serde(default)]
+    few_hosts: Option<usize>,
+}
+
+impl Lease {
+    fn would_give_way(&self) -> bool {
+        self.is_slow || self.few_hosts.is_some()
+    }
 }
 
 /// The renewals of the lease, by the leader's own clock.
@@ -58,13 +67,20 @@ impl Tenure {
 }
 
 /// Returns once this server has the lease. Until then it passes the API address of the holder to `on_rival`.
-pub(crate) async fn win(config: &CoordinatorConfig, term_id: u128, on_rival: impl Fn(String)) -> Lease {
+/// `callers` counts the hosts that keep calling this server for want of a leader.
+pub(crate) async fn win(
+    config: &CoordinatorConfig,
+    term_id: u128,
+    callers: impl Fn() -> usize,
+    on_rival: impl Fn(String),
+) -> Lease {
     let mine = Lease {
         server_id: config.server_id.clone(),
         api_url: config.api_url.clone(),
         term_id,
         beat: 0,
         is_slow: false,
+        few_hosts: None,
     };
     let mut standby = Standby::default();
     let mut last_change = (None, Instant::now());
@@ -76,7 +92,7 @@ pub(crate) async fn win(config: &CoordinatorConfig, term_id: u128, on_rival: imp
             match decode::<Lease>(current.as_deref()) {
                 Some(rival) if rival.server_id != mine.server_id && last_change.1.elapsed() < LAPSE => {
                     on_rival(rival.api_url.clone());
-                    if rival.is_slow {
+                    if rival.is_slow || rival.few_hosts.is_some_and(|hosts| callers() > hosts) {
                         standby.offer(&*config.store, &rival, &mine).await;
                     }
                 }
@@ -91,12 +107,13 @@ pub(crate) async fn win(config: &CoordinatorConfig, term_id: u128, on_rival: imp
     }
 }
 
-/// Renews the lease until it is lost, and says why. A slow server stops sooner, and returns its lease and a standby's, with
+/// Renews the lease until it is lost, and says why. A server that is slow or has `few_hosts` stops sooner, and returns its lease and a standby's, with
 /// which it calls [`give_way`] once its term has ended.
 pub(crate) async fn hold(
     config: &CoordinatorConfig,
     mut lease: Lease,
     tenure: &watch::Sender<Tenure>,
+    few_hosts: &watch::Sender<Option<usize>>,
 ) -> Result<(Lease, Lease), String> {
     let (mut renewed_at, mut renewals) = (Instant::now(), Renewals::default());
     let mut last_sent_at = renewed_at;
@@ -104,14 +121,19 @@ pub(crate) async fn hold(
         sleep(RENEWAL).await;
         let sent_at = Instant::now();
         renewals.note(sent_at - std::mem::replace(&mut last_sent_at, sent_at));
-        let next = Lease { beat: lease.beat + 1, is_slow: renewals.are_late(), ..lease.clone() };
+        let next = Lease {
+            beat: lease.beat + 1,
+            is_slow: renewals.are_late(),
+            few_hosts: *few_hosts.borrow(),
+            ..lease.clone()
+        };
         match swap_surely(&*config.store, KEY, Some(&encode(&lease)), &encode(&next), renewed_at).await {
             Ok(true) => (lease, renewed_at) = (next, Instant::now()),
             Ok(false) => return Err("another server has the lease, or the store has gone back".into()),
             Err(error) => return Err(error.to_string()),
         }
         tenure.send_modify(|tenure| *tenure = Tenure { renewed_at: sent_at, past_lapses: tenure.lapses() });
-        if lease.is_slow
+        if lease.would_give_way()
             && let Ok(Some(successor)) = timeout(RENEWAL, succession::successor(&*config.store, &lease)).await
         {
             return Ok((lease, successor));
@@ -121,7 +143,8 @@ pub(crate) async fn hold(
 
 /// Names the `successor` in the lease, which it then takes at once. If that fails, this server runs again like any other.
 pub(crate) async fn give_way(store: &dyn MetaStore, held: &Lease, successor: &Lease) {
-    tracing::warn!("no longer leading: this server is slow, and gives way to {}", successor.server_id);
+    let why = if held.is_slow { "is slow" } else { "cannot be reached by most hosts" };
+    tracing::warn!("no longer leading: this server {why}, and gives way to {}", successor.server_id);
     let _ = store.swap(KEY, Some(&encode(held)), Some(&encode(successor))).await;
 }
 

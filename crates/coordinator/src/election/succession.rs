@@ -3,6 +3,8 @@
 //! The leader says in the lease that its renewals are late. A standby whose own writes to the store are prompt then offers
 //! itself, and the leader ends its term and names that standby in the lease.
 //!
+//! A leader that has lost most of its hosts does the same, but only a standby that more hosts are calling offers itself.
+//!
 //! Invariants:
 //! - No standby takes a lease before it has lapsed, so a leader can still tell from its own clock whether another may have led.
 //! - A leader stays if there is no standby, or if the store is as slow for the standby.
@@ -57,7 +59,7 @@ pub(super) struct Standby {
 }
 
 impl Standby {
-    /// Answers the `current` lease of a slow leader. Call it on every poll, since it times the calls.
+    /// Answers the `current` lease of a leader that would give way. Call it on every poll, since it times the calls.
     pub async fn offer(&mut self, store: &dyn MetaStore, current: &Lease, mine: &Lease) {
         let is_prompt = |(_, last): &(Instant, Instant)| last.elapsed() < RENEWAL;
         let Ok(old) = store.get(KEY).await else { return };

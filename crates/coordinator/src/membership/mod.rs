@@ -7,6 +7,8 @@
 //! - The store records only which hosts exist, which are draining, and which are forgotten while the register
 //!   still lists them.
 
+pub(crate) mod reach;
+
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
