@@ -90,6 +90,8 @@ pub(super) struct Work {
     recent: Recent<Vitals>,
     /// Whether it has loaded its model and its part of the saved step.
     pub has_begun: bool,
+    /// The latest time after which it is known to have finished a computation.
+    pub worked_at: Option<Instant>,
     /// For how long it has been computing without finishing anything.
     pub unfinished_for: Duration,
     /// Likewise, and without using a processor.
@@ -106,6 +108,9 @@ impl Work {
     pub fn note(&mut self, now: Instant, vitals: Vitals) {
         let Vitals { elapsed, stopped, compute, processor, is_poll_blocked, .. } = vitals;
         self.has_begun |= !compute.busy.is_zero() || compute.finished_calls > 0;
+        if compute.finished_calls > 0 {
+            self.worked_at = now.checked_sub(elapsed);
+        }
         let is_unfinished = compute.finished_calls == 0 && !compute.busy.is_zero();
         let is_blocked = is_unfinished && processor < elapsed.mul_f64(BLOCKED_BELOW);
         // The time for which the whole process was frozen is not the computation's.

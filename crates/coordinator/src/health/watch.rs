@@ -42,6 +42,8 @@ pub(crate) struct JobHealth {
     pub(super) work: Vec<Work>,
     ranks: BTreeMap<HostId, usize>,
     has_committed: bool,
+    /// What [`Self::served_until`] was when the generation ended, or else when this one began or last saved a step.
+    served_at: Option<Instant>,
     commits_since_look: u32,
     /// Since its last saved step, or since it got hosts. It counts looks, so the leader's own pauses are left out.
     waited_s: f64,
@@ -72,10 +74,18 @@ impl JobHealth {
         self.ranks = self.members.iter().map(|(id, _)| id.clone()).zip(0..).collect();
         self.work = self.members.iter().map(|_| Work::default()).collect();
         self.suspects.retain(|id, _| self.ranks.contains_key(id));
+        self.served_at = Some(Instant::now());
+    }
+
+    /// The last time at which all hosts of its latest generation are known to have been at work. A fault is reported
+    /// only after a timeout, so this is nearer to when it struck.
+    pub fn served_until(&self) -> Option<Instant> {
+        self.work.iter().map(|work| work.worked_at).min().flatten().max(self.served_at)
     }
 
     pub fn end_generation(&mut self) {
         self.pace.interrupt();
+        self.served_at = self.served_until();
         (self.work, self.has_committed, self.deadlock) = (Vec::new(), false, None);
     }
 
@@ -93,6 +103,7 @@ impl JobHealth {
         let computed_s = records.iter().map(|record| record.seconds.total()).sum();
         self.pace.note_commit(now, computed_s, self.members.len());
         self.commits_since_look += 1;
+        self.served_at = Some(now);
         (self.has_committed, self.waited_s, self.times_stuck, self.stall) = (true, 0.0, 0, None);
     }
 

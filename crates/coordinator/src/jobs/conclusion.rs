@@ -74,7 +74,7 @@ impl State {
     /// Stops the generation's hosts, if it had begun, and applies the consequences of its ending.
     pub fn conclude(&mut self, job: &JobId, generation: Option<&Generation>, ending: Ending) {
         generation.into_iter().for_each(|generation| self.dismiss(generation));
-        let began_at = recoveries::began_at(self, &ending);
+        let began_at = recoveries::began_at(self, job, &ending);
         let outcome = match ending {
             Ending::Dismissed => return,
             Ending::Unformed(why) | Ending::Deadlock(why) => (why, false),

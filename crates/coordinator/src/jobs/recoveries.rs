@@ -35,9 +35,13 @@ impl Interruption {
 }
 
 /// When the fault behind `ending` struck, as far as the leader can tell. For a lost host that is its last heartbeat.
-pub(super) fn began_at(state: &State, ending: &Ending) -> Instant {
-    let lost = if let Ending::Lost(hosts) = ending { &hosts[..] } else { &[] };
-    lost.iter().filter_map(|id| state.hosts.get(id)?.lost_at).min().unwrap_or_else(Instant::now)
+pub(super) fn began_at(state: &State, job: &JobId, ending: &Ending) -> Instant {
+    let known = match ending {
+        Ending::Lost(hosts) => hosts.iter().filter_map(|id| state.hosts.get(id)?.lost_at).min(),
+        Ending::Faults(_) | Ending::Deadlock(_) => state.jobs[job].live.health.served_until(),
+        _ => None,
+    };
+    known.unwrap_or_else(Instant::now)
 }
 
 impl State {

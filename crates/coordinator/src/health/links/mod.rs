@@ -59,7 +59,9 @@ pub(crate) fn note(state: &mut State, finding: Finding<'_>) {
         }
         Finding::Failed(reported, round, cover) => penalize(state, round, cover, reported),
         Finding::Overdue(job, cause, round, cover) => {
-            state.job(job).live.interruption.get_or_insert(Interruption::now(cause));
+            let live = &mut state.job(job).live;
+            let began_at = live.health.served_until().unwrap_or_else(Instant::now);
+            live.interruption.get_or_insert(Interruption { began_at, ..Interruption::now(cause) });
             penalize(state, round, cover, &[]);
         }
         Finding::Healed(id, peers) => {
