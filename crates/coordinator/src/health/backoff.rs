@@ -117,6 +117,11 @@ impl Backoff {
         self.trusted_from.filter(|from| now < *from).map(|from| (from, self.why.as_str()))
     }
 
+    /// Whether it was lost during a generation, and has not saved steps for long since.
+    pub fn was_lost_lately(&self) -> bool {
+        self.losses > 0
+    }
+
     pub fn offences(&self) -> u32 {
         self.offences
     }

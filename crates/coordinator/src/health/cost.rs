@@ -49,6 +49,11 @@ impl Suspect {
         self.choked_looks >= CHOKED_LOOKS_MIN
     }
 
+    /// Greater for a likelier culprit.
+    pub fn guilt(&self) -> (bool, bool) {
+        (self.is_choked(), self.is_severe())
+    }
+
     fn is_severe(&self) -> bool {
         self.severe_s > 0.0
     }

@@ -267,7 +267,10 @@ fn leave_out_suspects(state: &mut State, job: &JobId, now: Instant) -> bool {
     let bytes_per_host = state_bytes_per_host(&record.submission.job, members.len()).max(sent_bytes);
     let usual_starvation = symptoms::usual_starvation(&readings(state, job, now));
     let (mut leaving, mut cases) = (Vec::new(), Vec::new());
-    for hosts in by_machine.into_values().chain(holders) {
+    // The job may not be able to do without all of them, so the likeliest culprits go first.
+    let mut groups = Vec::from_iter(by_machine.into_values().chain(holders));
+    groups.sort_by_key(|hosts| std::cmp::Reverse(hosts.iter().map(|id| suspects[*id].guilt()).max()));
+    for hosts in groups {
         if !can_do_without(state, job, &[&leaving[..], &hosts].concat(), now) {
             continue;
         }

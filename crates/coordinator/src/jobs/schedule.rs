@@ -166,11 +166,35 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
                 failures: live.failures,
                 is_stalled: live.health.stall.is_some(),
                 held: held.into_iter().filter(usable).cloned().collect(),
-                avoid: left_out.into_keys().cloned().collect(),
+                avoid: left_out
+                    .into_keys()
+                    .chain(unproven_hosts(live, &state.hosts, offered, now))
+                    .cloned()
+                    .collect(),
             });
         }
     }
     claims
+}
+
+/// The hosts that were lost lately, if the job has had to start on one in backoff and is yet to save a step there. They would
+/// take its place as soon as they are back, and may then be lost again before any step is saved.
+fn unproven_hosts<'a>(
+    live: &'a Live,
+    hosts: &'a BTreeMap<HostId, HostEntry>,
+    offered: &BTreeSet<&HostId>,
+    now: Instant,
+) -> Vec<&'a HostId> {
+    let is_on_last_resort = live.awaits_first_step
+        && live.health.stall.is_none()
+        && live.grant.iter().all(|id| offered.contains(id) && !live.avoid.contains_key(id))
+        && live.grant.iter().any(|id| hosts[id].backoff.active(now).is_some());
+    if !is_on_last_resort {
+        return Vec::new();
+    }
+    let unproven =
+        hosts.iter().filter(|(id, host)| host.backoff.was_lost_lately() && !live.grant.contains(id));
+    unproven.map(|(id, _)| id).collect()
 }
 
 /// Adds the hosts that may not run the job's code. A host that has restarted gets another try, as do all of them when the
