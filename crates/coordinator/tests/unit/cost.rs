@@ -154,3 +154,16 @@ fn a_host_that_is_lost_while_its_process_keeps_stopping_stays_out() {
     assert!(stays_out(Part::Process, CHOKED_LOOKS_MIN));
     assert!(!stays_out(Part::Process, CHOKED_LOOKS_MIN - 1) && !stays_out(Part::Disk, CHOKED_LOOKS_MIN));
 }
+
+/// Known issue L13. Only part of the time counts as lost, and that must first exceed a whole step.
+#[test]
+#[should_panic(expected = "it is kept for over 30 s")]
+fn a_host_that_stops_a_job_with_long_steps_goes_within_30_s() {
+    let mut suspects = BTreeMap::new();
+    let goes = (1..=30).any(|_| {
+        let symptoms = vec![Symptom { part: Part::Disk, is_severe: true, why: String::new() }];
+        let cost_s = charge(&mut suspects, [("host", symptoms)].into_iter(), &look(0, Some(20.0)));
+        cost_s > 20.0 || suspects["host"].has_cost_severely(4.0)
+    });
+    assert!(goes, "it is kept for over 30 s");
+}
