@@ -35,6 +35,8 @@ pub enum Bug {
     MovesWithoutCopying,
     /// Rank 0 waits for the commit of a step that it has not reported.
     PreparedStepIsNotReported,
+    /// A host removes a file once it is done with it, although the manifest still names it.
+    RemovesOnOneHostsView,
 }
 
 #[cfg(feature = "sabotage")]
