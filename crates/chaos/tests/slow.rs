@@ -81,28 +81,6 @@ fn assert_one_host_is_left_out(ailment: Ailment) {
     on_a_running_job(&[], |cluster| assert_endured(cluster, &[(SICK, ailment)], false));
 }
 
-/// Known issue L17. Among a thousand hosts, some link is always a little slower than the others.
-#[test]
-#[should_panic(expected = "left out for a slowness that all hosts share")]
-fn a_slightly_slow_link_is_not_blamed_when_all_hosts_slow_down_alike() {
-    for delay_ms in [12, 16, 20] {
-        on_a_running_job(&[], |cluster| {
-            assert!(cluster.set_ailing(SICK, Ailment::DelayedLink { delay_ms }, true));
-            cluster.wait(30_000);
-            if !left_out(cluster).is_empty() {
-                return; // This link costs enough by itself.
-            }
-            for host in 0..HOSTS {
-                assert!(cluster.set_ailing(host, Ailment::SlowProcessor { times: 4 }, true));
-            }
-            for _ in 0..60 {
-                cluster.wait(1000);
-                assert_eq!(left_out(cluster), [0; 0], "left out for a slowness that all hosts share");
-            }
-        });
-    }
-}
-
 #[test]
 fn a_host_with_a_slow_disk_is_left_out_until_it_heals() {
     assert_one_host_is_left_out(SLOW_DISK);

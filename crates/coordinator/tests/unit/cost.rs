@@ -167,3 +167,17 @@ fn a_host_that_stops_a_job_with_long_steps_goes_within_30_s() {
     });
     assert!(goes, "it is kept for over 30 s");
 }
+
+/// Known issue L17. Among a thousand hosts, some link is always a little slower than the others.
+#[test]
+#[should_panic(expected = "left out for a slowness that all hosts share")]
+fn a_slightly_slow_link_is_not_blamed_when_all_hosts_slow_down_alike() {
+    let mut suspects = BTreeMap::new();
+    for second in 1..90 {
+        // The job keeps its pace for half a minute in spite of the link, and then takes four times as long.
+        let commits = u32::from(second <= 30 || second % 4 == 0);
+        let symptoms = vec![Symptom { part: Part::Link, is_severe: false, why: String::new() }];
+        let cost_s = charge(&mut suspects, [("host", symptoms)].into_iter(), &look(commits, Some(1.0)));
+        assert!(cost_s <= 4.0, "left out for a slowness that all hosts share");
+    }
+}
