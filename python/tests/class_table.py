@@ -17,7 +17,7 @@ import transformers
 from families import MODELS
 from safetensors.torch import load_file
 from test_plain_pytorch import EPS, KEYS, RATE, VOCAB, WEIGHT_TOLERANCE, prepare_data
-from tiny_classes import families, tiny
+from tiny_classes import families, published, tiny
 
 import trimtab
 import trimtab.torch
@@ -32,7 +32,8 @@ STOCK, STEERED, LOADER = "the stock class", "the stock class with `steer`", "`tr
 PAGE = """# Classes of transformers
 
 [`class_table.py`](../python/tests/class_table.py) wrote this page, with transformers {transformers} and torch {torch}. It tried each
-MoE causal language model in a [tiny configuration](../python/tests/tiny_classes.py). **{passed} of {tried} pass all three tests:**
+MoE causal language model in a [tiny configuration](../python/tests/tiny_classes.py), and again with the routing of its published
+models where that differs. **{passed} of {tried} pass all three tests:**
 
 1. Three steps of a job, from the folder that the class saved, give the losses and the weights of a plain PyTorch loop.
 2. Three steered steps give the same digests on one host and on three.
@@ -118,14 +119,14 @@ def check_steered(keys, folder):
     return STEERED if torch.allclose(losses_of(stock.eval(), heldout)[1], logits, atol=1e-4) else LOADER
 
 
-def try_family(family, folder):
+def try_family(family, folder, args=None):
     """Returns the results of both checks. Raises an error if it is refused."""
     data = prepare_data(folder)
     keys = KEYS | {
         "steps": STEPS,
         "data.path": data,
         "model.code": MODELS / "stock",
-        "model.args": tiny(family),
+        "model.args": args or tiny(family),
     }
     return check_against_plain_loop(keys, folder), check_steered(keys, folder)
 
@@ -137,6 +138,10 @@ def row(family):
     with tempfile.TemporaryDirectory() as folder:
         try:
             is_rearranged, loader = try_family(family, Path(folder))
+            if args := published(family):
+                (Path(folder) / "published").mkdir()
+                if (other := try_family(family, Path(folder) / "published", args)[1]) != loader:
+                    loader += f"; with its published routing, {other}"
             return family, "Yes" + " †" * is_rearranged, loader
         except (trimtab.BadInput, trimtab.torch.UnsupportedModel) as refusal:
             return family, f"Refused: {str(refusal).partition(';')[0]}.", ""

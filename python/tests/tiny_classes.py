@@ -47,6 +47,18 @@ _SPECIAL = {
     "Zaya": dict(num_experts_per_tok=1),
 }
 
+# The routing of a family's published models, where that is not its class's default.
+_PUBLISHED = {
+    "DeepseekV2": dict(topk_method="group_limited_greedy", routed_scaling_factor=16.0),
+    "Cohere2Moe": dict(expert_selection_fn="sigmoid"),
+    "Dots1": dict(norm_topk_prob=True),
+    "Qwen3Moe": dict(norm_topk_prob=True),
+}
+# Several of several groups, as in DeepSeek's large models.
+_GROUPS = dict(
+    n_routed_experts=16, num_experts=16, num_local_experts=16, n_group=4, topk_group=2, num_experts_per_tok=3
+)
+
 
 def families():
     """The names of the classes, without `ForCausalLM`."""
@@ -71,3 +83,12 @@ def tiny(family):
     return {"family": family} | {
         key: it for key, it in (keys | _SPECIAL.get(family, {})).items() if it is not None
     }
+
+
+def published(family):
+    """The same with the family's published routing, or None if `tiny` has that."""
+    keys, default = tiny(family), getattr(transformers, f"{family}ForCausalLM").config_class
+    changes = _PUBLISHED.get(family, {})
+    if "topk_method" in changes or (getattr(default, "n_group", None) or 1) > 1:
+        changes = changes | {key: it for key, it in _GROUPS.items() if key in keys}
+    return keys | changes if changes else None

@@ -1,7 +1,8 @@
 //! DeepSeek-V3's group-limited routing: a token may use only the experts of its best groups.
 //!
-//! A group's merit is the sum of its two best biased scores, so the bias takes part in choosing groups. An expert's
-//! margin is therefore the nearer of two distances: to the cutoff among experts, and to the cutoff among groups.
+//! A group's merit is the sum of its two best biased scores, or as in DeepSeek-V2 its best alone, so the bias takes part
+//! in choosing groups. An expert's margin is therefore the nearer of two distances: to the cutoff among experts, and to
+//! the cutoff among groups.
 //!
 //! As in [`select`](crate::select), a row's choices depend on that row alone, come best first, and are distinct
 //! whatever the scores hold. The lower index wins a tie.
@@ -23,6 +24,8 @@ pub struct GroupLimit {
     pub groups: usize,
     /// transformers calls it `topk_group`.
     pub top_groups: usize,
+    /// Whether a group's merit is its best score alone.
+    pub ranks_by_best: bool,
 }
 
 impl GroupLimit {
@@ -106,7 +109,8 @@ impl Ranking {
             group.iter().fold([-SCORE_LIMIT; 3], insert)
         }));
         self.merits.clear();
-        self.merits.extend(self.leaders.iter().map(|[first, second, _]| first + second));
+        let merit = |&[first, second, _]: &[f32; 3]| if limit.ranks_by_best { first } else { first + second };
+        self.merits.extend(self.leaders.iter().map(merit));
         keep_best(&mut self.groups, limit.top_groups + 1, 0..limit.groups, &self.merits);
         let open = self.groups[..limit.top_groups].iter().flat_map(|group| group * size..(group + 1) * size);
         keep_best(&mut self.experts, top_k + 1, open, &self.values);
@@ -123,14 +127,15 @@ impl Ranking {
         let among_groups = cutoff(&self.groups, limit.top_groups, &self.merits);
         let groups = self.values.chunks(self.values.len() / limit.groups).enumerate();
         groups.flat_map(move |(group, values)| {
-            let (lead, [_, second, third]) = (self.merits[group] - among_groups, self.leaders[group]);
+            let (lead, [first, second, third]) = (self.merits[group] - among_groups, self.leaders[group]);
+            let (last_counted, next) = if limit.ranks_by_best { (first, second) } else { (second, third) };
             let is_open = self.groups[..limit.top_groups].contains(&group);
             values.iter().map(move |&value| {
                 let through_group = match is_open {
-                    // Once it falls below the group's third, that one takes its place in the merit.
-                    true if value - third > lead => lead,
+                    // Once it falls below the best that does not count, that one takes its place in the merit.
+                    true if value - next > lead => lead,
                     true => SCORE_LIMIT,
-                    false => lead - (second - value).max(0.0),
+                    false => lead - (last_counted - value).max(0.0),
                 };
                 through_group.min(value - among_experts)
             })
@@ -167,8 +172,10 @@ mod tests {
         #[test]
         fn choices_match_masking_and_a_stable_sort(
             groups in 2..9usize, size in 2..9usize, k in 1..9usize, rows in 1..150usize, seed: u64,
+            ranks_by_best: bool,
         ) {
-            let limit = GroupLimit { groups, top_groups: 1 + seed as usize % (groups - 1) };
+            let limit = GroupLimit { groups, top_groups: 1 + seed as usize % (groups - 1), ranks_by_best };
+            let counted = if ranks_by_best { 1 } else { 2 };
             let (experts, top_k) = (groups * size, k.min(size * limit.top_groups));
             // A coarse grid, so that ties are common.
             let grid = |purpose, len| -> Vec<f32> {
@@ -178,7 +185,7 @@ mod tests {
             let mut expected = Vec::new();
             for row in scores.chunks(experts) {
                 let mut biased: Vec<f32> = row.iter().zip(&bias).map(|(score, bias)| score + bias).collect();
-                let merit = |group: &[f32]| best_first(group)[..2].iter().map(|&it| group[it]).sum();
+                let merit = |group: &[f32]| best_first(group)[..counted].iter().map(|&it| group[it]).sum();
                 let merits: Vec<f32> = biased.chunks(size).map(merit).collect();
                 for group in &best_first(&merits)[limit.top_groups..] {
                     biased[group * size..][..size].fill(f32::NEG_INFINITY);
@@ -195,7 +202,7 @@ mod tests {
     #[test]
     fn scores_that_are_not_finite_still_choose_distinct_experts() {
         for bad in [f32::NAN, f32::INFINITY, f32::NEG_INFINITY] {
-            let (limit, mut chosen) = (GroupLimit { groups: 2, top_groups: 1 }, [9; 3]);
+            let (limit, mut chosen) = (GroupLimit { groups: 2, top_groups: 1, ranks_by_best: false }, [9; 3]);
             limit.select(&Selector::new(&[0.0; 6], 3), &[bad; 6], 0, &mut chosen, &mut [0; 6 * BINS]);
             assert_eq!(chosen, [0, 1, 2]);
         }

@@ -23,7 +23,7 @@ impl Layer {
     }
 
     fn within_groups(mut self, groups: usize, top_groups: usize) -> Self {
-        self.shape.group_limit = Some(GroupLimit { groups, top_groups });
+        self.shape.group_limit = Some(GroupLimit { groups, top_groups, ranks_by_best: false });
         Self { controller: Controller::new(&self.config, self.shape), ..self }
     }
 

@@ -28,7 +28,11 @@ fn layers() -> impl Strategy<Value = Layer> {
             let (scores_te, bias_e) = (grid("scores", tokens * experts), grid("bias", experts));
             let mut chosen_tk = vec![0; tokens * k];
             top_k(&scores_te, &bias_e, k, &mut chosen_tk);
-            let limit = (seed % 3 == 0 && k < groups).then_some(GroupLimit { groups, top_groups: k });
+            let limit = (seed % 3 == 0 && k < groups).then_some(GroupLimit {
+                groups,
+                top_groups: k,
+                ranks_by_best: false,
+            });
             let limit = limit.map(|limit| GroupLimit { top_groups: 1.max(limit.top_groups - 1), ..limit });
             let room_e = draw("room", experts, 1 + (1 + seed as usize % 4) * tokens * k / experts).collect();
             Layer { scores_te, bias_e, limit, top_k: k, chosen_tk, room_e }

@@ -25,10 +25,10 @@ const MEAN_SQUARE_DECAY: f32 = 0.95;
 /// Builds the model in `sandbox`, and checks that the hosts would train it as plain PyTorch does.
 pub fn probe(job: &TorchJob, sandbox: &Sandbox) -> Result<Report, EngineError> {
     let build = Build {
-        compile: false,
         is_trial: true,
         memory_bytes: sandbox.limits().memory_bytes,
         predates_check: false,
+        observed: None,
         trial_seq_len: job.model.seq_len,
         ..build_request(job)
     };
@@ -48,10 +48,12 @@ fn build_request(job: &TorchJob) -> Build<'_> {
         kernels: job.torch.kernels,
         compile: job.torch.compile,
         has_aux_loss: job.has_aux_loss,
+        overrides_choices: job.overrides_choices,
         is_trial: false,
         memory_bytes: 0,
         chunk_sequences: job.chunk_sequences,
         predates_check: job.torch.probe.as_ref().is_some_and(|probe| probe.notes.is_none()),
+        observed: job.torch.probe.as_ref().and_then(|probe| probe.observed.as_deref()),
         args: &job.model.args,
         optimizer: &job.optimizer,
     }

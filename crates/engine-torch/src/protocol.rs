@@ -26,6 +26,7 @@ pub struct Build<'a> {
     pub kernels: Kernels,
     pub compile: bool,
     pub has_aux_loss: bool,
+    pub overrides_choices: bool,
     /// Whether this is the client's build, which measures the model and checks it against plain PyTorch.
     pub is_trial: bool,
     /// The memory that the check may use.
@@ -33,6 +34,8 @@ pub struct Build<'a> {
     pub chunk_sequences: usize,
     /// See [`Probe::notes`].
     pub predates_check: bool,
+    /// See [`Probe::observed`].
+    pub observed: Option<&'a str>,
     pub args: &'a toml::Table,
     pub optimizer: &'a OptimizerConfig,
 }

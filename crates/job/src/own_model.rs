@@ -20,8 +20,8 @@ impl JobSpec {
 
     /// Set if the job's own model lets a token use only some groups of experts.
     pub fn group_limit(&self) -> Option<GroupLimit> {
-        let &Probe { groups, top_groups, .. } = self.probe()?;
-        (groups != top_groups).then_some(GroupLimit { groups, top_groups })
+        let &Probe { groups, top_groups, ranks_groups_by_best: ranks_by_best, .. } = self.probe()?;
+        (groups != top_groups).then_some(GroupLimit { groups, top_groups, ranks_by_best })
     }
 
     /// The tensors of the job's own model, if it has one. This never fails for a bound job.
@@ -76,6 +76,8 @@ impl JobSpec {
             chunk_sequences: layout.chunk_sequences,
             expert_chunk_rows: layout.expert_chunk_rows,
             has_aux_loss: self.balance.controller == ControllerKind::Aux,
+            overrides_choices: self.balance.capacity_factor.is_finite()
+                || !matches!(self.balance.controller, ControllerKind::None | ControllerKind::Aux),
         }
     }
 

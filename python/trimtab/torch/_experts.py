@@ -139,11 +139,11 @@ class Experts(nn.Module):
         return output_TD
 
 
-def within_groups(biased_TE: Tensor, groups: int, top_groups: int) -> Tensor:
-    """Minus infinity for the experts outside each token's best groups."""
+def within_groups(biased_TE: Tensor, groups: int, top_groups: int, by_best: bool = False) -> Tensor:
+    """Minus infinity for the experts outside each token's best groups, by their best two or `by_best` alone."""
     if groups == 1:
         return biased_TE
     by_group = biased_TE.view(len(biased_TE), groups, -1)
-    best = by_group.topk(2).values.sum(-1).topk(top_groups).indices
+    best = by_group.topk(1 if by_best else 2).values.sum(-1).topk(top_groups).indices
     is_out_TG = torch.ones_like(by_group[..., 0], dtype=torch.bool).scatter(1, best, False)
     return by_group.masked_fill(is_out_TG[..., None], -torch.inf).flatten(1)

@@ -11,7 +11,6 @@ import torch
 from torch import Tensor, nn
 
 from ._checkpoint import describe_checkpoint
-from ._experts import within_groups
 from ._layers import Layer, StackedLayer
 from ._model import Model
 
@@ -57,7 +56,7 @@ def from_pretrained(folder: str | Path) -> nn.Module:
 
 def _choose(layer: Layer, bias_E: Tensor, scores_TE: Tensor) -> Tensor:
     biased_TE = scores_TE + bias_E.to(scores_TE.device)
-    return within_groups(biased_TE, layer.groups, layer.top_groups).topk(layer.top_k).indices
+    return layer.within_groups(biased_TE).topk(layer.top_k).indices
 
 
 def _fill(weights: Iterable[Tensor], tensors: Iterable[Tensor]) -> None:

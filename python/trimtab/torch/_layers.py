@@ -20,7 +20,7 @@ import torch
 import torch.nn.functional as F
 from torch import Tensor, nn
 
-from ._experts import Experts, Runtime, UnsupportedModel
+from ._experts import Experts, Runtime, UnsupportedModel, within_groups
 from ._top_k import TopK, answer, wrap_forward
 
 # Where `steer()` keeps the bias of a router that has no place for one.
@@ -104,6 +104,7 @@ class Layer:
     top_k: int
     groups: int
     top_groups: int
+    ranks_groups_by_best = False
     named: dict[str, nn.Parameter]
     bias: Tensor | None
     bias_name: str
@@ -122,6 +123,10 @@ class Layer:
 
     def in_model_order(self, tensor_T: Tensor, sequences: int) -> Tensor:
         return self.in_job_order(tensor_T, len(tensor_T) // sequences)
+
+    def within_groups(self, biased_TE: Tensor) -> Tensor:
+        """Minus infinity for the experts that a token may not use."""
+        return within_groups(biased_TE, self.groups, self.top_groups, self.ranks_groups_by_best)
 
     def weights(self, expert: int) -> list[Weight]:
         raise NotImplementedError
@@ -221,6 +226,7 @@ class StackedLayer(Layer):
         self.named = dict(self.module.named_parameters(path))
         self.count = next(len(it) for it in self.named.values() if it.ndim == 3)
         self.top_k, self.groups, self.top_groups = top_k.k, top_k.groups, top_k.top_groups
+        self.ranks_groups_by_best = top_k.ranks_groups_by_best
         added = f"{top_k.router}.{ADDED_BIAS}".lstrip("."), None
         self.bias_name, self.bias = (top_k.adds_own_bias and own_bias(model, path, self.count)) or added
         for name, weight in self.named.items():

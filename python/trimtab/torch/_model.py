@@ -227,7 +227,8 @@ class Model:
 
         def sizes(layer: Any) -> tuple[int, ...]:
             parameters = sum(it.value.numel() for it in layer.weights(0))
-            return layer.count, layer.top_k, layer.groups, layer.top_groups, parameters
+            groups = layer.groups, layer.top_groups, layer.ranks_groups_by_best
+            return layer.count, layer.top_k, *groups, parameters
 
         for layer in self.layers:
             if sizes(layer) != sizes(first):

@@ -41,6 +41,7 @@ class TopK:
         call: The number of the call that makes it.
         scores_call: The number of the call that is given the scores. A router that limits groups masks them later,
             and the bias must take part in choosing the groups.
+        ranks_groups_by_best: Whether it ranks groups by their best expert, and not by their best two.
         ranks_logits: Whether those are not a softmax or a sigmoid. Their softmax is then steered.
         adds_own_bias: Whether the router adds its own selection bias to such scores.
     """
@@ -51,6 +52,7 @@ class TopK:
     k: int
     groups: int
     top_groups: int
+    ranks_groups_by_best: bool
     ranks_logits: bool
     adds_own_bias: bool
 
@@ -117,21 +119,32 @@ class Observer(TorchFunctionMode):
                         break
         else:
             return None
-        scored, groups, top_groups = call, 1, 1
+        scored, groups, top_groups, by_best = call, 1, 1, False
         if len(calls) >= 2 and calls[-2].module == call.module and (best := calls[-1].indices) is not None:
             first, count = calls[-2], calls[-1].ranked.numel() // tokens
             if first.ranked.numel() == tokens * experts and count and not experts % count and experts > count:
                 limit = count, min(best.numel() // tokens, count)
-                allowed_TE = within_groups(first.ranked.reshape(tokens, experts), *limit)
+                best_TG = first.ranked.reshape(tokens, count, -1).amax(-1)
+                is_by_best = torch.equal(calls[-1].ranked.reshape(tokens, count), best_TG)
+                allowed_TE = within_groups(first.ranked.reshape(tokens, experts), *limit, is_by_best)
                 if torch.equal(
                     allowed_TE.gather(1, chosen_TK).sort().values, allowed_TE.topk(k).values.flip(1)
                 ):
                     scored, (groups, top_groups) = first, limit if limit[1] < count else (1, 1)
+                    by_best = is_by_best and groups > 1
         ranked_TE = scored.ranked.reshape(tokens, experts)
         adds_own_bias = bias_E is not None and self._is_squashed(ranked_TE, bias_E, k)
         ranks_logits = not adds_own_bias and not self._is_squashed(ranked_TE, ranked_TE.new_zeros(()), k)
         return TopK(
-            call.module, call.number, scored.number, k, groups, top_groups, ranks_logits, adds_own_bias
+            call.module,
+            call.number,
+            scored.number,
+            k,
+            groups,
+            top_groups,
+            by_best,
+            ranks_logits,
+            adds_own_bias,
         )
 
     def _is_squashed(self, ranked_TE: Tensor, bias_E: Tensor, k: int) -> bool:
@@ -153,6 +166,7 @@ class _Answer(TorchFunctionMode):
         self.top_k, self.experts, self.choose = top_k, experts, choose
         self.count = 0
         self.scores: Any = None
+        self.chosen_TK: Any = None
 
     def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
@@ -162,11 +176,16 @@ class _Answer(TorchFunctionMode):
         self.count += 1
         if number == self.top_k.scores_call:
             self.scores = ranked
+        if number == self.top_k.call - (self.top_k.groups > 1):
+            scores_TE = self.scores.reshape(-1, self.experts).float()
+            self.chosen_TK = self.choose(
+                scores_TE.softmax(-1) if self.top_k.ranks_logits else scores_TE.clamp(min=0)
+            )
+            if self.top_k.groups > 1:
+                return self._with_chosen_groups_first(function, ranked, args[1:], kwargs)
         if number != self.top_k.call:
             return function(*args, **kwargs)
-        scores_TE = self.scores.reshape(-1, self.experts).float()
-        scores_TE = scores_TE.softmax(-1) if self.top_k.ranks_logits else scores_TE.clamp(min=0)
-        chosen = self.choose(scores_TE).view(*ranked.shape[:-1], -1)
+        chosen = self.chosen_TK.view(*ranked.shape[:-1], -1)
         if function in _SORT + _ARGSORT:
             # The chosen come first, and the others keep their order.
             ranks, firsts = (
@@ -188,6 +207,17 @@ class _Answer(TorchFunctionMode):
         if not (args[2] if len(args) > 2 else kwargs.get("keepdim", False)):
             values, chosen = values.squeeze(-1), chosen.squeeze(-1)
         return chosen if function in _ARGMAX else torch.return_types.max((values, chosen))
+
+    def _with_chosen_groups_first(self, function: Any, ranked: Tensor, args: Any, kwargs: Any) -> Any:
+        """The router masks the other groups, and may take its gates from what is left."""
+        used = (self.chosen_TK // (self.experts // self.top_k.groups)).view(*ranked.shape[:-1], -1)
+        others = {key: it for key, it in kwargs.items() if key != "input"}
+        result = function(ranked.scatter(-1, used, torch.inf), *args, **others)
+        if function in _ARGMAX + _ARGSORT:
+            return result
+        values = ranked.gather(-1, result[1].view(*ranked.shape[:-1], -1)).view_as(result[1])
+        kind = "topk" if function in _TOP_K else "sort" if function in _SORT else "max"
+        return getattr(torch.return_types, kind)((values, result[1]))
 
 
 def answer(router: nn.Module, top_k: TopK, experts: int, choose: Callable[[Tensor], Tensor]) -> None:

@@ -76,6 +76,7 @@ impl TorchConfig {
         let blank = |probe: Probe| Probe {
             costs: Default::default(),
             notes: probe.notes.map(|_| Vec::new()),
+            observed: probe.observed.map(|_| String::new()),
             ..probe
         };
         let probe = self.probe.clone().map(blank);

@@ -33,6 +33,8 @@ pub struct TorchJob {
     pub expert_chunk_rows: usize,
     /// Whether the balance controller adds a term to the loss.
     pub has_aux_loss: bool,
+    /// Whether a bias or a capacity may give a token other experts than its router would.
+    pub overrides_choices: bool,
 }
 
 impl TorchJob {

@@ -32,6 +32,9 @@ pub struct Probe {
     pub groups: usize,
     /// How many of them a token may use.
     pub top_groups: usize,
+    /// Whether they are ranked by their best expert, as in DeepSeek-V2, and not by their best two.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ranks_groups_by_best: bool,
     /// The parameters outside the routed experts, in the order of their flat vector.
     pub dense: Vec<TensorShape>,
     /// The parameters of one routed expert, in the order of its flat vector.
@@ -48,6 +51,10 @@ pub struct Probe {
     /// that check has `None`. Its forks still save no buffers, and give every optimizer group the job's rate.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub notes: Option<Vec<String>>,
+    /// JSON that tells the workers' guard what the trial's passes read and wrote. A job from before that guard has
+    /// `None`. Its forks keep the layout of its optimizer's state, in which no router has Muon and no rate is saved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub observed: Option<String>,
 }
 
 /// One parameter of a module.
@@ -93,7 +100,7 @@ impl Probe {
     pub fn has_layout_of(&self, other: &Self) -> bool {
         let sizes = |it: &Self| {
             let expert: Vec<_> = it.expert.iter().map(|tensor| tensor.shape.clone()).collect();
-            (it.vocab, it.groups, it.top_groups, expert, it.expert_optimizer_values)
+            (it.vocab, it.groups, it.top_groups, it.ranks_groups_by_best, expert, it.expert_optimizer_values)
         };
         sizes(self) == sizes(other) && (&self.dense, &self.chunks) == (&other.dense, &other.chunks)
     }

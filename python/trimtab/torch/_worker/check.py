@@ -24,7 +24,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from .._experts import UnsupportedModel, within_groups
+from .._experts import UnsupportedModel
 from .._layers import StackedLayer
 from .._model import Model
 from .._reporting import Report, reporting_to
@@ -188,7 +188,43 @@ class _Comparison:
             self.step = self.worker.job["steps"]
             self._compare_passes(f"step {self.step}", is_training=True)
         self._compare_passes("an evaluation", is_training=False)
+        if self.worker.job["overrides_choices"]:
+            self._refuse_masked_experts()
         return self._what_passes_change()
+
+    def _refuse_masked_experts(self) -> None:
+        """A bias may choose any expert. If the router masks it, its gate is zero, and no drop is published."""
+        batch = [it[:1] for it in self._batch()]
+        for layer, as_written, steered in zip(
+            self.model.layers, self._zero_gates(batch, takes_worst=False), self._zero_gates(batch, True)
+        ):
+            if steered and not as_written:
+                raise UnsupportedModel(
+                    f"the router of {layer.path} masks some of its experts, or gives them a gate of zero. A bias or "
+                    "rerouting would send tokens there that then add nothing. Let it score all its experts, or limit "
+                    'groups as DeepSeek does; or set balance.controller to "aux" and balance.capacity_factor to inf'
+                )
+
+    def _zero_gates(self, batch: list[Tensor], takes_worst: bool) -> list[bool]:
+        """For each layer, whether it has one. The worst choices are those that a large bias would make."""
+        this = self.worker.start_pass(
+            UNIT, self.step, batch[0], batch[1], False, WithoutRandomness(self.seen)
+        )
+        answer, found = list[Tensor](), []
+        try:
+            for layer in self.model.layers:
+                (scores_TE,) = self.worker.advance(this, *answer).tensors
+                chosen_TK = (
+                    layer.within_groups(-scores_TE if takes_worst else scores_TE).topk(layer.top_k).indices
+                )
+                rows_TD, gates_TK = self.worker.advance(this, chosen_TK).tensors
+                # The gates of an `Experts` may be anything, so only its scores show a mask.
+                is_masked_TK = isinstance(layer, StackedLayer) | (scores_TE.gather(1, chosen_TK) == 0)
+                found.append(bool((is_masked_TK & (gates_TK.nan_to_num() == 0)).any()))
+                answer = [torch.zeros_like(rows_TD)]
+        finally:
+            this.this.abandon()
+        return found
 
     def _batch(self) -> tuple[Tensor, Tensor]:
         with seeded(self.model.seed, "check", next(self.batches)):
@@ -312,9 +348,7 @@ class _Comparison:
                 f"{self.model.top_k} before; keep its top-k the same"
             )
         biased_TE = scores_TE + self.biases_E[layer]
-        best_TK = (
-            within_groups(biased_TE, self.model.groups, self.model.top_groups).topk(self.model.top_k).values
-        )
+        best_TK = self.model.layers[layer].within_groups(biased_TE).topk(self.model.top_k).values
         is_wrong_T = (
             (biased_TE.gather(1, chosen_TK).sort(descending=True).values - best_TK).abs() > slack
         ).any(1)
@@ -404,7 +438,7 @@ class _Comparison:
             moves = [it.norm().item() for it in torch.split(weights - before, sizes)]
             found += [it for it in zip(twins, torch.split(weights, sizes), moves) if it[0][0].requires_grad]
         with torch.enable_grad(), WithoutRandomness(self.seen):
-            self.optimizer.step_whole(rate)
+            self.optimizer.step_whole(rate, self.worker.chunks.sets_rates)
         for (twin, row), values, moved in found:
             error = (values - twin[row].flatten()).norm().item()
             if not error <= _TOLERANCES["update"][0] * moved + 1e-6 * values.norm().item():

@@ -10,6 +10,7 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import functools
+import itertools
 import math
 from collections.abc import Callable
 from typing import Any
@@ -21,13 +22,22 @@ from torch.utils import _pytree as pytree
 
 from .._experts import UnsupportedModel
 from .._model import Model
-from .own_optimizer import LISTS_OF_A_GROUP, OwnOptimizer, Rate, ReachesModel, StandIn, with_inner
+from .own_optimizer import (
+    LISTS_OF_A_GROUP,
+    OwnOptimizer,
+    Rate,
+    ReachesModel,
+    StandIn,
+    rounded_rate,
+    with_inner,
+)
 
 # Smaller chunks would spend their time in Python, and more would make the job file long.
 _CHUNK_PARAMETERS_MIN = 1 << 16
 _DENSE_CHUNKS_WANTED = 256
-_TRIAL_RATE = Rate(1e-3, 1.0)
-_NOT_SETTINGS = {*LISTS_OF_A_GROUP, "lr", "state", "param_groups", "defaults"}
+# Not the peak, so that it shows if a step sets the rate to that.
+_TRIAL_RATE = Rate(1e-3, 0.75)
+_NOT_SETTINGS = {*LISTS_OF_A_GROUP, "state", "param_groups", "defaults"}
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -63,27 +73,35 @@ class _Layout:
 class Chunk:
     """Consecutive parts of a flat vector. `like` is a chunk whose optimizer's state has the same layout.
 
-    The trial step that finds a layout runs within `guard`.
+    The trial step that finds a layout runs within `guard`. A rate that this step sets is saved like any other setting,
+    and begins at its value at `peak`. Without a `peak`, no rate is saved, as in earlier versions.
 
     Attributes:
         parameters: The number of its weights.
         optimizer_values: How many 32-bit words its optimizer's state takes.
+        sets_rate: Whether its optimizer's step sets a group's rate.
     """
 
     def __init__(
-        self, parts: list[Part], make: MakeOptimizers, guard: Any, like: Chunk | None = None
+        self,
+        parts: list[Part],
+        make: MakeOptimizers,
+        guard: Any,
+        peak: Rate | None,
+        like: Chunk | None = None,
     ) -> None:
-        self.parts, self._make = parts, make
+        self.parts, self._make, self._peak = parts, make, peak
         self._sizes = [math.prod(part.shape) for part in parts]
         self.parameters = sum(self._sizes)
         self._layout: _Layout = like._layout if like else self._find_layout(guard)
         self.optimizer_values = sum(leaf.words for leaf in self._layout.leaves)
+        self.sets_rate = any(key == "lr" for _, key in self._layout.settings)
 
     def update(self, weights: Tensor, saved: Tensor, gradient: Tensor, rate: Rate, is_first: bool) -> None:
         """Changes `weights` and `saved`, the optimizer's state, in place."""
         layout, (trained, optimizers) = self._layout, self._build(weights, gradient, rate)
         holders, tables = list(with_inner(optimizers)), _tables_of_settings(optimizers)
-        as_made, sizes = _settings(tables), [leaf.words for leaf in layout.leaves]
+        as_made, sizes = self._settings(tables), [leaf.words for leaf in layout.leaves]
         places = torch.split(saved[: self.optimizer_values], sizes) if sizes else ()
         states, settings = pytree.tree_unflatten(
             [leaf.read(place) for leaf, place in zip(layout.leaves, places)], layout.tree
@@ -96,6 +114,10 @@ class Chunk:
                         holder.state[weight] = state
             for (table, key), value in zip(layout.settings, settings):
                 tables[table][key] = value
+        elif self.sets_rate and self._peak:
+            at_peak = _tables_of_settings(self._build(weights, gradient, self._peak)[1])
+            for table in (table for table, key in layout.settings if key == "lr"):
+                tables[table]["lr"] = at_peak[table]["lr"]
         for part, weight in trained:
             if part.may_be_unused and not weight.grad.any():  # type: ignore[union-attr]
                 weight.grad = None
@@ -104,10 +126,10 @@ class Chunk:
             for index, (_, weight) in enumerate(trained):
                 if weight.grad is not None:
                     of_holder[index] = _state_of(holder, weight)
-        if lost := sorted(_changed(as_made, _settings(tables)) - set(layout.settings)):
+        if lost := sorted(_changed(as_made, self._settings(tables)) - set(layout.settings)):
             raise UnsupportedModel(
                 f"the optimizer changes its `{lost[0][1]}` only after its first step, so that is not saved; "
-                "keep it in `optimizer.state`"
+                "keep it in `optimizer.state`, or set it in every step"
             )
         settings = [tables[table].get(key, old) for (table, key), old in zip(layout.settings, settings)]
         values, tree = pytree.tree_flatten((states, settings))
@@ -122,10 +144,10 @@ class Chunk:
         # Values that differ, because an optimizer may divide by their spread.
         weights = torch.linspace(1, 2, self.parameters)
         trained, optimizers = self._build(weights, weights.clone(), _TRIAL_RATE)
-        as_made = _settings(tables := _tables_of_settings(optimizers))
+        as_made = self._settings(tables := _tables_of_settings(optimizers))
         with guard:
             _step(optimizers, trained)
-        settings = sorted(_changed(as_made, _settings(tables)))
+        settings = sorted(_changed(as_made, self._settings(tables)))
         for table, key in settings:
             if not isinstance(tables[table][key], Tensor | int | float | None):
                 raise UnsupportedModel(
@@ -134,6 +156,9 @@ class Chunk:
         states = [[_state_of(holder, weight) for _, weight in trained] for holder in with_inner(optimizers)]
         values, tree = pytree.tree_flatten((states, [tables[table][key] for table, key in settings]))
         return _Layout(tree, [_Leaf.of(value) for value in values], settings)
+
+    def _settings(self, tables: list[dict[str, Any]]) -> dict[tuple[int, str], object]:
+        return {key: it for key, it in _settings(tables).items() if self._peak or key[1] != "lr"}
 
     def _build(
         self, weights: Tensor, gradient: Tensor, rate: Rate
@@ -183,7 +208,7 @@ def _settings(tables: list[dict[str, Any]]) -> dict[tuple[int, str], object]:
         return value if isinstance(value, int | float | str | None) else id(value)
 
     return {
-        (number, key): [mark(it) for it in pytree.tree_leaves(value)]
+        (number, key): rounded_rate(value) if key == "lr" else [mark(it) for it in pytree.tree_leaves(value)]
         for number, table in enumerate(tables)
         for key, value in table.items()
         if key not in _NOT_SETTINGS and not key.startswith(("_optimizer_", "_warned_"))
@@ -248,13 +273,21 @@ class Chunks:
         notes: What the job's owner should know about it.
     """
 
-    def __init__(self, model: Model, job: dict[str, Any]) -> None:
+    def __init__(self, model: Model, job: dict[str, Any], predates_guard: bool) -> None:
         keys, is_old = job["optimizer"], job["predates_check"]
+        self._peak = None if predates_guard else Rate(keys["lr"], 1.0)
         own = self.own = (
             OwnOptimizer(model, keeps_rates=not is_old) if hasattr(model.code, "optimizer") else None
         )
+        if own and own.has_scheduler() and not predates_guard:
+            raise UnsupportedModel(
+                "optimizer() attaches a scheduler, whose state a job would not save. Use the job's optimizer.schedule, "
+                "or set each group's `lr` from trimtab.torch.current_step() in a hook that runs before the step"
+            )
         try:
             self._cut(model, job)
+            if own and own.rates() != own.rates_as_made and not predates_guard:
+                raise ReachesModel
         except ReachesModel:
             assert own
             own.is_remade = True
@@ -271,6 +304,11 @@ class Chunks:
                 "optimizer.lr is not used: the groups of model.py's optimizer have rates of their own, which follow "
                 "the shape of the job's schedule"
             )
+        self.sets_rates = any(it.sets_rate for it in itertools.chain(self.dense, *self.experts))
+        if self.sets_rates:
+            self.notes = [
+                "model.py's optimizer sets rates in its step, so the job's schedule does not apply to those"
+            ]
 
     def _cut(self, model: Model, job: dict[str, Any]) -> None:
         keys, own = job["optimizer"], self.own
@@ -285,7 +323,9 @@ class Chunks:
                 and (source in embeddings or len(source) == job["vocab"] or _is_router(name, source, model))
             )
             if not own and keys["kind"] not in ("adamw", "muon"):
-                raise UnsupportedModel(f"{keys['kind']} is for the built-in model; define `optimizer` instead")
+                raise UnsupportedModel(
+                    f"{keys['kind']} is for the built-in model; define `optimizer` instead"
+                )
             takes_muon = keys["kind"] == "muon" and is_hidden_matrix
             is_decayed = keys["decay_norms"] or len(shape) > 1
             return Part(
@@ -298,14 +338,14 @@ class Chunks:
 
         make = narrow if own else functools.partial(_job_optimizers, keys)
         dense = [part(name, it, is_dense=True) for name, it in model.dense.items()]
-        self.dense = [Chunk(run, make, guard) for run in _runs(dense, may_split=own is None)]
+        self.dense = [Chunk(run, make, guard, self._peak) for run in _runs(dense, may_split=own is None)]
         self.experts: list[list[Chunk]] = [[] for _ in model.layers]
         alike: dict[object, Chunk] = {}
         for layer, chunks in zip(model.layers, self.experts):
             for number in range(layer.count):
                 parts = [part(it.name, it.source, it.row) for it in layer.weights(number)]
                 kind = tuple((it.shape, it.is_trained, own and own.settings_of(it.source)) for it in parts)
-                chunks.append(Chunk(parts, make, guard, alike.get(kind)))
+                chunks.append(Chunk(parts, make, guard, self._peak, alike.get(kind)))
                 alike.setdefault(kind, chunks[-1])
         self.expert_optimizer_values = max(it.optimizer_values for it in alike.values())
 

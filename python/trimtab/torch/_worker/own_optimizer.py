@@ -6,7 +6,7 @@ marks. An update then uses a copy of the result that holds only one chunk's para
 - A copy shares nothing that it may change with the original, so an update depends on its chunk's saved state alone.
 - A hook or a closure may reach the model's own parameters, which no copy can redirect. `optimizer()` is then called
   again for each update, with only that chunk's parameters.
-- A group's own rate follows the shape of the job's schedule, as under `LambdaLR`.
+- A group's own rate follows the shape of the job's schedule, as under `LambdaLR`, unless its step sets the rate.
 """
 
 from __future__ import annotations
@@ -67,6 +67,7 @@ class OwnOptimizer:
     Attributes:
         optimizers: What `optimizer()` returned.
         is_remade: Whether each update calls it again.
+        rates_as_made: What `rates` was at first.
     """
 
     def __init__(self, model: Model, keeps_rates: bool) -> None:
@@ -87,6 +88,8 @@ class OwnOptimizer:
             {id(it) for each in with_inner([one]) for it in each.param_groups} for one in self.optimizers
         ]
         self._peaks = {id(group): group.get("lr") for group in self._groups}
+        self.rates_as_made = self.rates()
+        self._keep_their_rates: set[int] = set()
         self._places: dict[Tensor, list[tuple[dict[str, Any], int]]] = {}
         for group in self._groups:
             for index, weight in enumerate(group["params"]):
@@ -112,6 +115,22 @@ class OwnOptimizer:
             for group in self._groups
         )
 
+    def has_scheduler(self) -> bool:
+        """Whether one of torch's is attached, which marks the optimizer's `step`."""
+        return any(hasattr(it.step, "_wrapped_by_lr_sched") for it in with_inner(self.optimizers))
+
+    def rates(self) -> list[object]:
+        """Those of the originals, which no copy's step may change."""
+        return [(id(group.get("lr")), rounded_rate(group.get("lr"))) for group in self._groups]
+
+    def check_rates_are_as_made(self) -> None:
+        """Fails if a copy's step has set a rate of the originals, which no update uses."""
+        if not self.is_remade and self.rates() != self.rates_as_made:
+            raise UnsupportedModel(
+                "a hook of the optimizer sets a rate through a closure in a later step, and a job runs copies of the "
+                "optimizer; set it in the optimizer that the hook is given"
+            )
+
     def guard(self) -> TorchFunctionMode:
         """Within it, any use of the model's own parameters raises `ReachesModel`."""
         return _Guard(self._by_id)
@@ -127,17 +146,21 @@ class OwnOptimizer:
             )
         )
 
-    def step_whole(self, rate: Rate) -> None:
+    def step_whole(self, rate: Rate, may_set_rates: bool) -> None:
         """Steps the originals. Like a copy, they are shown no frozen parameter."""
         for group in self._groups:
-            group["lr"], is_trained = (
-                self._rate_of(group, self._peaks[id(group)], rate),
-                [it.requires_grad for it in group["params"]],
-            )
+            if id(group) not in self._keep_their_rates:
+                group["lr"] = self._rate_of(group, self._peaks[id(group)], rate)
+            is_trained = [it.requires_grad for it in group["params"]]
             for key in group.keys() & set(LISTS_OF_A_GROUP):
                 group[key][:] = itertools.compress(group[key][:], is_trained)
+        given = [(group["lr"], rounded_rate(group["lr"])) for group in self._groups]
         for optimizer in self.optimizers:
             optimizer.step()
+        # A plain loop goes on with a rate that the step has set.
+        for group, (lr, rounded) in zip(self._groups, given):
+            if rounded_rate(group["lr"]) != rounded or (may_set_rates and group["lr"] is not lr):
+                self._keep_their_rates.add(id(group))
 
     def narrowed(self, stand_ins: Sequence[StandIn], rate: Rate) -> list[Optimizer]:
         """Copies of the optimizers that hold any of `stand_ins`, with the state that their constructors made."""
@@ -181,6 +204,11 @@ class OwnOptimizer:
         if self._takes_job_rate(group, peak):
             return rate.value * group.get("lr_scale", 1.0)
         return peak * rate.share
+
+
+def rounded_rate(lr: Any) -> str | None:
+    """A step may scale a rate and scale it back, which changes its last bits."""
+    return None if lr is None else f"{float(lr):.6g}"
 
 
 def _listed(made: Any) -> list[Optimizer]:

@@ -78,6 +78,7 @@ def describe(worker: Worker) -> dict[str, Any]:
         "vocab": job["vocab"],
         "groups": model.groups,
         "top_groups": model.top_groups,
+        "ranks_groups_by_best": first.ranks_groups_by_best,
         "dense": shapes(model.dense.items()),
         "expert": shapes(expert),
         "chunks": [[chunk.parameters, chunk.optimizer_values] for chunk in worker.chunks.dense],
@@ -85,6 +86,7 @@ def describe(worker: Worker) -> dict[str, Any]:
         "checkpoint": json.dumps(describe_checkpoint(model), separators=(",", ":")),
         "costs": costs,
         "notes": notes,
+        "observed": "{}" if job["is_trial"] else None,
     }
     sizes = {"layers": layers, "hidden": model.hidden, "experts": model.experts, "top_k": model.top_k}
     return {"ok": sizes | {"probe": probe}}

@@ -40,6 +40,11 @@ _EVALUATION_UNIT = 0
 _SELF_TEST_STEP = 0
 
 
+def predates_guard(job: dict[str, Any]) -> bool:
+    """See `Probe::observed` in crates/model/src/torch/probe.rs."""
+    return not job["is_trial"] and "observed" not in job
+
+
 def build(job: dict[str, Any]) -> Model:
     seed(job["seed"])
     arguments = job["vocab"], job["args"], job["seed"], job["trial_seq_len"]
@@ -82,8 +87,13 @@ class Worker:
 
     def __init__(self, model: Model, job: dict[str, Any]) -> None:
         self.model, self.job = model, job
+        if predates_guard(job) and model.layers[0].ranks_groups_by_best:
+            raise UnsupportedModel(
+                "an earlier version of trimtab did not see that this model limits its routing to groups, and gave some "
+                "assignments a gate of zero. Export the job, and start a new one from that folder with init.path"
+            )
         with reporting_to(Report(1)):
-            self.chunks = Chunks(model, job)
+            self.chunks = Chunks(model, job, predates_guard(job))
         self._runtime = HostRuntime(model.layers, job["has_aux_loss"])
         model.hand_over(self._runtime)
         self.take_gradient: Callable[[Tensor, int, Tensor], None] = lambda weight, first, gradient: None
@@ -96,7 +106,8 @@ class Worker:
             if weight.requires_grad:
                 weight.register_post_accumulate_grad_hook(self._hand_over_gradient)  # type: ignore[no-untyped-call]
         self._initial = [weight.detach().reshape(-1) for weight in self._dense.tensors]
-        self._loss = torch.compile(model.loss) if job["compile"] else self._eager_loss
+        is_compiled = job["compile"] and not job["is_trial"]
+        self._loss = torch.compile(model.loss) if is_compiled else self._eager_loss
         # A pass does not enter the experts, and they are many.
         listed = (
             expert for layer in model.layers if isinstance(layer, ListedLayer) for expert in layer.module
@@ -255,3 +266,5 @@ class Worker:
         weights, saved = state[: chunk.parameters], state[chunk.parameters :]
         with reporting_to(Report(step)):
             chunk.update(weights, saved, gradient, Rate(rate, rate_share), is_first=step == 1)
+        if self.chunks.own and not predates_guard(self.job):
+            self.chunks.own.check_rates_are_as_made()

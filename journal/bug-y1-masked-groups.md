@@ -1,0 +1,16 @@
+# Y1: with DeepSeek-V2's published routing, assignments got a gate of zero and no drop was published
+
+**How it showed.** A stock `DeepseekV2ForCausalLM` with `topk_method="group_limited_greedy"` gave 43% of its assignments a gate of exactly 0.
+
+**Cause.** That router ranks groups by their best expert, and the job knew only DeepSeek-V3's best two. It found no group limit, took the masked scores for the
+scores, and let the bias choose masked experts.
+
+**Fix.** `GroupLimit` has both rules, and the probe says which one the router uses. The job now answers the router's choice of groups too, so the router's own mask
+never hides a chosen expert. For any other mask, the trial makes the choices of a large bias, and refuses the job if a gate is then zero. The table of classes also tries
+each family's published routing.
+
+**Tests.** `test_groups_that_are_ranked_by_their_best_expert_give_no_gate_of_zero` and `test_a_mask_that_a_bias_would_lift_is_refused` in
+`python/tests/test_own_models_at_length.py`, and `choices_match_masking_and_a_stable_sort`.
+
+**Cost.** Two more short forward passes in the trial, and a field in the probe. A job with this routing that an earlier version saved can be read and exported, but
+a fork of it fails with the advice to start from its export, because its probe has no groups and it would go on with zero gates. `steer` still refuses this routing.
