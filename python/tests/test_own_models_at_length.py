@@ -111,6 +111,24 @@ def test_a_mask_that_a_bias_would_lift_is_refused(pool, keys_of):
         pool.submit(by_default(keys))
 
 
+def test_the_default_precision_rounds_no_buffer_and_no_weight(pool, keys_of):
+    keys = keys_of("""
+        FREQUENCIES = 10000 ** -(torch.arange(16) / 16)
+
+        class MyBlock(Block):
+            def __init__(self):
+                super().__init__()
+                self.frozen = nn.Parameter(FREQUENCIES.clone(), requires_grad=False)
+                self.register_buffer("inv_freq", FREQUENCIES.clone())
+                self.register_buffer("mask", torch.full((8, 8), -1e9).triu(1))
+
+            def forward(self, x):
+                log_metric("error", (torch.stack([self.inv_freq, self.frozen]) - FREQUENCIES).abs().max())
+                return super().forward(x)
+        """)
+    assert [it["error"] for it in pool.submit(by_default(keys)).wait().steps().metrics] == [0] * STEPS
+
+
 def test_a_scheduler_on_the_optimizer_is_refused(pool, keys_of):
     keys = keys_of("""
         def optimizer(named):

@@ -116,6 +116,12 @@ impl JobSpec {
         self.factors() == Precision::F32
     }
 
+    /// Whether working copies hold the weights as they are. Those of a user's own model do, because values that are
+    /// rounded together may there be of any size, such as a mask of -1e9 beside RoPE's frequencies.
+    pub fn has_exact_weights(&self) -> bool {
+        self.rounds_nothing() || self.model.code.is_some()
+    }
+
     /// The folders that the job reads, each with its key.
     pub fn paths_mut(&mut self) -> impl Iterator<Item = (&'static str, &mut PathBuf)> {
         let init = self.init.as_mut().map(|init| &mut init.path);

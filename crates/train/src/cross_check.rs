@@ -239,7 +239,7 @@ impl Ring<'_> {
         };
         let shape = CopyShape {
             parameters: context.model().expert.parameters,
-            is_exact: context.job.spec.rounds_nothing(),
+            is_exact: context.job.spec.has_exact_weights(),
         };
         let (engine, from) = (context.engine.clone(), self.previous);
         let load = move || {

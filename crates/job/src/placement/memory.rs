@@ -28,8 +28,6 @@ const SPARE_ACTIVATION_BYTES: u64 = 256 << 20;
 const IN_FLIGHT_USEFUL: usize = 4;
 /// Between machines, a token chunk waits for the slowest host and link about three times as long as it is computed.
 const CHUNKS_PER_THREAD_BETWEEN_MACHINES: usize = 4;
-/// A replica's working copy and its gradient sums.
-const REPLICA_BYTES_PER_PARAMETER: f64 = 2.0 + 4.0;
 /// The tables that say where an assignment went, at its token's host and at its expert's.
 const TABLE_BYTES_PER_ASSIGNMENT: u64 = 32;
 /// The saver has four shards on their way to a disk, and a large chunk can double a shard's usual 16 MiB.
@@ -119,6 +117,11 @@ pub(super) struct MemoryModel {
     saving: SavePlan,
 }
 
+/// A replica's working copy and its gradient sums.
+fn replica_bytes_per_parameter(spec: &JobSpec) -> u64 {
+    if spec.has_exact_weights() { 4 + 4 } else { 2 + 4 }
+}
+
 impl MemoryModel {
     pub fn new(job: &Job, model: &ModelDescription) -> Self {
         let chunks = model.stages.iter().flat_map(|stage| &stage.chunks);
@@ -130,7 +133,7 @@ impl MemoryModel {
             saving: SavePlan::new(job, 1),
             row_bytes: RowFormat::new(job.spec.exchange.precision, model.hidden).bytes() as u64,
             dense_state_bytes: chunks.map(|chunk| 4 * chunk.state_values as u64).sum(),
-            dense_replica_bytes: (model.dense_parameters() as f64 * REPLICA_BYTES_PER_PARAMETER) as u64
+            dense_replica_bytes: model.dense_parameters() * replica_bytes_per_parameter(&job.spec)
                 + model.stages.iter().map(|stage| stage.weights_bytes).sum::<u64>()
                 + 4 * largest_stage,
         }
@@ -217,7 +220,7 @@ impl MemoryModel {
         let state_bytes = self.state_bytes(share.hosts);
         let loaded =
             if plan.keep_experts_loaded { self.experts_held(share) } else { 0 } + share.threads as u64;
-        let replica_bytes = (model.expert.parameters as f64 * REPLICA_BYTES_PER_PARAMETER) as u64;
+        let replica_bytes = model.expert.parameters as u64 * replica_bytes_per_parameter(&self.spec);
         let expert_bytes = self.experts_held(share) * replica_bytes + loaded * model.expert_weights_bytes;
         let (experts, hidden) = (model.experts as u64, model.hidden as u64);
         let chunk_tokens = (layout.chunk_sequences * layout.seq_len) as u64;

@@ -5,8 +5,8 @@
 //! ```
 //!
 //! Every host computes with this form, the owner included, so where an expert runs cannot change a bit. A replica
-//! keeps its copy, and from step to step only the differences travel. A job that rounds nothing has each weight's
-//! `f32` in place of the integers.
+//! keeps its copy, and from step to step only the differences travel. A job that rounds nothing, or trains a user's
+//! own model, has each weight's `f32` in place of the integers.
 //!
 //! Invariant: every use of a copy ends by checking it against the checksum that its owner made.
 

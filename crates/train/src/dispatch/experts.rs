@@ -269,7 +269,7 @@ async fn segments(
                     batch.peers.receive(lender, Address::ShadowWeights { at, expert: number }).await?;
                 let shape = CopyShape {
                     parameters: context.model().expert.parameters,
-                    is_exact: context.job.spec.rounds_nothing(),
+                    is_exact: context.job.spec.has_exact_weights(),
                 };
                 let engine = context.engine.clone();
                 let load = move || {

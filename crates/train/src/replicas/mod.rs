@@ -58,7 +58,7 @@ enum Source {
 impl Replicas {
     pub fn new(context: &Context) -> Self {
         let routes = context.chunks.buckets().map(|bucket| Routes::new(context, bucket)).collect();
-        Self { routes, copies: Mutex::default(), is_exact: context.job.spec.rounds_nothing() }
+        Self { routes, copies: Mutex::default(), is_exact: context.job.spec.has_exact_weights() }
     }
 
     /// The hosts that this one trades weights and gradients with.

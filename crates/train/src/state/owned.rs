@@ -154,7 +154,7 @@ fn working_copy(
 ) -> Arc<WorkingCopy> {
     let exponents = scales.exponents(id, &engine.gradient_rms(id, step, state));
     let weights = &state[..engine.description().size_of(id).parameters];
-    Arc::new(WorkingCopy::new(weights, &exponents, scales.is_exact))
+    Arc::new(WorkingCopy::new(weights, &exponents, scales.has_exact_weights))
 }
 
 /// The clipped mean gradient that the integer sums stand for.

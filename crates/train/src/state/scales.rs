@@ -32,6 +32,8 @@ const SUM_BITS_AIMED: u32 = 29;
 #[derive(Clone, Copy)]
 pub(crate) struct GradientScales {
     pub is_exact: bool,
+    /// Whether the working copies that carry these scales leave the weights as they are.
+    pub has_exact_weights: bool,
     /// What turns a root mean square of mean gradients into the step of their sums.
     dense_factor: f64,
     expert_factor: f64,
@@ -52,6 +54,7 @@ impl GradientScales {
         let factor = |units: usize| targets * resolution / (units as f64).sqrt();
         Self {
             is_exact,
+            has_exact_weights: job.spec.has_exact_weights(),
             dense_factor: factor(layout.token_chunks()),
             expert_factor: factor(expert_units),
             step_min: step_min * layout.tokens() as f64,
