@@ -19,12 +19,16 @@ from torch import Tensor, nn
 from ._routers import StockRouter
 
 _WEIGHTS, _INDEX = "model.safetensors", "model.safetensors.index.json"
+OWN_BIAS = "own_bias"
 
 
 def saved_states(
     model: nn.Module, routers: Sequence[StockRouter], checkpoint: str | Path | None
 ) -> list[dict[str, Tensor]]:
-    """Each router's `steering` in `checkpoint`, or else where the model came from. Empty if it is not there."""
+    """Each router's `steering` in `checkpoint`, or else where the model came from. Empty if it is not there.
+
+    It includes the class's own bias, as `OWN_BIAS`, because a class may change that when it is loaded.
+    """
     source = checkpoint or next(filter(None, (getattr(it, "name_or_path", "") for it in model.modules())), "")
     files = _files_by_tensor(str(source), getattr(getattr(model, "config", None), "_commit_hash", None))
     saved_paths = sorted({name.rpartition(".steering.")[0] for name in files if ".steering." in name})
@@ -36,9 +40,13 @@ def saved_states(
     states = []
     for router in routers:
         saved = _counterpart(router.path, saved_paths)
-        state = _read(files, f"{saved}.")
+        of_layer = {
+            name: it
+            for name, it in files.items()
+            if _numbers(name)[: len(_numbers(router.path))] == _numbers(router.path)
+        }
         # A model that was only configured from the folder, or has been trained since, names it too.
-        if saved is None or not (checkpoint or _has_weights_of(router.module, state)):
+        if saved is None or not (checkpoint or _has_weights_of(router.module, of_layer)):
             message = f"{source} has steered routers, but {router.path} is not one of them"
             if checkpoint:
                 raise ValueError(message)
@@ -46,9 +54,10 @@ def saved_states(
                 f"{message}, so no bias was loaded; give steer() a `checkpoint` to insist", stacklevel=3
             )
             return nothing
-        states.append(
-            {name.removeprefix("steering."): it for name, it in state.items() if "steering." in name}
-        )
+        states.append(_read(files, f"{saved}.steering."))
+        biases = [it for it in of_layer if router.bias and it.endswith(f".{router.bias.rpartition('.')[2]}")]
+        if len(biases) == 1:
+            states[-1][OWN_BIAS] = _read(files, biases[0])[""]
     return states
 
 
@@ -74,11 +83,12 @@ def _files_by_tensor(source: str, revision: str | None) -> dict[str, Path]:
     return {}
 
 
-def _counterpart(path: str, saved_paths: list[str]) -> str | None:
-    def numbers(path: str) -> list[str]:
-        return re.findall(r"\b\d+\b", path)
+def _numbers(path: str) -> list[str]:
+    return re.findall(r"\b\d+\b", path)
 
-    same_layer = [it for it in saved_paths if numbers(it) == numbers(path)]
+
+def _counterpart(path: str, saved_paths: list[str]) -> str | None:
+    same_layer = [it for it in saved_paths if _numbers(it) == _numbers(path)]
     return next(iter(difflib.get_close_matches(path, same_layer, n=1, cutoff=0)), None)
 
 
@@ -92,6 +102,17 @@ def _read(files: dict[str, Path], prefix: str) -> dict[str, Tensor]:
     return tensors
 
 
-def _has_weights_of(module: nn.Module, state: dict[str, Tensor]) -> bool:
+def _has_weights_of(module: nn.Module, files: dict[str, Path]) -> bool:
+    """The router's matrix may be saved under any name within its layer, and transposed."""
+    from safetensors import safe_open
+
     weights = [it.detach() for it in module.parameters() if it.ndim == 2 and not it.is_meta]
-    return not weights or any(torch.equal(it, saved.to(it)) for it in weights for saved in state.values())
+    for name, path in files.items():
+        with safe_open(path, "pt") as file:
+            for weight in (
+                it for it in weights if sorted(it.shape) == sorted(file.get_slice(name).get_shape())
+            ):
+                saved = file.get_tensor(name).to(weight)
+                if torch.equal(weight, saved) or torch.equal(weight, saved.T):
+                    return True
+    return not weights

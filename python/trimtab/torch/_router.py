@@ -154,6 +154,16 @@ class Router(nn.Module):
         """How many of them were rerouted."""
         return int(self._counts.rerouted)
 
+    @property
+    def is_in_step(self) -> bool:
+        """Whether it has had some of a step's `micro_batches`, and not all. Its state is then not complete."""
+        return self._step is not None
+
+    def finish_step(self) -> None:
+        """Ends a step that has fewer than `micro_batches` passes, as an epoch's last may. All ranks must call it."""
+        if self._step is not None:
+            self._counts, self._step = self._step.finish(), None
+
     def over_capacity(self, factor: float = 1.25) -> int:
         """How many of the last step's assignments were beyond a capacity factor, before rerouting."""
         return int((self.demand - (factor * self.demand.double().mean()).ceil()).clamp(min=0).sum())
@@ -219,7 +229,7 @@ class Router(nn.Module):
         chosen_BSK = step.route(scores_BSE, real_BS, rounds)
         self._passes_in_step += 1
         if self._passes_in_step == settings.micro_batches:
-            self._counts, self._step = step.finish(), None
+            self.finish_step()
         return chosen_BSK
 
     def _begin_step(self, bias_E: Tensor) -> Step:

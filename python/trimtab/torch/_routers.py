@@ -9,17 +9,21 @@ Shapes: B sequences, S positions, T = B * S tokens, E experts, K choices.
 from __future__ import annotations
 
 import dataclasses
+import functools
 import inspect
 import operator
+import weakref
 from collections.abc import Iterator
 from typing import Any
 
 import torch
 import torch.nn.functional as F
 from torch import Tensor, nn
+from torch.optim.optimizer import register_optimizer_step_post_hook
 from torch.overrides import TorchFunctionMode
 
 from ._padding import Padding
+from ._replay import is_recomputing
 from ._router import Router
 
 _BIAS_NAMES = ("e_score_correction_bias", "expert_bias", "balancing_biases")
@@ -128,7 +132,26 @@ class SteeredForward:
         self.steering.top_k = top_k
         real_BS = self.padding.real_tokens(*scores_BSE.shape[:2])
         chosen_BSK: Tensor = self.steering(scores_BSE, real_BS, bias=bias)
+        if self.steering.is_in_step:
+            _routers_in_steps()[self.steering] = None
         return chosen_BSK.view(*ranked.shape[:-1], top_k)
+
+
+@functools.cache
+def _routers_in_steps() -> weakref.WeakKeyDictionary[Router, None]:
+    """An optimizer's step ends theirs too, in the same order on all ranks, however few passes it had."""
+    routers = weakref.WeakKeyDictionary[Router, None]()
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def finish(*_: Any) -> None:
+        # An optimizer that steps within the backward pass does so in every pass.
+        if not is_recomputing():
+            for router in list(routers):
+                router.finish_step()
+            routers.clear()
+
+    register_optimizer_step_post_hook(finish)
+    return routers
 
 
 class _AnswerTopK(TorchFunctionMode):

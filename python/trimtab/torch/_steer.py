@@ -7,6 +7,7 @@
 from __future__ import annotations
 
 import dataclasses
+import operator
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, Literal
@@ -15,7 +16,7 @@ from torch import nn
 
 from ._mixing import MixingCheck
 from ._padding import Padding
-from ._pretrained import saved_states
+from ._pretrained import OWN_BIAS, saved_states
 from ._ranks import Group, Ranks
 from ._router import Router
 from ._routers import SteeredForward, find_routers
@@ -75,6 +76,9 @@ def steer(
         # Another controller's state is of no use, and the bias is enough to go on from.
         shapes = {name: it.shape for name, it in router.named_buffers()}
         router.load_state_dict({name: it for name, it in state.items() if it.shape == shapes.get(name)})
+        if stock.bias and OWN_BIAS in state:
+            bias = operator.attrgetter(stock.bias)(stock.block).detach()
+            bias.copy_(state[OWN_BIAS].view_as(bias))
         device = next(stock.module.parameters(), next(stock.block.parameters())).device
         stock.module.add_module("steering", router.to(device).train(stock.module.training))
         stock.module.forward = SteeredForward(stock, router, padding)

@@ -1,0 +1,71 @@
+"""A steered model computes the same after it is saved and loaded, and when a pass is recomputed."""
+
+import copy
+
+import pytest
+import torch
+import transformers
+from tiny_classes import tiny
+
+import trimtab.torch
+
+
+def steered(family, **options):
+    kind, args = getattr(transformers, f"{family}ForCausalLM"), tiny(family)
+    del args["family"]
+    torch.manual_seed(0)
+    model = kind(kind.config_class(vocab_size=256, **args)).train()
+    trimtab.torch.steer(model, **options)
+    return model
+
+
+def skewed(seed):
+    return (torch.rand(8, 32, generator=torch.Generator().manual_seed(seed)) ** 4 * 256).long()
+
+
+@pytest.mark.parametrize("is_reentrant", [False, True])
+@pytest.mark.parametrize("second_has_gradient", [False, True])
+def test_a_batch_that_is_passed_twice_is_recomputed_with_each_passs_routes(is_reentrant, second_has_gradient):
+    def gradient(checkpoints):
+        model, tokens = steered("Qwen3Moe"), skewed(0)
+        if checkpoints:
+            model.activation_checkpointing_enable({"use_reentrant": is_reentrant})
+        first = model(tokens, labels=tokens, use_cache=False).loss
+        with torch.set_grad_enabled(second_has_gradient):
+            second = model(tokens, labels=tokens, use_cache=False).loss
+        (first + 0.5 * second).backward()
+        return torch.cat([it.grad.flatten() for it in model.parameters()])
+
+    torch.testing.assert_close(gradient(True), gradient(False))
+
+
+@pytest.mark.parametrize("family", ["HYV3", "Ergo", "Zaya"])
+def test_a_class_that_renames_its_router_or_resets_its_bias_goes_on_exactly(family, tmp_path):
+    model = steered(family)
+    for step in range(3):
+        model(skewed(step), use_cache=False)
+    model.save_pretrained(tmp_path)
+    routers = trimtab.torch.steer(loaded := type(model).from_pretrained(tmp_path))
+    assert routers[0].steps == 3
+    for mode in (False, True):
+        wanted, found = (it.train(mode)(skewed(9), use_cache=False).logits for it in (model, loaded))
+        torch.testing.assert_close(found, wanted)
+
+
+def test_an_optimizers_step_after_fewer_passes_ends_the_routers_step():
+    def train(model, windows):
+        optimizer = torch.optim.SGD(model.parameters(), 0.1)
+        for window in windows:
+            for tokens in map(skewed, window):
+                model(tokens, labels=tokens).loss.backward()
+            optimizer.step()
+            optimizer.zero_grad()
+        return model
+
+    model, resumed = (
+        train(steered("Qwen3Moe", micro_batches=2), [[0], [1, 2]]),
+        steered("Qwen3Moe", micro_batches=2),
+    )
+    resumed.load_state_dict(copy.deepcopy(model).state_dict())
+    wanted, found = (train(it, [[3, 4], [5, 6]]).state_dict() for it in (model, resumed))
+    torch.testing.assert_close(found, wanted, rtol=0, atol=0)
