@@ -5,6 +5,7 @@ import torch
 import torch.distributed as dist
 import torch.multiprocessing
 import transformers
+from tiny_classes import tiny
 from torch.distributed.fsdp import fully_shard
 
 import trimtab.torch
@@ -67,3 +68,23 @@ def test_padding_is_no_part_of_the_mean():
     model(TOKENS, attention_mask=real.long(), labels=TOKENS).loss.backward()
     optimizer.step()
     assert (block.gate.weight @ inputs[0][real].mean(0)).abs().max() < 1e-6
+
+
+def test_a_step_with_a_closure_is_the_one_without():
+    model = olmoe()
+    trimtab.torch.project_routers(model, optimizer := torch.optim.SGD(model.parameters(), lr=1.0))
+    optimizer.step(lambda: model(TOKENS, labels=TOKENS).loss.backward())
+    found = [layer.mlp.gate.weight.detach() for layer in model.model.layers]
+    torch.testing.assert_close(found, routers_after_a_step(olmoe(), [TOKENS]))
+
+
+def test_the_mean_is_that_of_what_meets_the_routers_matrix():
+    args = {key: it for key, it in tiny("Gemma4").items() if key != "family"}
+    model, inputs = transformers.Gemma4ForCausalLM(transformers.Gemma4TextConfig(vocab_size=99, **args)), []
+    trimtab.torch.project_routers(model, optimizer := torch.optim.SGD(model.parameters(), lr=0.01))
+    matrix = model.model.layers[0].router.proj
+    matrix.register_forward_pre_hook(lambda _, args: inputs.append(args[0].detach().flatten(0, -2).mean(0)))
+    before = matrix.weight.detach().clone()
+    model(TOKENS, labels=TOKENS).loss.backward()
+    optimizer.step()
+    assert (matrix.weight @ inputs[0]).norm() < 1e-3 * (before @ inputs[0]).norm()

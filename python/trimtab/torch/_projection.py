@@ -13,11 +13,14 @@ import torch.distributed as dist
 from torch import Tensor, nn
 from torch.distributed.tensor import DTensor, Shard
 from torch.optim import Optimizer
+from torch.overrides import TorchFunctionMode
 
 from ._padding import Padding
 from ._ranks import Ranks
 from ._replay import is_recomputing
 from ._routers import StockRouter, find_routers
+
+_PRODUCTS = (torch.matmul, torch.mm, Tensor.matmul, Tensor.mm, Tensor.__matmul__)
 
 
 def project_routers(
@@ -35,8 +38,8 @@ def project_routers(
     if not projections:
         raise ValueError("the model has no router: no module that calls `topk` beside one named `experts`")
     for projection in projections:
-        projection.block.register_forward_pre_hook(projection.add_inputs, with_kwargs=True)
-        optimizer.register_step_pre_hook(projection.project_gradient)
+        projection.watch_inputs()
+        optimizer.register_step_pre_hook(projection.before_step)
         optimizer.register_step_post_hook(projection.project_weights)
 
 
@@ -46,21 +49,55 @@ class _Projection:
         matrices = [it for it in stock.module.parameters() if it.ndim == 2]
         if len(matrices) != 1 or len(matrices[0]) != stock.experts or id(matrices[0]) not in trained:
             raise ValueError(f"{stock.path} must be one matrix with a row for each expert, in `optimizer`")
-        self.block, self._weight_ED, self._ranks = stock.block, matrices[0], ranks
-        self._padding = padding
+        self._stock, self._weight_ED, self._ranks = stock, matrices[0], ranks
+        self._padding, self._positions, self._wrapped = padding, 1, vars(stock.module).get("forward")
         self._sum_D = _whole_rows(self._weight_ED).new_zeros(self._weight_ED.shape[1], dtype=torch.float32)
         self._direction_D = torch.zeros_like(self._sum_D)
 
-    @torch.compiler.disable  # type: ignore[untyped-decorator]
-    def add_inputs(self, block: nn.Module, args: Any, kwargs: Any) -> None:
-        if block.training and not is_recomputing():
-            inputs = (args[0] if args else next(iter(kwargs.values()))).detach()
-            inputs = inputs.reshape(-1, *inputs.shape[-2:])
-            if (real := self._padding.real_tokens(*inputs.shape[:2])) is not None:
-                inputs = torch.where(real.to(inputs.device)[..., None] != 0, inputs, 0)
-            self._sum_D += inputs.flatten(0, -2).sum(0, dtype=torch.float32)
+    def watch_inputs(self) -> None:
+        self._stock.block.register_forward_pre_hook(self._note_positions, with_kwargs=True)
+        self._stock.module.forward = self._forward
 
-    def project_gradient(self, *_: Any) -> None:
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _note_positions(self, _block: nn.Module, args: Any, kwargs: Any) -> None:
+        self._positions = (args[0] if args else next(iter(kwargs.values()))).shape[-2]
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _forward(self, *args: Any, **kwargs: Any) -> Any:
+        module = self._stock.module
+        forward = self._wrapped or type(module).forward.__get__(module)
+        if not module.training or is_recomputing():
+            return forward(*args, **kwargs)
+        with _FindInputs(self._weight_ED.shape) as found:
+            output = forward(*args, **kwargs)
+        if found.inputs is None:
+            raise ValueError(
+                f"{self._stock.path} must apply its matrix with `linear` or `matmul`, to be projected"
+            )
+        inputs_BSD = found.inputs.reshape(-1, self._positions, found.inputs.shape[-1])
+        if (real := self._padding.real_tokens(*inputs_BSD.shape[:2])) is not None:
+            inputs_BSD = torch.where(real.to(inputs_BSD.device)[..., None] != 0, inputs_BSD, 0)
+        self._sum_D += inputs_BSD.flatten(0, 1).sum(0, dtype=torch.float32)
+        return output
+
+    def before_step(self, _: Optimizer, args: Any, kwargs: Any) -> tuple[Any, Any] | None:
+        """With a closure, the passes are still to come. The first of `args` is the optimizer."""
+        if (closure := args[1] if len(args) > 1 else kwargs.get("closure")) is None:
+            self._project_gradient()
+            return None
+
+        def projected() -> Any:
+            loss = closure()
+            self._project_gradient()
+            return loss
+
+        return (
+            ((args[0], projected, *args[2:]), kwargs)
+            if len(args) > 1
+            else (args, kwargs | {"closure": projected})
+        )
+
+    def _project_gradient(self) -> None:
         total_D = self._ranks.sum(self._sum_D, self._sum_D.device)
         self._direction_D = nn.functional.normalize(total_D, dim=0)
         self._sum_D.zero_()
@@ -74,6 +111,25 @@ class _Projection:
     def _project(self, matrix_ED: Tensor) -> None:
         rows_ED = _whole_rows(matrix_ED)
         rows_ED -= torch.outer(rows_ED.float() @ self._direction_D, self._direction_D)
+
+
+class _FindInputs(TorchFunctionMode):
+    """Finds what a router multiplies with its matrix. It may normalise or scale its input first, and cast the matrix."""
+
+    def __init__(self, shape_ED: torch.Size) -> None:
+        super().__init__()
+        self._shape_ED = shape_ED
+        self.inputs: Tensor | None = None
+
+    def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if (
+            self.inputs is None
+            and len(args) > 1
+            and (function is nn.functional.linear or function in _PRODUCTS)
+        ):
+            if args[1].shape == (self._shape_ED[::-1] if function in _PRODUCTS else self._shape_ED):
+                self.inputs = args[0].detach()
+        return function(*args, **(kwargs or {}))
 
 
 def _whole_rows(matrix: Tensor) -> Tensor:
