@@ -1,7 +1,9 @@
 """The adapter between a user's model and the runtime. test_own_models.py runs such models as jobs."""
 
 import itertools
+import sys
 import textwrap
+import types
 
 import pytest
 import torch
@@ -93,6 +95,7 @@ def model(vocab, **_):
     net.moe[1].load_state_dict(dense.state_dict())
     nn.init.constant_(net.moe[2].weight, 0.5)
     net.moe[3].weight.data = net.moe[2].weight.data * 3
+    torch._foreach_mul_([it.data for it in net.moe.parameters()], 0.5)
     return net
 """
 
@@ -159,3 +162,22 @@ def test_experts_run_under_the_autocast_of_their_layer(tmp_path):
     with Model(written(tmp_path, code), VOCAB, {}, 1).layers[0].running(0) as expert:
         outputs = expert(torch.randn(5, 8))
     assert outputs.dtype == torch.float32 and torch.equal(outputs, outputs.bfloat16().float())
+
+
+def test_a_write_to_experts_without_memory_that_is_not_recorded_is_refused(tmp_path, monkeypatch):
+    init = "torch.aminmax(torch.ones(2, 8, 8), dim=0, out=(self.moe[0].weight.data, self.moe[1].weight.data))"
+    monkeypatch.setattr(_deferred, "EAGER_VALUES_MAX", 0)
+    with pytest.raises(UnsupportedModel, match="aminmax.* cannot write to the experts"):
+        Model(written(tmp_path, TEMPLATE.format(init=init, forward=PLAIN)), VOCAB, {}, 1)
+
+
+def test_a_model_gets_the_files_beside_it_and_no_others_of_their_names(tmp_path, monkeypatch):
+    def number_of(number):
+        (folder := tmp_path / str(number)).mkdir()
+        (folder / "layers.py").write_text(f"NUMBER = {number}")
+        code = TEMPLATE.format(init="import layers; self.number = layers.NUMBER", forward=PLAIN)
+        return Model(written(folder, code), VOCAB, {}, 1).module.number
+
+    assert [number_of(1), number_of(2)] == [1, 2]
+    monkeypatch.setitem(sys.modules, "layers", programs_own := types.ModuleType("layers"))
+    assert number_of(3) == 3 and sys.modules["layers"] is programs_own

@@ -6,7 +6,7 @@ import os
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
-from ._program import Path
+from ._program import BadInput, Path
 
 JobFile = Path | Mapping[str, Any]
 """The path of a job file, or its keys as nested or dotted dictionaries."""
@@ -27,6 +27,11 @@ def settings(keys: Mapping[str, Any], prefix: str = "") -> Iterator[str]:
             yield from settings(value, f"{prefix}{key}.")
         elif value is not None:
             yield f"{prefix}{key}={_toml(value)}"
+        elif f"{prefix}{key}".startswith("model.args."):
+            raise BadInput(
+                f"`{prefix}{key}` is None, which a job file cannot hold, and leaving it out would give model() its "
+                "default; pass a value that stands for None, such as false"
+            )
 
 
 def _toml(value: object) -> str:

@@ -188,7 +188,9 @@ def table(rows: list[Any], index: str | None = None, first_columns: Sequence[str
     # Imported here because it takes a second, which users of `trimtab.torch` need not pay.
     import pandas as pd
 
-    columns = dict.fromkeys([*([index] if index else []), *first_columns, *(rows[0] if rows else [])])
+    columns = dict.fromkeys(
+        [*([index] if index else []), *first_columns, *(key for row in rows for key in row)]
+    )
     frame = pd.DataFrame(rows, columns=list(columns))
     return frame.set_index(index) if index else frame
 

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import dataclasses
 import json
+import math
 import re
 import sys
 import zlib
@@ -21,6 +22,7 @@ from ._layers import Layer, StackedLayer
 from ._model import Model
 
 _Described = dict[str, Any]
+_FLOAT = "__float__"
 
 
 class _Rearranged(Exception):
@@ -41,15 +43,35 @@ def describe_checkpoint(model: Model) -> dict[str, Any]:
     config = json.loads(module.config.to_json_string()) | {"architectures": [type(module).__name__]}
     return tensors | {
         "config": _config(model, config | {"dtype": "float32"}),
-        "config_defaults": _defaults(module.config),
+        "config_defaults": _encoded(_defaults(module.config)),
         "config_aliases": module.config.attribute_map,
     }
 
 
 def _config(model: Model, config: dict[str, Any]) -> dict[str, Any]:
     job = {"vocab": model.vocab, "args": model.args, "seed": model.seed, "seq_len": model.seq_len}
+    job |= {"unsaved": model.unsaved}
     adds_bias = any(layer.bias is None for layer in model.layers)
-    return config | {"trimtab": job | {"adds_bias": adds_bias, "saves_buffers": True}}
+    encoded: dict[str, Any] = _encoded(
+        config | {"trimtab": job | {"adds_bias": adds_bias, "saves_buffers": True}}
+    )
+    return encoded
+
+
+def _encoded(value: Any) -> Any:
+    """JSON has no numbers that are not finite. transformers writes them in this way too."""
+    if isinstance(value, dict):
+        return {key: _encoded(it) for key, it in value.items()}
+    if isinstance(value, list):
+        return list(map(_encoded, value))
+    return {_FLOAT: json.dumps(value)} if isinstance(value, float) and not math.isfinite(value) else value
+
+
+def decode_args(args: dict[str, Any]) -> Any:
+    """The `model.args` of a job, from those in its export's `config.json`."""
+    return json.loads(
+        json.dumps(args), object_hook=lambda it: float(it[_FLOAT]) if it.keys() == {_FLOAT} else it
+    )
 
 
 def _defaults(config: Any) -> dict[str, Any]:

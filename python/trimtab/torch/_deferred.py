@@ -43,6 +43,8 @@ _ELEMENTWISE = {
     *(_aten.clone, _aten._to_copy, _aten.empty_like, _aten.zeros_like, _aten.ones_like, _aten.full_like),
     *(_aten.rand_like, _aten.randn_like),
 }  # fmt: skip
+# Operations on lists of tensors whose arguments are those of the method of this name.
+_FOR_EACH = {"add_", "sub_", "mul_", "div_", "neg_", "copy_", "zero_", "lerp_", "clamp_min_", "clamp_max_"}
 
 
 @dataclasses.dataclass
@@ -195,6 +197,15 @@ class Deferred(Tensor):
                     f"{function} cannot write to the experts of a large model; use `copy_`"
                 )
             return first._record(function, args[1:], kwargs, is_elementwise, in_place=True)
+        name = function._schema.name.removeprefix("aten::_foreach_")
+        if written == ["self"] and isinstance(first, list | tuple) and name in _FOR_EACH:
+            for index, tensor in enumerate(first):
+                rest = (it[index] if isinstance(it, list | tuple) else it for it in args[1:])
+                getattr(tensor, name)(*rest, **kwargs)
+            return None
+        given = dict(zip((it.name for it in function._schema.arguments), args)) | kwargs
+        if any(isinstance(it, Deferred) for it in pytree.tree_leaves([given.get(name) for name in written])):
+            raise UnsupportedModel(f"{function} cannot write to the experts of a large model; use `copy_`")
         if is_elementwise and not written and len(function._schema.returns) == 1:
             deferred = next(it for it in pytree.tree_leaves((args, kwargs)) if isinstance(it, Deferred))
             shapes = pytree.tree_map_only(Tensor, _on_meta, args)

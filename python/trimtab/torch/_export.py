@@ -10,9 +10,10 @@ from pathlib import Path
 import torch
 from torch import Tensor, nn
 
-from ._checkpoint import describe_checkpoint
+from ._checkpoint import decode_args, describe_checkpoint
 from ._layers import Layer, StackedLayer
 from ._model import Model
+from ._unsaved import differing
 
 
 def from_pretrained(folder: str | Path) -> nn.Module:
@@ -29,8 +30,19 @@ def from_pretrained(folder: str | Path) -> nn.Module:
     # Earlier versions exported no buffers, and did not write this key.
     saves_buffers = job.get("saves_buffers", False)
     model = Model(
-        folder / "code", job["vocab"], job["args"], job["seed"], job["seq_len"], saves_buffers=saves_buffers
+        folder / "code",
+        job["vocab"],
+        decode_args(job["args"]),
+        job["seed"],
+        job["seq_len"],
+        saves_buffers=saves_buffers,
     )
+    for name in differing(model.unsaved, job.get("unsaved", {})):
+        raise ValueError(
+            f"{folder} was trained with other values in {name} than its model() builds here, and an export does not hold "
+            "that tensor. Use the job's versions of the packages that make it. If its values do not matter, remove it "
+            "from `unsaved` in config.json"
+        )
     checkpoint = describe_checkpoint(model)
     for weight in model.recipes:
         weight.data = torch.empty(weight.shape)

@@ -9,41 +9,25 @@ Shapes: B sequences, S positions, E experts.
 
 from __future__ import annotations
 
-import importlib.util
-import sys
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager, redirect_stdout
 from pathlib import Path
-from types import ModuleType
 from typing import Any
 
 import torch
 import torch.nn.functional as F
 from torch import Tensor, nn
 
+from ._code import files_of, import_code as import_code, importing
 from ._deferred import DeferringExperts, Recipe, settle
 from ._experts import Experts, Runtime, UnsupportedModel
 from ._layers import Layer, ListedLayer, Weight, stacks_experts
 from ._reporting import Report, reporting_to
-from ._seeds import seeded
+from ._seeds import all_seeded, seeded
 from ._trace import Attributes, Trace, leaves_of
+from ._unsaved import fingerprints
 
 IGNORED_TARGET = -100
-
-
-def import_code(folder: Path) -> ModuleType:
-    """Runs the folder's `model.py`, which may import the files beside it. Each call runs those anew too."""
-    for name, module in list(sys.modules.items()):
-        if Path(vars(module).get("__file__") or "/").is_relative_to(folder) if module else False:
-            del sys.modules[name]
-    spec = importlib.util.spec_from_file_location("model", folder / "model.py")
-    assert spec and spec.loader
-    code = sys.modules["model"] = importlib.util.module_from_spec(spec)
-    sys.path.insert(0, str(folder))
-    spec.loader.exec_module(code)
-    if not callable(getattr(code, "model", None)):
-        raise UnsupportedModel("model.py must define `model(vocab, **args)`, which returns a torch.nn.Module")
-    return code
 
 
 class Model:
@@ -51,11 +35,13 @@ class Model:
 
     Attributes:
         code: The imported `model.py`.
+        files: That, and the modules that it has imported from beside it.
         module: The model, on the CPU and in training mode.
         layers: Its MoE layers, in the order of their calls.
         named: All its parameters, those of the experts included.
         dense: What a job saves outside the experts and the selection biases: parameters, and then the buffers that
             `state_dict` has in float32.
+        unsaved: Fingerprints of the tensors that it holds besides, which `model()` must build the same each time.
         unused: The parameters on which the loss did not depend in that pass.
         head: Its `lm_head`, if the model returns that module's output as it is.
         recipes: How to get the initial values of the experts that have no memory.
@@ -71,8 +57,13 @@ class Model:
         *,
         saves_buffers: bool = True,
     ) -> None:
-        self.code = import_code(Path(folder))
         self.vocab, self.args, self.seed, self.seq_len = vocab, dict(args), seed, seq_len
+        with all_seeded(seed), importing(Path(folder)) as self.code:
+            self._build(saves_buffers)
+            self.files = files_of(Path(folder))
+
+    def _build(self, saves_buffers: bool) -> None:
+        vocab, args, seed, seq_len = self.vocab, self.args, self.seed, self.seq_len
         with seeded(seed, "dense"), DeferringExperts():
             self.module: nn.Module = self.code.model(vocab, **args)
         if not isinstance(self.module, nn.Module):
@@ -117,6 +108,7 @@ class Model:
             is_plain = it.dtype == torch.float32 and not it.is_sparse and it.isfinite().all()
             if it in saved and it not in biases and not name.startswith(inside) and is_plain:
                 self.dense[name] = it
+        self.unsaved = fingerprints(self.module, {*self.dense.values(), *biases})
         self.initial_biases_E = [
             torch.zeros(self.experts) if it.bias is None else it.bias.detach().float().flatten().clone()
             for it in self.layers

@@ -24,6 +24,23 @@ def seed(*key: object) -> None:
 
 
 @contextlib.contextmanager
+def all_seeded(*key: object) -> Iterator[None]:
+    """Like `seed`, but afterwards the three go on where they were."""
+    of_torch, of_python, of_numpy = (
+        torch.default_generator.get_state(),
+        random.getstate(),
+        numpy.random.get_state(),
+    )
+    seed(*key)
+    try:
+        yield
+    finally:
+        torch.default_generator.set_state(of_torch)
+        random.setstate(of_python)
+        numpy.random.set_state(of_numpy)
+
+
+@contextlib.contextmanager
 def seeded(*key: object) -> Iterator[None]:
     """Within it, torch's generator for the CPU depends on `key` alone. Afterwards it goes on where it was."""
     state = torch.default_generator.get_state()

@@ -98,6 +98,17 @@ struct Tensor {
     is_added: bool,
 }
 
+/// Of a tensor that no job saves: the number of its values, their weighted sum and their norm.
+#[derive(Deserialize)]
+struct Fingerprint(u64, f64, f64);
+
+impl Fingerprint {
+    /// As in `python/trimtab/torch/_unsaved.py`. One of another size, such as a longer mask, cannot be compared.
+    fn differs_from(&self, other: &Self) -> bool {
+        self.0 == other.0 && (self.1 - other.1).abs().max((self.2 - other.2).abs()) > 1e-5 * other.2
+    }
+}
+
 impl Tensor {
     /// Whether its sizes can be multiplied in any order, even if one of them is zero.
     fn has_plain_shape(&self) -> bool {
@@ -169,7 +180,25 @@ impl OwnModel {
             }
             known.insert(name.clone());
         }
+        self.check_unsaved_of(folder)?;
         folder.check_has_only(&known)
+    }
+
+    /// Fails if `folder` is the export of a model in which a tensor that no job saves had other values.
+    fn check_unsaved_of(&self, folder: &ModelFolder) -> Result<(), FolderError> {
+        let unsaved = |config: &Value| -> BTreeMap<String, Fingerprint> {
+            serde_json::from_value(config["trimtab"]["unsaved"].clone()).unwrap_or_default()
+        };
+        let (theirs, ours) = (unsaved(&folder.config()?), unsaved(&self.config()));
+        let differing =
+            ours.iter().find(|&(name, our)| theirs.get(name).is_some_and(|it| it.differs_from(our)));
+        differing.map_or(Ok(()), |(name, _)| {
+            Err(folder.error(format!(
+                "was trained with other values in {name} than model() builds now, and a job neither saves nor loads that \
+                 tensor. If model() draws it at random, give this job the seed in the folder's config.json. If you mean \
+                 to change it, remove it from `unsaved` there"
+            )))
+        })
     }
 
     /// Fails if `folder` has a `config.json` that computes something else.
