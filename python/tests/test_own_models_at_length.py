@@ -4,11 +4,12 @@ import textwrap
 
 import pytest
 import torch
-from own_model_cases import COMMON, OWN
+from own_model_cases import COMMON, OWN, STOCK
 from safetensors.torch import load_file
 from test_plain_pytorch import EPS, KEYS, RATE, VOCAB, WEIGHT_TOLERANCE, prepare_data
 
 import trimtab
+from trimtab.job import table
 from trimtab.torch import _reporting
 from trimtab.torch._model import import_code
 
@@ -157,3 +158,169 @@ def test_a_rate_that_the_optimizer_sets_is_kept_whatever_the_jobs_schedule(hook,
             return made
         """)
     assert_as_plain(pool.submit(keys, set={"optimizer.warmup_steps": 4}), keys)
+
+
+IN_STEP_5 = {
+    "attribute": ("self.scale = 0.5", "attribute blocks.0.scale changes in step 5"),
+    "new_attribute": ("self.is_late = True", "attribute blocks.0.is_late changes in step 5"),
+    "buffer": ("self.mask = 0 * self.mask", "blocks.0.mask is a buffer that changes in step 5"),
+    "weight_written": (
+        "self.router.weight.data.mul_(0.5)",
+        "blocks.0.router.weight changes in the forward pass",
+    ),
+    "choices": ("chosen = (chosen + 1) % 4", "layer 0 did not get the choices"),
+    "no_gradient": ("scores = scores.detach()", "router.weight has a gradient in step 1 and none in step 5"),
+}
+
+
+@pytest.mark.parametrize("name", IN_STEP_5)
+def test_what_the_trial_cannot_see_fails_the_job_by_name_before_its_step_is_saved(name, pool, keys_of):
+    change, words = IN_STEP_5[name]
+    keys = keys_of(f"""
+        class MyBlock(Block):
+            scale = 1.0
+
+            def __init__(self):
+                super().__init__()
+                self.register_buffer("mask", torch.ones(32))
+
+            def forward(self, x):
+                scores = self.router(x).sigmoid()
+                chosen = self.experts.choose(scores)
+                if current_step() == 5:
+                    {change}
+                rows = self.scale * x * self.mask * (1 + hasattr(self, "is_late"))
+                return x + self.experts(rows, chosen, scores.gather(-1, chosen))
+        """)
+    with pytest.raises(trimtab.JobFailed, match=words) as failure:
+        pool.submit(keys).wait()
+    assert failure.value.status.saved_step <= 4
+
+
+def test_a_schedule_and_a_periodic_metric_in_attributes_pass_the_guard(pool, keys_of):
+    keys = keys_of("""
+        class MyBlock(Block):
+            scale, size = 1.0, None
+
+            def forward(self, x):
+                if current_step() >= 3:
+                    self.scale = 0.5
+                if current_step() == 5:
+                    self.size = x.detach().norm()
+                    log_metric("size", self.size)
+                return self.scale * super().forward(x)
+        """)
+    assert_as_plain(pool.submit(keys), keys)
+
+
+def test_each_pass_has_the_dictionaries_of_its_modules_for_itself(pool, keys_of):
+    keys = keys_of("""
+        class MyNet(Net):
+            def __init__(self, *args):
+                super().__init__(*args)
+                self.statistics = {}
+
+            def forward(self, tokens):
+                self.statistics["sum"] = tokens.sum()
+                logits = super().forward(tokens)
+                log_metric("error", (self.statistics["sum"] - tokens.sum()).abs())
+                return logits
+        """)
+    job = pool.submit(keys, set={"steps": 2, "hosts": 1, "tokens_per_step": 4096, "torch.chunk_tokens": 32})
+    assert [it["error"] for it in job.wait().steps().metrics] == [0, 0]
+
+
+def test_muon_takes_the_routers_and_a_layers_matrix_of_the_vocabularys_size(pool, keys_of):
+    keys = keys_of("""
+        MyBlock = lambda: nn.Sequential(nn.Linear(32, 256), nn.GELU(), nn.Linear(256, 32), Block())
+
+        def as_documented(named):
+            matrices = {it for name, it in named if name.startswith("blocks.") and it.ndim == 2}
+            return [torch.optim.Muon(list(matrices), 0.01, 0.0, 0.95, adjust_lr_fn="match_rms_adamw"),
+                    torch.optim.AdamW([it for _, it in named if it not in matrices], 0.01, (0.9, 0.95), 1e-4, 0.0)]
+        """) | {"steps": 1}
+    # Muon's five rounds are in bfloat16.
+    assert_as_plain(pool.submit(keys, set={"optimizer.kind": "muon"}), keys, tolerance=0.2)
+
+
+def test_an_optimizer_may_move_a_tensor_within_its_state(pool, keys_of):
+    keys = keys_of("""
+        class Stale(torch.optim.Optimizer):
+            @torch.no_grad()
+            def step(self):
+                for it in self.param_groups[0]["params"]:
+                    state = self.state[it]
+                    state["past"] = [it.grad.clone(), *state.get("past", [0 * it] * 4)[:-1]]
+                    it -= self.param_groups[0]["lr"] * state["past"][-1]
+
+        def optimizer(named):
+            return Stale([it for _, it in named], {"lr": 0.2})
+        """)
+    assert_as_plain(pool.submit(keys), keys)
+
+
+def test_a_hook_in_a_stock_class_may_use_its_head_in_any_step(pool, keys_of):
+    keys = keys_of(
+        STOCK
+        + textwrap.dedent("""
+        def model(vocab):
+            net = stock(vocab)
+
+            def logit_lens(_, args, hidden):
+                if current_step() == 5:
+                    log_metric("error", (net.lm_head(hidden) - F.linear(hidden, net.lm_head.weight)).abs())
+                    add_loss("early", 0.01 * F.linear(hidden, net.lm_head.weight).logsumexp(-1))
+
+            net.model.layers[0].register_forward_hook(logit_lens)
+            return net
+        """)
+    )
+    assert pool.submit(keys).wait().steps().metrics[5]["error"] == 0
+
+
+def test_a_model_cannot_change_its_number_of_threads(pool, keys_of):
+    keys = keys_of("torch.set_num_threads(2)\nassert torch.get_num_threads() == 1")
+    pool.submit(keys, set={"steps": 1, "tokens_per_step": 8192}).wait()
+
+
+def test_a_buffer_that_no_job_saves_is_built_again_or_refused(pool, keys_of, tmp_path):
+    keys = keys_of("""
+        import numpy
+
+        class MyNet(Net):
+            def __init__(self, *args):
+                super().__init__(*args)
+                self.register_buffer("table", torch.from_numpy(numpy.random.permutation(256)))
+
+            def forward(self, tokens):
+                return super().forward(self.table[tokens])
+        """) | {"steps": 1}
+    job, export = pool.submit(keys).wait(), tmp_path / "export"
+    job.export(export)
+    tokens = torch.from_numpy(trimtab.Batches(keys).heldout().tokens)
+    logits = trimtab.torch.from_pretrained(export)(tokens[:, :-1])
+    loss = torch.nn.functional.cross_entropy(logits.mT, tokens[:, 1:])
+    assert loss.item() == pytest.approx(job.steps().heldout_loss[1], abs=1e-4)
+
+    with pytest.raises(trimtab.BadInput, match="other values in table"):
+        pool.submit(keys, set={"init.path": export, "seed": 2})
+    pool.submit(keys, set={"init.path": export}).wait()
+    code = export / "code" / "model.py"
+    code.write_text(code.read_text().replace("permutation(256)", "permutation(256)[::-1].copy()"))
+    with pytest.raises(ValueError, match="other values in table"):
+        trimtab.torch.from_pretrained(export)
+
+
+def test_an_argument_may_be_infinite_and_cannot_be_none(pool, keys_of):
+    keys = keys_of("""
+        def model(vocab, cap=1.0, build=model):
+            assert cap == float("inf")
+            return build(vocab)
+        """) | {"steps": 1}
+    with pytest.raises(trimtab.BadInput, match="`model.args.cap` is None"):
+        pool.submit(keys | {"model.args": {"cap": None}})
+    pool.submit(keys | {"model.args": {"cap": float("inf")}}).wait().load()
+
+
+def test_a_table_has_the_columns_of_all_its_rows():
+    assert list(table([{"id": 1}, {"id": 2, "parent": 1}], index="id").columns) == ["parent"]

@@ -12,6 +12,7 @@ import dataclasses
 import re
 import warnings
 from collections.abc import Iterator
+from typing import Any
 
 import torch
 from torch import Tensor
@@ -30,10 +31,12 @@ class Report:
     Attributes:
         step: None in an expert, which is not told.
         is_open: Whether reports count.
+        stands_for_compiled: Whether the trial runs this pass in place of a compiled one.
     """
 
     step: int | None
     is_open: bool = False
+    stands_for_compiled: bool = False
     asked_for_step: bool = False
     metrics: dict[str, list[float]] = dataclasses.field(default_factory=dict)
     terms: dict[str, Tensor] = dataclasses.field(default_factory=dict)
@@ -41,6 +44,23 @@ class Report:
     def values(self) -> dict[str, float]:
         means = {name: sum(values) / len(values) for name, values in self.metrics.items()}
         return means | {name: term.item() for name, term in self.terms.items()}
+
+
+class _CompiledStep(Tensor):
+    """The step as a compiled pass has it, and any whole number that is computed from it."""
+
+    @classmethod
+    def __torch_function__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        with torch._C.DisableTorchFunctionSubclass():
+            result = function(*args, **(kwargs or {}))
+        is_whole = type(result) is Tensor and not result.ndim and not result.is_floating_point()
+        return result.as_subclass(cls) if is_whole else result
+
+    def __hash__(self) -> int:
+        raise UnsupportedModel(
+            "current_step() is looked up in a dictionary or a set. Under torch.compile it is a tensor, which would "
+            "never be found there; compare it with `==` or `<`, or set torch.compile to false"
+        )
 
 
 class _Now:
@@ -77,7 +97,7 @@ def current_step() -> int:
     if report.step is None:
         raise UnsupportedModel("an expert cannot use current_step(); apply the schedule to its rows or gates")
     report.asked_for_step = True
-    return report.step
+    return torch.tensor(report.step).as_subclass(_CompiledStep) if report.stands_for_compiled else report.step  # type: ignore[return-value]
 
 
 def set_current_step(step: int) -> None:

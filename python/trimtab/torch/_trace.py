@@ -24,15 +24,15 @@ _SHARED = "layers cannot share their experts, so give each its own"
 
 
 class Attributes:
-    """The attributes of some modules as they were at one moment. Their values are not copied."""
+    """The attributes of some modules as they were at one moment, and the items of `containers`. No value is copied."""
 
-    def __init__(self, modules: Iterable[nn.Module]) -> None:
-        self._saved = [(vars(module), vars(module).copy()) for module in modules]
+    def __init__(self, modules: Iterable[nn.Module], containers: Iterable[Any] = ()) -> None:
+        self._saved = [(it, it.copy()) for it in (*map(vars, modules), *containers)]
 
     def restore(self) -> None:
         for current, saved in self._saved:
             current.clear()
-            current.update(saved)
+            (current.update if isinstance(current, dict | set) else current.extend)(saved)
 
 
 class Trace:

@@ -19,6 +19,7 @@ import tomllib
 import torch
 import torch._dynamo
 
+from .._experts import UnsupportedModel
 from .channel import Channel, SharedMemory
 from .probe import describe
 from .products import prefer_onednn_on_amd
@@ -39,6 +40,10 @@ def main() -> None:
         if job["kernels"] == "native":
             prefer_onednn_on_amd()
         worker = Worker(build(job), job)
+        if torch.get_num_threads() != 1:
+            raise UnsupportedModel(
+                "model.py changes PyTorch's number of threads; leave that to the job's hosts"
+            )
         parent.send(describe(worker))
     # The collector would otherwise write to every object, and so copy its page in every worker.
     gc.freeze()
@@ -66,6 +71,8 @@ def _die_with(parent: int) -> None:
 
 def _make_reproducible() -> None:
     torch.set_num_threads(1)
+    # A fork of a process that has used OpenMP's threads would hang.
+    torch.set_num_threads = lambda nthreads: None
     torch.set_flush_denormal(True)
     # By default, which code runs for a shape depends on the shapes that this process has seen before.
     torch._dynamo.config.automatic_dynamic_shapes = False

@@ -12,7 +12,7 @@ import struct
 import traceback
 import warnings
 from collections.abc import Iterator, Sequence
-from typing import Any
+from typing import Any, NoReturn
 
 import torch
 from torch import Tensor
@@ -56,10 +56,12 @@ class Channel:
         try:
             yield
         except BaseException as error:
-            text = str(error) if isinstance(error, UnsupportedModel) else traceback.format_exc().strip()
-            self.send({"error": text[-_ERROR_CHARACTERS_MAX:].encode(errors="replace").decode()})
-            self.socket.recv(1)
-            os._exit(1)
+            self.fail(str(error) if isinstance(error, UnsupportedModel) else traceback.format_exc().strip())
+
+    def fail(self, text: str) -> NoReturn:
+        self.send({"error": text[-_ERROR_CHARACTERS_MAX:].encode(errors="replace").decode()})
+        self.socket.recv(1)
+        os._exit(1)
 
 
 class SharedMemory:

@@ -24,24 +24,29 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from .._experts import UnsupportedModel
+from .._experts import Experts, UnsupportedModel
 from .._layers import StackedLayer
 from .._model import Model
 from .._reporting import Report, reporting_to
 from .._seeds import seed, seeded
 from . import experts
+from .guard import TRIAL_STEPS, TrialGuard
+from .marks import GLOBAL
 from .optimizers import Chunk
 from .own_optimizer import OwnOptimizer, Rate
-from .reference import GLOBAL, UNIT, Outcome, Reference, WithoutRandomness
+from .reference import UNIT, Halves, Outcome, Reference, WithoutRandomness
 from .worker import Suspended, Worker, build
 
-_STEPS = 3
 _ATTEMPTS = 3
 # More would take minutes.
 _VALUES_MAX = 1 << 28
 # For each trained value: the weight, two gradients, and about two values of state in each optimizer.
 _BYTES_PER_VALUE = 32
 _BYTES_OF_PYTORCH = 1 << 30
+# Of a forward pass at the job's own length. More would take minutes.
+_MACS_MAX = 1 << 37
+# For an optimizer that does something new in a later step.
+_STEPS_REHEARSED = 2000
 # A job differentiates a chunk's summed loss. This makes the check's few tokens weigh as much as a real chunk.
 _LOSS_SCALE = 64.0
 # Relative to a tensor's norm: in float32, and if anything is computed in 16 bits.
@@ -67,9 +72,10 @@ class _TermsDiffer(_Differs):
         self.names = names
 
 
-def check(worker: Worker, seq_len: int) -> list[str]:
+def check(worker: Worker, costs: dict[str, int]) -> list[str]:
     """Returns what the job's owner should know, such as what was too large to check. The worker is of no further use."""
-    model, job = worker.model, worker.job
+    model, job, seq_len = worker.model, worker.job, costs["trial_seq_len"]
+    worker.chunks.rehearse(_STEPS_REHEARSED, job["steps"])
     dense = sum(it.numel() for it in model.dense.values())
     one_expert = sum(it.value.numel() for it in model.layers[0].weights(0))
     spare_bytes = job["memory_bytes"] - _BYTES_OF_PYTORCH - 4 * (3 * dense + len(model.layers) * one_expert)
@@ -81,7 +87,10 @@ def check(worker: Worker, seq_len: int) -> list[str]:
     with torch.compiler.set_stance("force_eager"), reporting_to(Report(1)):
         comparison = _Comparison(worker, build(job | {"trial_seq_len": seq_len}), seq_len)
         left_out = comparison.fit(min(_VALUES_MAX, spare_bytes // _BYTES_PER_VALUE))
-        changing = comparison.run()
+        macs = costs["dense_macs_per_token"] + len(model.layers) * model.top_k * one_expert
+        activation_bytes = 4 * job["seq_len"] * (costs["activation_bytes_per_token"] + 8 * model.vocab)
+        is_quick, fits = 2 * job["seq_len"] * macs <= _MACS_MAX, 2 * activation_bytes <= spare_bytes
+        changing = comparison.run(job["seq_len"] if is_quick and fits else seq_len)
     notes = [
         f"{name:.200} changes from one forward pass to the next. Each of a job's processes has its own, so the "
         f"result must not depend on it. {_SCHEDULE}"
@@ -91,6 +100,11 @@ def check(worker: Worker, seq_len: int) -> list[str]:
         notes.append(
             f"the term {name} of the loss is not a mean over tokens, so it is that of each token chunk and not of the "
             "whole batch, as under gradient accumulation; torch.chunk_tokens sets their size"
+        )
+    if seq_len < job["seq_len"] and not (is_quick and fits):
+        notes.append(
+            f"the model was checked against plain PyTorch only on sequences of {seq_len} tokens, because it is large; "
+            "run it with smaller model.args to check it at the job's length"
         )
     if left_out:
         notes.append(
@@ -104,8 +118,8 @@ def check(worker: Worker, seq_len: int) -> list[str]:
 class _Comparison:
     def __init__(self, worker: Worker, plain: Model, seq_len: int) -> None:
         self.worker, self.model, self.plain, self.seq_len = worker, worker.model, plain, seq_len
-        self.seen: set[str] = set()
-        self.reference = Reference(plain, self.seen)
+        self.halves = Halves()
+        self.reference = Reference(plain, self.halves)
         # The untouched model's tensor for each of the other's.
         names = self.model.named | self.model.dense
         if names.keys() != (theirs := plain.named | plain.dense).keys():
@@ -174,19 +188,24 @@ class _Comparison:
     def _biases(self) -> set[Tensor | None]:
         return {layer.bias for layer in self.model.layers}
 
-    def run(self) -> list[str]:
+    def run(self, full_seq_len: int) -> list[str]:
         """Returns the global variables that change with each pass, and made no difference."""
         self.worker.take_gradient = lambda weight, first, gradient: self._add_gradient(
             weight, None if gradient.shape == weight.shape else slice(first, first + len(gradient)), gradient
         )
-        for self.step in range(1, _STEPS + 1):
+        for self.step in range(1, TRIAL_STEPS + 1):
             self._compare_passes(f"step {self.step}", is_training=True)
             with _refusing(f"step {self.step}"), reporting_to(Report(self.step)):
                 self._update(self.step)
-        if self.reference.asks_for_step and self.worker.job["steps"] > _STEPS:
+        if full_seq_len > self.seq_len:
+            short, self.seq_len, self.sequences = (self.seq_len, self.sequences), full_seq_len, [1, 1]
+            self._compare_passes(f"a step with {full_seq_len} tokens in a sequence", is_training=True)
+            self.seq_len, self.sequences = short
+        if self.reference.asks_for_step:
             # A schedule may switch on a part of the model that the first steps leave out.
-            self.step = self.worker.job["steps"]
-            self._compare_passes(f"step {self.step}", is_training=True)
+            last = self.worker.job["steps"]
+            for self.step in range(max(TRIAL_STEPS + 1, last - 1), last + 1):
+                self._compare_passes(f"step {self.step}", is_training=True)
         self._compare_passes("an evaluation", is_training=False)
         if self.worker.job["overrides_choices"]:
             self._refuse_masked_experts()
@@ -208,7 +227,7 @@ class _Comparison:
     def _zero_gates(self, batch: list[Tensor], takes_worst: bool) -> list[bool]:
         """For each layer, whether it has one. The worst choices are those that a large bias would make."""
         this = self.worker.start_pass(
-            UNIT, self.step, batch[0], batch[1], False, WithoutRandomness(self.seen)
+            UNIT, self.step, batch[0], batch[1], False, WithoutRandomness(self.halves)
         )
         answer, found = list[Tensor](), []
         try:
@@ -232,6 +251,18 @@ class _Comparison:
         return tokens[:, :-1].contiguous(), tokens[:, 1:].contiguous()
 
     def _compare_passes(self, when: str, is_training: bool) -> None:
+        self._compare_or_refuse(when, is_training)
+        if self.halves.are_seen:
+            self.halves.are_widened = True
+            try:
+                self._compare_or_refuse(f"{when}, computed in float32,", is_training)
+            except (AssertionError, RuntimeError, TypeError, ValueError):
+                # The model's code depends on the types themselves. Its gradients as written must then be taken again.
+                self.halves.are_widened = False
+                self._compare_or_refuse(when, is_training)
+            self.halves.are_widened = False
+
+    def _compare_or_refuse(self, when: str, is_training: bool) -> None:
         for _ in range(_ATTEMPTS):
             try:
                 return self._compare_once(is_training, is_whole=not self.terms_of_chunks)
@@ -242,6 +273,8 @@ class _Comparison:
         hint = "".join(
             f"; {name} changes with each pass. {_SCHEDULE}" for name in self._what_passes_change()[:1]
         )
+        if str(first).startswith("the gradient") and not hint:
+            hint = ". If a hook or an autograd function adds a gradient of its own, pass that term to add_loss instead"
         with _refusing(when, hint):
             if isinstance(first, _ExpertsDiffer):
                 raise first
@@ -261,7 +294,7 @@ class _Comparison:
         expected = _joined(
             [self.reference.run(self.step, *it, is_training, targets_BS.numel()) for it in parts]
         )
-        scale = 1.0 if self.seen else _LOSS_SCALE
+        scale = 1.0 if self.halves.round else _LOSS_SCALE
         self._run_adapted(chunks, expected, is_training, scale)
         trained = [it for it in self.plain.named.values() if it.requires_grad and is_training]
         wanted = {it: torch.zeros(()) if it.grad is None else it.grad.to_dense() for it in trained}
@@ -277,11 +310,12 @@ class _Comparison:
         self, chunks: list[tuple[Tensor, Tensor]], expected: Outcome, is_training: bool, scale: float
     ) -> None:
         passes = [
-            self.worker.start_pass(UNIT, self.step, *it, is_training, WithoutRandomness(self.seen), scale)
+            self.worker.start_pass(UNIT, self.step, *it, is_training, WithoutRandomness(self.halves), scale)
             for it in chunks
         ]
         sizes = [inputs_BS.numel() for inputs_BS, _ in chunks]
         answers: list[Any] = [()] * len(passes)
+        of_first: list[tuple[Tensor, ...]] = []
         routed: dict[int, list[tuple[Tensor, Tensor, Tensor]]] = {}
         due = [(kind, layer) for layer in range(len(self.model.layers)) for kind in ("scores", "rows")]
         due += [
@@ -289,6 +323,7 @@ class _Comparison:
         ]
         try:
             for position, (kind, layer) in enumerate([*due, ("done", -1)]):
+                of_first.append(tuple(it.clone() for it in answers[0]))
                 stops = [self.worker.advance(it, *answer) for it, answer in zip(passes, answers)]
                 if position == 2 * len(self.model.layers):
                     losses_B = torch.cat([it.this.losses for it in passes])
@@ -302,7 +337,7 @@ class _Comparison:
                         "same order, and its loss must depend on them all"
                     )
                 if kind == "done":
-                    return
+                    return self._compare_metrics(passes[0].report, chunks[0], of_first)
                 path, chosen = self.model.layers[layer].path, torch.split(expected.chosen_TK[layer], sizes)
                 if kind == "scores":
                     self._compare_choices(layer, torch.cat([it.tensors[0] for it in stops]), expected)
@@ -329,11 +364,35 @@ class _Comparison:
             for it in passes:
                 it.this.abandon()
 
+    def _compare_metrics(
+        self, found: Report, chunk: tuple[Tensor, Tensor], answers: list[tuple[Tensor, ...]]
+    ) -> None:
+        """A chunk must report the same when no other takes turns with it. A clock's reading differs anyway."""
+
+        def alone() -> dict[str, list[float]]:
+            this = self.worker.start_pass(UNIT, self.step, *chunk, True, WithoutRandomness(self.halves))
+            for answer in answers[: 2 * len(self.model.layers) + 1]:
+                self.worker.advance(this, *(it.clone() for it in answer))
+            this.this.abandon()
+            return this.report.metrics
+
+        if not found.metrics or self.step == 1:
+            return
+        take, self.worker.take_gradient = self.worker.take_gradient, lambda *_: None
+        for name, wanted in alone().items():
+            if not all(math.isclose(*it, rel_tol=1e-4) for it in zip(found.metrics.get(name, ()), wanted)):
+                if alone().get(name) == wanted:
+                    raise UnsupportedModel(
+                        f"the metric {name} depends on the other passes that take turns in one process. Assign a value "
+                        "that a pass keeps to a module's attribute, and not to a global variable or a closure"
+                    )
+        self.worker.take_gradient = take
+
     def _differing_terms(self, passes: list[Suspended], sizes: list[int], expected: Outcome) -> list[str]:
         def found(name: str) -> float:
             return sum(it.report.values().get(name, 0.0) * size for it, size in zip(passes, sizes))
 
-        tolerance = _TOLERANCES["forward"][bool(self.seen)]
+        tolerance = _TOLERANCES["forward"][self.halves.round]
         return [
             name
             for name, it in expected.terms.items()
@@ -341,7 +400,7 @@ class _Comparison:
         ]
 
     def _compare_choices(self, layer: int, scores_TE: Tensor, expected: Outcome) -> None:
-        chosen_TK, slack = expected.chosen_TK[layer], _TOLERANCES["forward"][bool(self.seen)]
+        chosen_TK, slack = expected.chosen_TK[layer], _TOLERANCES["forward"][self.halves.round]
         if chosen_TK.shape[1] != self.model.top_k:
             raise UnsupportedModel(
                 f"{self.model.layers[layer].path} gets {chosen_TK.shape[1]} choices in step {self.step}, and got "
@@ -353,7 +412,7 @@ class _Comparison:
             (biased_TE.gather(1, chosen_TK).sort(descending=True).values - best_TK).abs() > slack
         ).any(1)
         # Where two groups tie, a token's choices differ by more than rounding.
-        if is_wrong_T.float().mean() > (0.25 if self.seen else 0.02) * (self.model.groups > 1):
+        if is_wrong_T.float().mean() > (0.25 if self.halves.round else 0.02) * (self.model.groups > 1):
             raise _Differs(
                 f"the choices for {self.model.layers[layer].path} differ for {int(is_wrong_T.sum())} tokens"
             )
@@ -361,6 +420,8 @@ class _Comparison:
     def _each_expert(
         self, layer: int, is_training: bool, chosen_TK: Tensor
     ) -> Iterator[tuple[int, Tensor, Tensor]]:
+        guard, module = self.worker.guard, self.model.layers[layer].module
+        assert isinstance(guard, TrialGuard)
         self.worker.prepare_experts(is_training)
         forbidden = {
             it.untyped_storage().data_ptr(): name for name, it in self.model.dense.items() if it.numel()
@@ -369,7 +430,8 @@ class _Comparison:
             for weight in self.model.layers[layer].weights(expert):
                 weight.value.data = weight.part_of(self.twins[weight.source].detach())
             seed(UNIT)
-            with WithoutRandomness(self.seen, forbidden):
+            one = module[expert] if isinstance(module, Experts) else module
+            with guard.observing_experts(one), WithoutRandomness(self.halves, forbidden):
                 yield expert, *torch.where(chosen_TK == expert)  # type: ignore[misc]
 
     def _experts_forward(
@@ -432,12 +494,12 @@ class _Comparison:
             )
             before = weights.clone()
             state = self.states.setdefault(chunk, torch.zeros(chunk.optimizer_values))
-            with WithoutRandomness(self.seen):
+            with WithoutRandomness(self.halves):
                 chunk.update(weights, state, gradient, rate, is_first=step == 1)
             sizes = [math.prod(it.shape) for it in chunk.parts]
             moves = [it.norm().item() for it in torch.split(weights - before, sizes)]
             found += [it for it in zip(twins, torch.split(weights, sizes), moves) if it[0][0].requires_grad]
-        with torch.enable_grad(), WithoutRandomness(self.seen):
+        with torch.enable_grad(), WithoutRandomness(self.halves):
             self.optimizer.step_whole(rate, self.worker.chunks.sets_rates)
         for (twin, row), values, moved in found:
             error = (values - twin[row].flatten()).norm().item()
@@ -460,7 +522,9 @@ class _Comparison:
             self.plain.module.zero_grad()
             self.reference.run(self.step, batch[0][:1], batch[1][:1], True, 1)
             states.append(self.reference.remembered())
-        changing = [name for name, it in states[1].items() if states[0].get(name) != it]
+        changing = [
+            name for name, it in states[1].items() if name not in states[0] or states[0][name][1] != it[1]
+        ]
         if name := next((it for it in changing if not it.startswith(GLOBAL)), None):
             raise UnsupportedModel(
                 f"{name} changes from one forward pass to the next, but every pass of a job begins with the model as "
@@ -472,7 +536,7 @@ class _Comparison:
         error, size = (found - wanted).norm().item(), wanted.norm().item()
         if not math.isfinite(size):
             raise UnsupportedModel(f"{name} is not finite, in plain PyTorch too")
-        if not error <= _TOLERANCES[kind][bool(self.seen)] * max(size, floor):
+        if not error <= _TOLERANCES[kind][self.halves.round] * max(size, floor):
             raise _Differs(f"{name} is off by {error / max(size, floor, 1e-30):.2%}")
 
 

@@ -12,6 +12,7 @@ import dataclasses
 import functools
 import itertools
 import math
+import re
 from collections.abc import Callable
 from typing import Any
 
@@ -22,6 +23,8 @@ from torch.utils import _pytree as pytree
 
 from .._experts import UnsupportedModel
 from .._model import Model
+from .._reporting import Report, reporting_to
+from .._seeds import seeded
 from .own_optimizer import (
     LISTS_OF_A_GROUP,
     OwnOptimizer,
@@ -35,6 +38,8 @@ from .own_optimizer import (
 # Smaller chunks would spend their time in Python, and more would make the job file long.
 _CHUNK_PARAMETERS_MIN = 1 << 16
 _DENSE_CHUNKS_WANTED = 256
+# Over all steps of a rehearsal.
+_VALUES_REHEARSED = 1 << 26
 # Not the peak, so that it shows if a step sets the rate to that.
 _TRIAL_RATE = Rate(1e-3, 0.75)
 _NOT_SETTINGS = {*LISTS_OF_A_GROUP, "state", "param_groups", "defaults"}
@@ -135,10 +140,46 @@ class Chunk:
         values, tree = pytree.tree_flatten((states, settings))
         if tree != layout.tree or [_Leaf.of(value) for value in values] != layout.leaves:
             raise UnsupportedModel(
-                "the optimizer's state must keep the keys, types and shapes of its first step"
+                "the optimizer's state has other keys, types or shapes than after its first step; create all of it there"
             )
+        # A value may be a view of another leaf's place, which is about to be overwritten.
+        values = [
+            it.clone()
+            if isinstance(it, Tensor) and (it.data_ptr() != at.data_ptr() or not it.is_contiguous())
+            else it
+            for it, at in zip(values, places)
+        ]
         for leaf, place, value in zip(layout.leaves, places, values):
             leaf.write(place, value)
+
+    def rehearse(self, part: Part, steps: int, last: int) -> None:
+        """Takes many steps on one part, both as a job does and with one optimizer that is kept."""
+        with reporting_to(Report(1)):
+            chunk, size = (
+                Chunk([part], self._make, contextlib.nullcontext(), self._peak),
+                math.prod(part.shape),
+            )
+        ours, saved, rate = torch.linspace(-1, 1, size), torch.zeros(chunk.optimizer_values), self._peak
+        assert rate
+        start, theirs, gradient = ours.clone(), ours.clone(), torch.zeros(size)
+        with reporting_to(Report(1)):
+            trained, kept = chunk._build(theirs, gradient, rate)
+        for step in sorted({*range(1, min(steps, last, _VALUES_REHEARSED // size + 1) + 1), last}):
+            with reporting_to(Report(step)):
+                gradient.copy_(torch.arange(size).add(step * 0.7).sin()).mul_(0.01)
+                try:
+                    with seeded(step):
+                        chunk.update(ours, saved, gradient.clone(), rate, is_first=step == 1)
+                except UnsupportedModel as error:
+                    raise UnsupportedModel(f"in step {step}, {error}") from None
+                with seeded(step):
+                    _step(kept, trained)
+            if (ours - theirs).norm() > 1e-3 * (theirs - start).norm() + 1e-6 * theirs.norm():
+                raise UnsupportedModel(
+                    f"in step {step}, the optimizer's update depends on something that it remembers outside "
+                    "`optimizer.state`, such as a count in a closure; keep that there, or use trimtab.torch.current_step()"
+                )
+            theirs.copy_(ours)
 
     def _find_layout(self, guard: Any) -> _Layout:
         # Values that differ, because an optimizer may divide by their spread.
@@ -275,6 +316,7 @@ class Chunks:
 
     def __init__(self, model: Model, job: dict[str, Any], predates_guard: bool) -> None:
         keys, is_old = job["optimizer"], job["predates_check"]
+        self._predates_guard = predates_guard
         self._peak = None if predates_guard else Rate(keys["lr"], 1.0)
         own = self.own = (
             OwnOptimizer(model, keeps_rates=not is_old) if hasattr(model.code, "optimizer") else None
@@ -310,18 +352,39 @@ class Chunks:
                 "model.py's optimizer sets rates in its step, so the job's schedule does not apply to those"
             ]
 
+    def rehearse(self, steps: int, last: int) -> None:
+        """Refuses an optimizer of the user's that would go wrong within `steps` steps, or in the `last`."""
+        if not (own := self.own):
+            return
+        # For each of its optimizers, the smallest tensor that it has. An expert stands in if it has no dense one.
+        smallest: dict[object, tuple[Chunk, Part]] = {}
+        parts = [
+            (chunk, it) for chunk in (*self.dense, self.experts[0][0]) for it in chunk.parts if it.is_trained
+        ]
+        for chunk, part in sorted(parts, key=lambda it: math.prod(it[1].shape)):
+            smallest.setdefault(own.owners_of(part.source), (chunk, part))
+        for chunk, part in smallest.values():
+            chunk.rehearse(part, steps, last)
+        own.check_rates_are_as_made()
+
     def _cut(self, model: Model, job: dict[str, Any]) -> None:
         keys, own = job["optimizer"], self.own
         guard = own.guard() if own else contextlib.nullcontext()
         embeddings = {it.weight for it in model.module.modules() if isinstance(it, nn.Embedding)}
 
+        in_layers = tuple(_list_of_layers(it.path) for it in model.layers if "." in it.path)
+
+        def keeps_adamw(name: str, matrix: Tensor) -> bool:
+            if self._predates_guard:
+                return matrix in embeddings or len(matrix) == job["vocab"] or _is_router(name, matrix, model)
+            # A matrix in a layer may have the size of the vocabulary by chance, and a head may be padded.
+            is_head = job["vocab"] in matrix.shape or (len(matrix) > job["vocab"] and "head" in name)
+            return matrix in embeddings or (is_head and not name.startswith(in_layers))
+
         def part(name: str, source: Tensor, row: int | None = None, is_dense: bool = False) -> Part:
             # The user's optimizer is told of a stacked tensor, with one expert in it.
             shape = tuple(source.shape) if row is None else (1,) * bool(own) + tuple(source.shape[1:])
-            is_hidden_matrix = len(shape) == 2 and not (
-                is_dense
-                and (source in embeddings or len(source) == job["vocab"] or _is_router(name, source, model))
-            )
+            is_hidden_matrix = len(shape) == 2 and not (is_dense and keeps_adamw(name, source))
             if not own and keys["kind"] not in ("adamw", "muon"):
                 raise UnsupportedModel(
                     f"{keys['kind']} is for the built-in model; define `optimizer` instead"
@@ -348,6 +411,11 @@ class Chunks:
                 chunks.append(Chunk(parts, make, guard, self._peak, alike.get(kind)))
                 alike.setdefault(kind, chunks[-1])
         self.expert_optimizer_values = max(it.optimizer_values for it in alike.values())
+
+
+def _list_of_layers(path: str) -> str:
+    """`blocks.` for `blocks.0.experts`, or else the module that holds the experts."""
+    return found[0] if (found := re.match(r".*?\.(?=\d+\.)", path)) else path.rpartition(".")[0] + "."
 
 
 def _is_router(name: str, weight: Tensor, model: Model) -> bool:

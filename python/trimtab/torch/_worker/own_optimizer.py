@@ -135,13 +135,17 @@ class OwnOptimizer:
         """Within it, any use of the model's own parameters raises `ReachesModel`."""
         return _Guard(self._by_id)
 
+    def owners_of(self, source: Tensor) -> tuple[int, ...]:
+        """The numbers of the optimizers that hold it."""
+        groups = [it for it, _ in self._places.get(source, ())]
+        return tuple(n for n, ids in enumerate(self._group_ids) for it in groups if id(it) in ids)
+
     def settings_of(self, source: Tensor) -> str:
         """Equal for parameters that the optimizer treats alike."""
         groups = [it for it, _ in self._places.get(source, ())]
-        owners = [n for n, ids in enumerate(self._group_ids) for it in groups if id(it) in ids]
         return repr(
             (
-                owners,
+                self.owners_of(source),
                 [{key: it for key, it in group.items() if key not in LISTS_OF_A_GROUP} for group in groups],
             )
         )

@@ -20,6 +20,7 @@ from typing import Any, NamedTuple
 import torch
 from torch import Tensor
 
+from .._experts import UnsupportedModel
 from .._layers import Layer
 from .._seeds import seed
 
@@ -110,6 +111,11 @@ def _choose(scores_TE: Tensor, layer: int, top_k: int) -> Tensor:
 def _combine(
     rows_TD: Tensor, gates_TK: Tensor, shares_TE: Tensor, anchor: Tensor, chosen_TK: Tensor, layer: int
 ) -> Tensor:
+    if not torch.equal(chosen_TK, _here.current._answers.get(("scores", layer), [chosen_TK[:0]])[0]):
+        raise UnsupportedModel(
+            f"MoE layer {layer} did not get the choices that were made for it. A job routes by the scores and the bias "
+            "alone, so pass the choices on as they are; to explore, add noise to the scores"
+        )
     output_TD: Tensor = _here.current._ask("rows", layer, rows_TD, gates_TK)[0]
     return output_TD.clone()
 
@@ -166,5 +172,6 @@ class HostRuntime:
         it = self._layers[layer]
         shares_TE = self._shares_TE if self._has_aux_loss else rows_TD.new_empty(len(rows_TD), 0)
         routed = [it.in_job_order(tensor.float(), self.sequences) for tensor in (rows_TD, gates_TK)]
+        chosen_TK = it.in_job_order(chosen_TK.long(), self.sequences)
         output_TD: Tensor = _combine(*routed, shares_TE, self._anchor, chosen_TK, layer)
         return it.in_model_order(output_TD, self.sequences).to(rows_TD.dtype)

@@ -12,6 +12,7 @@ from torch import Tensor, nn
 
 from .._checkpoint import describe_checkpoint
 from .check import check
+from .guard import TrialGuard
 from .worker import Worker
 
 
@@ -44,28 +45,34 @@ def _rehearse(worker: Worker, seq_len: int) -> int:
     return sum(kept.values())
 
 
+def _measure_and_check(worker: Worker, costs: dict[str, int]) -> list[str]:
+    """Fills in `costs`, and returns the notes."""
+    model, job, layers = worker.model, worker.job, len(worker.model.layers)
+    embedded = sum(it.weight.numel() for it in model.module.modules() if isinstance(it, nn.Embedding))
+    dense = set(model.dense.values())
+    used = sum(it.numel() for _, it in model.module.named_parameters(remove_duplicate=False) if it in dense)
+    costs["dense_macs_per_token"] = max(used - embedded, 0) + layers * job["seq_len"] * model.hidden
+    # A pass also keeps each layer's output, in case that layer is recomputed.
+    costs["activation_bytes_per_token"] = (
+        _rehearse(worker, job["seq_len"]) // job["seq_len"] + 4 * layers * model.hidden
+    )
+    if job["seq_len"] > _TRIAL_SEQ_LEN:
+        # A model need only accept the job's own length.
+        with contextlib.suppress(Exception):
+            _rehearse(worker, _TRIAL_SEQ_LEN)
+            costs["trial_seq_len"] = _TRIAL_SEQ_LEN
+    return worker.chunks.notes + check(worker, costs)
+
+
 def describe(worker: Worker) -> dict[str, Any]:
     """`Report` of crates/engine-torch/src/protocol.rs."""
     model, job, layers = worker.model, worker.job, len(worker.model.layers)
     costs = {"dense_macs_per_token": 0, "activation_bytes_per_token": 0, "trial_seq_len": job["seq_len"]}
-    notes = None
-    if job["is_trial"]:
-        embedded = sum(it.weight.numel() for it in model.module.modules() if isinstance(it, nn.Embedding))
-        dense = set(model.dense.values())
-        used = sum(
-            it.numel() for _, it in model.module.named_parameters(remove_duplicate=False) if it in dense
-        )
-        costs["dense_macs_per_token"] = max(used - embedded, 0) + layers * job["seq_len"] * model.hidden
-        # A pass also keeps each layer's output, in case that layer is recomputed.
-        costs["activation_bytes_per_token"] = (
-            _rehearse(worker, job["seq_len"]) // job["seq_len"] + 4 * layers * model.hidden
-        )
-        if job["seq_len"] > _TRIAL_SEQ_LEN:
-            # A model need only accept the job's own length.
-            with contextlib.suppress(Exception):
-                _rehearse(worker, _TRIAL_SEQ_LEN)
-                costs["trial_seq_len"] = _TRIAL_SEQ_LEN
-        notes = worker.chunks.notes + check(worker, costs["trial_seq_len"])
+    notes = observed = None
+    if isinstance(worker.guard, TrialGuard):
+        with worker.guard.installed():
+            notes = _measure_and_check(worker, costs)
+        observed = worker.guard.finish()
 
     def shapes(named: Iterable[tuple[str, Tensor]]) -> list[dict[str, Any]]:
         return [{"name": name, "shape": list(weight.shape)} for name, weight in named]
@@ -86,7 +93,7 @@ def describe(worker: Worker) -> dict[str, Any]:
         "checkpoint": json.dumps(describe_checkpoint(model), separators=(",", ":")),
         "costs": costs,
         "notes": notes,
-        "observed": "{}" if job["is_trial"] else None,
+        "observed": observed,
     }
     sizes = {"layers": layers, "hidden": model.hidden, "experts": model.experts, "top_k": model.top_k}
     return {"ok": sizes | {"probe": probe}}

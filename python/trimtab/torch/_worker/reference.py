@@ -14,6 +14,7 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.utils import _pytree as pytree
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from .._experts import UnsupportedModel
@@ -21,9 +22,10 @@ from .._layers import routed_arguments
 from .._model import Model
 from .._reporting import Report, reporting_to
 from .._seeds import seed, seeded
+from .guard import changed_weight
+from .marks import OF_EVERY_MODULE, Marker, Marks
 
 UNIT = 1
-GLOBAL = "the global variable "
 
 _aten = torch.ops.aten
 _HALF_TYPES = (torch.bfloat16, torch.float16)
@@ -34,17 +36,42 @@ def _argument(function: Any, args: Any, kwargs: Any, name: str, default: Any) ->
     return (dict(zip(names, args)) | kwargs).get(name, default)
 
 
+@dataclasses.dataclass
+class Halves:
+    """What becomes of operations in 16 bits, whose rounding would hide a small mistake.
+
+    Attributes:
+        are_seen: Whether there has been one.
+        are_widened: Whether they are computed in float32 for now.
+    """
+
+    are_seen: bool = False
+    are_widened: bool = False
+
+    @property
+    def round(self) -> bool:
+        return self.are_seen and not self.are_widened
+
+
+def _widened(value: Any) -> Any:
+    if isinstance(value, Tensor):
+        return value.float() if value.dtype in _HALF_TYPES else value
+    return torch.float32 if isinstance(value, torch.dtype) and value in _HALF_TYPES else value
+
+
 class WithoutRandomness(TorchDispatchMode):
     """Gives every random value its mean, so that no value depends on its place. Dropout then keeps everything.
 
     Attributes:
-        seen: Gains "half" once an operation computes in 16 bits.
         forbidden: The names of the tensors that no operation may read, by the addresses of their storages.
+        read_only: The same for those that none may write to.
     """
 
-    def __init__(self, seen: set[str], forbidden: dict[int, str] | None = None) -> None:
+    def __init__(
+        self, halves: Halves, forbidden: dict[int, str] | None = None, read_only: dict[int, str] | None = None
+    ) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self.seen, self.forbidden = seen, forbidden
+        self.halves, self.forbidden, self.read_only = halves, forbidden, read_only
 
     def __torch_dispatch__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
@@ -56,10 +83,20 @@ class WithoutRandomness(TorchDispatchMode):
                         f"an expert uses {name}, which lies outside the experts. An expert runs apart from the dense "
                         "layers, so it may use only its own weights; apply that part before or after the layer"
                     )
+        if self.read_only and function._schema.is_mutable:
+            written = (
+                it.name for it in function._schema.arguments if it.alias_info and it.alias_info.is_write
+            )
+            for tensor in pytree.tree_leaves([_argument(function, args, kwargs, it, None) for it in written]):
+                if type(tensor) in (Tensor, nn.Parameter) and not tensor.is_sparse:
+                    if name := self.read_only.get(tensor.untyped_storage().data_ptr()):
+                        raise changed_weight(name)
+        if self.halves.are_widened and not (function.is_view or function._schema.is_mutable):
+            args, kwargs = pytree.tree_map(_widened, (args, kwargs))
         if torch.Tag.nondeterministic_seeded not in function.tags:
             result = function(*args, **kwargs)
             if isinstance(result, Tensor) and result.dtype in _HALF_TYPES:
-                self.seen.add("half")
+                self.halves.are_seen = True
             return result
         kind, given = function.overloadpacket, functools.partial(_argument, function, args, kwargs)
         if kind is _aten.native_dropout:
@@ -93,8 +130,8 @@ class Outcome:
 
 
 class Reference:
-    def __init__(self, model: Model, seen: set[str]) -> None:
-        self.model, self._seen, self._outcome = model, seen, Outcome()
+    def __init__(self, model: Model, halves: Halves) -> None:
+        self.model, self._halves, self._outcome = model, halves, Outcome()
         self.asks_for_step = False
         for number, layer in enumerate(model.layers):
             layer.module.register_forward_pre_hook(functools.partial(self._before, number), with_kwargs=True)
@@ -105,11 +142,19 @@ class Reference:
     ) -> Outcome:
         """In training, adds to the gradients those of the summed loss over `tokens`."""
         self._outcome = outcome = Outcome()
-        self.model.module.train(is_training)
+        weights = {name: it for name, it in (self.model.named | self.model.dense).items() if it.numel()}
+        addresses = {name: it.untyped_storage().data_ptr() for name, it in weights.items()}
+        read_only = {address: name for name, address in addresses.items()}
         buffers = {name: it.clone() for name, it in self.model.module.named_buffers()}
+        with WithoutRandomness(self._halves, read_only=read_only):
+            self.model.module.train(is_training)
         seed(UNIT)
         report = Report(step, is_open=is_training)
-        with torch.set_grad_enabled(is_training), WithoutRandomness(self._seen), reporting_to(report):
+        with (
+            torch.set_grad_enabled(is_training),
+            WithoutRandomness(self._halves, read_only=read_only),
+            reporting_to(report),
+        ):
             losses_BS, report.is_open = self.model.loss(inputs_BS, targets_BS), False
             if is_training:
                 ((losses_BS.sum() + sum(report.terms.values()) * targets_BS.numel()) / tokens).backward()  # type: ignore[no-untyped-call]
@@ -119,6 +164,9 @@ class Reference:
                     f"{name} is a buffer that changes in training. Each host sees other tokens, so the result would "
                     "depend on the hosts; keep no running statistics, such as BatchNorm's"
                 )
+        for name, weight in weights.items():
+            if weight.untyped_storage().data_ptr() != addresses[name]:
+                raise changed_weight(name)
         outcome.losses_BS, self.asks_for_step = (
             losses_BS.detach(),
             self.asks_for_step or report.asked_for_step,
@@ -131,21 +179,21 @@ class Reference:
         outcome.terms = {name: it.item() * targets_BS.numel() for name, it in report.terms.items()}
         return outcome
 
-    def remembered(self) -> dict[str, object]:
-        """Something for each attribute of a module, and for each global of `model.py`, that shows a change."""
-        tables = {GLOBAL: vars(self.model.code)}
-        tables |= {
+    def remembered(self) -> Marks:
+        """The attributes of the modules and of their classes, and the user's global variables."""
+        tables = {
             f"the attribute {path}{'.' * bool(path)}": vars(it)
             for path, it in self.model.module.named_modules()
         }
         classes = {type(it) for it in self.model.module.modules()}
         tables |= {f"the attribute {it.__name__}.": dict(vars(it)) for it in classes}
-        return {
-            prefix + name: _mark(value)
+        marker = Marker(self.model)
+        return marker.globals() | marker.marks(
+            (prefix + name, value)
             for prefix, table in tables.items()
             for name, value in table.items()
-            if not name.startswith("__") and name not in _OF_EVERY_MODULE
-        }
+            if not name.startswith("__") and name not in OF_EVERY_MODULE
+        )
 
     def _before(self, number: int, _: nn.Module, args: Any, kwargs: Any) -> None:
         rows, chosen, _gates = routed_arguments(args, kwargs) or args[:3]
@@ -161,20 +209,3 @@ class Reference:
         )
         # As a pass of the other form does when it wakes here, so that Python's own generator agrees.
         seed(UNIT, "rows", number)
-
-
-_OF_EVERY_MODULE = set(vars(nn.Module()))
-
-
-def _mark(value: object, depth: int = 3) -> object:
-    if isinstance(value, int | float | str | None):
-        return repr(value)
-    if type(value) is Tensor and not value.is_sparse:
-        return value.shape, repr(value.detach().double().sum().item())
-    if depth and isinstance(value, dict):
-        return [_mark(it, depth - 1) for it in value.values()]
-    if depth and isinstance(value, list | tuple):
-        return [_mark(it, depth - 1) for it in value]
-    if depth and type(value).__module__ in ("model", "types") and not isinstance(value, nn.Module):
-        return _mark(getattr(value, "__dict__", None), depth - 1)
-    return None

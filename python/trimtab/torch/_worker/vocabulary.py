@@ -31,8 +31,18 @@ def _is_used_once(model: Model, module: nn.Module) -> bool:
 
 
 def _is_stock(model: Model) -> bool:
-    is_stock = type(model.module).__module__.startswith("transformers.") and not hasattr(model.code, "loss")
-    return is_stock and not model.module._forward_hooks and "forward" not in vars(model.module)
+    """Whether none of the user's code runs in a pass. That code could use the head in any step."""
+    if not type(model.module).__module__.startswith("transformers.") or hasattr(model.code, "loss"):
+        return False
+    modules, of_all = list(model.module.modules()), nn.modules.module
+    hooks = [of_all._global_forward_hooks, of_all._global_forward_pre_hooks]
+    for it in modules:
+        hooks += [it._forward_hooks, it._forward_pre_hooks, it._backward_hooks, it._backward_pre_hooks]
+    classes = {base for it in modules for base in type(it).__mro__}
+    # A method may have been replaced in a stock class, or in one module.
+    functions = (it for owner in (*classes, *modules) for it in vars(owner).values() if callable(it))
+    is_users = any(getattr(it, "__module__", None) in model.files for it in (*classes, *functions))
+    return not (is_users or any(hooks) or any("forward" in vars(it) for it in modules))
 
 
 def use_sparse_embedding(model: Model) -> None:

@@ -15,7 +15,7 @@ import itertools
 import math
 import os
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NoReturn
 
 import torch
@@ -29,6 +29,8 @@ from .._seeds import seed
 from .._trace import Attributes
 from . import experts
 from .channel import Channel, GradientWindow, SharedMemory
+from .guard import TRIAL_STEPS, Beginning, Guard, TrialGuard, name_writes
+from .marks import Marker
 from .optimizers import Chunks
 from .own_optimizer import Rate
 from .passes import HostRuntime, Pass, Stop
@@ -46,7 +48,6 @@ def predates_guard(job: dict[str, Any]) -> bool:
 
 
 def build(job: dict[str, Any]) -> Model:
-    seed(job["seed"])
     arguments = job["vocab"], job["args"], job["seed"], job["trial_seq_len"]
     with reporting_to(Report(1)):
         return Model(os.environ["TRIMTAB_CODE"], *arguments, saves_buffers=not job["predates_check"])
@@ -73,6 +74,7 @@ class Suspended:
     attributes: Attributes
     report: Report
     sequences: int
+    beginning: Beginning
     is_silent: bool = False
     weights: int = 0
 
@@ -83,6 +85,7 @@ class Worker:
     Attributes:
         take_gradient: Is given a dense parameter, a row of it, and its gradient from that row on, as a backward pass
             yields them.
+        guard: Judges every pass.
     """
 
     def __init__(self, model: Model, job: dict[str, Any]) -> None:
@@ -100,7 +103,7 @@ class Worker:
         self._eager_loss: Callable[[Tensor, Tensor], Tensor] = model.loss
         if not job["compile"]:
             use_sparse_embedding(model)
-            self._eager_loss = loss_in_blocks(model, lambda *rows: self.take_gradient(*rows)) or model.loss
+            self._eager_loss = loss_in_blocks(model, self._take) or model.loss
         self._dense, self._dense_start = _Flat(model.dense.values()), -1
         for weight in self._dense.tensors:
             if weight.requires_grad:
@@ -114,7 +117,10 @@ class Worker:
         )
         of_experts = {module for expert in listed for module in expert.modules()}
         self._modules = [it for it in model.module.modules() if it not in of_experts]
-        self._attributes_as_built = Attributes(self._modules)
+        self._containers = Marker(model).containers(self._modules)
+        self._attributes_as_built = Attributes(self._modules, self._containers)
+        self.guard = TrialGuard(model) if job["is_trial"] else Guard(model, job.get("observed"))
+        self._trained: set[Tensor] = set()
         self._experts_are_training = True
         self._passes: dict[int, Suspended] = {}
 
@@ -129,20 +135,35 @@ class Worker:
         loss_scale: float = 1.0,
     ) -> Suspended:
         """`around` is a context manager for the pass's thread."""
-        report = Report(step, is_open=is_training)
+        stands_for_compiled = is_training and self.job["compile"] and self.job["is_trial"]
+        report = Report(step, is_open=is_training, stands_for_compiled=stands_for_compiled)
+        beginning = Beginning(step, is_training, kind=(inputs_BS.shape, step > TRIAL_STEPS))
 
         def work(this: Pass) -> None:
-            with torch.set_grad_enabled(is_training), around or contextlib.nullcontext():
+            with (
+                torch.set_grad_enabled(is_training),
+                around or contextlib.nullcontext(),
+                self.guard.observing(beginning),
+            ):
                 # An evaluation is too rare to repay compiling the model a second time.
                 losses_BS = (self._loss if is_training else self._eager_loss)(inputs_BS, targets_BS)
                 this.losses = losses_BS.detach().double().sum(1)
                 report.is_open = False
                 if is_training:
+                    if losses_BS.detach()[
+                        targets_BS == IGNORED_TARGET
+                    ].nan_to_num().any() and not predates_guard(self.job):
+                        raise UnsupportedModel(
+                            "loss() is not zero where the target is -100, as it is for a prompt. A job divides the sum "
+                            "by the other targets, so multiply it by `targets != -100`, or pass that term to add_loss"
+                        )
                     # The host divides by the step's targets.
                     terms = sum(report.terms.values()) * (targets_BS != IGNORED_TARGET).sum()
                     (loss_scale * (losses_BS.sum() + terms)).backward()  # type: ignore[no-untyped-call]
 
-        return Suspended(Pass(unit, work), is_training, self._attributes_as_built, report, len(inputs_BS))
+        return Suspended(
+            Pass(unit, work), is_training, self._attributes_as_built, report, len(inputs_BS), beginning
+        )
 
     def advance(self, suspended: Suspended, *answer: Tensor) -> Stop:
         """Runs a pass to its next stop."""
@@ -150,12 +171,18 @@ class Worker:
         self._runtime.sequences = suspended.sequences
         if suspended.is_training != self.model.module.training:
             self._set_mode(suspended.is_training)
+        if suspended.this.stop.kind == "new":
+            self.guard.begin(suspended.beginning)
+        self._trained = suspended.beginning.trained
         with (
+            self.guard.keeping_weights(),
             reporting_to(suspended.report),
             contextlib.redirect_stdout(None if suspended.is_silent else sys.stdout),
         ):
             stop = suspended.this.resume(*answer)
-        suspended.attributes = Attributes(self._modules)
+        if stop.layer is None:
+            self.guard.end(suspended.beginning, suspended.report.asked_for_step)
+        suspended.attributes = Attributes(self._modules, self._containers)
         return stop
 
     def prepare_experts(self, is_training: bool) -> None:
@@ -164,13 +191,23 @@ class Worker:
 
     def _set_mode(self, is_training: bool) -> None:
         # Through the whole model, whose `train` may keep some parts in evaluation mode.
-        self.model.module.train(is_training)
+        with self.guard.keeping_weights(), self.guard.setting_mode():
+            self.model.module.train(is_training)
         self._experts_are_training = is_training
 
     def _hand_over_gradient(self, weight: Tensor) -> None:
         gradient, weight.grad = weight.grad, None
         if gradient is not None:
-            self.take_gradient(weight, 0, gradient)
+            self._take(weight, 0, gradient)
+
+    def _take(self, weight: Tensor, first: int, gradient: Tensor) -> None:
+        self._trained.add(weight)
+        self.take_gradient(weight, first, gradient)
+
+    def _in_hosts_memory(self) -> Iterator[tuple[str, Tensor]]:
+        yield from self.model.dense.items()
+        for layer in self.model.layers:
+            yield from ((it.name, it.value) for number in range(layer.count) for it in layer.weights(number))
 
     def serve(self, channel: Channel, buffer: SharedMemory, weights: SharedMemory) -> NoReturn:
         self._buffer, self._weights, self._window = buffer, weights, GradientWindow(channel, buffer)
@@ -178,6 +215,7 @@ class Worker:
         self.take_gradient = lambda weight, first, gradient: self._window.add(
             offsets[weight] + first * math.prod(weight.shape[1:]), gradient
         )
+        name_writes(self._in_hosts_memory, lambda error: channel.fail(str(error)))
         while True:
             ((name, arguments),) = channel.receive().items()
             self._window.reply(getattr(self, f"_{name}")(**arguments) or "done")

@@ -1,0 +1,275 @@
+"""What the trial of a user's model refuses, and what it must not. It runs in this process, without a pool."""
+
+import textwrap
+
+import pytest
+from test_own_models_at_length import HEADER
+
+from trimtab.torch import UnsupportedModel
+from trimtab.torch._worker.probe import describe
+from trimtab.torch._worker.worker import Worker, build
+
+JOB = {
+    **dict(vocab=256, seed=1, steps=12, seq_len=16, trial_seq_len=16, chunk_sequences=2, args={}),
+    **dict(compile=False, has_aux_loss=False, overrides_choices=True, is_trial=True, predates_check=False),
+    "memory_bytes": 1 << 32,
+    "optimizer": dict(
+        kind="adamw", lr=0.01, betas=[0.9, 0.95], eps=1e-8, weight_decay=0.1, decay_norms=False
+    ),
+}
+
+# Each has the words of its refusal, its code, and perhaps what it changes in the job.
+REFUSED = {
+    "teacher_that_follows_its_student": ("teacher.weight changes in the forward pass", """
+        class MyNet(Net):
+            def __init__(self, *args):
+                super().__init__(*args)
+                self.teacher = nn.Linear(32, 256, bias=False).requires_grad_(False)
+
+            def forward(self, tokens):
+                self.teacher.weight.data = self.teacher.weight.data.lerp(self.head.weight.data, 0.05)
+                return super().forward(tokens)
+        """),
+    "clamp_that_changes_nothing_yet": ("head.weight changes in the forward pass", """
+        class MyNet(Net):
+            def forward(self, tokens):
+                self.head.weight.data.clamp_(-9, 9)
+                return super().forward(tokens)
+        """),
+    "merge_for_evaluation": (r"head.weight changes .* eval\(\)", """
+        class MyNet(Net):
+            def train(self, mode=True):
+                if mode != self.training:
+                    self.head.weight.data += 0.0
+                return super().train(mode)
+        """),
+    "schedule_in_the_experts_attributes": ("attribute blocks.0.experts.0.scale changes in step 11", """
+        class MyBlock(Block):
+            def forward(self, x):
+                for expert in self.experts:
+                    expert.scale = min(1.0, 6 / current_step())
+                return super().forward(x)
+        """),
+    "schedule_in_a_global_of_the_experts": ("global variable SLOPE changes", """
+        SLOPE = 1.0
+
+        class Leaky(Expert):
+            def forward(self, rows):
+                return self.down(F.leaky_relu(self.up(rows), SLOPE))
+
+        class MyBlock(Block):
+            def __init__(self):
+                super().__init__(Leaky)
+
+            def forward(self, x):
+                global SLOPE
+                SLOPE = min(1.0, 6 / current_step())
+                return super().forward(x)
+        """),
+    "counter_from_another_file": (r"counter\['calls'\] changes from one forward pass to the next", """
+        from beside import Counter
+
+        class MyBlock(Block):
+            def __init__(self):
+                super().__init__()
+                self.counter = Counter()
+
+            def forward(self, x):
+                self.counter.calls += 1
+                return super().forward(x)
+        """),
+    "weight_that_a_schedule_detaches": ("head.weight has a gradient in step 1 and none in step 11", """
+        class MyNet(Net):
+            def forward(self, tokens):
+                weight = self.head.weight if current_step() <= 5 else self.head.weight.detach()
+                return F.linear(self.blocks(self.embedding(tokens)), weight)
+        """),
+    "experts_that_a_schedule_freezes": ("blocks.0.experts.0.down.weight is replaced, frozen or unfrozen", """
+        class MyBlock(Block):
+            def forward(self, x):
+                self.experts.requires_grad_(current_step() <= 5)
+                return super().forward(x)
+        """),
+    "gradient_injected_beside_autocast": ("in float32.*gradient of blocks.1.router.weight.*add_loss", """
+        class Inject(torch.autograd.Function):
+            forward = staticmethod(lambda ctx, x, loss: x.clone())
+            backward = staticmethod(lambda ctx, gradient: (gradient, torch.ones(())))
+
+        def inject(_, args, logits):
+            return Inject.apply(logits, 1e-3 * logits.logsumexp(-1).square().mean())
+
+        class MyBlock(Block):
+            def __init__(self):
+                super().__init__()
+                self.router.register_forward_hook(inject)
+
+        def loss(model, inputs, targets):
+            x = model.blocks(model.embedding(inputs))
+            with torch.autocast("cpu", torch.bfloat16):
+                return token_losses(model.head(x).float(), targets)
+        """),
+    "mixing_beyond_a_short_sequence": ("128 tokens in a sequence.*mixes sequences", """
+        class MyNet(Net):
+            def forward(self, tokens):
+                first, *later = self.embedding(tokens).split(64, 1)
+                return self.head(self.blocks(torch.cat([first, *(it - it.mean(0) / 2 for it in later)], 1)))
+        """, dict(seq_len=128, trial_seq_len=128)),
+    "compiled_step_as_a_key": ("looked up in a dictionary", """
+        class MyNet(Net):
+            def forward(self, tokens):
+                return super().forward(tokens) * {2: 0.5}.get(current_step() // 3, 1.0)
+        """, dict(compile=True)),
+    "optimizer_state_that_appears_late": ("in step 8, the optimizer's state has other keys", """
+        class Averaging(torch.optim.AdamW):
+            def step(self):
+                super().step()
+                for it in self.param_groups[0]["params"]:
+                    if self.state[it]["step"] >= 8:
+                        self.state[it].setdefault("average", it.detach().clone()).lerp_(it.detach(), 0.1)
+
+        def optimizer(named):
+            return Averaging([it for _, it in named])
+        """),
+    "optimizer_that_counts_in_a_closure": ("in step 7, the optimizer's update depends on something", """
+        def optimizer(named):
+            made, steps = torch.optim.SGD([it for _, it in named], lr=0.1), itertools.count(1)
+            made.register_step_pre_hook(lambda *_: made.param_groups[0].update(lr=0.1 / (1 + (next(steps) > 6))))
+            return made
+        """),
+    "metric_through_a_global": ("metric square depends on the other passes", """
+        KEPT = {}
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                KEPT["square"] = (x := self.embedding(tokens)).detach().square().mean()
+                logits = self.head(self.blocks(x))
+                log_metric("square", KEPT["square"])
+                return logits
+        """),
+}  # fmt: skip
+
+ACCEPTED = {
+    "schedule_that_every_pass_assigns": ("""
+        class MyBlock(Block):
+            def __init__(self):
+                super().__init__()
+                self.scale, self.settings, self.dropout = 1.0, {"scale": 1.0}, nn.Dropout(0.0)
+
+            def forward(self, x):
+                self.scale = self.settings["scale"] = min(1.0, 6 / current_step())
+                self.dropout.p = 0.1 * (current_step() > 5)
+                return self.scale * self.settings["scale"] * self.dropout(super().forward(x))
+        """,),
+    "switch_that_stays_thrown": ("""
+        class MyNet(Net):
+            scale = 1.0
+
+            def forward(self, tokens):
+                if current_step() >= 5:
+                    self.scale = 0.5
+                return super().forward(tokens) * self.scale
+        """,),
+    "caches_that_grow_with_the_length": ("""
+        MASKS = {}
+
+        class MyBlock(Block):
+            def __init__(self):
+                super().__init__()
+                self.length, self.table = 64, torch.arange(64.0).cos()
+
+            def forward(self, x):
+                if (length := x.shape[1]) > self.length:
+                    self.length, self.table = length, torch.arange(float(length)).cos()
+                mask = MASKS.setdefault(length, torch.ones(length, 1))
+                return super().forward(x + mask * self.table[:length, None])
+        """, dict(seq_len=128, trial_seq_len=128)),
+    "terms_in_a_list_that_each_pass_empties": ("""
+        import time
+
+        class MyNet(Net):
+            def __init__(self, *args):
+                super().__init__(*args)
+                self.terms = []
+
+            def forward(self, tokens):
+                self.terms.clear()
+                x = self.embedding(tokens)
+                for block in self.blocks:
+                    self.terms.append((x := block(x)).square().mean())
+                add_loss("size", 0.01 * sum(self.terms))
+                log_metric("clock", time.perf_counter_ns() % 1000)
+                return self.head(x)
+        """,),
+    "experts_that_keep_notes_and_follow_the_mode": ("""
+        class Noting(Expert):
+            cache = None
+
+            def train(self, mode=True):
+                self.scale = 1.0 if mode else 0.9
+                return super().train(mode)
+
+            def forward(self, rows):
+                self.cache = torch.ones(32) if self.cache is None else self.cache
+                self.last = rows.detach().norm()
+                return super().forward(rows) * self.cache
+
+        MyBlock = lambda: Block(Noting)
+        """,),
+    "autocast_weight_norm_and_checkpointing": ("""
+        from torch.utils.checkpoint import checkpoint
+
+        class MyNet(Net):
+            def __init__(self, *args):
+                super().__init__(*args)
+                self.more = nn.utils.parametrizations.weight_norm(nn.Linear(32, 32))
+                self.register_buffer("offset", torch.ones(32, dtype=torch.bfloat16))
+
+            def forward(self, tokens):
+                with torch.autocast("cpu", torch.bfloat16):
+                    x = checkpoint(self.blocks, self.more(self.embedding(tokens)).float(), use_reentrant=False)
+                    return self.head(x + self.offset).float()
+        """,),
+    "compiled_schedule": ("""
+        class MyNet(Net):
+            def forward(self, tokens):
+                return super().forward(tokens) * min(1.0, current_step() / 5) * (1 + (current_step() in (2, 3)))
+        """, dict(compile=True)),
+    "two_optimizers_of_which_one_is_random": ("""
+        def optimizer(named):
+            noisy = torch.optim.AdamW([it for _, it in named if it.ndim != 2])
+
+            @torch.no_grad()
+            def shake(it, *_):
+                for weight in it.param_groups[0]["params"]:
+                    weight += 1e-3 * torch.randn_like(weight)
+
+            noisy.register_step_post_hook(shake)
+            return [torch.optim.Muon([it for _, it in named if it.ndim == 2]), noisy]
+        """,),
+}  # fmt: skip
+
+
+@pytest.fixture
+def trial(tmp_path, monkeypatch):
+    def trial(code, changes={}):
+        (tmp_path / "model.py").write_text(HEADER + textwrap.dedent(code))
+        (tmp_path / "beside.py").write_text(
+            "class Counter:\n    def __init__(self):\n        self.calls = 0\n"
+        )
+        monkeypatch.setenv("TRIMTAB_CODE", str(tmp_path))
+        job = JOB | changes
+        return describe(Worker(build(job), job))["ok"]["probe"]
+
+    return trial
+
+
+@pytest.mark.parametrize("name", REFUSED)
+def test_what_a_job_would_train_wrongly_is_refused_with_its_cause(name, trial):
+    words, *case = REFUSED[name]
+    with pytest.raises(UnsupportedModel, match=words):
+        trial(*case)
+
+
+@pytest.mark.parametrize("name", ACCEPTED)
+def test_what_only_looks_like_that_is_accepted(name, trial):
+    trial(*ACCEPTED[name])

@@ -1,0 +1,385 @@
+"""Fails a job whose pass changes something that the job would not carry to its next pass.
+
+Every pass begins with the model as it was built, and only the optimizer changes weights. That is what plain PyTorch
+computes, unless a pass leaves something behind that a later one reads.
+
+- No pass may change a weight, a buffer, a submodule, or which weights are trained.
+- The trial finds the attributes that passes read before they assign them. No pass may change one of those, or a global
+  variable of the user's, unless the trial saw that passes make it anew, as they do a cache.
+- A pass is judged before its last answer, so a step that breaks these rules is never saved.
+"""
+
+from __future__ import annotations
+
+import collections
+import contextlib
+import ctypes
+import dataclasses
+import inspect
+import json
+import re
+import signal
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+from torch import Tensor, nn
+
+from .._experts import UnsupportedModel
+from .._layers import ListedLayer
+from .._model import Model
+from .marks import GLOBAL, OF_EVERY_MODULE, Marks, Marker, changed, touched
+
+# The first steps of the trial. Its later ones are the job's last.
+TRIAL_STEPS = 3
+# Of each layer. Looking at all attributes of all experts would take the trial minutes.
+_EXPERTS_OBSERVED_MAX = 16
+_SA_SIGINFO = 4
+
+_ABSENT = object()
+_here = threading.local()
+
+
+def changed_weight(name: str) -> UnsupportedModel:
+    return UnsupportedModel(
+        f"{name} changes in the forward pass, or in train() or eval(). A job carries only the optimizer's changes from "
+        "one pass to the next, so compute the value that you need in each pass, or change the weight in the optimizer"
+    )
+
+
+def _pattern(name: str) -> str:
+    """Layers and experts that differ only in their number are judged alike."""
+    return re.sub(r"\b\d+\b", "*", name)
+
+
+@dataclasses.dataclass
+class Beginning:
+    """How a pass found the model, and what it has done since.
+
+    Attributes:
+        kind: Equal for passes that should assign the same attributes.
+        trained: The dense weights that have got a gradient.
+        assigned: The attributes that it has assigned. Only the trial knows them.
+    """
+
+    step: int
+    is_training: bool
+    kind: object
+    buffers: Marks = dataclasses.field(default_factory=dict)
+    attributes: Marks = dataclasses.field(default_factory=dict)
+    trained: set[Tensor] = dataclasses.field(default_factory=set)
+    assigned: set[str] = dataclasses.field(default_factory=set)
+
+
+class Guard:
+    """Watches the passes of a model that has been handed over. A job from before this guard has no `observed`."""
+
+    def __init__(self, model: Model, observed: str | None) -> None:
+        self._model, self._marker = model, Marker(model)
+        self._prefixes = {it: f"{path}{'.' * bool(path)}" for path, it in model.module.named_modules()}
+        self._members = self._find_members()
+        self._trained = {
+            it: name for name, it in model.dense.items() if it.requires_grad and it not in model.unused
+        }
+        self._has_observed = observed is not None
+        self._adopt(json.loads(observed or "{}"))
+
+    def _adopt(self, observed: dict[str, Any]) -> None:
+        read = observed.get("read", {})
+        self._read = [(it, read.get(_pattern(prefix), ())) for it, prefix in self._prefixes.items()]
+        self._read = [it for it in self._read if it[1]]
+        in_training = set(observed.get("renewed", ()))
+        self._renewed = {
+            True: in_training,
+            False: in_training | set(observed.get("renewed_in_evaluation", ())),
+        }
+        self._has_schedule: bool = observed.get("has_schedule", False)
+
+    @contextlib.contextmanager
+    def keeping_weights(self) -> Iterator[None]:
+        """An assignment to `data` moves a weight out of the host's memory."""
+        before = [it.data_ptr() for it in self._model.dense.values()]
+        yield
+        for (name, tensor), address in zip(self._model.dense.items(), before):
+            if tensor.data_ptr() != address:
+                raise changed_weight(name)
+
+    def observing(self, beginning: Beginning) -> contextlib.AbstractContextManager[None]:
+        """For the pass's thread."""
+        return contextlib.nullcontext()
+
+    def setting_mode(self) -> contextlib.AbstractContextManager[None]:
+        """For `train()`, which may set the experts' attributes while passes are suspended."""
+        return contextlib.nullcontext()
+
+    def begin(self, beginning: Beginning) -> None:
+        beginning.buffers, beginning.attributes = self._buffers(), self._attributes()
+
+    def end(self, beginning: Beginning, asked_for_step: bool) -> None:
+        self._judge_tensors(beginning)
+        self._judge(beginning, changed(beginning.attributes, self._attributes()))
+
+    def _find_members(self) -> list[tuple[nn.Module, str, int, object]]:
+        return [
+            (
+                module,
+                name,
+                id(it),
+                getattr(it, "requires_grad", None) if table is module._parameters else None,
+            )
+            for module in self._prefixes
+            for table in (module._parameters, module._modules)
+            for name, it in table.items()
+        ]
+
+    def _buffers(self) -> Marks:
+        named = (
+            (prefix + name, it)
+            for module, prefix in self._prefixes.items()
+            for name, it in module._buffers.items()
+        )
+        return self._marker.marks(named)
+
+    def _attributes(self) -> Marks:
+        if not self._has_observed:
+            return {}
+        return self._marker.marks(self._values_of(self._read)) | self._marker.globals()
+
+    def _values_of(self, modules: Iterable[tuple[nn.Module, Iterable[str]]]) -> Iterator[tuple[str, object]]:
+        for module, names in modules:
+            for name in names:
+                value = vars(module).get(name, _ABSENT)
+                value = getattr(type(module), name, _ABSENT) if value is _ABSENT else value
+                if value is not _ABSENT:
+                    yield self._prefixes[module] + name, value
+
+    def _judge_tensors(self, beginning: Beginning) -> None:
+        if (members := self._find_members()) != self._members:
+            differing = sorted(
+                set(members) ^ set(self._members), key=lambda it: (self._prefixes[it[0]], it[1])
+            )
+            if differing:
+                raise UnsupportedModel(
+                    f"{self._prefixes[differing[0][0]]}{differing[0][1]} is replaced, frozen or unfrozen in step "
+                    f"{beginning.step}. A job trains the weights that model() returns as trainable, in all its steps. To "
+                    "change them, export the job and start another with init.path"
+                )
+        for name in changed(beginning.buffers, self._buffers()):
+            raise UnsupportedModel(
+                f"{name} is a buffer that changes in step {beginning.step}, and a job would not carry that to its next "
+                "pass. Keep no running statistics, and compute a mask or a schedule anew in each pass"
+            )
+
+    def _judge(self, beginning: Beginning, changes: list[str]) -> None:
+        for name in changes:
+            if _pattern(name) not in self._renewed[beginning.is_training]:
+                raise UnsupportedModel(
+                    f"{'' if name.startswith(GLOBAL) else 'the attribute '}{name} changes in step {beginning.step}, and "
+                    "other passes or the experts read it. Every pass of a job begins with the model as it was built, "
+                    "and the experts run apart from it. Assign it in every pass before it is read, from "
+                    "trimtab.torch.current_step(), and apply an expert's schedule to its rows or gates"
+                )
+        # Without a schedule it is the tokens that decide, and another token chunk may use the weight.
+        if beginning.is_training and self._has_schedule:
+            for name in (name for it, name in self._trained.items() if it not in beginning.trained):
+                raise UnsupportedModel(
+                    f"{name} has a gradient in step 1 and none in step {beginning.step}. PyTorch's optimizers would then "
+                    "skip it, and a job would go on with its momentum and weight decay. To freeze it, give it a group of "
+                    "its own in optimizer(), and set that group's `lr` to 0 from current_step()"
+                )
+
+
+class TrialGuard(Guard):
+    """Sees what passes read and assign, and judges them all in `finish`."""
+
+    def __init__(self, model: Model) -> None:
+        super().__init__(model, "{}")
+        listed = (it.module for it in model.layers if isinstance(it, ListedLayer))
+        left_out = {
+            it for layer in listed for one in list(layer)[_EXPERTS_OBSERVED_MAX:] for it in one.modules()
+        }
+        self._observed = dict.fromkeys(it for it in self._prefixes if it not in left_out)
+        self._reads: set[tuple[str, str]] = set()
+        self._reads_of_experts: set[tuple[str, str]] = set()
+        self._renewed_by_experts: set[str] = set()
+        self._ended: list[tuple[Beginning, list[str], set[str]]] = []
+        self._names_of_classes: dict[type, set[str]] = {}
+
+    def _attributes(self) -> Marks:
+        return self._marks_of(self._observed)
+
+    def _marks_of(self, modules: Iterable[nn.Module]) -> Marks:
+        named = [(it, sorted((vars(it).keys() | self._names_of(type(it))) - _BOOKKEEPING)) for it in modules]
+        return self._marker.marks(self._values_of(named)) | self._marker.globals()
+
+    def _names_of(self, kind: type) -> set[str]:
+        """The class's attributes that hold values, as opposed to methods and properties."""
+        if kind not in self._names_of_classes:
+            members = ((name, it) for base in kind.__mro__ for name, it in vars(base).items())
+            self._names_of_classes[kind] = {
+                name for name, it in members if not name.startswith("__") and not hasattr(it, "__get__")
+            }
+        return self._names_of_classes[kind]
+
+    @contextlib.contextmanager
+    def installed(self) -> Iterator[None]:
+        """Within it, a thread that is `observing` has its use of the modules' attributes noted."""
+        assign = nn.Module.__setattr__
+
+        def noting_reads(module: nn.Module, name: str) -> Any:
+            if name not in _BOOKKEEPING and name[:2] != "__" and (notes := getattr(_here, "notes", None)):
+                reads, assigned = notes
+                if (prefix := self._prefixes.get(module)) is not None and prefix + name not in assigned:
+                    if self._holds_value(module, name):
+                        reads.add((_pattern(prefix), name))
+            return object.__getattribute__(module, name)
+
+        def noting_writes(module: nn.Module, name: str, value: Any) -> None:
+            if (notes := getattr(_here, "notes", None)) and module in self._prefixes:
+                notes[1].add(self._prefixes[module] + name)
+            assign(module, name, value)
+
+        setattr(nn.Module, "__getattribute__", noting_reads)
+        setattr(nn.Module, "__setattr__", noting_writes)
+        try:
+            yield
+        finally:
+            delattr(nn.Module, "__getattribute__")
+            setattr(nn.Module, "__setattr__", assign)
+
+    def _holds_value(self, module: nn.Module, name: str) -> bool:
+        """An attribute that is missing counts too, since a later pass may find it."""
+        own = vars(module)
+        if name in own or name in self._names_of(type(module)):
+            return True
+        is_member = any(name in own[it] for it in ("_parameters", "_buffers", "_modules"))
+        return not is_member and not hasattr(type(module), name)
+
+    @contextlib.contextmanager
+    def _noting(self, reads: set[tuple[str, str]], assigned: set[str]) -> Iterator[None]:
+        _here.notes = reads, assigned
+        try:
+            yield
+        finally:
+            _here.notes = None
+
+    def observing(self, beginning: Beginning) -> contextlib.AbstractContextManager[None]:
+        return self._noting(self._reads, beginning.assigned)
+
+    def observing_experts(self, module: nn.Module) -> contextlib.AbstractContextManager[None]:
+        """For an expert's forward and backward pass."""
+        return self._apart_from_passes([module], self._reads_of_experts)
+
+    def setting_mode(self) -> contextlib.AbstractContextManager[None]:
+        return self._apart_from_passes([it.module for it in self._model.layers], set())
+
+    @contextlib.contextmanager
+    def _apart_from_passes(self, experts: list[nn.Module], reads: set[tuple[str, str]]) -> Iterator[None]:
+        modules = [it for expert in experts for it in expert.modules() if it in self._observed]
+        before = self._marks_of(modules)
+        with self._noting(reads, set()):
+            yield
+        self._renewed_by_experts |= {_pattern(it) for it in touched(before, self._marks_of(modules))}
+
+    def end(self, beginning: Beginning, asked_for_step: bool) -> None:
+        self._has_schedule |= asked_for_step
+        self._judge_tensors(beginning)
+        before, after = beginning.attributes, self._attributes()
+        renewed = touched(before, after) | {it for it in before | after if _owner(it) in beginning.assigned}
+        self._ended.append((beginning, changed(before, after), set(map(_pattern, renewed))))
+        beginning.attributes = beginning.buffers = {}
+
+    def finish(self) -> str:
+        """Returns what a job's `Guard` must know."""
+        by_kind: dict[tuple[bool, object], set[str]] = {}
+        renewed = {True: set[str](), False: set[str]()}
+        for beginning, _, names in self._ended:
+            key = beginning.is_training, beginning.kind
+            by_kind[key] = by_kind.get(key, names) & names
+            # A global variable stays as an earlier pass has left it, so not every pass changes it.
+            renewed[True] |= {it for it in names if it.startswith(GLOBAL)}
+        for (is_training, _), names in by_kind.items():
+            renewed[is_training] |= names
+        of_experts = {prefix + name for prefix, name in self._reads_of_experts} | self._globals_of_experts()
+        read = collections.defaultdict(list)
+        for prefix, name in sorted(self._reads | self._reads_of_experts):
+            read[prefix].append(name)
+        watched = {prefix + name for prefix, names in read.items() for name in names}
+
+        def counts(name: str) -> bool:
+            return name.startswith(GLOBAL) or _owner(name) in watched
+
+        def listed(names: set[str]) -> list[str]:
+            return sorted(
+                filter(
+                    counts, {it for it in names if _owner(it) not in of_experts} | self._renewed_by_experts
+                )
+            )
+
+        observed = {
+            "read": read,
+            "renewed": listed(renewed[True]),
+            "renewed_in_evaluation": listed(renewed[False]),
+            "has_schedule": self._has_schedule,
+        }
+        self._adopt(observed)
+        for beginning, changes, _ in self._ended:
+            self._judge(beginning, [it for it in changes if counts(_pattern(it))])
+        return json.dumps(observed, separators=(",", ":"))
+
+    def _globals_of_experts(self) -> set[str]:
+        """Those that the methods of the experts' classes name."""
+        holders = (it.module for it in self._model.layers)
+        classes = {base for holder in holders for it in holder.modules() for base in type(it).__mro__}
+        methods = (
+            it
+            for kind in classes
+            for name, it in vars(kind).items()
+            if inspect.isfunction(it) and name != "__init__"
+        )
+        return {
+            self._marker.global_name(it.__module__, name) for it in methods for name in it.__code__.co_names
+        }
+
+
+_BOOKKEEPING = OF_EVERY_MODULE - {"training"}
+
+
+def _owner(name: str) -> str:
+    """The attribute or the variable in which a value lies."""
+    return name.partition("[")[0]
+
+
+class _SignalAction(ctypes.Structure):
+    """Linux's `struct sigaction`."""
+
+    _fields_ = [
+        ("handler", ctypes.c_void_p),
+        ("mask", ctypes.c_byte * 128),
+        ("flags", ctypes.c_int),
+        ("restorer", ctypes.c_void_p),
+    ]
+
+
+_handlers: list[object] = []
+
+
+def name_writes(
+    weights: Callable[[], Iterable[tuple[str, Tensor]]], report: Callable[[Exception], None]
+) -> None:
+    """The host's weights are read-only, so a write to one is a segmentation fault. `report` is then told its name."""
+    libc, before = ctypes.CDLL(None), _SignalAction()
+
+    def on_fault(number: int, information: Any, _: object) -> None:
+        # Any other fault, and a second one in here, ends the process as it would have.
+        libc.sigaction(number, ctypes.byref(before), None)
+        address = information[2] or 0
+        for name, tensor in weights():
+            if 0 <= address - tensor.data_ptr() < tensor.nbytes:
+                report(changed_weight(name))
+        signal.pthread_kill(threading.get_ident(), number)
+
+    handler = ctypes.CFUNCTYPE(None, ctypes.c_int, ctypes.POINTER(ctypes.c_void_p), ctypes.c_void_p)(on_fault)
+    _handlers.append(handler)
+    action = _SignalAction(handler=ctypes.cast(handler, ctypes.c_void_p), flags=_SA_SIGINFO)
+    libc.sigaction(signal.SIGSEGV, ctypes.byref(action), ctypes.byref(before))

@@ -1,0 +1,133 @@
+"""Shows whether the values that a model's code keeps have changed, at any depth.
+
+Each number, string or tensor gets a name, such as `blocks.0.statistics['mean']`, and a *mark* that is equal for equal
+values. Only containers and objects of the user's or transformers' classes are looked into.
+"""
+
+from __future__ import annotations
+
+import collections
+import itertools
+import numbers
+import zlib
+from collections.abc import Iterable
+from typing import Any
+
+import numpy
+import torch
+from torch import Tensor, nn
+
+from .._model import Model
+
+GLOBAL = "the global variable "
+OF_EVERY_MODULE = set(vars(nn.Module()))
+
+_DEPTH_MAX = 5
+# Of a larger container only the length counts, and of a larger tensor a sample and its count of writes.
+_ITEMS_MAX = 1024
+_VALUES_MAX = 1 << 18
+_MUTABLE = (dict, collections.OrderedDict, collections.defaultdict, list, set, collections.deque)
+
+# For each name, the value and its mark.
+Marks = dict[str, tuple[object, object]]
+
+
+def changed(before: Marks, after: Marks) -> list[str]:
+    """A new global variable is no change, and nor is an item that is added to one, as to a log."""
+    names = (it for it in before | after if it in before or not it.startswith(GLOBAL))
+    return [it for it in names if it not in before or it not in after or before[it][1] != after[it][1]]
+
+
+def touched(before: Marks, after: Marks) -> set[str]:
+    """Those that have changed, or hold another object of the same value."""
+    return {
+        *changed(before, after),
+        *(it for it in after if it not in before or before[it][0] is not after[it][0]),
+    }
+
+
+class Marker:
+    def __init__(self, model: Model) -> None:
+        self._files = model.files
+
+    def marks(self, named: Iterable[tuple[str, object]]) -> Marks:
+        found: Marks = {}
+        for name, value in named:
+            self._add(found, name, value, _DEPTH_MAX)
+        return found
+
+    def globals(self) -> Marks:
+        """Those of `model.py` and of the files beside it."""
+        return self.marks(
+            (self.global_name(file, name), value)
+            for file, module in self._files.items()
+            for name, value in vars(module).items()
+            if not name.startswith("__")
+        )
+
+    @staticmethod
+    def global_name(file: str, name: str) -> str:
+        return GLOBAL + (name if file == "model" else f"{file}.{name}")
+
+    def containers(self, modules: Iterable[nn.Module]) -> list[Any]:
+        """The dictionaries, lists and sets within the modules' attributes, and those of the objects there."""
+        found: dict[int, Any] = {}
+
+        def add(value: Any, depth: int) -> None:
+            if depth and (items := self._items(value)) is not None:
+                table = value if isinstance(value, _MUTABLE + (tuple,)) else vars(value)
+                if type(table) in _MUTABLE:
+                    found[id(table)] = table
+                for _, it in items:
+                    add(it, depth - 1)
+
+        for module in modules:
+            for name, value in vars(module).items():
+                if name not in OF_EVERY_MODULE:
+                    add(value, _DEPTH_MAX)
+        return list(found.values())
+
+    def _add(self, found: Marks, name: str, value: object, depth: int) -> None:
+        if depth and (items := self._items(value)) is not None:
+            for key, it in items:
+                self._add(found, f"{name}[{key!r:.60}]", it, depth - 1)
+        else:
+            found[name] = value, _mark(value)
+
+    def _items(self, value: Any) -> Iterable[tuple[object, object]] | None:
+        if isinstance(value, int | float | str | None | Tensor | nn.Module):
+            return None
+        if isinstance(value, _MUTABLE + (tuple,)):
+            if len(value) > _ITEMS_MAX:
+                return None
+            if isinstance(value, dict):
+                return (
+                    (key if isinstance(key, str | int | tuple) else at, it)
+                    for at, (key, it) in enumerate(value.items())
+                )
+            return enumerate(
+                sorted(value, key=lambda it: repr(_mark(it))) if isinstance(value, set) else value
+            )
+        origin = type(value).__module__
+        is_open = (
+            origin in self._files or origin in ("types", "argparse") or origin.startswith("transformers.")
+        )
+        return value.__dict__.items() if is_open and type(getattr(value, "__dict__", None)) is dict else None
+
+
+def _mark(value: Any) -> object:
+    if isinstance(value, numbers.Number | str | bytes | None | itertools.count | torch.dtype | numpy.bool_):
+        return repr(value)
+    if type(value) is Tensor and value.layout == torch.strided and value.is_cpu and not value.is_quantized:
+        stride = value.numel() // _VALUES_MAX | 1
+        sample = torch.empty(-(-value.numel() // stride), dtype=value.dtype).copy_(
+            value.detach().reshape(-1)[::stride]
+        )
+        checksum = zlib.crc32(sample.view(torch.uint8).numpy().data) if len(sample) else 0
+        return value.shape, checksum, stride > 1 and not value.is_inference() and value._version
+    if isinstance(value, numpy.ndarray):
+        return value.shape, zlib.crc32(value.flat[:: value.size // _VALUES_MAX | 1].tobytes())
+    if isinstance(value, _MUTABLE):
+        return len(value)
+    # Functions and classes have names. Of anything else, only the kind counts.
+    return type(value).__name__, getattr(value, "__qualname__", None) if callable(value) else None
