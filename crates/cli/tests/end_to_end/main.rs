@@ -1,5 +1,6 @@
 //! The real program, with real processes, sockets and disks.
 
+mod archive;
 mod bad_input;
 mod budgets;
 mod cluster;
@@ -10,6 +11,7 @@ mod gradient_log;
 mod history;
 mod integrity;
 mod isolation;
+mod job_ids;
 mod job_process;
 mod launchers;
 mod logs;
