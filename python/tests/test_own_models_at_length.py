@@ -1,5 +1,6 @@
 """Users' own models in which something happens that three short steps in float32 do not show."""
 
+import json
 import textwrap
 
 import pytest
@@ -324,3 +325,59 @@ def test_an_argument_may_be_infinite_and_cannot_be_none(pool, keys_of):
 
 def test_a_table_has_the_columns_of_all_its_rows():
     assert list(table([{"id": 1}, {"id": 2, "parent": 1}], index="id").columns) == ["parent"]
+
+
+@pytest.fixture(scope="module")
+def chat(root):
+    """The keys for conversations with long prompts, and the size of their vocabulary."""
+    words = (root / "text" / "license.txt").read_text().split()
+
+    def conversation(at):
+        asked, answered = " ".join(words[at : at + 1 + at % 37]), " ".join(words[at + 40 : at + 41 + at % 7])
+        return {"messages": [{"role": "user", "content": asked}, {"role": "assistant", "content": answered}]}
+
+    (root / "chat.jsonl").write_text("\n".join(json.dumps(conversation(at)) for at in range(1200)))
+    (root / "chat.jinja").write_text(
+        "{% for it in messages %}{% if it.role == 'assistant' %}{% generation %}{{ it.content }}{{ eos_token }}"
+        "{% endgeneration %}{% else %}{{ it.content }}{% endif %}{% endfor %}"
+    )
+    made = trimtab.prepare(
+        root / "chat", {"chat": root / "chat.jsonl"}, vocab=300, chat_template=root / "chat.jinja"
+    )
+    return {"data.path": root / "chat", "steps": 1, "tokens_per_step": 512, "torch.chunk_tokens": 32}, made[
+        "vocab"
+    ]
+
+
+def test_a_term_of_the_loss_is_a_mean_over_all_tokens_where_few_are_targets(pool, keys_of, chat, tmp_path):
+    keys = chat[0] | {"model.code": keys_of("""
+        def term(model, inputs):
+            return 0.1 * model.blocks[0].router(model.embedding(inputs)).logsumexp(-1).square()
+
+        def loss(model, inputs, targets):
+            add_loss("z", term(model, inputs))
+            return token_losses(model(inputs), targets)
+
+        def optimizer(named):
+            return torch.optim.SGD([it for _, it in named], lr=1.0)
+        """)["model.code"]}  # fmt: skip
+    pool.submit(keys := KEYS | keys).wait().export(tmp_path / "export")
+    found = load_file(tmp_path / "export" / "model.safetensors")["blocks.0.router.weight"]
+    code, batches = import_code(keys["model.code"]), trimtab.Batches(keys)
+    inputs, targets = torch.from_numpy(batches.train(1).tokens[:, :-1]), torch.from_numpy(batches.targets(1))
+    net = code.model(chat[1])
+    (
+        code.loss(net, inputs, targets).sum() / (targets != -100).sum() + code.term(net, inputs).mean()
+    ).backward()
+    router = net.blocks[0].router.weight
+    assert (router - router.grad - found).norm() < 1e-3 * router.grad.norm()
+
+
+def test_a_loss_where_there_is_no_target_fails_the_job(pool, keys_of, chat):
+    keys = keys_of("""
+        def loss(model, inputs, targets):
+            logits = model(inputs)
+            return token_losses(logits, targets) + 0.01 * logits.logsumexp(-1).square()
+        """)
+    with pytest.raises(trimtab.JobFailed, match="not zero where the target is -100"):
+        pool.submit(keys | chat[0]).wait()

@@ -51,7 +51,13 @@ fn main() {
     let (engine, mut timer) = (NativeEngine::new(job), Timer::default());
     let held = Held::load(&engine, &mut timer);
     timer.print(&format!("ONCE A STEP, spread over {STEP_TOKENS} tokens"), STEP_TOKENS);
-    let options = |unit| PassOptions { unit, step: 1, training: true, recompute: given("recompute") };
+    let options = |unit| PassOptions {
+        unit,
+        step: 1,
+        training: true,
+        recompute: given("recompute"),
+        target_share: 1.0,
+    };
     // The first token chunk also makes the scratch and the sums.
     token_chunk(&engine, &held, vocab, options(0), &mut timer);
     let (start, mut timer, mut chunks) = (Instant::now(), Timer::default(), 0);

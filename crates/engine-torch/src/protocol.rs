@@ -50,7 +50,7 @@ pub enum Request {
     /// Returns the selection bias that the model was built with.
     InitialBias { layer: usize },
     /// Takes the inputs and the targets, and runs a new pass to its first [`Stop`].
-    Begin { id: u64, unit: u64, step: u64, tokens: usize, weights: usize, training: bool },
+    Begin { id: u64, unit: u64, step: u64, tokens: usize, weights: usize, training: bool, target_share: f64 },
     /// Takes the answer to a pass's [`Stop`], and runs it to the next.
     Resume { id: u64 },
     /// Frees passes that will not be finished.

@@ -123,6 +123,8 @@ pub struct PassOptions {
     pub training: bool,
     /// Whether to keep only each layer's input, and recompute the rest in the backward pass.
     pub recompute: bool,
+    /// The part of the whole step's tokens that have a loss.
+    pub target_share: f64,
 }
 
 /// What comes back from an MoE layer in the backward pass. A dropped assignment contributes zeros.

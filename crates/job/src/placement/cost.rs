@@ -32,6 +32,8 @@ const NETWORK_S_PER_BYTE: f64 = 7e-9;
 const MESSAGE_BYTES: f64 = 50e3;
 /// A replica's weights and gradient together, on the wire.
 const WIRE_BYTES_PER_PARAMETER: f64 = 1.8;
+/// What the weights of a user's own model add to that, since their low bits change in every step.
+const UNROUNDED_BYTES_PER_PARAMETER: f64 = 2.5;
 /// Unpacking a replica's weights, arranging them, and packing their gradient.
 const REPLICA_S_PER_PARAMETER: f64 = 4e-9;
 /// What a token costs in each layer beside matrix products: routing, dispatch and normalisation.
@@ -42,7 +44,8 @@ const UPDATE_S_PER_PARAMETER: f64 = 20e-9;
 const RECOMPUTE_COST: f64 = 1.3;
 
 pub(super) fn wire_bytes_per_parameter(spec: &JobSpec) -> f64 {
-    WIRE_BYTES_PER_PARAMETER + finer_gradient_bytes(spec)
+    let unrounded = if spec.model.code.is_some() { UNROUNDED_BYTES_PER_PARAMETER } else { 0.0 };
+    WIRE_BYTES_PER_PARAMETER + finer_gradient_bytes(spec) + unrounded
 }
 
 struct Candidate {

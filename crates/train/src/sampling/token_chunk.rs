@@ -24,6 +24,7 @@ struct Beginning {
     unit: u64,
     step: u64,
     recompute: bool,
+    target_share: f64,
 }
 
 /// A call of the [`Pass`] method of the same name.
@@ -84,13 +85,14 @@ impl CheckedPass {
         let recording = sampling.picks_next(UnitKind::TokenChunk).then(|| {
             let (sampling, (unsent, sent_bytes, checksum)) = (sampling.clone(), Default::default());
             let mut recording = Recording { sampling, first_token, unsent, sent_bytes, checksum };
-            let PassOptions { unit, step, recompute, .. } = options;
+            let PassOptions { unit, step, recompute, target_share, .. } = options;
             recording.append(&Beginning {
                 inputs_t: inputs_t.clone(),
                 targets_t: targets_t.clone(),
                 unit,
                 step,
                 recompute,
+                target_share,
             });
             recording
         });
@@ -265,7 +267,7 @@ impl Replay {
     fn play_first<'a>(&mut self, piece: &'a [u8]) -> Result<Option<&'a [u8]>, EngineError> {
         let Self { engine, stages, layer_at_hand, .. } = self;
         let Some(pass) = &mut self.pass else {
-            let Ok((Beginning { inputs_t, targets_t, unit, step, recompute }, rest)) =
+            let Ok((Beginning { inputs_t, targets_t, unit, step, recompute, target_share }, rest)) =
                 postcard::take_from_bytes(piece)
             else {
                 return Ok(None);
@@ -274,7 +276,7 @@ impl Replay {
                 pass: engine.begin_pass(
                     inputs_t,
                     targets_t,
-                    PassOptions { unit, step, training: true, recompute },
+                    PassOptions { unit, step, training: true, recompute, target_share },
                 ),
                 tamper: Some(self.tamper),
                 recording: None,

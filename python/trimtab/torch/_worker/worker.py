@@ -133,6 +133,7 @@ class Worker:
         is_training: bool,
         around: Any = None,
         loss_scale: float = 1.0,
+        target_share: float = 1.0,
     ) -> Suspended:
         """`around` is a context manager for the pass's thread."""
         stands_for_compiled = is_training and self.job["compile"] and self.job["is_trial"]
@@ -157,8 +158,8 @@ class Worker:
                             "loss() is not zero where the target is -100, as it is for a prompt. A job divides the sum "
                             "by the other targets, so multiply it by `targets != -100`, or pass that term to add_loss"
                         )
-                    # The host divides by the step's targets.
-                    terms = sum(report.terms.values()) * (targets_BS != IGNORED_TARGET).sum()
+                    # The host divides by the step's targets, and a term is a mean over all its tokens.
+                    terms = sum(report.terms.values()) * (targets_BS.numel() * target_share)
                     (loss_scale * (losses_BS.sum() + terms)).backward()  # type: ignore[no-untyped-call]
 
         return Suspended(
@@ -233,12 +234,16 @@ class Worker:
     def _initial_bias(self, layer: int) -> None:
         self._buffer.write(self.model.initial_biases_E[layer])
 
-    def _begin(self, id: int, unit: int, step: int, tokens: int, weights: int, training: bool) -> Any:
+    def _begin(
+        self, id: int, unit: int, step: int, tokens: int, weights: int, training: bool, target_share: float
+    ) -> Any:
         seq_len = min(tokens, self.job["seq_len"])
         shape = (tokens // seq_len, seq_len)
         inputs_BS, targets_BS = (it.view(torch.int32).long() for it in self._buffer.arrays(shape, shape))
         targets_BS[targets_BS < 0] = IGNORED_TARGET
-        self._passes[id] = self.start_pass(unit, max(step, 1), inputs_BS, targets_BS, training)
+        self._passes[id] = self.start_pass(
+            unit, max(step, 1), inputs_BS, targets_BS, training, target_share=target_share
+        )
         self._passes[id].weights, self._passes[id].is_silent = weights, step == _SELF_TEST_STEP
         return self._resume(id)
 
