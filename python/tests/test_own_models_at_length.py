@@ -170,6 +170,7 @@ IN_STEP_5 = {
         "blocks.0.router.weight changes in the forward pass",
     ),
     "choices": ("chosen = (chosen + 1) % 4", "layer 0 did not get the choices"),
+    "second_call": ("self.experts.choose(scores)", "layer 0 was called twice"),
     "no_gradient": ("scores = scores.detach()", "router.weight has a gradient in step 1 and none in step 5"),
 }
 
@@ -196,6 +197,16 @@ def test_what_the_trial_cannot_see_fails_the_job_by_name_before_its_step_is_save
     with pytest.raises(trimtab.JobFailed, match=words) as failure:
         pool.submit(keys).wait()
     assert failure.value.status.saved_step <= 4
+
+
+def test_a_layer_that_is_skipped_late_is_named(pool, keys_of):
+    keys = keys_of("""
+        class MyNet(Net):
+            def forward(self, tokens):
+                return self.head(self.blocks[: 1 if current_step() == 5 else 2](self.embedding(tokens)))
+        """)
+    with pytest.raises(trimtab.JobFailed, match="layer 1 was skipped"):
+        pool.submit(keys).wait()
 
 
 def test_a_schedule_and_a_periodic_metric_in_attributes_pass_the_guard(pool, keys_of):
@@ -233,7 +244,7 @@ def test_each_pass_has_the_dictionaries_of_its_modules_for_itself(pool, keys_of)
 
 def test_muon_takes_the_routers_and_a_layers_matrix_of_the_vocabularys_size(pool, keys_of):
     keys = keys_of("""
-        MyBlock = lambda: nn.Sequential(nn.Linear(32, 256), nn.GELU(), nn.Linear(256, 32), Block())
+        MyBlock = lambda: nn.Sequential(nn.Linear(32, 256, False), nn.GELU(), nn.Linear(256, 32, False), Block())
 
         def as_documented(named):
             matrices = {it for name, it in named if name.startswith("blocks.") and it.ndim == 2}
@@ -284,7 +295,7 @@ def test_a_model_cannot_change_its_number_of_threads(pool, keys_of):
     pool.submit(keys, set={"steps": 1, "tokens_per_step": 8192}).wait()
 
 
-def test_a_buffer_that_no_job_saves_is_built_again_or_refused(pool, keys_of, tmp_path):
+def test_a_buffer_that_no_job_saves_is_built_again_or_refused(pool, keys_of, root):
     keys = keys_of("""
         import numpy
 
@@ -296,7 +307,7 @@ def test_a_buffer_that_no_job_saves_is_built_again_or_refused(pool, keys_of, tmp
             def forward(self, tokens):
                 return super().forward(self.table[tokens])
         """) | {"steps": 1}
-    job, export = pool.submit(keys).wait(), tmp_path / "export"
+    job, export = pool.submit(keys).wait(), root / "with_a_table"
     job.export(export)
     tokens = torch.from_numpy(trimtab.Batches(keys).heldout().tokens)
     logits = trimtab.torch.from_pretrained(export)(tokens[:, :-1])

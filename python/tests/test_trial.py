@@ -136,6 +136,26 @@ REFUSED = {
             made.register_step_pre_hook(lambda *_: made.param_groups[0].update(lr=0.1 / (1 + (next(steps) > 6))))
             return made
         """),
+    "optimizer_that_changes_the_model_late": ("optimizer changes the model's scale", """
+        class MyNet(Net):
+            scale = 1.0
+
+            def forward(self, tokens):
+                return super().forward(tokens) * self.scale
+
+        def optimizer(named):
+            made = torch.optim.SGD([it for _, it in named])
+            made.register_step_post_hook(lambda *_: current_step() == 6 and setattr(MyNet, "scale", 0.5))
+            return made
+        """),
+    "global_count_that_matters_late": (r"global variable SEEN\['passes'\] counts passes", """
+        SEEN = {"passes": 0}
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                SEEN["passes"] += 1
+                return super().forward(tokens) / (1 + (SEEN["passes"] > 1000))
+        """),
     "metric_through_a_global": ("metric square depends on the other passes", """
         KEPT = {}
 
@@ -228,6 +248,15 @@ ACCEPTED = {
                 with torch.autocast("cpu", torch.bfloat16):
                     x = checkpoint(self.blocks, self.more(self.embedding(tokens)).float(), use_reentrant=False)
                     return self.head(x + self.offset).float()
+        """,),
+    "global_count_that_is_only_printed": ("""
+        PASSES = 0
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                global PASSES
+                print(PASSES := PASSES + 1)
+                return super().forward(tokens)
         """,),
     "compiled_schedule": ("""
         class MyNet(Net):

@@ -31,7 +31,7 @@ from .._reporting import Report, reporting_to
 from .._seeds import seed, seeded
 from . import experts
 from .guard import TRIAL_STEPS, TrialGuard
-from .marks import GLOBAL
+from .marks import GLOBAL, Marker
 from .optimizers import Chunk
 from .own_optimizer import OwnOptimizer, Rate
 from .reference import UNIT, Halves, Outcome, Reference, WithoutRandomness
@@ -75,7 +75,9 @@ class _TermsDiffer(_Differs):
 def check(worker: Worker, costs: dict[str, int]) -> list[str]:
     """Returns what the job's owner should know, such as what was too large to check. The worker is of no further use."""
     model, job, seq_len = worker.model, worker.job, costs["trial_seq_len"]
-    worker.chunks.rehearse(_STEPS_REHEARSED, job["steps"])
+    assert isinstance(worker.guard, TrialGuard)
+    with worker.guard.watching_optimizer():
+        worker.chunks.rehearse(_STEPS_REHEARSED, job["steps"])
     dense = sum(it.numel() for it in model.dense.values())
     one_expert = sum(it.value.numel() for it in model.layers[0].weights(0))
     spare_bytes = job["memory_bytes"] - _BYTES_OF_PYTORCH - 4 * (3 * dense + len(model.layers) * one_expert)
@@ -530,7 +532,27 @@ class _Comparison:
                 f"{name} changes from one forward pass to the next, but every pass of a job begins with the model as "
                 f"it was built, and each host runs other passes. {_SCHEDULE}"
             )
+        if changing and self._depends_on_global_counts(batch[0][:1], batch[1][:1]):
+            raise UnsupportedModel(
+                f"{changing[0]} counts passes, and the loss depends on that later. Each of a job's processes would count "
+                f"for itself. {_SCHEDULE}"
+            )
         return changing
+
+    def _depends_on_global_counts(self, inputs_BS: Tensor, targets_BS: Tensor) -> bool:
+        """Whether the loss changes if they are advanced by many passes. A count that is only printed does no harm."""
+
+        def losses() -> Tensor:
+            return self.reference.run(self.step, inputs_BS, targets_BS, True, 1).losses_BS
+
+        before, wanted = Marker(self.plain).global_counts(), losses()
+        after = Marker(self.plain).global_counts()
+        for passes in (self.worker.job["steps"], 1 << 20):
+            for place, (table, count) in before.items():
+                table[place[1]] = count + passes * (after.get(place, (table, count))[1] - count)
+            if not torch.equal(losses(), wanted):
+                return True
+        return False
 
     def _compare(self, name: str, kind: str, found: Tensor, wanted: Tensor, floor: float = 0.0) -> None:
         error, size = (found - wanted).norm().item(), wanted.norm().item()

@@ -266,6 +266,18 @@ class TrialGuard(Guard):
     def observing(self, beginning: Beginning) -> contextlib.AbstractContextManager[None]:
         return self._noting(self._reads, beginning.assigned)
 
+    @contextlib.contextmanager
+    def watching_optimizer(self) -> Iterator[None]:
+        """An update runs in any worker, and passes never see what it does to the model."""
+        before = self._attributes() | self._buffers()
+        yield
+        for name in changed(before, self._attributes() | self._buffers()):
+            if not name.startswith(GLOBAL):
+                raise UnsupportedModel(
+                    f"the optimizer changes the model's {name}, and a job carries only weights from an update to the next "
+                    "pass. Compute that value in the forward pass, from trimtab.torch.current_step()"
+                )
+
     def observing_experts(self, module: nn.Module) -> contextlib.AbstractContextManager[None]:
         """For an expert's forward and backward pass."""
         return self._apart_from_passes([module], self._reads_of_experts)

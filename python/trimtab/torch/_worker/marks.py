@@ -71,6 +71,25 @@ class Marker:
 
     def containers(self, modules: Iterable[nn.Module]) -> list[Any]:
         """The dictionaries, lists and sets within the modules' attributes, and those of the objects there."""
+        return self._containers(
+            it for module in modules for name, it in vars(module).items() if name not in OF_EVERY_MODULE
+        )
+
+    def global_counts(self) -> dict[tuple[int, object], tuple[Any, int]]:
+        """Each whole number among the global variables, with the dictionary or the list that holds it."""
+        tables = [vars(it) for it in self._files.values()]
+        tables += self._containers(
+            [it for table in tables for name, it in table.items() if not name.startswith("__")]
+        )
+        return {
+            (id(table), key): (table, value)
+            for table in tables
+            if isinstance(table, dict | list)
+            for key, value in (table.items() if isinstance(table, dict) else enumerate(table))
+            if type(value) is int
+        }
+
+    def _containers(self, values: Iterable[object]) -> list[Any]:
         found: dict[int, Any] = {}
 
         def add(value: Any, depth: int) -> None:
@@ -81,10 +100,8 @@ class Marker:
                 for _, it in items:
                     add(it, depth - 1)
 
-        for module in modules:
-            for name, value in vars(module).items():
-                if name not in OF_EVERY_MODULE:
-                    add(value, _DEPTH_MAX)
+        for value in values:
+            add(value, _DEPTH_MAX)
         return list(found.values())
 
     def _add(self, found: Marks, name: str, value: object, depth: int) -> None:

@@ -49,7 +49,7 @@ class Pass:
     def __init__(self, unit: int, work: Callable[[Pass], None]) -> None:
         self.stop = Stop("new", None, ())
         self.losses = torch.zeros(0)
-        self._unit = unit
+        self._unit, self._layers = unit, 0
         self._answers: dict[tuple[str, int], tuple[Tensor, ...]] = {}
         self._inbox: queue.SimpleQueue[tuple[Tensor, ...] | None] = queue.SimpleQueue()
         self._outbox: queue.SimpleQueue[Stop | BaseException] = queue.SimpleQueue()
@@ -68,6 +68,14 @@ class Pass:
     def abandon(self) -> None:
         self._inbox.put(None)
         self._thread.join()
+
+    def expect_layers(self, count: int) -> None:
+        """Fails unless the forward pass has been through exactly so many MoE layers."""
+        if count != self._layers:
+            raise UnsupportedModel(
+                f"MoE layer {min(count, self._layers)} was {'skipped' if count > self._layers else 'called twice'}; every "
+                "forward pass must use each one once, in the same order. To drop a layer, multiply its output by zero"
+            )
 
     def _run(self, work: Callable[[Pass], None]) -> None:
         _here.current = self
@@ -91,6 +99,9 @@ class Pass:
         return answer
 
     def _ask(self, kind: str, layer: int, *tensors: Tensor) -> tuple[Tensor, ...]:
+        if kind == "scores" and torch._C._current_graph_task_id() < 0:
+            self.expect_layers(layer)
+            self._layers += 1
         # Activation checkpointing repeats a part of the forward pass, which gets its first answers again.
         if (answer := self._answers.get((kind, layer))) is None:
             self._outbox.put(Stop(kind, layer, tensors))

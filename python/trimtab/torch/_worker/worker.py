@@ -148,6 +148,7 @@ class Worker:
             ):
                 # An evaluation is too rare to repay compiling the model a second time.
                 losses_BS = (self._loss if is_training else self._eager_loss)(inputs_BS, targets_BS)
+                this.expect_layers(len(self.model.layers))
                 this.losses = losses_BS.detach().double().sum(1)
                 report.is_open = False
                 if is_training:
