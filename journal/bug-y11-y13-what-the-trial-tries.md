@@ -14,4 +14,5 @@ as one object that is kept. Every real pass compares its choices. The trial stil
 **Tests.** The cases `gradient_injected_beside_autocast`, `mixing_beyond_a_short_sequence`, `compiled_step_as_a_key` and `optimizer_…` of
 `python/tests/test_trial.py`, and `choices` of `test_what_the_trial_cannot_see_fails_the_job_by_name_before_its_step_is_saved`.
 
-**Cost.** TRIALCOST
+**Cost.** With the guard's observations, the trial of an OLMoE of 8 layers, width 128 and 256 positions took 4.5 s of processor time, and
+3.0 s before.

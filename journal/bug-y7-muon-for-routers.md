@@ -8,4 +8,5 @@
 
 **Tests.** `test_muon_takes_the_routers_and_a_layers_matrix_of_the_vocabularys_size` in `python/tests/test_own_models_at_length.py`.
 
-**Cost.** The optimizer's state has another layout. Forks of earlier jobs, whose probe has no `observed`, keep the old one.
+**Cost.** The optimizer's state has another layout. Forks of earlier jobs, whose probe has no `observed`, keep the old one, which
+`test_a_job_from_before_the_guard_keeps_the_layout_that_4fcd48e_found` shows.

@@ -165,7 +165,9 @@ def test_experts_run_under_the_autocast_of_their_layer(tmp_path):
 
 
 def test_a_write_to_experts_without_memory_that_is_not_recorded_is_refused(tmp_path, monkeypatch):
-    init = "torch.aminmax(torch.ones(2, 8, 8), dim=0, out=(self.moe[0].weight.data, self.moe[1].weight.data))"
+    init = (
+        "torch.aminmax(torch.arange(128.0).view(2, 8, 8), dim=0, out=[it.weight.data for it in self.moe][:2])"
+    )
     monkeypatch.setattr(_deferred, "EAGER_VALUES_MAX", 0)
     with pytest.raises(UnsupportedModel, match="aminmax.* cannot write to the experts"):
         Model(written(tmp_path, TEMPLATE.format(init=init, forward=PLAIN)), VOCAB, {}, 1)

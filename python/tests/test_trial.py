@@ -302,3 +302,22 @@ def test_what_a_job_would_train_wrongly_is_refused_with_its_cause(name, trial):
 @pytest.mark.parametrize("name", ACCEPTED)
 def test_what_only_looks_like_that_is_accepted(name, trial):
     trial(*ACCEPTED[name])
+
+
+SETS_ITS_RATE = """
+def optimizer(named):
+    made = torch.optim.SGD([it for _, it in named], momentum=0.9)
+    made.register_step_pre_hook(lambda it, *_: it.param_groups[0].update(lr=0.1 / current_step()))
+    return made
+"""
+
+
+@pytest.mark.parametrize(
+    "code, layout",
+    [("", ([[16704, 33414]], 2048)), (SETS_ITS_RATE, ([[16704, 16704]], 2048))],
+    ids=["muon", "own"],
+)
+def test_a_job_from_before_the_guard_keeps_the_layout_that_4fcd48e_found(code, layout, trial):
+    job = dict(is_trial=False, optimizer=JOB["optimizer"] | dict(kind="muon", muon_momentum=0.95))
+    old, new = trial(code, job), trial(code, job | dict(observed="{}"))
+    assert (old["chunks"], old["expert_optimizer_values"]) == layout and new["chunks"] != old["chunks"]

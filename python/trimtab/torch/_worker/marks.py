@@ -1,7 +1,7 @@
 """Shows whether the values that a model's code keeps have changed, at any depth.
 
 Each number, string or tensor gets a name, such as `blocks.0.statistics['mean']`, and a *mark* that is equal for equal
-values. Only containers and objects of the user's or transformers' classes are looked into.
+values. Only containers, objects of the user's classes and transformers' configurations are looked into.
 """
 
 from __future__ import annotations
@@ -27,6 +27,8 @@ _DEPTH_MAX = 5
 _ITEMS_MAX = 1024
 _VALUES_MAX = 1 << 18
 _MUTABLE = (dict, collections.OrderedDict, collections.defaultdict, list, set, collections.deque)
+_WHOLE = (int, float, str, type(None), Tensor, nn.Module)
+_PRINTED = (int, float, str, type(None), bytes, itertools.count, torch.dtype, numpy.bool_, numbers.Number)
 
 # For each name, the value and its mark.
 Marks = dict[str, tuple[object, object]]
@@ -112,7 +114,7 @@ class Marker:
             found[name] = value, _mark(value)
 
     def _items(self, value: Any) -> Iterable[tuple[object, object]] | None:
-        if isinstance(value, int | float | str | None | Tensor | nn.Module):
+        if isinstance(value, _WHOLE):
             return None
         if isinstance(value, _MUTABLE + (tuple,)):
             if len(value) > _ITEMS_MAX:
@@ -126,14 +128,13 @@ class Marker:
                 sorted(value, key=lambda it: repr(_mark(it))) if isinstance(value, set) else value
             )
         origin = type(value).__module__
-        is_open = (
-            origin in self._files or origin in ("types", "argparse") or origin.startswith("transformers.")
-        )
+        is_config = origin.startswith("transformers.") and type(value).__name__.endswith("Config")
+        is_open = origin in self._files or origin in ("types", "argparse") or is_config
         return value.__dict__.items() if is_open and type(getattr(value, "__dict__", None)) is dict else None
 
 
 def _mark(value: Any) -> object:
-    if isinstance(value, numbers.Number | str | bytes | None | itertools.count | torch.dtype | numpy.bool_):
+    if isinstance(value, _PRINTED):
         return repr(value)
     if type(value) is Tensor and value.layout == torch.strided and value.is_cpu and not value.is_quantized:
         stride = value.numel() // _VALUES_MAX | 1
