@@ -19,9 +19,9 @@ use object_store::path::Path as Key;
 
 use super::bucket::Bucket;
 use super::cache::CacheEntry;
-use crate::DataError;
-use crate::manifest::{MANIFEST_BYTES_MAX, MANIFEST_FILE, Manifest, SourceEntry};
+use crate::manifest::{MANIFEST_BYTES_MAX, MANIFEST_FILE, Manifest, SourceEntry, check_tokenizer_size};
 use crate::token_file::{PAGE_BYTES, SUM_BYTES, first_bad_page, sums_name, tokens_name};
+use crate::{DataError, Opener};
 
 /// After this a host gives up its part in the job, which then says why it waits and tries again later.
 const READ_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -69,11 +69,15 @@ impl S3Dataset {
 
     /// Like `open`, but does not ask the server if this machine has seen a data set with `digest`.
     pub fn open_expecting(url: &Path, digest: blake3::Hash) -> Result<Self, DataError> {
-        let cached = Manifest::read(&super::cache::root().join(digest.to_string())).ok();
-        match cached.filter(|manifest| manifest.digest() == digest) {
-            Some(manifest) => Self::with_manifest(url, manifest),
-            None => Self::open(url, READ_RETRY_TIMEOUT),
-        }
+        Self::open_cached(url, digest).unwrap_or_else(|| Self::open(url, READ_RETRY_TIMEOUT))
+    }
+
+    /// `None` if this machine has cached no data set with `digest`.
+    pub fn open_cached(url: &Path, digest: blake3::Hash) -> Option<Result<Self, DataError>> {
+        let cached = Manifest::read(&super::cache::root().join(digest.to_string()), &Opener::default()).ok();
+        cached
+            .filter(|manifest| manifest.digest() == digest)
+            .map(|manifest| Self::with_manifest(url, manifest))
     }
 
     fn with_manifest(url: &Path, manifest: Manifest) -> Result<Self, DataError> {
@@ -102,8 +106,10 @@ impl S3Dataset {
 
     pub fn fetch_small_file(&self, name: &str) -> Result<Vec<u8>, DataError> {
         let key = self.prefix.clone().join(name);
-        let get = self.bucket.request(&key, async |store, key| store.get(&key).await?.bytes().await);
-        let bytes = self.bucket.wait(&key, get)?;
+        let get = self.bucket.request(&key, async |store, key| store.get(&key).await);
+        let object = self.bucket.wait(&key, get)?;
+        check_tokenizer_size(&self.bucket.url(&key), object.meta.size)?;
+        let bytes = self.bucket.wait(&key, object.bytes())?;
         self.cache_small_file(name, &bytes);
         Ok(bytes.into())
     }

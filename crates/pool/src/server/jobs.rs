@@ -1,8 +1,10 @@
 //! The routes that queue and control jobs.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{DesiredState, JobView, Leader};
 use trimtab_job::placement::MachineSpeeds;
@@ -13,6 +15,7 @@ use super::archive::is_archived;
 use super::budget::Work;
 use super::error::{ApiError, Body, Path, Query, Reply};
 use super::lookup::{OwnJob, check_unambiguous, find};
+use super::users::authenticate;
 use crate::api::{
     DeleteQuery, Estimate, JobState, JobStatus, Parent, QueueEntry, SpeedsQuery, Submission, UnconfirmedJob,
     UnconfirmedState, User, by_id,
@@ -21,6 +24,8 @@ use crate::client::fresh_job_id;
 
 /// Protects the metadata store and the scheduler from a runaway script.
 const LIVE_JOBS_PER_USER_MAX: usize = 2000;
+/// Less than a client waits for an answer.
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl From<&JobView> for JobStatus {
     fn from(view: &JobView) -> Self {
@@ -84,7 +89,8 @@ pub(super) async fn list(State(server): State<Server>, caller: User) -> Reply<Ve
 pub(super) async fn submit(
     State(server): State<Server>,
     caller: User,
-    Body(submission): Body<Submission>,
+    headers: HeaderMap,
+    Body(submission, _turn): Body<Submission>,
 ) -> Reply<JobStatus> {
     let leader = server.leader()?;
     let id: JobId =
@@ -94,6 +100,8 @@ pub(super) async fn submit(
         async move { admit(&server, &leader, &caller, submission, MachineSpeeds::ORDINARY) }
     };
     let (job, _) = server.budgets.run(&caller, Work::Admission, admission).await?;
+    // The caller can make the checks take long, and may have been revoked since.
+    authenticate(&headers, &server)?;
     check_quota(&leader, &caller, &id)?;
     // The task is detached, so that a request which times out does not stop halfway.
     let queueing = {
@@ -127,7 +135,7 @@ pub(super) async fn estimate(
     State(server): State<Server>,
     caller: User,
     Query(speeds): Query<SpeedsQuery>,
-    Body(submission): Body<Submission>,
+    Body(submission, _turn): Body<Submission>,
 ) -> Reply<Estimate> {
     submission.id.clone().map(JobId::try_from).transpose().map_err(ApiError::invalid)?;
     let leader = server.leader()?;
@@ -202,5 +210,8 @@ pub(super) async fn delete(
     }
     leader.set_desired_state(&id, DesiredState::Delete).await?;
     tracing::info!(by = caller.user, job = %id, "deleted");
+    if query.wait {
+        let _ = tokio::time::timeout(REMOVAL_TIMEOUT, leader.await_removal(&id)).await;
+    }
     Ok(StatusCode::NO_CONTENT)
 }
