@@ -258,6 +258,9 @@ ACCEPTED = {
                 print(PASSES := PASSES + 1)
                 return super().forward(tokens)
         """,),
+    "scripted_and_compiled_parts": ("""
+        MyBlock = lambda: nn.Sequential(torch.jit.script(nn.Linear(32, 32)), torch.compile(nn.Linear(32, 32)), Block())
+        """,),
     "compiled_schedule": ("""
         class MyNet(Net):
             def forward(self, tokens):

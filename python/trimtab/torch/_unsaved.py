@@ -22,7 +22,7 @@ def fingerprints(model: nn.Module, saved: Container[Tensor | None]) -> dict[str,
     for path, module in model.named_modules():
         # An attribute `weight` is computed from parameters, as by `weight_norm`.
         attributes = {name: it for name, it in vars(module).items() if name != "weight"}
-        for name, tensor in (attributes | module._buffers).items():
+        for name, tensor in (*attributes.items(), *module._buffers.items()):
             if type(tensor) is not Tensor or tensor in saved or tensor.requires_grad or not tensor.is_cpu:
                 continue
             key = re.sub(r"\b\d+\b", "*", f"{path}.{name}".lstrip("."))

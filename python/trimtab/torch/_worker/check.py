@@ -86,7 +86,7 @@ def check(worker: Worker, costs: dict[str, int]) -> list[str]:
             "the model was not checked against plain PyTorch, because its dense part does not fit three times into "
             "the memory of the machine that submitted it; run it with smaller model.args to check it"
         ]
-    with torch.compiler.set_stance("force_eager"), reporting_to(Report(1)):
+    with reporting_to(Report(1)):
         comparison = _Comparison(worker, build(job | {"trial_seq_len": seq_len}), seq_len)
         left_out = comparison.fit(min(_VALUES_MAX, spare_bytes // _BYTES_PER_VALUE))
         macs = costs["dense_macs_per_token"] + len(model.layers) * model.top_k * one_expert

@@ -81,7 +81,6 @@ class Guard:
         self._trained = {
             it: name for name, it in model.dense.items() if it.requires_grad and it not in model.unused
         }
-        self._has_observed = observed is not None
         self._adopt(json.loads(observed or "{}"))
 
     def _adopt(self, observed: dict[str, Any]) -> None:
@@ -93,6 +92,7 @@ class Guard:
             True: in_training,
             False: in_training | set(observed.get("renewed_in_evaluation", ())),
         }
+        self._variables = {GLOBAL + it for it in observed.get("variables", ())}
         self._has_schedule: bool = observed.get("has_schedule", False)
 
     @contextlib.contextmanager
@@ -141,9 +141,8 @@ class Guard:
         return self._marker.marks(named)
 
     def _attributes(self) -> Marks:
-        if not self._has_observed:
-            return {}
-        return self._marker.marks(self._values_of(self._read)) | self._marker.globals()
+        variables = (it for it in self._marker.variables().items() if it[0] in self._variables)
+        return self._marker.marks((*self._values_of(self._read), *variables))
 
     def _values_of(self, modules: Iterable[tuple[nn.Module, Iterable[str]]]) -> Iterator[tuple[str, object]]:
         for module, names in modules:
@@ -330,6 +329,7 @@ class TrialGuard(Guard):
 
         observed = {
             "read": read,
+            "variables": [it.removeprefix(GLOBAL) for it in self._marker.variables()],
             "renewed": listed(renewed[True]),
             "renewed_in_evaluation": listed(renewed[False]),
             "has_schedule": self._has_schedule,

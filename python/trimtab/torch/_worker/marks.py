@@ -11,6 +11,7 @@ import itertools
 import numbers
 import zlib
 from collections.abc import Iterable
+from types import FunctionType, ModuleType
 from typing import Any
 
 import numpy
@@ -59,13 +60,17 @@ class Marker:
         return found
 
     def globals(self) -> Marks:
-        """Those of `model.py` and of the files beside it."""
-        return self.marks(
-            (self.global_name(file, name), value)
+        return self.marks(self.variables().items())
+
+    def variables(self) -> dict[str, object]:
+        """The global variables of `model.py` and of the files beside it, without what those import or define."""
+        return {
+            self.global_name(file, name): value
             for file, module in self._files.items()
             for name, value in vars(module).items()
-            if not name.startswith("__")
-        )
+            if not name.startswith("__") and not isinstance(value, ModuleType | type)
+            if not (isinstance(value, FunctionType) and value.__name__ == name)
+        }
 
     @staticmethod
     def global_name(file: str, name: str) -> str:

@@ -70,7 +70,7 @@ def describe(worker: Worker) -> dict[str, Any]:
     costs = {"dense_macs_per_token": 0, "activation_bytes_per_token": 0, "trial_seq_len": job["seq_len"]}
     notes = observed = None
     if isinstance(worker.guard, TrialGuard):
-        with worker.guard.installed():
+        with worker.guard.installed(), torch.compiler.set_stance("force_eager"):
             notes = _measure_and_check(worker, costs)
         observed = worker.guard.finish()
 
