@@ -26,6 +26,7 @@ pub struct Build<'a> {
     pub kernels: Kernels,
     pub compile: bool,
     pub has_aux_loss: bool,
+    pub overrides_choices: bool,
     /// Whether this is the client's build, which measures the model and checks it against plain PyTorch.
     pub is_trial: bool,
     /// The memory that the check may use.
@@ -33,6 +34,8 @@ pub struct Build<'a> {
     pub chunk_sequences: usize,
     /// See [`Probe::notes`].
     pub predates_check: bool,
+    /// See [`Probe::observed`].
+    pub observed: Option<&'a str>,
     pub args: &'a toml::Table,
     pub optimizer: &'a OptimizerConfig,
 }
@@ -47,7 +50,7 @@ pub enum Request {
     /// Returns the selection bias that the model was built with.
     InitialBias { layer: usize },
     /// Takes the inputs and the targets, and runs a new pass to its first [`Stop`].
-    Begin { id: u64, unit: u64, step: u64, tokens: usize, weights: usize, training: bool },
+    Begin { id: u64, unit: u64, step: u64, tokens: usize, weights: usize, training: bool, target_share: f64 },
     /// Takes the answer to a pass's [`Stop`], and runs it to the next.
     Resume { id: u64 },
     /// Frees passes that will not be finished.

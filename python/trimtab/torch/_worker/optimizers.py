@@ -10,7 +10,9 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import functools
+import itertools
 import math
+import re
 from collections.abc import Callable
 from typing import Any
 
@@ -21,13 +23,26 @@ from torch.utils import _pytree as pytree
 
 from .._experts import UnsupportedModel
 from .._model import Model
-from .own_optimizer import LISTS_OF_A_GROUP, OwnOptimizer, Rate, ReachesModel, StandIn, with_inner
+from .._reporting import Report, reporting_to
+from .._seeds import seeded
+from .own_optimizer import (
+    LISTS_OF_A_GROUP,
+    OwnOptimizer,
+    Rate,
+    ReachesModel,
+    StandIn,
+    rounded_rate,
+    with_inner,
+)
 
 # Smaller chunks would spend their time in Python, and more would make the job file long.
 _CHUNK_PARAMETERS_MIN = 1 << 16
 _DENSE_CHUNKS_WANTED = 256
-_TRIAL_RATE = Rate(1e-3, 1.0)
-_NOT_SETTINGS = {*LISTS_OF_A_GROUP, "lr", "state", "param_groups", "defaults"}
+# Over all steps of a rehearsal.
+_VALUES_REHEARSED = 1 << 26
+# Not the peak, so that it shows if a step sets the rate to that.
+_TRIAL_RATE = Rate(1e-3, 0.75)
+_NOT_SETTINGS = {*LISTS_OF_A_GROUP, "state", "param_groups", "defaults"}
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -63,27 +78,35 @@ class _Layout:
 class Chunk:
     """Consecutive parts of a flat vector. `like` is a chunk whose optimizer's state has the same layout.
 
-    The trial step that finds a layout runs within `guard`.
+    The trial step that finds a layout runs within `guard`. A rate that this step sets is saved like any other setting,
+    and begins at its value at `peak`. Without a `peak`, no rate is saved, as in earlier versions.
 
     Attributes:
         parameters: The number of its weights.
         optimizer_values: How many 32-bit words its optimizer's state takes.
+        sets_rate: Whether its optimizer's step sets a group's rate.
     """
 
     def __init__(
-        self, parts: list[Part], make: MakeOptimizers, guard: Any, like: Chunk | None = None
+        self,
+        parts: list[Part],
+        make: MakeOptimizers,
+        guard: Any,
+        peak: Rate | None,
+        like: Chunk | None = None,
     ) -> None:
-        self.parts, self._make = parts, make
+        self.parts, self._make, self._peak = parts, make, peak
         self._sizes = [math.prod(part.shape) for part in parts]
         self.parameters = sum(self._sizes)
         self._layout: _Layout = like._layout if like else self._find_layout(guard)
         self.optimizer_values = sum(leaf.words for leaf in self._layout.leaves)
+        self.sets_rate = any(key == "lr" for _, key in self._layout.settings)
 
     def update(self, weights: Tensor, saved: Tensor, gradient: Tensor, rate: Rate, is_first: bool) -> None:
         """Changes `weights` and `saved`, the optimizer's state, in place."""
         layout, (trained, optimizers) = self._layout, self._build(weights, gradient, rate)
         holders, tables = list(with_inner(optimizers)), _tables_of_settings(optimizers)
-        as_made, sizes = _settings(tables), [leaf.words for leaf in layout.leaves]
+        as_made, sizes = self._settings(tables), [leaf.words for leaf in layout.leaves]
         places = torch.split(saved[: self.optimizer_values], sizes) if sizes else ()
         states, settings = pytree.tree_unflatten(
             [leaf.read(place) for leaf, place in zip(layout.leaves, places)], layout.tree
@@ -96,6 +119,10 @@ class Chunk:
                         holder.state[weight] = state
             for (table, key), value in zip(layout.settings, settings):
                 tables[table][key] = value
+        elif self.sets_rate and self._peak:
+            at_peak = _tables_of_settings(self._build(weights, gradient, self._peak)[1])
+            for table in (table for table, key in layout.settings if key == "lr"):
+                tables[table]["lr"] = at_peak[table]["lr"]
         for part, weight in trained:
             if part.may_be_unused and not weight.grad.any():  # type: ignore[union-attr]
                 weight.grad = None
@@ -104,28 +131,64 @@ class Chunk:
             for index, (_, weight) in enumerate(trained):
                 if weight.grad is not None:
                     of_holder[index] = _state_of(holder, weight)
-        if lost := sorted(_changed(as_made, _settings(tables)) - set(layout.settings)):
+        if lost := sorted(_changed(as_made, self._settings(tables)) - set(layout.settings)):
             raise UnsupportedModel(
                 f"the optimizer changes its `{lost[0][1]}` only after its first step, so that is not saved; "
-                "keep it in `optimizer.state`"
+                "keep it in `optimizer.state`, or set it in every step"
             )
         settings = [tables[table].get(key, old) for (table, key), old in zip(layout.settings, settings)]
         values, tree = pytree.tree_flatten((states, settings))
         if tree != layout.tree or [_Leaf.of(value) for value in values] != layout.leaves:
             raise UnsupportedModel(
-                "the optimizer's state must keep the keys, types and shapes of its first step"
+                "the optimizer's state has other keys, types or shapes than after its first step; create all of it there"
             )
+        # A value may be a view of another leaf's place, which is about to be overwritten.
+        values = [
+            it.clone()
+            if isinstance(it, Tensor) and (it.data_ptr() != at.data_ptr() or not it.is_contiguous())
+            else it
+            for it, at in zip(values, places)
+        ]
         for leaf, place, value in zip(layout.leaves, places, values):
             leaf.write(place, value)
+
+    def rehearse(self, part: Part, steps: int, last: int) -> None:
+        """Takes many steps on one part, both as a job does and with one optimizer that is kept."""
+        with reporting_to(Report(1)):
+            chunk, size = (
+                Chunk([part], self._make, contextlib.nullcontext(), self._peak),
+                math.prod(part.shape),
+            )
+        ours, saved, rate = torch.linspace(-1, 1, size), torch.zeros(chunk.optimizer_values), self._peak
+        assert rate
+        start, theirs, gradient = ours.clone(), ours.clone(), torch.zeros(size)
+        with reporting_to(Report(1)):
+            trained, kept = chunk._build(theirs, gradient, rate)
+        for step in sorted({*range(1, min(steps, last, _VALUES_REHEARSED // size + 1) + 1), last}):
+            with reporting_to(Report(step)):
+                gradient.copy_(torch.arange(size).add(step * 0.7).sin()).mul_(0.01)
+                try:
+                    with seeded(step):
+                        chunk.update(ours, saved, gradient.clone(), rate, is_first=step == 1)
+                except UnsupportedModel as error:
+                    raise UnsupportedModel(f"in step {step}, {error}") from None
+                with seeded(step):
+                    _step(kept, trained)
+            if (ours - theirs).norm() > 1e-3 * (theirs - start).norm() + 1e-6 * theirs.norm():
+                raise UnsupportedModel(
+                    f"in step {step}, the optimizer's update depends on something that it remembers outside "
+                    "`optimizer.state`, such as a count in a closure; keep that there, or use trimtab.torch.current_step()"
+                )
+            theirs.copy_(ours)
 
     def _find_layout(self, guard: Any) -> _Layout:
         # Values that differ, because an optimizer may divide by their spread.
         weights = torch.linspace(1, 2, self.parameters)
         trained, optimizers = self._build(weights, weights.clone(), _TRIAL_RATE)
-        as_made = _settings(tables := _tables_of_settings(optimizers))
+        as_made = self._settings(tables := _tables_of_settings(optimizers))
         with guard:
             _step(optimizers, trained)
-        settings = sorted(_changed(as_made, _settings(tables)))
+        settings = sorted(_changed(as_made, self._settings(tables)))
         for table, key in settings:
             if not isinstance(tables[table][key], Tensor | int | float | None):
                 raise UnsupportedModel(
@@ -134,6 +197,9 @@ class Chunk:
         states = [[_state_of(holder, weight) for _, weight in trained] for holder in with_inner(optimizers)]
         values, tree = pytree.tree_flatten((states, [tables[table][key] for table, key in settings]))
         return _Layout(tree, [_Leaf.of(value) for value in values], settings)
+
+    def _settings(self, tables: list[dict[str, Any]]) -> dict[tuple[int, str], object]:
+        return {key: it for key, it in _settings(tables).items() if self._peak or key[1] != "lr"}
 
     def _build(
         self, weights: Tensor, gradient: Tensor, rate: Rate
@@ -183,7 +249,7 @@ def _settings(tables: list[dict[str, Any]]) -> dict[tuple[int, str], object]:
         return value if isinstance(value, int | float | str | None) else id(value)
 
     return {
-        (number, key): [mark(it) for it in pytree.tree_leaves(value)]
+        (number, key): rounded_rate(value) if key == "lr" else [mark(it) for it in pytree.tree_leaves(value)]
         for number, table in enumerate(tables)
         for key, value in table.items()
         if key not in _NOT_SETTINGS and not key.startswith(("_optimizer_", "_warned_"))
@@ -248,13 +314,22 @@ class Chunks:
         notes: What the job's owner should know about it.
     """
 
-    def __init__(self, model: Model, job: dict[str, Any]) -> None:
+    def __init__(self, model: Model, job: dict[str, Any], predates_guard: bool) -> None:
         keys, is_old = job["optimizer"], job["predates_check"]
+        self._predates_guard = predates_guard
+        self._peak = None if predates_guard else Rate(keys["lr"], 1.0)
         own = self.own = (
             OwnOptimizer(model, keeps_rates=not is_old) if hasattr(model.code, "optimizer") else None
         )
+        if own and own.has_scheduler() and not predates_guard:
+            raise UnsupportedModel(
+                "optimizer() attaches a scheduler, whose state a job would not save. Use the job's optimizer.schedule, "
+                "or set each group's `lr` from trimtab.torch.current_step() in a hook that runs before the step"
+            )
         try:
             self._cut(model, job)
+            if own and own.rates() != own.rates_as_made and not predates_guard:
+                raise ReachesModel
         except ReachesModel:
             assert own
             own.is_remade = True
@@ -271,21 +346,49 @@ class Chunks:
                 "optimizer.lr is not used: the groups of model.py's optimizer have rates of their own, which follow "
                 "the shape of the job's schedule"
             )
+        self.sets_rates = any(it.sets_rate for it in itertools.chain(self.dense, *self.experts))
+        if self.sets_rates:
+            self.notes = [
+                "model.py's optimizer sets rates in its step, so the job's schedule does not apply to those"
+            ]
+
+    def rehearse(self, steps: int, last: int) -> None:
+        """Refuses an optimizer of the user's that would go wrong within `steps` steps, or in the `last`."""
+        if not (own := self.own):
+            return
+        # For each of its optimizers, the smallest tensor that it has. An expert stands in if it has no dense one.
+        smallest: dict[object, tuple[Chunk, Part]] = {}
+        parts = [
+            (chunk, it) for chunk in (*self.dense, self.experts[0][0]) for it in chunk.parts if it.is_trained
+        ]
+        for chunk, part in sorted(parts, key=lambda it: math.prod(it[1].shape)):
+            smallest.setdefault(own.owners_of(part.source), (chunk, part))
+        for chunk, part in smallest.values():
+            chunk.rehearse(part, steps, last)
+        own.check_rates_are_as_made()
 
     def _cut(self, model: Model, job: dict[str, Any]) -> None:
         keys, own = job["optimizer"], self.own
         guard = own.guard() if own else contextlib.nullcontext()
         embeddings = {it.weight for it in model.module.modules() if isinstance(it, nn.Embedding)}
 
+        in_layers = tuple(_list_of_layers(it.path) for it in model.layers if "." in it.path)
+
+        def keeps_adamw(name: str, matrix: Tensor) -> bool:
+            if self._predates_guard:
+                return matrix in embeddings or len(matrix) == job["vocab"] or _is_router(name, matrix, model)
+            # A matrix in a layer may have the size of the vocabulary by chance, and a head may be padded.
+            is_head = job["vocab"] in matrix.shape or (len(matrix) > job["vocab"] and "head" in name)
+            return matrix in embeddings or (is_head and not name.startswith(in_layers))
+
         def part(name: str, source: Tensor, row: int | None = None, is_dense: bool = False) -> Part:
             # The user's optimizer is told of a stacked tensor, with one expert in it.
             shape = tuple(source.shape) if row is None else (1,) * bool(own) + tuple(source.shape[1:])
-            is_hidden_matrix = len(shape) == 2 and not (
-                is_dense
-                and (source in embeddings or len(source) == job["vocab"] or _is_router(name, source, model))
-            )
+            is_hidden_matrix = len(shape) == 2 and not (is_dense and keeps_adamw(name, source))
             if not own and keys["kind"] not in ("adamw", "muon"):
-                raise UnsupportedModel(f"{keys['kind']} is for the built-in model; define `optimizer` instead")
+                raise UnsupportedModel(
+                    f"{keys['kind']} is for the built-in model; define `optimizer` instead"
+                )
             takes_muon = keys["kind"] == "muon" and is_hidden_matrix
             is_decayed = keys["decay_norms"] or len(shape) > 1
             return Part(
@@ -298,16 +401,21 @@ class Chunks:
 
         make = narrow if own else functools.partial(_job_optimizers, keys)
         dense = [part(name, it, is_dense=True) for name, it in model.dense.items()]
-        self.dense = [Chunk(run, make, guard) for run in _runs(dense, may_split=own is None)]
+        self.dense = [Chunk(run, make, guard, self._peak) for run in _runs(dense, may_split=own is None)]
         self.experts: list[list[Chunk]] = [[] for _ in model.layers]
         alike: dict[object, Chunk] = {}
         for layer, chunks in zip(model.layers, self.experts):
             for number in range(layer.count):
                 parts = [part(it.name, it.source, it.row) for it in layer.weights(number)]
                 kind = tuple((it.shape, it.is_trained, own and own.settings_of(it.source)) for it in parts)
-                chunks.append(Chunk(parts, make, guard, alike.get(kind)))
+                chunks.append(Chunk(parts, make, guard, self._peak, alike.get(kind)))
                 alike.setdefault(kind, chunks[-1])
         self.expert_optimizer_values = max(it.optimizer_values for it in alike.values())
+
+
+def _list_of_layers(path: str) -> str:
+    """`blocks.` for `blocks.0.experts`, or else the module that holds the experts."""
+    return found[0] if (found := re.match(r".*?\.(?=\d+\.)", path)) else path.rpartition(".")[0] + "."
 
 
 def _is_router(name: str, weight: Tensor, model: Model) -> bool:
