@@ -3,13 +3,13 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use parquet::data_type::{ByteArray, ByteArrayType};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 use serde_json::json;
-use trimtab_data::prepare::{Recipe, Vocabulary, prepare};
+use trimtab_data::prepare::{Progress, Recipe, Vocabulary, prepare};
 use trimtab_data::{DataError, Dataset};
 
 fn recipe(source: &Path, vocabulary: Vocabulary) -> Recipe {
@@ -19,6 +19,17 @@ fn recipe(source: &Path, vocabulary: Vocabulary) -> Recipe {
 
 fn run(out: &Path, source: &Path, vocabulary: Vocabulary) -> Result<Dataset, DataError> {
     prepare(out, &recipe(source, vocabulary), &|_| ())
+}
+
+/// The result, and the name of each file that was skipped, with the reason.
+fn run_reporting(out: &Path, recipe: &Recipe) -> (Result<Dataset, DataError>, Vec<String>) {
+    let skipped = Mutex::new(Vec::new());
+    let result = prepare(out, recipe, &|progress| {
+        if let Progress::Skipped(path, reason) = progress {
+            skipped.lock().unwrap().push(format!("{}: {reason}", path.file_name().unwrap().display()));
+        }
+    });
+    (result, skipped.into_inner().unwrap())
 }
 
 /// The tokens of source `a`, for a vocabulary that takes two bytes.
@@ -212,4 +223,28 @@ fn a_data_set_can_be_prepared_again_but_never_replaced() {
     fs::write(&source, "two ".repeat(100)).unwrap();
     assert!(run(&out, &source, Vocabulary::Size(256)).unwrap_err().to_string().contains("different"));
     assert_eq!(Dataset::open(&out).unwrap().digest(), digest);
+}
+
+#[test]
+fn text_that_is_not_utf8_is_kept_as_it_is_or_named() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    // It is long enough for characters to be cut where it is checked.
+    let good = "語".repeat(500_000);
+    let bad = [good.as_bytes(), b"K\xf6ln"].concat();
+    fs::create_dir(at("books")).unwrap();
+    fs::write(at("books/bad.txt"), &bad).unwrap();
+    fs::write(at("books/cut.txt"), &good.as_bytes()[..100]).unwrap();
+    fs::write(at("books/good.txt"), &good).unwrap();
+    let (data, skipped) = run_reporting(&at("bpe"), &recipe(&at("books"), Vocabulary::Size(257)));
+    assert_eq!(tokens(&data.unwrap()).len(), good.len() + 1);
+    assert!(skipped[0].starts_with("bad.txt: not UTF-8 at byte 1500001"), "{skipped:?}");
+    assert!(skipped[1].starts_with("cut.txt: not UTF-8 at byte 99"), "{skipped:?}");
+
+    let data = run(&at("bytes"), &at("books/bad.txt"), Vocabulary::Size(256)).unwrap();
+    assert!(fs::read(data.path().join("a.tokens")).unwrap().starts_with(&bad));
+
+    fs::write(at("a.jsonl"), b"{\"text\": \"fine\"}\n{\"text\": \"K\xf6ln\"}").unwrap();
+    let error = run(&at("lines"), &at("a.jsonl"), Vocabulary::Size(256)).unwrap_err();
+    assert!(error.to_string().contains("a.jsonl: line 2 is not UTF-8 at byte 11"), "{error}");
 }

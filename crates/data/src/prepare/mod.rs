@@ -49,6 +49,13 @@ pub struct Recipe {
     pub chat_template: Option<PathBuf>,
 }
 
+impl Recipe {
+    /// Only the vocabulary of bytes can hold other text as it is.
+    fn needs_utf8(&self) -> bool {
+        !matches!(self.vocabulary, Vocabulary::Size(256))
+    }
+}
+
 /// How text becomes tokens.
 #[derive(Clone, Debug)]
 pub enum Vocabulary {
@@ -88,9 +95,10 @@ pub fn prepare(
         return upload.finish(&local);
     }
     let mut sources = Vec::new();
+    let needs_utf8 = recipe.needs_utf8();
     for (name, place) in &recipe.sources {
         let on_skip = |path: &Path, reason: &str| report(Progress::Skipped(path, reason));
-        sources.push((name, Source::find(place, recipe.field.as_deref(), &on_skip)?));
+        sources.push((name, Source::find(place, recipe.field.as_deref(), needs_utf8, &on_skip)?));
     }
     sources.sort_by_key(|(name, _)| *name);
     let tokenizer = choose_tokenizer(recipe, &Vec::from_iter(sources.iter().map(|(_, it)| it)), report)?;
@@ -104,8 +112,9 @@ pub fn prepare(
     for (name, source) in &sources {
         match source {
             Source::Text(files) => {
-                let text =
-                    files.iter().flat_map(|file| text::read(file, field, &tokenizer.separator, on_read));
+                let text = files
+                    .iter()
+                    .flat_map(|file| text::read(file, field, needs_utf8, &tokenizer.separator, on_read));
                 let pieces = Pieces::new(text, tokenizer.end_of_text().map(|token| token.text.as_str()));
                 encode_on_all_cores(
                     pieces,

@@ -50,6 +50,11 @@ pub(super) fn refuse(file: &InputFile, number: u64, problem: impl std::fmt::Disp
     DataError::bad_input(&file.path, format!("{unit} {number} {problem}"))
 }
 
+/// An error completes a sentence that starts with the record's place.
+pub(super) fn utf8(text: &[u8]) -> Result<&str, String> {
+    str::from_utf8(text).map_err(|error| format!("is not UTF-8 at byte {}; convert it", error.valid_up_to()))
+}
+
 fn choose_field<'a>(given: Option<&'a str>, present: &[&str]) -> Result<&'a str, String> {
     let default = DEFAULT_FIELDS.into_iter().find(|field| present.contains(field));
     let field = given.or(default).unwrap_or(DEFAULT_FIELDS[0]);
@@ -83,8 +88,7 @@ fn jsonl<'a>(
 }
 
 fn parse_line(line: &[u8], field: Option<&str>) -> Result<Option<Record>, String> {
-    let line = String::from_utf8_lossy(line);
-    let line = line.trim_start_matches('\u{feff}').trim();
+    let line = utf8(line)?.trim_start_matches('\u{feff}').trim();
     if line.is_empty() {
         return Ok(None);
     }

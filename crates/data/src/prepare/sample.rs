@@ -23,7 +23,7 @@ pub(super) fn of_sources(
     let end_of_text = special_tokens.end_of_text.as_ref().map(|token| token.text.as_str());
     let of_source = |source: &&Source| match source {
         Source::Text(files) => of_files(files, budget_bytes, |file| {
-            Pieces::new(text::read(file, field, separator, &|_| ()), end_of_text)
+            Pieces::new(text::read(file, field, true, separator, &|_| ()), end_of_text)
         }),
         Source::Chat(files) => {
             let format = ChatFormat::new(special_tokens, separator)?;
@@ -56,7 +56,7 @@ fn of_files<'a, I: Iterator<Item = Result<Vec<u8>, DataError>>>(
             && let Some(piece) = pieces.next().transpose()?
         {
             taken_bytes += piece.len();
-            texts.push(String::from_utf8_lossy(&piece).into_owned());
+            texts.push(String::from_utf8(piece).map_err(|error| file.unreadable(error))?);
         }
     }
     Ok(texts)

@@ -6,6 +6,7 @@ use std::ffi::OsStr;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+use rayon::prelude::*;
 use walkdir::WalkDir;
 
 use super::files::{Format, InputFile};
@@ -16,6 +17,7 @@ use crate::{DataError, is_s3};
 
 /// As for git, a file is binary if it has a zero byte this early.
 const SNIFF_BYTES: u64 = 8000;
+const CHECKED_BYTES_AT_ONCE: u64 = 1 << 20;
 
 pub(super) enum Source {
     Text(Vec<InputFile>),
@@ -25,7 +27,13 @@ pub(super) enum Source {
 
 impl Source {
     /// Looks at what is under `place`. `on_skip` hears of each file that is left out, and why.
-    pub fn find(place: &Path, field: Option<&str>, on_skip: &dyn Fn(&Path, &str)) -> Result<Self, DataError> {
+    /// With `needs_utf8`, that includes every text file in another encoding.
+    pub fn find(
+        place: &Path,
+        field: Option<&str>,
+        needs_utf8: bool,
+        on_skip: &dyn Fn(&Path, &str),
+    ) -> Result<Self, DataError> {
         let mut files = if is_s3(place) { list_s3(place)? } else { list_local(place, on_skip)? };
         let arrays = if is_tokenized(&files) { TokenArray::take_from(&mut files)? } else { Vec::new() };
         if !arrays.is_empty() {
@@ -33,12 +41,13 @@ impl Source {
             files.iter().for_each(|file| on_skip(&file.path, "the source has token files"));
             return Ok(Self::Tokens(arrays));
         }
+        files.retain(|file| file.bytes > 0);
+        let reasons: Vec<_> = files.par_iter().map(|file| reason_to_skip(file, needs_utf8)).collect();
         let mut readable = Vec::new();
-        for file in files.into_iter().filter(|file| file.bytes > 0) {
-            if file.format() == Format::Text && is_binary(&file)? {
-                on_skip(&file.path, "not text");
-            } else {
-                readable.push(file);
+        for (file, reason) in files.into_iter().zip(reasons) {
+            match reason? {
+                Some(reason) => on_skip(&file.path, &reason),
+                None => readable.push(file),
             }
         }
         if readable.is_empty() {
@@ -80,10 +89,33 @@ fn starts_with_conversation(files: &[InputFile], field: Option<&str>) -> Result<
     Ok(matches!(first, Some((_, Record::Conversation(_)))))
 }
 
-fn is_binary(file: &InputFile) -> Result<bool, DataError> {
-    let mut start = Vec::new();
-    let read = file.open(&|_| ()).and_then(|file| file.take(SNIFF_BYTES).read_to_end(&mut start));
-    read.map(|_| start.contains(&0)).map_err(|error| file.unreadable(error))
+/// A text file has to be read to its end to know that it is UTF-8.
+fn reason_to_skip(file: &InputFile, needs_utf8: bool) -> Result<Option<String>, DataError> {
+    if file.format() != Format::Text {
+        return Ok(None);
+    }
+    let mut reader = file.open(&|_| ()).map_err(|error| file.unreadable(error))?;
+    let mut read = |bytes: u64, unchecked: &mut Vec<u8>| {
+        reader.by_ref().take(bytes).read_to_end(unchecked).map_err(|error| file.unreadable(error))
+    };
+    let (mut unchecked, mut checked_bytes) = (Vec::new(), 0);
+    read(SNIFF_BYTES, &mut unchecked)?;
+    if unchecked.contains(&0) {
+        return Ok(Some("not text".into()));
+    }
+    let mut is_done = !needs_utf8;
+    while !is_done {
+        is_done = read(CHECKED_BYTES_AT_ONCE, &mut unchecked)? == 0;
+        let error = str::from_utf8(&unchecked).err();
+        let valid_bytes = error.map_or(unchecked.len(), |error| error.valid_up_to());
+        checked_bytes += valid_bytes;
+        // The rest of a character may be in the next bytes.
+        if error.is_some_and(|error| error.error_len().is_some() || is_done) {
+            return Ok(Some(format!("not UTF-8 at byte {checked_bytes}; convert it, or use --vocab 256")));
+        }
+        unchecked.drain(..valid_bytes);
+    }
+    Ok(None)
 }
 
 fn is_hidden(name: &OsStr) -> bool {

@@ -17,6 +17,7 @@ type Fragments<'a> = Box<dyn Iterator<Item = Result<Vec<u8>, DataError>> + Send 
 pub(super) fn read<'a>(
     file: &'a InputFile,
     field: Option<&'a str>,
+    needs_utf8: bool,
     separator: &'a str,
     on_read: OnRead<'a>,
 ) -> Fragments<'a> {
@@ -27,7 +28,12 @@ pub(super) fn read<'a>(
         };
     }
     Box::new(records::read(file, field, on_read).map(move |record| match record? {
-        (_, Record::Document(text)) => Ok(separated(text, separator)),
+        (number, Record::Document(text)) => {
+            if needs_utf8 {
+                records::utf8(&text).map_err(|problem| records::refuse(file, number, problem))?;
+            }
+            Ok(separated(text, separator))
+        }
         (number, Record::Conversation(_)) => Err(records::refuse(
             file,
             number,

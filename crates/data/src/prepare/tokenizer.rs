@@ -148,8 +148,9 @@ impl Tokenizer {
         let mut options = EncodeOptions::no_specials();
         (options.padding, options.truncation) = (Override::Off, Override::Off);
         let (mut tokens, mut encoded) = (Vec::new(), Vec::new());
+        let text = str::from_utf8(text).map_err(cannot_encode)?;
         // Each document alone, since some tokenizers treat the start of a text specially.
-        for (number, document) in documents(&String::from_utf8_lossy(text), self.end_of_text()).enumerate() {
+        for (number, document) in documents(text, self.end_of_text()).enumerate() {
             tokens.extend(self.end_of_text().filter(|_| number > 0).map(|token| token.id));
             model.encode_into(document, &options, &mut encoded).map_err(cannot_encode)?;
             tokens.extend(encoded.drain(..).map(|token| token.id()));
