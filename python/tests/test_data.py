@@ -245,3 +245,13 @@ def test_lm_eval_scores_an_export_with_no_extra_arguments(tmp_path, vocab):
     bits = model(tokens, labels=tokens).loss.item() * (tokens.numel() - 1) / math.log(2)
     assert results["score"]["bits_per_byte,none"] == pytest.approx(bits / len(text.encode()), rel=1e-4)
     assert "write" in results
+
+
+def test_a_parquet_page_that_fails_its_checksum_is_refused(tmp_path):
+    source, lines = tmp_path / "part.parquet", [f"This is line {n}." for n in range(400)]
+    options = {"compression": None, "use_dictionary": False, "write_page_checksum": True}
+    pd.DataFrame({"text": lines}).to_parquet(source, **options)
+    trimtab.prepare(tmp_path / "sound", {"text": source})
+    source.write_bytes(source.read_bytes().replace(b"is line 200", b"is lime 200"))
+    with pytest.raises(trimtab.BadInput, match=r"part\.parquet: cannot be read .*checksum"):
+        trimtab.prepare(tmp_path / "damaged", {"text": source})

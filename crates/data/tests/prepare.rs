@@ -248,3 +248,20 @@ fn text_that_is_not_utf8_is_kept_as_it_is_or_named() {
     let error = run(&at("lines"), &at("a.jsonl"), Vocabulary::Size(256)).unwrap_err();
     assert!(error.to_string().contains("a.jsonl: line 2 is not UTF-8 at byte 11"), "{error}");
 }
+
+#[test]
+fn an_empty_file_is_reported_or_refused_if_its_kind_is_never_empty() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    fs::create_dir(at("corpus")).unwrap();
+    fs::write(at("corpus/a.txt"), "words ".repeat(20)).unwrap();
+    fs::write(at("corpus/b.jsonl"), "").unwrap();
+    let (data, skipped) = run_reporting(&at("out"), &recipe(&at("corpus"), Vocabulary::Size(256)));
+    assert!(data.is_ok() && skipped == ["b.jsonl: empty"], "{skipped:?}");
+    for name in ["c.jsonl.gz", "c.txt.ZST", "c.parquet"] {
+        fs::write(at("corpus").join(name), "").unwrap();
+        let error = run(&at("other"), &at("corpus"), Vocabulary::Size(256)).unwrap_err();
+        assert!(error.is_bad_input() && error.to_string().contains(&format!("{name}: cannot be read")));
+        fs::remove_file(at("corpus").join(name)).unwrap();
+    }
+}

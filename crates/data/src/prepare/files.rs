@@ -50,11 +50,19 @@ impl InputFile {
         }
     }
 
+    fn extension(&self) -> Option<String> {
+        self.path.extension().map(|extension| extension.to_string_lossy().to_lowercase())
+    }
+
+    /// Whether a sound file of its kind has some bytes even if it holds nothing.
+    pub fn has_header(&self) -> bool {
+        matches!(self.extension().as_deref(), Some("gz" | "zst" | "parquet"))
+    }
+
     /// The file's bytes, decompressed.
     pub fn open<'a>(&self, on_read: OnRead<'a>) -> io::Result<Box<dyn Read + Send + 'a>> {
         let file = Reporting { file: self.open_at(0)?, on_read };
-        let extension = self.path.extension().map(|extension| extension.to_string_lossy().to_lowercase());
-        Ok(match extension.as_deref() {
+        Ok(match self.extension().as_deref() {
             Some("gz") => Box::new(flate2::read::MultiGzDecoder::new(file)),
             Some("zst") => Box::new(zstd::Decoder::new(file)?),
             _ => Box::new(file),

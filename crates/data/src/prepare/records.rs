@@ -118,7 +118,7 @@ fn parquet<'a>(
     let unreadable = |error: ParquetError| file.unreadable(error);
     let reader = SerializedFileReader::new(file.clone()).map_err(unreadable)?;
     let metadata = reader.metadata().file_metadata();
-    let (schema, rows) = (metadata.schema(), metadata.num_rows().max(1) as u128);
+    let (schema, stated_rows) = (metadata.schema(), metadata.num_rows());
     let present: Vec<_> = schema.get_fields().iter().map(|column| column.name()).collect();
     let field = choose_field(field, &present).map_err(|problem| DataError::bad_input(&file.path, problem))?;
     let columns = schema.get_fields().iter().filter(|column| [field, TOOLS_FIELD].contains(&column.name()));
@@ -129,10 +129,19 @@ fn parquet<'a>(
     let records = RowIter::from_file_into(Box::new(reader)).with_batch_size(PARQUET_ROWS_AT_ONCE);
     let mut records = records.project(Some(projection)).map_err(unreadable)?;
     // The library panics on some damaged pages, and its caller should hear which file has them.
+    let mut read_rows = 0;
     let records = iter::from_fn(move || {
-        catch_unwind(AssertUnwindSafe(|| records.next()))
-            .unwrap_or_else(|_| Some(Err(ParquetError::General("a page is damaged".into()))))
+        let damaged = |problem: String| Some(Err(ParquetError::General(problem)));
+        let row = catch_unwind(AssertUnwindSafe(|| records.next()))
+            .unwrap_or_else(|_| damaged("a page is damaged".into()));
+        if row.is_none() && read_rows != stated_rows {
+            let found = std::mem::replace(&mut read_rows, stated_rows);
+            return damaged(format!("it has {found} rows, and its footer says {stated_rows}"));
+        }
+        read_rows += i64::from(row.is_some());
+        row
     });
+    let rows = stated_rows.max(1) as u128;
     let bytes_before = move |row: u64| (u128::from(file.bytes) * u128::from(row) / rows) as u64;
     let records = (1..).zip(records).map(move |(number, row)| {
         on_read(bytes_before(number) - bytes_before(number - 1));

@@ -41,7 +41,10 @@ impl Source {
             files.iter().for_each(|file| on_skip(&file.path, "the source has token files"));
             return Ok(Self::Tokens(arrays));
         }
-        files.retain(|file| file.bytes > 0);
+        let (empty, files): (Vec<_>, Vec<_>) = files.into_iter().partition(|file| file.bytes == 0);
+        if let Some(file) = empty.iter().find(|file| file.has_header()) {
+            return Err(file.unreadable("it has no bytes, as after a download that failed"));
+        }
         let reasons: Vec<_> = files.par_iter().map(|file| reason_to_skip(file, needs_utf8)).collect();
         let mut readable = Vec::new();
         for (file, reason) in files.into_iter().zip(reasons) {
@@ -50,6 +53,8 @@ impl Source {
                 None => readable.push(file),
             }
         }
+        // These come last, so that they do not crowd out the others where only a few are named.
+        empty.iter().for_each(|file| on_skip(&file.path, "empty"));
         if readable.is_empty() {
             let problem =
                 "holds no text, JSONL, Parquet, .npy, or Megatron .bin with its .idx; name another folder";
