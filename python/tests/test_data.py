@@ -255,3 +255,30 @@ def test_a_parquet_page_that_fails_its_checksum_is_refused(tmp_path):
     source.write_bytes(source.read_bytes().replace(b"is line 200", b"is lime 200"))
     with pytest.raises(trimtab.BadInput, match=r"part\.parquet: cannot be read .*checksum"):
         trimtab.prepare(tmp_path / "damaged", {"text": source})
+
+
+QUESTION = {"role": "user", "content": "What is the class of a thing, and what is the thing made from?"}
+ANSWER = {"role": "assistant", "content": "It is made from its class."}
+
+
+def prepared_chat(folder, tokenizer, template, source, **options):
+    """The text of a source's tokens, and that of the tokens which have a loss."""
+    tokenizer.chat_template = None
+    tokenizer.save_pretrained(folder / "tokenizer")
+    (folder / "template.jinja").write_bytes(template.encode())
+    options |= {"tokenizer": folder / "tokenizer", "chat_template": folder / "template.jinja"}
+    trimtab.prepare(folder / "data", {"chat": source}, **options)
+    stored, vocab = np.fromfile(folder / "data/chat.tokens", "<u2"), len(tokenizer)
+    return tokenizer.decode((stored % vocab).tolist()), tokenizer.decode(stored[stored < vocab].tolist())
+
+
+def test_a_conversation_from_parquet_keeps_the_order_of_its_keys_and_its_bytes(tmp_path, chat_tokenizer):
+    call = {"call": {"name": "move", "arguments": {"to": "b", "from": "a"}}}
+    tools = [{"type": "function", "function": {"name": "move", "description": "Moves a file."}}]
+    messages = [QUESTION | call, ANSWER | call]
+    binary = [it | {"content": it["content"].encode()} for it in messages]
+    pd.DataFrame([{"messages": binary, "tools": tools}]).to_parquet(tmp_path / "chat.parquet")
+    template = "{{ tools | tojson }}{% for m in messages %}{{ m.content }}{{ m.call | tojson }}{% endfor %}"
+    text, _ = prepared_chat(tmp_path, chat_tokenizer, template, tmp_path / "chat.parquet")
+    wanted = chat_tokenizer.apply_chat_template(messages, tools=tools, chat_template=template, tokenize=False)
+    assert text == wanted + "<|im_end|>"

@@ -157,9 +157,35 @@ fn parse_row(row: &Row, field: &str) -> Result<Option<Record>, String> {
         Some(Field::Bytes(text)) => Ok(document(text.data())),
         Some(Field::Null) => Ok(None),
         Some(Field::ListInternal(_)) => {
-            let json = row.to_json_value().to_string();
+            let json = object_json(row.get_column_iter().map(|(name, value)| Ok((name.clone(), value))))?;
             Ok(Some(Record::Conversation(Conversation { json, field: field.into() })))
         }
         _ => Err(format!("has neither text nor messages in column {field:?}; use --field")),
     }
+}
+
+/// Unlike the library's own JSON, this keeps the order of keys, and reads bytes as text.
+fn to_json(field: &Field) -> Result<String, String> {
+    match field {
+        Field::Bytes(text) => Ok(Value::from(utf8(text.data())?).to_string()),
+        Field::Group(row) => {
+            object_json(row.get_column_iter().map(|(name, value)| Ok((name.clone(), value))))
+        }
+        Field::MapInternal(map) => object_json(map.entries().iter().map(|(key, value)| {
+            let key = to_json(key)?;
+            Ok((serde_json::from_str(&key).unwrap_or(key), value))
+        })),
+        Field::ListInternal(list) => {
+            Ok(format!("[{}]", list.elements().iter().map(to_json).collect::<Result<Vec<_>, _>>()?.join(",")))
+        }
+        _ => Ok(field.to_json_value().to_string()),
+    }
+}
+
+fn object_json<'a>(
+    entries: impl Iterator<Item = Result<(String, &'a Field), String>>,
+) -> Result<String, String> {
+    let entry = |(key, value)| Ok(format!("{}:{}", Value::from(key), to_json(value)?));
+    let entries: Result<Vec<_>, String> = entries.map(|found| found.and_then(entry)).collect();
+    Ok(format!("{{{}}}", entries?.join(",")))
 }
