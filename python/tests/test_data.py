@@ -12,6 +12,7 @@ import pandas as pd
 import pytest
 import torch
 from fixed_text import fixed_text
+from tokenizers import Tokenizer, models, normalizers, pre_tokenizers, processors, trainers
 from transformers import AutoModelForCausalLM, AutoTokenizer, PreTrainedTokenizerFast
 
 import trimtab
@@ -282,3 +283,32 @@ def test_a_conversation_from_parquet_keeps_the_order_of_its_keys_and_its_bytes(t
     text, _ = prepared_chat(tmp_path, chat_tokenizer, template, tmp_path / "chat.parquet")
     wanted = chat_tokenizer.apply_chat_template(messages, tools=tools, chat_template=template, tokenize=False)
     assert text == wanted + "<|im_end|>"
+
+
+LINES = "".join(f"Line {n} says that the class of a thing is what it is made from.\n" for n in range(400))
+
+
+def llama_2_style_tokenizer(folder, start="normalizer"):
+    """It marks the start of a text in one of two ways, and its post-processor adds `<s>`."""
+    tokenizer = Tokenizer(models.BPE(unk_token="<unk>"))
+    if start == "normalizer":
+        tokenizer.normalizer = normalizers.Sequence([normalizers.Prepend("▁"), normalizers.Replace(" ", "▁")])
+    else:
+        tokenizer.pre_tokenizer = pre_tokenizers.Metaspace(prepend_scheme="first", split=False)
+    options = {"special_tokens": ["<unk>", "<s>", "</s>"], "initial_alphabet": ["\n"], "show_progress": False}
+    tokenizer.train_from_iterator(LINES.split(), trainers.BpeTrainer(vocab_size=150, **options))
+    tokenizer.post_processor = processors.TemplateProcessing(single="<s> $A", special_tokens=[("<s>", 1)])
+    folder.mkdir()
+    tokenizer.save(str(folder / "tokenizer.json"))
+    (folder / "tokenizer_config.json").write_text('{"bos_token": "<s>", "eos_token": "</s>"}')
+    return tokenizer
+
+
+@pytest.mark.parametrize("start", ["normalizer", "pre-tokenizer"])
+def test_cutting_text_into_pieces_changes_no_token_where_a_tokenizer_marks_the_start(tmp_path, start):
+    tokenizer = llama_2_style_tokenizer(tmp_path / "llama", start)
+    documents = [LINES * 8, *LINES.splitlines() * 8, "class\n" * 40_000, "thing" * 1000]
+    source = write_jsonl(tmp_path / "text.jsonl", ({"text": it} for it in documents))
+    trimtab.prepare(tmp_path / "data", {"text": source}, tokenizer=tmp_path / "llama")
+    wanted = [token for it in documents for token in [*tokenizer.encode(it, add_special_tokens=False).ids, 2]]
+    assert np.array_equal(np.fromfile(tmp_path / "data/text.tokens", "u1"), wanted)

@@ -115,7 +115,8 @@ pub fn prepare(
                 let text = files
                     .iter()
                     .flat_map(|file| text::read(file, field, needs_utf8, &tokenizer.separator, on_read));
-                let pieces = Pieces::new(text, tokenizer.end_of_text().map(|token| token.text.as_str()));
+                let end_of_text = tokenizer.end_of_text().map(|token| token.text.as_str());
+                let pieces = pieces::in_documents(Pieces::new(text, end_of_text), end_of_text);
                 encode_on_all_cores(
                     pieces,
                     |piece| tokenizer.encode(piece),

@@ -3,6 +3,7 @@
 //! - The pieces, end to end, are the stream. Where it is cut does not depend on how it arrived.
 //! - A cut falls before a space that follows a visible character, where tokenizers split anyway.
 //!   Text that has none is cut between two characters, but never inside the end-of-text token.
+//! - [`in_documents`] then moves each cut back to the end of a document, if the piece has one.
 
 use crate::DataError;
 
@@ -44,6 +45,34 @@ impl<I: Iterator<Item = Result<Vec<u8>, DataError>>> Iterator for Pieces<I> {
         self.taken += piece.len();
         Some(Ok(piece))
     }
+}
+
+/// A piece, and whether it goes on with the document in which the one before ended.
+pub(super) struct Piece {
+    pub text: Vec<u8>,
+    pub is_continuation: bool,
+}
+
+/// Hands what follows a piece's last end-of-text token to the next piece, so that only long documents are cut.
+pub(super) fn in_documents(
+    mut pieces: impl Iterator<Item = Result<Vec<u8>, DataError>>,
+    end_of_text: Option<&str>,
+) -> impl Iterator<Item = Result<Piece, DataError>> {
+    let (mut rest, mut is_inside_document) = (Vec::new(), false);
+    std::iter::from_fn(move || {
+        let mut text = std::mem::take(&mut rest);
+        match pieces.next() {
+            Some(Ok(piece)) => text.extend(piece),
+            Some(Err(error)) => return Some(Err(error)),
+            None if text.is_empty() => return None,
+            None => {}
+        }
+        let end = end_of_text.filter(|token| !token.is_empty()).and_then(|token| {
+            Some(text.windows(token.len()).rposition(|found| found == token.as_bytes())? + token.len())
+        });
+        rest = text.split_off(end.unwrap_or(text.len()));
+        Some(Ok(Piece { text, is_continuation: std::mem::replace(&mut is_inside_document, end.is_none()) }))
+    })
 }
 
 /// The last good place to cut `text`, in its second half.

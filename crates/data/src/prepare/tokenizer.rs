@@ -14,6 +14,7 @@ use tokenizers_trainer::models::wordlevel::WordLevel;
 use tokenizers_trainer::pre_tokenizers::byte_level::ByteLevel;
 use tokenizers_trainer::pre_tokenizers::whitespace::WhitespaceSplit;
 
+use super::pieces::Piece;
 use super::pretrained::Pretrained;
 use crate::special_tokens::{END_OF_TEXT_SPELLINGS, added_token};
 use crate::{DataError, SpecialTokens, Token, VOCAB_MAX};
@@ -141,19 +142,25 @@ impl Tokenizer {
         self.special_tokens.end_of_text.as_ref()
     }
 
-    pub fn encode(&self, text: &[u8]) -> Result<Vec<u32>, DataError> {
+    pub fn encode(&self, Piece { text, is_continuation }: &Piece) -> Result<Vec<u32>, DataError> {
         let Some(model) = &self.model else {
             return Ok(text.iter().map(|byte| u32::from(*byte)).collect());
         };
         let mut options = EncodeOptions::no_specials();
         (options.padding, options.truncation) = (Override::Off, Override::Off);
         let (mut tokens, mut encoded) = (Vec::new(), Vec::new());
+        let mut encode = |text: &str| -> Result<Vec<u32>, DataError> {
+            model.encode_into(text, &options, &mut encoded).map_err(cannot_encode)?;
+            Ok(encoded.drain(..).map(|token| token.id()).collect())
+        };
         let text = str::from_utf8(text).map_err(cannot_encode)?;
         // Each document alone, since some tokenizers treat the start of a text specially.
         for (number, document) in documents(text, self.end_of_text()).enumerate() {
             tokens.extend(self.end_of_text().filter(|_| number > 0).map(|token| token.id));
-            model.encode_into(document, &options, &mut encoded).map_err(cannot_encode)?;
-            tokens.extend(encoded.drain(..).map(|token| token.id()));
+            tokens.extend(match number == 0 && *is_continuation {
+                true => encode_continuation(document, &mut encode)?,
+                false => encode(document)?,
+            });
         }
         Ok(tokens)
     }
@@ -180,6 +187,24 @@ impl OffsetTokenizer {
         let ranges = encoding.get_offsets().iter().map(|(start, end)| *start..*end);
         Ok(encoding.get_ids().iter().copied().zip(ranges).collect())
     }
+}
+
+/// The tokens of `text` in the middle of a document. Whatever the tokenizer adds to the start of a text goes to a
+/// character that is put before it, and is then left out together with that character.
+fn encode_continuation(
+    text: &str,
+    encode: &mut impl FnMut(&str) -> Result<Vec<u32>, DataError>,
+) -> Result<Vec<u32>, DataError> {
+    // Each may merge with what follows, but hardly all.
+    for lead in ["a", "0", "\n", "."] {
+        // A tokenizer may have no token for it.
+        let Ok(lead_tokens) = encode(lead) else { continue };
+        let tokens = encode(&[lead, text].concat())?;
+        if let Some(tokens) = tokens.strip_prefix(&lead_tokens[..]).filter(|_| !lead_tokens.is_empty()) {
+            return Ok(tokens.to_vec());
+        }
+    }
+    encode(text)
 }
 
 /// What lies between end-of-text tokens.
