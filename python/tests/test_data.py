@@ -312,3 +312,15 @@ def test_cutting_text_into_pieces_changes_no_token_where_a_tokenizer_marks_the_s
     trimtab.prepare(tmp_path / "data", {"text": source}, tokenizer=tmp_path / "llama")
     wanted = [token for it in documents for token in [*tokenizer.encode(it, add_special_tokens=False).ids, 2]]
     assert np.array_equal(np.fromfile(tmp_path / "data/text.tokens", "u1"), wanted)
+
+
+@pytest.mark.parametrize("has_bos", [False, True])
+def test_an_export_encodes_text_as_its_data_has_it(tmp_path, has_bos):
+    tokenizer = llama_2_style_tokenizer(tmp_path / "llama")
+    wanted = tokenizer.encode(LINES, add_special_tokens=has_bos).ids
+    source = tmp_path / ("tokens.npy" if has_bos else "text.txt")
+    np.save(source, wanted) if has_bos else source.write_text(LINES)
+    data = trimtab.prepare(tmp_path / "data", {"text": source}, tokenizer=tmp_path / "llama")
+    assert np.array_equal(np.fromfile(tmp_path / "data/text.tokens", "u1")[: len(wanted)], wanted)
+    train_and_export(tmp_path, data["path"])
+    assert AutoTokenizer.from_pretrained(tmp_path / "model")(LINES).input_ids == wanted

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use crate::manifest::{Manifest, TOKENIZER_FILE};
 use crate::s3::{Bucket, S3Dataset, is_s3};
+use crate::special_tokens::PostProcessor;
 use crate::split::{Part, Split};
 use crate::token_file::TokenFile;
 use crate::{DataError, SpecialTokens};
@@ -105,6 +106,34 @@ impl Dataset {
             Files::Local(_) => fs::read(&path)
                 .map_err(|error| DataError::damaged(&path, format!("cannot be read ({error})")))?,
         })
+    }
+
+    /// The tokenizer's file for an export, which encodes a text as the data has it.
+    ///
+    /// Tokenizing adds nothing to a document's start, so a post-processor's tokens are left out. They stay only if the data
+    /// begins with the same token, as token files may. Conversations count only where there is nothing else.
+    pub fn exported_tokenizer_json(&self) -> Result<Vec<u8>, DataError> {
+        let json = self.tokenizer_json()?;
+        let Some(PostProcessor { first_token, json_without }) = PostProcessor::that_adds_tokens(&json) else {
+            return Ok(json);
+        };
+        let has_only_chat = self.manifest.sources.iter().all(|source| source.loss_mask);
+        for (source, entry) in self.manifest.sources.iter().enumerate() {
+            if (has_only_chat || !entry.loss_mask) && Some(self.first_token(source)?) == first_token {
+                return Ok(json);
+            }
+        }
+        Ok(json_without)
+    }
+
+    fn first_token(&self, source: usize) -> Result<u32, DataError> {
+        let mut token = [0];
+        match &self.files {
+            Files::Local(files) => files[source].read(0, &mut token)?,
+            Files::S3(data) => data.read_without_prefetching(source, 0, &mut token)?,
+        }
+        crate::encoding::remove_mask(&mut token, self.vocab());
+        Ok(token[0])
     }
 
     fn check_tokenizer(&self, json: Vec<u8>) -> Result<Vec<u8>, DataError> {

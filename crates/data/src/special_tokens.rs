@@ -55,6 +55,36 @@ impl SpecialTokens {
     }
 }
 
+/// The part of a tokenizer that adds tokens around each text.
+pub(crate) struct PostProcessor {
+    /// What it puts first, if anything.
+    pub first_token: Option<u32>,
+    /// The tokenizer's file, with nothing that adds tokens.
+    pub json_without: Vec<u8>,
+}
+
+impl PostProcessor {
+    pub fn that_adds_tokens(tokenizer_json: &[u8]) -> Option<Self> {
+        let mut tokenizer: Value = serde_json::from_slice(tokenizer_json).ok()?;
+        let whole = tokenizer.get_mut("post_processor")?.take();
+        let parts = whole["processors"].as_array().map_or(std::slice::from_ref(&whole), Vec::as_slice);
+        let (adding, others): (Vec<_>, Vec<_>) = parts.iter().partition(|part| {
+            let mut template = part["single"].as_array().into_iter().flatten();
+            part["cls"].is_array() || template.any(|piece| piece["SpecialToken"].is_object())
+        });
+        let outermost = adding.last()?;
+        let first_token = match outermost["single"][0]["SpecialToken"]["id"].as_str() {
+            Some(name) => &outermost["special_tokens"][name]["ids"][0],
+            None => &outermost["cls"][1],
+        };
+        if !others.is_empty() {
+            tokenizer["post_processor"] = json!({"type": "Sequence", "processors": others});
+        }
+        let first_token = first_token.as_u64().and_then(|id| id.try_into().ok());
+        Some(Self { first_token, json_without: tokenizer.to_string().into_bytes() })
+    }
+}
+
 /// The token that a `tokenizer.json` keeps whole wherever it finds `text`.
 pub(crate) fn added_token(tokenizer: &Value, text: &str) -> Option<Token> {
     let added = tokenizer["added_tokens"].as_array()?.iter().find(|added| added["content"] == text)?;

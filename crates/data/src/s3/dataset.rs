@@ -119,10 +119,20 @@ impl S3Dataset {
 
     /// Fills `out` with a source's stored values from index `first` on, which must lie inside the file.
     pub fn read(self: &Arc<Self>, source: usize, first: u64, out: &mut [u32]) -> Result<(), DataError> {
+        self.cached_files.get_or_init(|| self.start_caching());
+        self.read_without_prefetching(source, first, out)
+    }
+
+    /// The same for a process that does not train, and so needs no copy of the data.
+    pub fn read_without_prefetching(
+        &self,
+        source: usize,
+        first: u64,
+        out: &mut [u32],
+    ) -> Result<(), DataError> {
         let entry = &self.manifest.sources[source];
         let encoding = self.manifest.encoding(entry);
         let [start, end] = [first, first + out.len() as u64].map(|at| at * encoding.token_bytes() as u64);
-        self.cached_files.get_or_init(|| self.start_caching());
         let bytes = self.pages(source, start / PAGE_BYTES as u64..end.div_ceil(PAGE_BYTES as u64))?;
         if encoding.decode(&bytes[start as usize % PAGE_BYTES..], out) {
             return Ok(());

@@ -100,7 +100,7 @@ async fn contents(saved: &Arc<SavedStep>, file: ExportFile) -> Result<(u64, Cont
             let end_of_text = from_data(job, |data| Ok(data.end_of_text())).unwrap_or_default();
             job.config_json(end_of_text).map_err(ApiError::internal)?
         }
-        ExportFile::Tokenizer => from_data(job, Dataset::tokenizer_json)?,
+        ExportFile::Tokenizer => from_data(job, Dataset::exported_tokenizer_json)?,
         ExportFile::TokenizerConfig => {
             let keys = |data: &Dataset| Ok(data.special_tokens().tokenizer_config(&data.tokenizer_json()?));
             tokenizer_config_json(from_data(job, keys)?)
