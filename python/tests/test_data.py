@@ -324,3 +324,30 @@ def test_an_export_encodes_text_as_its_data_has_it(tmp_path, has_bos):
     assert np.array_equal(np.fromfile(tmp_path / "data/text.tokens", "u1")[: len(wanted)], wanted)
     train_and_export(tmp_path, data["path"])
     assert AutoTokenizer.from_pretrained(tmp_path / "model")(LINES).input_ids == wanted
+
+
+TURNS = "{% for m in messages %}<{{ m.role }}>{{ m.content }}END{% endfor %}"
+PROMPT = "{{ '<assistant>' if add_generation_prompt else CLOSE }}"
+ALTERNATES = "{{ raise_exception('no') if messages[1] is defined and messages[1].role == messages[0].role }}"
+OLMO_3_END = "{{ eos_token if loop.last and m.role == 'assistant' else '<end>' }}"
+
+
+@pytest.mark.parametrize(
+    ("start", "end", "close", "opens", "targets"),
+    [
+        ("system<end>", OLMO_3_END, "''", False, "A<end>A<|im_end|>"),
+        ("", "<end>", "eos_token", False, "A<end>A<end><|im_end|>"),
+        (ALTERNATES, "<end>", "eos_token", False, "A<end>A<end><|im_end|>"),
+        ("system", "<end>", "''", True, "A<end>A<end>A<end><|im_end|>"),
+        ("{{ messages[0].role }}", "<end>", "''", True, "A<end>A<end>A<end><|im_end|>"),
+    ],
+    ids=["olmo-3", "phi", "phi-alternating", "opening", "opening-no-empty"],
+)
+def test_every_answer_has_a_loss_to_the_end_of_its_turn(
+    tmp_path, chat_tokenizer, start, end, close, opens, targets
+):
+    chat_tokenizer.add_tokens(["<user>", "<assistant>", "<end>"], special_tokens=True)
+    template = start + TURNS.replace("END", end) + PROMPT.replace("CLOSE", close)
+    source = write_jsonl(tmp_path / "chat.jsonl", [{"messages": [ANSWER] * opens + [QUESTION, ANSWER] * 2}])
+    _, found = prepared_chat(tmp_path, chat_tokenizer, template, source)
+    assert found == targets.replace("A", ANSWER["content"])

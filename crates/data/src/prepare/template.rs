@@ -27,8 +27,20 @@ const GENERATION_MARKS: [char; 2] = ['\u{fdd0}', '\u{fdd1}'];
 pub(super) struct ChatTemplate {
     environment: Environment<'static>,
     has_generation_blocks: bool,
-    /// Empty if there is no such token.
-    end_of_text: String,
+    tokens: Delimiters,
+}
+
+/// What the template knows as `bos_token` and `eos_token`. Each is empty if there is no such token.
+struct Delimiters {
+    bos: String,
+    eos: String,
+}
+
+impl Delimiters {
+    /// Some templates, such as Phi's, close every conversation with the end-of-text token.
+    fn without_end<'a>(&self, text: &'a str) -> &'a str {
+        text.strip_suffix(&self.eos).unwrap_or(text)
+    }
 }
 
 /// A conversation's text, and the assistant's byte ranges in it, in order.
@@ -60,9 +72,11 @@ impl ChatTemplate {
         let marked = generation_blocks_as_filters(source);
         let has_generation_blocks = marked != source;
         environment.add_template_owned(NAME, marked)?;
-        let end_of_text =
-            special_tokens.end_of_text.as_ref().map(|token| token.text.clone()).unwrap_or_default();
-        Ok(Self { environment, has_generation_blocks, end_of_text })
+        let tokens = Delimiters {
+            bos: special_tokens.bos_token.clone().unwrap_or_default(),
+            eos: special_tokens.end_of_text.as_ref().map(|token| token.text.clone()).unwrap_or_default(),
+        };
+        Ok(Self { environment, has_generation_blocks, tokens })
     }
 
     /// An error completes a sentence that starts with the record's place.
@@ -89,7 +103,7 @@ impl ChatTemplate {
             return Ok(remove_marks(&text));
         }
         let turns = (0..messages.len()).filter(|turn| role(&messages[*turn]).as_deref() == Some("assistant"));
-        let assistant = turns.map(|turn| find_turn(&text, &messages[..=turn], &self.end_of_text, &render));
+        let assistant = turns.map(|turn| find_turn(&text, &messages[..=turn], &self.tokens, &render));
         Ok(Rendered { assistant: assistant.collect::<Result<_, _>>()?, text })
     }
 }
@@ -102,7 +116,7 @@ fn role(message: &Value) -> Option<String> {
 fn find_turn(
     whole: &str,
     messages: &[Value],
-    end_of_text: &str,
+    tokens: &Delimiters,
     render: &impl Fn(&[Value], bool) -> Result<String, String>,
 ) -> Result<Range<usize>, String> {
     let unclear = || {
@@ -110,31 +124,61 @@ fn find_turn(
          --chat-template that marks the assistant's text with {% generation %}"
             .to_owned()
     };
+    let user = context! { role => "user", content => "?" };
+    let end = end_of_turn(whole, messages, tokens, &user, render)?.ok_or_else(unclear)?;
     let before = &messages[..messages.len() - 1];
-    // A conversation that the assistant opens has no prompt, and many templates cannot render an empty one.
-    if before.is_empty() {
-        return Ok(0..0);
-    }
-    // Some templates, such as Phi's, close every conversation with the end-of-text token.
-    let as_prefix = |text: &str| {
-        let mut forms = [text, text.strip_suffix(end_of_text).unwrap_or(text)].into_iter();
-        forms.find(|form| whole.starts_with(form)).map(str::len)
+    let prompt = if before.is_empty() {
+        opening_prompt(&whole[..end], &user, render).ok_or_else(unclear)?
+    } else {
+        let earlier = render(before, false)?;
+        if !whole.starts_with(tokens.without_end(&earlier)) {
+            return Err(unclear());
+        }
+        render(before, true)?
     };
-    as_prefix(&render(before, false)?).ok_or_else(unclear)?;
-    let prompt = render(before, true)?;
     let start =
         prompt.chars().zip(whole.chars()).take_while(|(a, b)| a == b).map(|(a, _)| a.len_utf8()).sum();
+    Ok(start..end)
+}
+
+/// Where the last of `messages` ends in `whole`, or `None` if that is unclear.
+fn end_of_turn(
+    whole: &str,
+    messages: &[Value],
+    tokens: &Delimiters,
+    user: &Value,
+    render: &impl Fn(&[Value], bool) -> Result<String, String>,
+) -> Result<Option<usize>, String> {
+    let as_prefix = |text: &str| whole.starts_with(text).then_some(text.len());
     if let Some(end) = as_prefix(&render(messages, false)?) {
-        return Ok(start..end);
+        return Ok(Some(end));
     }
-    // Templates of reasoning models, such as Qwen3's, give only the last turn a thinking block. Render this turn as
-    // history, by adding a user's turn and cutting that off again.
-    let user = context! { role => "user", content => "?" };
-    let (once, twice) =
-        (render(std::slice::from_ref(&user), false)?, render(&[user.clone(), user.clone()], false)?);
-    let extended = render(&[messages, &[user]].concat(), false)?;
-    let history = twice.strip_prefix(&once).and_then(|turn| extended.strip_suffix(turn));
-    Ok(start..history.and_then(as_prefix).ok_or_else(unclear)?)
+    // Some templates write the last turn differently: Qwen3's gives it a thinking block, Phi's follows it with the
+    // end-of-text token, and OLMo 3's ends it with that token in place of the usual one. Render this turn as history, by
+    // adding a user's turn and cutting that off again.
+    let once = render(std::slice::from_ref(user), false)?;
+    let twice = render(&[user.clone(), user.clone()], false);
+    let users_turn = match &twice {
+        Ok(twice) => twice.strip_prefix(&once).or_else(|| twice.strip_prefix(tokens.without_end(&once))),
+        // The template insists that roles alternate.
+        Err(_) => Some(once.strip_prefix(&tokens.bos).unwrap_or(&once)),
+    };
+    let extended = render(&[messages, std::slice::from_ref(user)].concat(), false)?;
+    Ok(users_turn.and_then(|turn| extended.strip_suffix(turn)).and_then(as_prefix))
+}
+
+/// The text before an answer that opens a conversation, given the text up to that answer's end.
+fn opening_prompt(
+    text: &str,
+    user: &Value,
+    render: &impl Fn(&[Value], bool) -> Result<String, String>,
+) -> Option<String> {
+    // Many templates cannot render an empty conversation. Their generation prompt is what they add to another.
+    render(&[], true).ok().or_else(|| {
+        let [without, with] = [false, true].map(|prompts| render(std::slice::from_ref(user), prompts).ok());
+        let prompt = with.as_ref()?.strip_prefix(&without?).filter(|prompt| !prompt.is_empty())?;
+        Some(text[..text.find(prompt)? + prompt.len()].to_owned())
+    })
 }
 
 /// `{% generation %}` is an extension of transformers'. A filter block has the same effect on white space.
