@@ -351,3 +351,33 @@ def test_every_answer_has_a_loss_to_the_end_of_its_turn(
     source = write_jsonl(tmp_path / "chat.jsonl", [{"messages": [ANSWER] * opens + [QUESTION, ANSWER] * 2}])
     _, found = prepared_chat(tmp_path, chat_tokenizer, template, source)
     assert found == targets.replace("A", ANSWER["content"])
+
+
+NUMBERS = [1e-05, -1.5e-7, 1e16, 1.25e100, 1e15, 0.0001, 2.0, -0.0, 2**64, -(2**70), 10**50, 7]
+EVERY_WAY_TO_PRINT = """{% for m in messages %}{{ m | tojson }}{{ m | tojson(indent=2) }}{{ m.numbers }}
+{% for n in m.numbers %}{{ n }} {{ n | string }} {{ '=' ~ n }} {{ n is number }} {{ n is float }}
+{% endfor %}{% endfor %}"""
+ENDED_TURNS = "{% for m in messages %}{{ m.role }}: {{ m.content }}{{ eos_token }}{% endfor %}"
+
+
+@pytest.mark.parametrize(
+    ("template", "separator"),
+    [
+        ("{% for m in messages %}\r\n<{{ m.role }}>\r{{ m.content }}\r\n{% endfor %}", None),
+        (EVERY_WAY_TO_PRINT, None),
+        (ENDED_TURNS, "\n\n"),
+        (ENDED_TURNS, "<|endoftext|>"),
+    ],
+    ids=["line-ends", "numbers", "plain-separator", "special-separator"],
+)
+def test_a_template_gives_the_same_text_as_in_transformers(tmp_path, chat_tokenizer, template, separator):
+    more = {"numbers": NUMBERS, "more": {"z": [], "é\n": {}, "a": [None, True, {"b": "\x7f\x01"}]}}
+    messages = [QUESTION | more, ANSWER | more]
+    source = write_jsonl(tmp_path / "chat.jsonl", [{"messages": messages}] * 20)
+    text, _ = prepared_chat(tmp_path, chat_tokenizer, template, source, separator=separator)
+    wanted = chat_tokenizer.apply_chat_template(messages, chat_template=template, tokenize=False)
+    assert text == (wanted + (separator or "<|im_end|>")) * 20
+    if separator:
+        train_and_export(tmp_path, tmp_path / "data")
+        exported = AutoTokenizer.from_pretrained(tmp_path / "model")
+        assert exported.apply_chat_template(messages, tokenize=False) == wanted

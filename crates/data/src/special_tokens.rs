@@ -27,12 +27,20 @@ pub struct SpecialTokens {
     /// The spelling of the token that the chat template may start with. Plain text does not get it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bos_token: Option<String>,
+    /// The chat template's `eos_token`, if it uses one and that is not `end_of_text`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub eos_token: Option<String>,
     /// Jinja, as transformers' `apply_chat_template` takes it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub chat_template: Option<String>,
 }
 
 impl SpecialTokens {
+    /// What the chat template gets as `eos_token`.
+    pub fn eos_token(&self) -> Option<&str> {
+        self.eos_token.as_deref().or(self.end_of_text.as_ref().map(|token| &*token.text))
+    }
+
     /// The keys that `tokenizer_config.json` needs beside `tokenizer_json`.
     ///
     /// Tools such as lm-eval fail on a tokenizer with no end-of-text token. For data that has none, this names
@@ -40,8 +48,8 @@ impl SpecialTokens {
     pub fn tokenizer_config(&self, tokenizer_json: &[u8]) -> Value {
         let tokenizer: Value = serde_json::from_slice(tokenizer_json).unwrap_or_default();
         let unused = || END_OF_TEXT_SPELLINGS.iter().find_map(|text| added_token(&tokenizer, text));
-        let mut config = match self.end_of_text.clone().or_else(unused) {
-            Some(token) => json!({"eos_token": token.text}),
+        let mut config = match self.eos_token().map(str::to_owned).or_else(|| Some(unused()?.text)) {
+            Some(text) => json!({"eos_token": text}),
             // The spelling is also a letter, which must still be tokenized as that letter's bytes.
             None if tokenizer["model"]["vocab"][ZERO_BYTE].is_u64() => {
                 json!({"eos_token": ZERO_BYTE, "split_special_tokens": true})

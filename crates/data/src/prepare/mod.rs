@@ -8,6 +8,7 @@ mod chat;
 mod files;
 mod pieces;
 mod pretrained;
+mod python_json;
 mod records;
 mod sample;
 mod source;
@@ -101,8 +102,9 @@ pub fn prepare(
         sources.push((name, Source::find(place, recipe.field.as_deref(), needs_utf8, &on_skip)?));
     }
     sources.sort_by_key(|(name, _)| *name);
-    let tokenizer = choose_tokenizer(recipe, &Vec::from_iter(sources.iter().map(|(_, it)| it)), report)?;
+    let mut tokenizer = choose_tokenizer(recipe, &Vec::from_iter(sources.iter().map(|(_, it)| it)), report)?;
     let has_chat = sources.iter().any(|(_, source)| matches!(source, Source::Chat(_)));
+    tokenizer.special_tokens.eos_token.take_if(|_| !has_chat);
     let chat = has_chat.then(|| ChatEncoder::new(&tokenizer)).transpose()?;
 
     let mut writer = DatasetWriter::create(out, tokenizer.vocab, &tokenizer.json)?;

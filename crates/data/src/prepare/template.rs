@@ -6,15 +6,12 @@
 //!   the end of the generation prompt to the end of that turn. A template that leaves this unclear is refused.
 
 use std::fmt::Write;
-use std::io;
 use std::ops::Range;
 
 use minijinja::syntax::SyntaxConfig;
-use minijinja::value::Kwargs;
 use minijinja::{Environment, Error, ErrorKind, Value, context};
-use serde::Serialize;
-use serde_json::ser::{Formatter, PrettyFormatter, Serializer};
 
+use super::python_json;
 use super::records::{Conversation, TOOLS_FIELD};
 use crate::SpecialTokens;
 
@@ -60,28 +57,30 @@ impl ChatTemplate {
         environment.add_function("strftime_now", strftime_now);
         // Templates ask this of `tools`, and in Python `None` is not.
         environment.add_test("iterable", |value: Value| !value.is_none() && value.try_iter().is_ok());
-        environment.add_filter("tojson", to_json);
+        python_json::add_to(&mut environment);
         let [open, close] = GENERATION_MARKS;
         environment.add_filter("mark_generation", move |text: String| format!("{open}{text}{close}"));
-        if let Some(token) = &special_tokens.end_of_text {
-            environment.add_global("eos_token", token.text.clone());
+        if let Some(text) = special_tokens.eos_token() {
+            environment.add_global("eos_token", text.to_owned());
         }
         if let Some(text) = &special_tokens.bos_token {
             environment.add_global("bos_token", text.clone());
         }
-        let marked = generation_blocks_as_filters(source);
+        // Jinja reads every kind of line end as a newline.
+        let source = source.replace("\r\n", "\n").replace('\r', "\n");
+        let marked = generation_blocks_as_filters(&source);
         let has_generation_blocks = marked != source;
         environment.add_template_owned(NAME, marked)?;
         let tokens = Delimiters {
             bos: special_tokens.bos_token.clone().unwrap_or_default(),
-            eos: special_tokens.end_of_text.as_ref().map(|token| token.text.clone()).unwrap_or_default(),
+            eos: special_tokens.eos_token().unwrap_or_default().to_owned(),
         };
         Ok(Self { environment, has_generation_blocks, tokens })
     }
 
     /// An error completes a sentence that starts with the record's place.
     pub fn render(&self, conversation: &Conversation) -> Result<Rendered, String> {
-        let record: Value = serde_json::from_str(&conversation.json).map_err(|error| error.to_string())?;
+        let record = python_json::parse(&conversation.json).map_err(|error| error.to_string())?;
         let field = |name: &str| record.get_attr(name).ok().filter(|value| !value.is_undefined());
         let messages: Vec<Value> = field(&conversation.field)
             .and_then(|list| Some(list.try_iter().ok()?.collect()))
@@ -211,41 +210,4 @@ fn strftime_now(format: &str) -> Result<String, Error> {
         (chrono::DateTime::from_timestamp(TODAY_UNIX_S, 0).unwrap_or_default(), String::new());
     write!(text, "{}", today.format(format))?;
     Ok(text)
-}
-
-/// Python's `json.dumps`, which transformers puts in the place of Jinja's filter.
-fn to_json(value: &Value, options: Kwargs) -> Result<String, Error> {
-    let invalid = |problem: String| Error::new(ErrorKind::InvalidOperation, problem);
-    let (indent, ensure_ascii): (Option<usize>, Option<bool>) =
-        (options.get("indent")?, options.get("ensure_ascii")?);
-    options.assert_all_used()?;
-    if ensure_ascii == Some(true) {
-        return Err(invalid("tojson(ensure_ascii=True) is not supported".into()));
-    }
-    let (mut json, spaces) = (Vec::new(), " ".repeat(indent.unwrap_or(0)));
-    let written = match indent {
-        Some(_) => value.serialize(&mut Serializer::with_formatter(
-            &mut json,
-            PrettyFormatter::with_indent(spaces.as_bytes()),
-        )),
-        None => value.serialize(&mut Serializer::with_formatter(&mut json, Spaced)),
-    };
-    written.map(|()| String::from_utf8_lossy(&json).into_owned()).map_err(|error| invalid(error.to_string()))
-}
-
-/// One line, with a space after each comma and colon.
-struct Spaced;
-
-impl Formatter for Spaced {
-    fn begin_array_value<W: ?Sized + io::Write>(&mut self, writer: &mut W, first: bool) -> io::Result<()> {
-        writer.write_all(if first { b"" } else { b", " })
-    }
-
-    fn begin_object_key<W: ?Sized + io::Write>(&mut self, writer: &mut W, first: bool) -> io::Result<()> {
-        self.begin_array_value(writer, first)
-    }
-
-    fn begin_object_value<W: ?Sized + io::Write>(&mut self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(b": ")
-    }
 }

@@ -85,7 +85,7 @@ impl Tokenizer {
         let is_special = separator.starts_with('<') && separator.ends_with('>');
         // The trainer numbers special tokens first.
         let end_of_text = is_special.then(|| Token { id: 0, text: separator.into() });
-        let special_tokens = SpecialTokens { end_of_text, bos_token: None, chat_template };
+        let special_tokens = SpecialTokens { end_of_text, chat_template, ..SpecialTokens::default() };
         let trainer = BpeTrainer::builder()
             .vocab_size(vocab)
             .special_tokens(Vec::from_iter(is_special.then(|| AddedToken::from(separator, true))))
@@ -122,19 +122,21 @@ impl Tokenizer {
             ));
         }
         let described: Value = serde_json::from_slice(&json).unwrap_or_default();
-        let end_of_text = match separator {
-            Some(separator) => added_token(&described, separator),
-            None => eos_token
-                .as_deref()
-                .into_iter()
-                .chain(END_OF_TEXT_SPELLINGS)
-                .find_map(|it| added_token(&described, it)),
-        };
+        let own_end = eos_token
+            .as_deref()
+            .into_iter()
+            .chain(END_OF_TEXT_SPELLINGS)
+            .find_map(|it| added_token(&described, it));
+        let end_of_text = separator.map_or(own_end.clone(), |separator| added_token(&described, separator));
         let separator =
             separator.or(end_of_text.as_ref().map(|token| &*token.text)).unwrap_or(NEWLINE).into();
         let chat_template = chat_template.or(files.chat_template);
         let bos_token = bos_token.filter(|_| chat_template.is_some());
-        let special_tokens = SpecialTokens { end_of_text, bos_token, chat_template };
+        let eos_token = eos_token.or(own_end.map(|token| token.text)).filter(|text| {
+            let is_used = chat_template.as_ref().is_some_and(|template| template.contains("eos_token"));
+            is_used && end_of_text.as_ref().is_none_or(|token| token.text != *text)
+        });
+        let special_tokens = SpecialTokens { end_of_text, bos_token, eos_token, chat_template };
         Ok(Self { vocab, json, separator, special_tokens, model: Some(model) })
     }
 
