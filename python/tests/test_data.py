@@ -381,3 +381,19 @@ def test_a_template_gives_the_same_text_as_in_transformers(tmp_path, chat_tokeni
         train_and_export(tmp_path, tmp_path / "data")
         exported = AutoTokenizer.from_pretrained(tmp_path / "model")
         assert exported.apply_chat_template(messages, tokenize=False) == wanted
+
+
+def test_the_export_of_one_expert_with_sigmoid_gates_runs_in_transformers_and_starts_a_job(tmp_path):
+    (tmp_path / "text.txt").write_text(LINES)
+    data = trimtab.prepare(tmp_path / "data", {"text": tmp_path / "text.txt"})["path"]
+    keys = ["model.experts=1", "model.top_k=1", "model.gate=sigmoid", "model.layers=2", "model.init_std=0.3"]
+    keys.append("exchange.precision=f32")
+    train_and_export(tmp_path, data, *keys)
+    (again := tmp_path / "again").mkdir()
+    first, *_ = train_and_export(again, data, *keys, f"init.path={tmp_path / 'model'}")
+
+    job = {"steps": 3, "tokens_per_step": 256, "model": {"seq_len": 32}, "data": {"path": data}}
+    tokens = torch.as_tensor(trimtab.Batches(job).train(1).tokens.astype(np.int64))
+    logits = AutoModelForCausalLM.from_pretrained(tmp_path / "model")(tokens[:, :-1]).logits
+    loss = torch.nn.functional.cross_entropy(logits.flatten(0, 1), tokens[:, 1:].flatten())
+    assert loss.item() == pytest.approx(first["loss"], rel=1e-4)

@@ -7,7 +7,7 @@ use crate::placement::{Bucket, Chunks, Content};
 use crate::{Job, JobError};
 use bytes::Bytes;
 use trimtab_balance::Controller;
-use trimtab_model::weights::Vector;
+use trimtab_model::weights::{TensorList, Vector, twin_tensors, with_twin_experts};
 
 /// Why a saved step cannot be exported.
 #[derive(Debug, thiserror::Error)]
@@ -20,9 +20,31 @@ pub enum ExportError {
     Job(#[from] JobError),
 }
 
-/// The body of an export, as chunks with ranges of their [`exported_bytes`]. A chunk comes several times if its values
-/// belong to tensors that stack all experts of a layer.
-pub fn export_runs(job: &Job, chunks: &Chunks) -> Result<Vec<(u32, Range<usize>)>, JobError> {
+/// Chunks, with ranges of their [`exported_bytes`].
+pub type Runs = Vec<(u32, Range<usize>)>;
+
+/// The tensors of an export, and their values.
+pub fn exported_tensors(job: &Job, chunks: &Chunks) -> Result<(TensorList, Runs), JobError> {
+    let (tensors, runs) = (job.spec.tensors(job.vocab)?, runs_of_tensors(job, chunks)?);
+    if job.spec.own_model()?.is_some() || with_twin_experts(&job.spec.model).is_none() {
+        return Ok((tensors, runs));
+    }
+    let ((tensors, ranges), mut parts) = (twin_tensors(tensors), Vec::new());
+    for values in ranges {
+        let (mut skipped, mut wanted) = (values.start * size_of::<f32>(), values.len() * size_of::<f32>());
+        for (chunk, run) in &runs {
+            let start = run.start + skipped.min(run.len());
+            let part = start..run.end.min(start + wanted);
+            (skipped, wanted) = (skipped.saturating_sub(run.len()), wanted - part.len());
+            parts.extend((!part.is_empty()).then_some((*chunk, part)));
+        }
+    }
+    Ok((tensors, parts))
+}
+
+/// The values of the model's own tensors. A chunk comes several times if its values belong to tensors that stack all
+/// experts of a layer.
+fn runs_of_tensors(job: &Job, chunks: &Chunks) -> Result<Runs, JobError> {
     let (experts, controllers) = (chunks.description().experts, chunks.controllers());
     let values = |chunk| if controllers.contains(&chunk) { experts } else { chunks.parameters(chunk) };
     let bytes = |values: Range<usize>| values.start * size_of::<f32>()..values.end * size_of::<f32>();
@@ -84,7 +106,7 @@ pub struct NamedTensor {
 /// Decodes all the chunks of a saved step into the model's weights and biases.
 pub fn named_tensors(job: &Job, saved: &BTreeMap<u32, Bytes>) -> Result<Vec<NamedTensor>, ExportError> {
     let (chunks, mut bytes) = (Chunks::of(job), Vec::new());
-    for (number, range) in export_runs(job, &chunks)? {
+    for (number, range) in runs_of_tensors(job, &chunks)? {
         let missing = || ExportError::BadChunk(format!("{} is missing", chunks.describe(number)));
         bytes.extend(
             exported_bytes(job, &chunks, number, saved.get(&number).ok_or_else(missing)?.clone())?

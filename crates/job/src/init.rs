@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 use trimtab_data::Dataset;
 use trimtab_model::ModelConfig;
-use trimtab_model::weights::ModelFolder;
+use trimtab_model::weights::{ModelFolder, with_twin_experts};
 
 use crate::{JobError, JobSpec};
 
@@ -33,6 +33,16 @@ impl InitConfig {
     pub(crate) fn open(&self, spec: &JobSpec, vocab: usize) -> Result<ModelFolder, JobError> {
         if spec.torch.is_none() {
             let (theirs, their_vocab) = ModelFolder::read_config(&self.path)?;
+            if theirs.experts == 2
+                && with_twin_experts(&spec.model).is_some()
+                && let Some(folder) = ModelFolder::open(&self.path)?.without_twin_experts()?
+            {
+                Self::check_sizes(
+                    (&spec.model, vocab),
+                    (&ModelConfig { experts: 1, ..theirs }, their_vocab),
+                )?;
+                return Ok(folder);
+            }
             Self::check_sizes((&spec.model, vocab), (&theirs, their_vocab))?;
         }
         Ok(ModelFolder::open(&self.path)?)

@@ -1,6 +1,6 @@
 //! A job's weights as the tensors of a model folder, and reading those that its `[init]` section names.
 
-use trimtab_model::weights::{ModelFolder, OwnModel, TensorList, TensorSum, Vector};
+use trimtab_model::weights::{ModelFolder, OwnModel, TensorList, TensorSum, Vector, with_twin_experts};
 use trimtab_model::{ChunkId, ModelConfig, ModelDescription, ModelLayout, Role, hugging_face};
 
 use crate::{InitConfig, Job, JobError, JobSpec};
@@ -20,7 +20,8 @@ impl JobSpec {
 impl Job {
     /// The contents of an export's `config.json`.
     pub fn config_json(&self, end_of_text: Option<u32>) -> Result<Vec<u8>, JobError> {
-        let native = || hugging_face::config_json(&self.spec.model, self.vocab);
+        let twin = with_twin_experts(&self.spec.model);
+        let native = || hugging_face::config_json(twin.as_ref().unwrap_or(&self.spec.model), self.vocab);
         Ok(trimtab_model::weights::config_json(
             self.spec.own_model()?.map_or_else(native, |it| it.config()),
             end_of_text,

@@ -16,6 +16,7 @@ use safetensors::Dtype;
 use safetensors::tensor::{Metadata, TensorInfo};
 use serde_json::Value;
 
+use crate::weights::twin::{has_a_row_for_each_expert, twin_of};
 use crate::weights::{ExportFile, FolderError, TensorList, TensorSum};
 
 const INDEX_FILE: &str = "model.safetensors.index.json";
@@ -100,10 +101,38 @@ impl ModelFolder {
 
     /// The CRC-32 of the bytes of a tensor that the folder has.
     pub fn checksum(&self, name: &str) -> Result<u32, FolderError> {
-        let (shard, TensorInfo { data_offsets: (start, end), .. }) = &self.tensors[name];
-        let Shard { path, file, data_offset } = &self.shards[*shard];
+        let (shard, TensorInfo { data_offsets: (start, end), .. }) = self.tensors[name];
+        self.checksum_at(shard, start, end)
+    }
+
+    /// The folder without the second of its [twin experts](super::with_twin_experts). `None` if they are not alike.
+    pub fn without_twin_experts(mut self) -> Result<Option<Self>, FolderError> {
+        for name in Vec::from_iter(self.tensors.keys().cloned()) {
+            if let Some(twin) = twin_of(&name) {
+                if !self.has(&twin) || self.checksum(&twin)? != self.checksum(&name)? {
+                    return Ok(None);
+                }
+                self.tensors.remove(&twin);
+            } else if has_a_row_for_each_expert(&name) {
+                let (shard, mut info) = self.tensors[&name].clone();
+                let (start, end) = info.data_offsets;
+                let middle = start.midpoint(end);
+                if info.shape.first() != Some(&2)
+                    || self.checksum_at(shard, start, middle)? != self.checksum_at(shard, middle, end)?
+                {
+                    return Ok(None);
+                }
+                (info.shape[0], info.data_offsets.1) = (1, middle);
+                self.tensors.insert(name, (shard, info));
+            }
+        }
+        Ok(Some(self))
+    }
+
+    fn checksum_at(&self, shard: usize, start: usize, end: usize) -> Result<u32, FolderError> {
+        let Shard { path, file, data_offset } = &self.shards[shard];
         let (mut hasher, mut buffer) = (crc32fast::Hasher::new(), vec![0; READ_VALUES]);
-        for at in (*start..*end).step_by(READ_VALUES) {
+        for at in (start..end).step_by(READ_VALUES) {
             let bytes = &mut buffer[..READ_VALUES.min(end - at)];
             file.read_exact_at(bytes, data_offset + at as u64).map_err(unreadable(path))?;
             hasher.update(bytes);

@@ -7,6 +7,7 @@ mod export;
 mod import;
 mod own_model;
 mod same_config;
+mod twin;
 
 use std::path::{Path, PathBuf};
 
@@ -15,6 +16,7 @@ pub use digest::TensorSum;
 pub use export::{ExportFile, config_json, safetensors_header, tokenizer_config_json};
 pub use import::ModelFolder;
 pub use own_model::{OwnModel, OwnModelSizes, TensorPart, Vector};
+pub use twin::{twin_tensors, with_twin_experts};
 
 /// The names and shapes of a model's tensors.
 pub type TensorList = Vec<(String, Vec<usize>)>;

@@ -20,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 use trimtab_coordinator::SavedStep;
 use trimtab_data::{DataError, Dataset};
 use trimtab_job::Job;
-use trimtab_job::export::{export_runs, exported_bytes};
+use trimtab_job::export::{Runs, exported_bytes, exported_tensors};
 use trimtab_job::placement::Chunks;
 use trimtab_model::weights::{ExportFile, safetensors_header, tokenizer_config_json};
 
@@ -111,17 +111,16 @@ async fn contents(saved: &Arc<SavedStep>, file: ExportFile) -> Result<(u64, Cont
             String::from(upload.code.clone()).into_bytes()
         }
         ExportFile::Weights => {
-            let (header, bytes) =
-                safetensors_header(job.spec.tensors(job.vocab).map_err(ApiError::internal)?);
-            return Ok((bytes, once(header).chain(weights(saved.clone())?).boxed()));
+            let chunks = Chunks::of(job);
+            let (tensors, runs) = exported_tensors(job, &chunks).map_err(ApiError::internal)?;
+            let (header, bytes) = safetensors_header(tensors);
+            return Ok((bytes, once(header).chain(weights(saved.clone(), chunks, runs)).boxed()));
         }
     };
     Ok((whole.len() as u64, once(whole).boxed()))
 }
 
-fn weights(saved: Arc<SavedStep>) -> Result<Contents, ApiError> {
-    let chunks = Chunks::of(saved.job());
-    let runs = export_runs(saved.job(), &chunks).map_err(ApiError::internal)?;
+fn weights(saved: Arc<SavedStep>, chunks: Chunks, runs: Runs) -> Contents {
     let read = move |(number, range)| {
         let (saved, chunks) = (saved.clone(), chunks.clone());
         async move {
@@ -131,7 +130,7 @@ fn weights(saved: Arc<SavedStep>) -> Result<Contents, ApiError> {
         }
     };
     let weights = stream::iter(runs).map(read).buffered(CHUNKS_IN_FLIGHT);
-    Ok(weights.inspect_err(|error| tracing::warn!(%error, "an export broke off")).boxed())
+    weights.inspect_err(|error| tracing::warn!(%error, "an export broke off")).boxed()
 }
 
 /// This may block for as long as the data's file system does.
