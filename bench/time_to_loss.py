@@ -1,5 +1,7 @@
 #!/usr/bin/env python3
-"""What balance buys: wall-clock time to one held-out loss, for `steer` and for `sign` with no spill or drops.
+"""What balance buys: wall-clock time to one held-out loss, for `steer` and for `sign` with no drops.
+
+The recorded results of `sign` are without spill. Today it spills all the same, since its hosts would not stay level.
 
 The target is the worse of the two final losses, so both reach it. Only steps under the job's last mixture
 count, since the held-out loss is weighted by the mixture in force. Time spent evaluating is left out.

@@ -6,6 +6,9 @@
 //! - a host has at most one segment of a queue, and never both lends and borrows;
 //! - no host ends more than 3% or one chunk, whichever is more, above its target, and none above
 //!   1.25 times the job's mean so long as these hosts' own mean is a chunk below that.
+//!
+//! Where chunks are too large for that, [`Plan::in_turns`] has the hosts take turns at the remainder. Each then has exactly
+//! an even share on average over the turns. If all chunks are full, it is never a whole chunk above that.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -55,7 +58,29 @@ impl Plan {
         if spill {
             draft.level(&targets(kept.iter().sum(), chunk_rows, speeds, job_mean_rows));
         }
-        let Draft { unspilled, lent: mut segments, loads, .. } = draft;
+        Self::of_draft(draft, holders)
+    }
+
+    /// The plan with spill, unless that leaves a host above 1.25 times the job's mean. The hosts then share the rows evenly,
+    /// and `turn` decides who gets the chunks that straddle two shares. It must be spread evenly over all `u32`.
+    pub fn in_turns(
+        kept: &[u64],
+        chunk_rows: u64,
+        holders: &[u32],
+        speeds: &[u32],
+        job_mean_rows: u64,
+        turn: u32,
+    ) -> Self {
+        let plan = Self::new(kept, chunk_rows, holders, speeds, job_mean_rows, true);
+        if plan.loads.iter().all(|load| load * 100 <= job_mean_rows * CEILING_PERCENT) {
+            return plan;
+        }
+        let mut draft = Draft::without_spill(kept, chunk_rows, holders, speeds.len());
+        draft.level_on_average(turn);
+        Self::of_draft(draft, holders)
+    }
+
+    fn of_draft(Draft { unspilled, lent: mut segments, loads, .. }: Draft, holders: &[u32]) -> Self {
         let holder_segments = (0..).zip(holders).zip(unspilled).filter(|&(_, rows)| rows > 0);
         segments.extend(holder_segments.map(|((queue, &host), rows)| Segment {
             queue,
@@ -63,7 +88,7 @@ impl Plan {
             places: 0..rows,
         }));
         segments.sort_unstable_by_key(|segment| (segment.queue, segment.places.start));
-        let queue_starts = (0..=kept.len())
+        let queue_starts = (0..=holders.len())
             .map(|q| segments.partition_point(|segment| (segment.queue as usize) < q))
             .collect();
         Self { segments, queue_starts, loads }
@@ -153,6 +178,47 @@ impl Draft {
                 borrowers.push((targets[borrower] - self.loads[borrower], borrower));
             }
         }
+    }
+
+    /// Systematic sampling. The lenders' excess rows are laid end to end, and so is the borrowers' room. A chunk goes to the
+    /// host that lies under one of its rows, and `turn` says which row. Rows are counted in parts of `1 / hosts`.
+    fn level_on_average(&mut self, turn: u32) {
+        let (hosts, share) = (self.loads.len() as u64, self.loads.iter().sum::<u64>());
+        let room_ends = Vec::from_iter(self.loads.iter().scan(0, |end, load| {
+            *end += share.saturating_sub(load * hosts);
+            Some(*end)
+        }));
+        let (excesses, mut at) =
+            (Vec::from_iter(self.loads.iter().map(|load| (load * hosts).saturating_sub(share))), 0);
+        for (lender, mut excess) in excesses.into_iter().enumerate() {
+            let mut queues = std::mem::take(&mut self.residents[lender]);
+            queues.sort_by_key(|&queue| Reverse(self.unspilled[queue as usize]));
+            for queue in queues {
+                while excess > 0 && self.unspilled[queue as usize] > 0 {
+                    let end = self.unspilled[queue as usize];
+                    let start = (end - 1) / self.chunk_rows * self.chunk_rows;
+                    let size = (end - start) * hosts;
+                    let (part, first) =
+                        (size.min(excess), ((u128::from(turn) * u128::from(size)) >> 32) as u64);
+                    // The rows that decide are a chunk apart along the line, so no borrower gets every lender's last chunk.
+                    let point = (first + size - at % size) % size;
+                    // Otherwise the row is within the lender's own share, and this is its last chunk to decide.
+                    if point < part {
+                        let host = room_ends.partition_point(|&end| end <= at + point) as u32;
+                        self.lend(lender, Segment { queue, host, places: start..end });
+                    }
+                    (at, excess) = (at + part, excess - part);
+                }
+            }
+        }
+        // A borrower's chunks of one queue are neighbours, from the last to the first.
+        self.lent.dedup_by(|earlier, later| {
+            let is_same_run = (earlier.queue, earlier.host) == (later.queue, later.host);
+            if is_same_run {
+                later.places.start = earlier.places.start;
+            }
+            is_same_run
+        });
     }
 
     /// Where to cut a queue that ends at `end`, for a lender `excess` rows over its target and a

@@ -68,6 +68,32 @@ proptest! {
     }
 
     #[test]
+    fn hosts_that_take_turns_are_level_on_average(case in cases(Just(100)), are_full: bool) {
+        const TURNS: u32 = 16;
+        let Case { kept, chunk_rows, holders, speeds } = &case;
+        let (kept, mut sums) = (Vec::from_iter(kept.iter().map(|rows| if are_full { rows % 5 * chunk_rows } else { rows % 300 })), vec![0; speeds.len()]);
+        let mean = kept.iter().sum::<u64>() as f64 / speeds.len() as f64;
+        for turn in 0..TURNS {
+            let plan = Plan::in_turns(&kept, *chunk_rows, holders, speeds, 0, turn * (u32::MAX / TURNS + 1));
+            for (expert, &kept) in (0..).zip(&kept) {
+                let (mut next, mut hosts) = (0, BTreeSet::new());
+                for segment in plan.of_queue(expert) {
+                    prop_assert!(segment.places.start == next && next % chunk_rows == 0);
+                    prop_assert!(!segment.places.is_empty() && hosts.insert(segment.host));
+                    prop_assert!(next == 0 || segment.host != holders[expert as usize]);
+                    next = segment.places.end;
+                }
+                prop_assert_eq!(next, kept);
+            }
+            prop_assert!(!are_full || busiest(&plan) < mean + *chunk_rows as f64);
+            sums.iter_mut().zip(plan.loads()).for_each(|(sum, load)| *sum += load);
+        }
+        // Only a chunk that straddles the end of a share or of a lender's excess is not the same in every turn.
+        let error = ((speeds.len() as u64 + 2) * chunk_rows) as f64 / f64::from(TURNS);
+        prop_assert!(sums.iter().all(|&sum| (sum as f64 / f64::from(TURNS) - mean).abs() <= error));
+    }
+
+    #[test]
     fn equal_hosts_end_level(case in cases(Just(100))) {
         let mean = case.mean().ceil();
         prop_assert!(busiest(&case.plan(true)) <= (1.03 * mean).max(mean + case.chunk_rows as f64));

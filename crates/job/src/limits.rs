@@ -38,8 +38,8 @@ const NEW_JOB_PARTITIONS_MAX: u64 = 1 << 14;
 const NEW_JOB_PLANNING_STEPS_MAX: u64 = 1 << 24;
 
 impl JobSpec {
-    /// Refuses a new job that would take minutes only to plan, or to begin a step. This is not part of
-    /// [`Self::validate`], so that the jobs which an older release accepted can still be read.
+    /// Refuses a new job that would take minutes only to plan, or to begin a step, or that needs more hosts than it can load
+    /// evenly. This is not part of [`Self::validate`], so that the jobs which an older release accepted can still be read.
     pub fn check_cost(&self) -> Result<(), JobError> {
         let (layout, keys) = (self.batch_layout(), self.parallelism);
         let (microbatches, hosts) =
@@ -77,6 +77,18 @@ impl JobSpec {
                 "makes {groups} groups of {hosts} hosts, which are too many to plan: raise it, or leave it out"
             );
             return Err(JobError::key("parallelism.expert_parallel_size", problem));
+        }
+        let level_hosts = crate::placement::hosts_taking_turns_max(self);
+        if self.min_hosts() > level_hosts {
+            let problem = format!(
+                "is {}, and a step can be shared evenly among {level_hosts} hosts at most: lower it, or raise \
+                 tokens_per_step",
+                self.min_hosts()
+            );
+            return Err(JobError::key(
+                if self.min_hosts.is_some() { "min_hosts" } else { "save.copies" },
+                problem,
+            ));
         }
         Ok(())
     }

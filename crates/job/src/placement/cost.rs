@@ -13,12 +13,12 @@ use trimtab_model::ModelDescription;
 
 use super::memory::MemoryModel;
 use super::saving::finer_gradient_bytes;
-use super::schedule::microbatch_counts;
+use super::schedule::{LOAD_MAX, microbatch_counts};
 use super::{HostShape, LoadModel, MachineSpeeds, Parallelism, StepWork};
 use trimtab_numerics::wire::RowFormat;
 
 /// The most expert work that a host is planned to have, over the mean. It leaves room for drops that were not foreseen.
-const PLANNED_LOAD_MAX: f64 = 1.2;
+pub(super) const PLANNED_LOAD_MAX: f64 = 1.2;
 
 /// The slowest pair of machines, which an exchange waits for, gets only this part of a link.
 const PAIR_LINK_SHARE: f64 = 0.15;
@@ -47,6 +47,8 @@ pub(super) fn wire_bytes_per_parameter(spec: &JobSpec) -> f64 {
 
 struct Candidate {
     parallelism: Parallelism,
+    /// Whether its groups' shares could break the load promise over many steps. That never holds for a single group.
+    is_uneven: bool,
     /// How far the busiest host is above the load promise, and the fullest above its memory.
     overload: f64,
     excess_bytes: u64,
@@ -86,7 +88,7 @@ pub(super) fn cheapest(job: &Job, hosts: &[HostShape]) -> Parallelism {
     let is_asked = job.spec.parallelism.expert_parallel_size.is_some();
     let order = |it: &Candidate| {
         let most_groups = Reverse(if is_asked { it.parallelism.groups.len() } else { 0 });
-        (it.overload.to_bits(), it.excess_bytes, most_groups, it.step_s.to_bits())
+        (it.is_uneven, it.overload.to_bits(), it.excess_bytes, most_groups, it.step_s.to_bits())
     };
     cuts.map(|groups| costs.of(groups)).min_by_key(order).expect("one group is always tried").parallelism
 }
@@ -150,12 +152,15 @@ impl CostModel<'_> {
         let (mut load, mut work, mut token_bytes, mut weight_bytes) = (0f64, StepWork::default(), 0.0, 0.0);
         let [mut by_machine, mut by_rack] = [(); 2].map(|()| BTreeMap::<u32, Outflow>::new());
         let (mut machine_threads, mut token_slowdown) = (BTreeMap::<u32, f64>::new(), 1f64);
+        let mut mean_load = 0f64;
         let (machines, racks) = (self.census(0..hosts.len() as u32), self.machines_by_rack());
         for ((ranks, &count), threads) in groups.iter().zip(&counts).zip(threads) {
             // Where microbatches differ in size, a group may get one token chunk more than its share.
             let extra = (layout.sequences_in(0) * layout.microbatches) as f64 / layout.sequences as f64 - 1.0;
             let weight = if groups.len() > 1 { loads.with_drops(count as f64 + extra) } else { count as f64 };
             load = load.max(weight * loads.per_microbatch(layout, ranks.len(), hosts.len()));
+            mean_load =
+                mean_load.max((count * hosts.len()) as f64 / (ranks.len() * layout.microbatches) as f64);
             let (tokens, weights) =
                 (self.tokens(ranks.len(), count), self.weights(ranks.len(), groups.len()));
             let (group_machines, group_racks) = self.census(ranks.iter().copied());
@@ -205,6 +210,7 @@ impl CostModel<'_> {
         let [token_bytes, weight_bytes] = [token_bytes, weight_bytes].map(|bytes| bytes as u64);
         Candidate {
             parallelism: Parallelism { groups, memory, memory_bytes, token_bytes, weight_bytes, work },
+            is_uneven: load > LOAD_MAX && mean_load > PLANNED_LOAD_MAX,
             overload: (load - PLANNED_LOAD_MAX).max(0.0),
             excess_bytes,
             step_s: work.seconds(MachineSpeeds::ORDINARY),

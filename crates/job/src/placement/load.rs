@@ -4,7 +4,8 @@
 //! microbatches for each host, and in what they drop, because capacity is spent in the order of the microbatches.
 //!
 //! Invariant: the estimate holds in every single step of a job that keeps at least the share assumed here. A job that
-//! drops more is level only over several steps, as the groups take turns at the early microbatches.
+//! drops more is level only over several steps, as the groups take turns at the early microbatches. So is a job
+//! whose expert chunks are large beside a host's share, as the hosts of a group take turns at the remainder.
 
 use crate::{BatchLayout, JobSpec};
 
@@ -43,6 +44,12 @@ impl LoadModel {
         };
         let level_experts = (spec.balance.steers() && kept_share == 1.0).then_some(spec.model.experts);
         Self { top_k, kept_share, level_experts }
+    }
+
+    /// The fewest expert chunks that a step is assumed to keep, given its `experts`.
+    pub(crate) fn kept_chunks(self, layout: &BatchLayout, experts: usize) -> usize {
+        let rows = ((layout.tokens() * self.top_k) as f64 * self.kept_share) as usize;
+        (rows / layout.expert_chunk_rows).max(experts.min(rows))
     }
 
     /// The load that one mean microbatch gives the busiest host of a group of `size`, if nothing is dropped.

@@ -17,7 +17,7 @@ mod schedule;
 mod step_time;
 mod stragglers;
 
-use crate::Job;
+use crate::{Job, JobSpec};
 use serde::{Deserialize, Serialize};
 
 pub use chunks::{Bucket, Chunks, Content};
@@ -131,5 +131,21 @@ pub fn hosts_max(job: &Job) -> usize {
     const EXPERT_CHUNKS_PER_HOST_MIN: usize = 4;
     let layout = job.batch_layout();
     let rows = layout.tokens() * job.spec.model.top_k / layout.microbatches;
-    layout.microbatches * (rows / layout.expert_chunk_rows / EXPERT_CHUNKS_PER_HOST_MIN).max(1)
+    let most = layout.microbatches * (rows / layout.expert_chunk_rows / EXPERT_CHUNKS_PER_HOST_MIN).max(1);
+    most.min(hosts_taking_turns_max(&job.spec))
+}
+
+/// The most hosts that are level over 100 steps if they take turns at the expert chunks. A job may insist on so many.
+pub(crate) fn hosts_taking_turns_max(spec: &JobSpec) -> usize {
+    /// So few can take turns even at a single chunk.
+    const ALWAYS_LEVEL: usize = 3;
+    LoadModel::of(spec).kept_chunks(&spec.batch_layout(), spec.model.experts).max(ALWAYS_LEVEL)
+}
+
+/// Whether a job's hosts take over expert chunks from each other. Without `balance.spill`, they do so only where the load
+/// promise needs it: if nothing keeps the experts level, or if so many hosts cannot hold about equally many.
+pub fn spills(spec: &JobSpec, hosts: usize) -> bool {
+    let experts = spec.model.experts;
+    let busiest = (experts.div_ceil(hosts) * hosts) as f64 / experts as f64;
+    spec.balance.spill || !spec.balance.steers() || busiest > cost::PLANNED_LOAD_MAX
 }

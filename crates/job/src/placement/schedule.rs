@@ -15,7 +15,7 @@ use crate::BatchLayout;
 use super::{LoadModel, Speeds};
 
 /// The most expert work that a host is given, over the mean. The promise is 1.3.
-const LOAD_MAX: f64 = 1.25;
+pub(super) const LOAD_MAX: f64 = 1.25;
 
 /// A host that computes some of a microbatch's tokens.
 #[derive(Clone, Debug)]
@@ -75,6 +75,17 @@ impl Schedule {
     pub fn routing_leader(&self, partition: usize, layer: usize) -> usize {
         let holders = &self.token_holders[partition];
         holders[(partition + layer) % holders.len()].rank
+    }
+
+    /// Decides which hosts of its group get a microbatch's remainder; see `trimtab_balance::Plan::in_turns`.
+    ///
+    /// Multiples of an irrational number are spread evenly over any run of steps. That of the steps is not the golden
+    /// ratio, by which the microbatches go round the groups.
+    pub fn turn(&self, step: u64, microbatch: usize) -> u32 {
+        const ROOT_OF_TWO: u32 = 0x6a09_e667;
+        const GOLDEN_RATIO: u32 = 0x9e37_79b9;
+        let in_group = self.microbatches_of[self.group_of[microbatch]].partition_point(|&it| it < microbatch);
+        (step as u32).wrapping_mul(ROOT_OF_TWO).wrapping_add((in_group as u32).wrapping_mul(GOLDEN_RATIO))
     }
 
     /// The rank that counts a layer's demand over the whole batch, where capacity has that scope.

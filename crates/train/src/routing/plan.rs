@@ -52,6 +52,8 @@ pub(super) struct Hosts<'a> {
     /// The part of this microbatch that would put one of these hosts at the whole job's mean load.
     pub mean_share: f64,
     pub spill: bool,
+    /// See [`Plan::in_turns`].
+    pub turn: u32,
 }
 
 /// `counts` is by round, token holder and expert. Takes what is kept out of `room_e`, and returns the holders' plans
@@ -81,8 +83,11 @@ pub(super) fn plan_dispatch(
     }
 
     let mean_rows = (kept_e.iter().sum::<u64>() as f64 * hosts.mean_share) as u64;
-    let segments =
-        Plan::new(&kept_e, chunk_rows as u64, hosts.holders_e, &hosts.shares, mean_rows, hosts.spill);
+    let (chunk_rows, Hosts { holders_e, shares, .. }) = (chunk_rows as u64, hosts);
+    let segments = match hosts.spill {
+        true => Plan::in_turns(&kept_e, chunk_rows, holders_e, shares, mean_rows, hosts.turn),
+        false => Plan::new(&kept_e, chunk_rows, holders_e, shares, mean_rows, false),
+    };
     for expert in 0..experts as u32 {
         let mut start = 0;
         for (plan, holder_kept_e) in plans.iter_mut().zip(&kept_he) {

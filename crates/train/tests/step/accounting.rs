@@ -93,3 +93,35 @@ async fn recount_drops(fixture: &Fixture) {
         );
     }
 }
+
+#[tokio::test]
+async fn over_a_hundred_steps_hosts_are_level_even_if_no_step_can_be() {
+    let small = [
+        "steps=100",
+        "eval.every=100",
+        "model.layers=1",
+        "model.seq_len=16",
+        "model.experts=4",
+        "model.top_k=1",
+    ];
+    let jobs: [(&[&str], usize); 3] = [
+        (&["tokens_per_step=80", "parallelism.microbatch_tokens=16"], 4),
+        (&["tokens_per_step=32"], 6),
+        (&["tokens_per_step=256", "balance.spill=false"], 3),
+    ];
+    for (keys, hosts) in jobs {
+        let fixture = Fixture::new(&[&small, keys].concat());
+        let (mut cluster, mut loads) = (fixture.start(hosts, 0, None).await, BTreeMap::<_, u64>::new());
+        let mut digests = Vec::new();
+        for _ in 0..100 {
+            let saved = cluster.step().await.unwrap();
+            digests.push(saved.digest());
+            for (host, load) in &saved.record.layers[0].host_load {
+                *loads.entry(host.clone()).or_default() += load;
+            }
+        }
+        let (busiest, total) = (*loads.values().max().unwrap(), loads.values().sum::<u64>());
+        assert!(10 * busiest * hosts as u64 <= 13 * total, "{keys:?}: {loads:?}");
+        assert_eq!(digests, fixture.digests(1).await);
+    }
+}

@@ -184,11 +184,15 @@ async fn tokens_stay_in_their_group() {
 #[tokio::test]
 async fn without_spill_and_with_threads() {
     let (spilling, staying) = (Fixture::new(&[]), Fixture::new(&["balance.spill=false"]));
-    for (fixture, spills) in [(&spilling, true), (&staying, false)] {
-        let record = fixture.start(5, 0, None).await.step().await.unwrap().record;
+    // Five hosts cannot hold seven experts evenly, so they spill all the same.
+    for (fixture, hosts, spills) in
+        [(&spilling, 5, true), (&spilling, 4, true), (&staying, 4, false), (&staying, 5, true)]
+    {
+        let record = fixture.start(hosts, 0, None).await.step().await.unwrap().record;
         assert_eq!(record.layers[0].spilled > 0, spills);
     }
     let oracle = spilling.digests(1).await;
+    assert_eq!(staying.digests(4).await, oracle);
     assert_eq!(staying.digests(5).await, oracle);
     for (hosts, threads) in [(1, 4), (3, 2)] {
         assert_eq!(spilling.start(hosts, threads, None).await.finish().await, oracle);

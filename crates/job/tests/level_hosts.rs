@@ -1,0 +1,104 @@
+//! The promise that over 100 steps no host has more than 1.3 times the mean load. The planner, the schedule and the spill
+//! plan are the real ones, and the demand is made up.
+
+use trimtab_balance::{Plan, capacity};
+use trimtab_job::placement::*;
+use trimtab_job::{Job, JobSpec};
+use trimtab_numerics::Random;
+
+fn job(keys: &str) -> Job {
+    let keys = Vec::from_iter(keys.split(' ').map(str::to_owned));
+    let spec = JobSpec::parse("steps = 1\ndata.path = 'data'\nmodel = { layers = 1, seq_len = 16 }", &keys);
+    Job { spec: spec.unwrap(), vocab: 256, data_digest: blake3::hash(b""), upload: None }
+}
+
+/// The busiest host's load over the mean, in 100 steps.
+fn busiest(job: &Job, hosts: usize) -> f64 {
+    let (spec, layout) = (&job.spec, job.batch_layout());
+    let (experts, top_k) = (spec.model.experts, spec.model.top_k);
+    let placement = Placement::fresh(job, HostShape::uniform(hosts, 8, 1));
+    let (groups, holders) = (&placement.parallelism.groups, Holders::new(&placement, &Chunks::of(job)));
+    let (speeds, mut loads) = (Speeds::new(&vec![1; hosts]), vec![0; hosts]);
+    // Without steering, the same experts are always popular.
+    let popularity = |expert: usize| if spec.balance.steers() { 1.0 } else { 1.0 / (expert + top_k) as f64 };
+    let all: f64 = (0..experts).map(popularity).sum();
+    for step in 1..=100 {
+        let schedule = Schedule::new(&layout, LoadModel::of(spec), groups, &speeds, step);
+        let room = capacity(spec.balance.capacity_factor, layout.tokens() as u64, top_k, experts);
+        let mut room_e = vec![room; experts];
+        for (microbatch, &group) in schedule.group_of.iter().enumerate() {
+            let random = Random::new(step, "demand").fork(microbatch as u64);
+            let rows = (layout.sequences_in(microbatch) * layout.seq_len * top_k) as f64;
+            let keep = |(expert, room): (usize, &mut u64)| {
+                let (mean, noise) = (rows * popularity(expert) / all, random.bits(expert as u64) as u16);
+                let noise = f64::from(noise) / 65_536.0;
+                let kept = ((mean + mean.sqrt() * (2.0 * noise - 1.0) + noise) as u64).min(*room);
+                *room -= kept;
+                kept
+            };
+            let kept_e = Vec::from_iter(room_e.iter_mut().enumerate().map(keep));
+            let share = layout.microbatches as f64 / (hosts * schedule.microbatches_of[group].len()) as f64;
+            let mean_rows = (kept_e.iter().sum::<u64>() as f64 * share) as u64;
+            let (chunk_rows, holders_e) = (layout.expert_chunk_rows as u64, holders.of_layer(group, 0));
+            let (shares, turn) = (speeds.expert_shares(&groups[group]), schedule.turn(step, microbatch));
+            let plan = match spills(spec, hosts) {
+                true => Plan::in_turns(&kept_e, chunk_rows, holders_e, &shares, mean_rows, turn),
+                false => Plan::new(&kept_e, chunk_rows, holders_e, &shares, mean_rows, false),
+            };
+            groups[group].iter().zip(plan.loads()).for_each(|(&rank, load)| loads[rank as usize] += load);
+        }
+    }
+    *loads.iter().max().unwrap() as f64 * hosts as f64 / loads.iter().sum::<u64>() as f64
+}
+
+/// On every number of hosts that the job may get, or may insist on.
+fn assert_level(keys: &str) {
+    let job = job(keys);
+    let is_accepted = |hosts| JobSpec { min_hosts: Some(hosts), ..job.spec.clone() }.check_cost().is_ok();
+    for hosts in (2..=130).take_while(|&hosts| is_accepted(hosts)) {
+        let load = busiest(&job, hosts);
+        assert!(load <= 1.3, "{load} on {hosts} hosts, of {} at most, with {keys}", hosts_max(&job));
+    }
+}
+
+#[test]
+fn jobs_that_once_were_not_level() {
+    assert_level("tokens_per_step=131072 model.experts=16");
+    assert_level("tokens_per_step=80 model.experts=4 model.top_k=1 parallelism.microbatch_tokens=16");
+    assert_level("tokens_per_step=4096 model.experts=4 balance.spill=false");
+    assert_level("tokens_per_step=16384 balance.controller=none balance.capacity_factor=0.5");
+}
+
+#[test]
+fn random_jobs() {
+    let count = std::env::var("TRIMTAB_JOBS").map_or(12, |count| count.parse().unwrap());
+    for seed in 0..count {
+        let draw = |index: u64, choices: u64| Random::new(seed, "job").bits(index) % choices;
+        let pick = |index, choices: &[&'static str]| choices[draw(index, choices.len() as u64) as usize];
+        let (tokens, experts) = (16 * (1 + draw(0, 2 << draw(1, 13))), 1 + draw(2, 2 << draw(3, 6)));
+        assert_level(&format!(
+            "tokens_per_step={tokens} model.experts={experts} model.top_k={} parallelism.microbatch_tokens={} \
+             balance.controller={} balance.capacity_factor={} balance.spill={} {}",
+            1 + draw(4, experts.min(4)),
+            (tokens / (1 + draw(5, 2 << draw(6, 5)))).max(16),
+            pick(7, &["steer", "steer", "none"]),
+            pick(8, &["1.25", "1.25", "1.0", "0.5", "0.1", "inf"]),
+            pick(9, &["true", "true", "true", "false"]),
+            pick(
+                10,
+                &[
+                    "seed=1",
+                    "seed=1",
+                    "parallelism.expert_parallel_size=1",
+                    "parallelism.expert_parallel_size=4"
+                ]
+            ),
+        ));
+    }
+}
+
+#[test]
+fn a_new_job_may_not_insist_on_more_hosts_than_it_has_expert_chunks() {
+    let refusal = job("tokens_per_step=32 model.experts=4 model.top_k=1 min_hosts=9").spec.check_cost();
+    assert!(refusal.unwrap_err().to_string().contains("among 8 hosts at most"));
+}
