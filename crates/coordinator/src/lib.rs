@@ -26,6 +26,7 @@
 //! | `server` | [`serve`], which runs all of the above. Start reading here. |
 
 mod api;
+mod cause;
 mod config;
 mod election;
 mod health;
@@ -45,6 +46,7 @@ pub use api::drops::{DropPosition, Listed};
 pub use api::fork::Fork;
 pub use api::import::Importing;
 pub use api::leader::{Leader, LeaderError};
+pub use api::missing::Missing;
 pub use api::reading::SavedStep;
 pub use api::verify::Verification;
 pub use api::view::{HostState, HostView, JobState, JobView, Recovering};
@@ -53,9 +55,9 @@ pub use health::Stall;
 pub use jobs::assign::host_shapes;
 pub use jobs::output::MODEL_OUTPUT;
 pub use policy::{Claim, Grant, Offer, Policy};
-pub use record::{DesiredState, Recovery, StopMarker, Submission};
+pub use record::{CachedFile, DesiredState, Recovery, StopMarker, Submission};
 pub use register::Account;
-pub use register::SuspectSteps;
+pub use register::{SuspectSteps, note_restored_store};
 pub use scheduler::fair_share::{FairShare, hosts_wanted};
 pub use server::{Role, serve};
 pub use term::Copies;

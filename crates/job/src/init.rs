@@ -6,12 +6,13 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
-use trimtab_data::Dataset;
+use trimtab_data::{Dataset, Opener};
 use trimtab_model::ModelConfig;
-use trimtab_model::weights::{ModelFolder, with_twin_experts};
+use trimtab_model::weights::{ModelFolder, OpenFile, with_twin_experts};
 
 use crate::{JobError, JobSpec};
 
@@ -30,12 +31,18 @@ pub struct InitConfig {
 
 impl InitConfig {
     /// Opens the folder. For the native model, also checks that its `config.json` gives the job's sizes.
-    pub(crate) fn open(&self, spec: &JobSpec, vocab: usize) -> Result<ModelFolder, JobError> {
+    pub(crate) fn open(
+        &self,
+        spec: &JobSpec,
+        vocab: usize,
+        opener: &Opener,
+    ) -> Result<ModelFolder, JobError> {
         if spec.torch.is_none() {
-            let (theirs, their_vocab) = ModelFolder::read_config(&self.path)?;
+            let (theirs, their_vocab) = ModelFolder::read_config_with(&self.path, &open_file(opener))?;
             if theirs.experts == 2
                 && with_twin_experts(&spec.model).is_some()
-                && let Some(folder) = ModelFolder::open(&self.path)?.without_twin_experts()?
+                && let Some(folder) =
+                    ModelFolder::open_with(&self.path, open_file(opener))?.without_twin_experts()?
             {
                 Self::check_sizes(
                     (&spec.model, vocab),
@@ -45,7 +52,7 @@ impl InitConfig {
             }
             Self::check_sizes((&spec.model, vocab), (&theirs, their_vocab))?;
         }
-        Ok(ModelFolder::open(&self.path)?)
+        Ok(ModelFolder::open_with(&self.path, open_file(opener))?)
     }
 
     /// Fails unless a job's model can start from the weights of another. Each comes with its vocabulary's size.
@@ -95,7 +102,7 @@ impl InitConfig {
     }
 
     pub(crate) fn bind(&self, spec: &JobSpec, data: &Dataset) -> Result<Self, JobError> {
-        let folder = self.open(spec, data.vocab())?;
+        let folder = self.open(spec, data.vocab(), data.opener())?;
         if folder.has_other_tokenizer(&data.tokenizer_json()?)? {
             return Err(Self::other_tokenizer());
         }
@@ -103,7 +110,7 @@ impl InitConfig {
         let own_model = spec.own_model()?;
         match &own_model {
             Some(model) => model.check_config_of(&folder)?,
-            None => self.check_native_config(&spec.model)?,
+            None => self.check_native_config(&spec.model, data.opener())?,
         }
         if let Some(model) = &own_model {
             model.check_format_of(&folder)?;
@@ -130,8 +137,8 @@ impl InitConfig {
     }
 
     /// Compares the keys that change what the weights compute, and no tensor's shape.
-    fn check_native_config(&self, ours: &ModelConfig) -> Result<(), JobError> {
-        let (theirs, _) = ModelFolder::read_config(&self.path)?;
+    fn check_native_config(&self, ours: &ModelConfig, opener: &Opener) -> Result<(), JobError> {
+        let (theirs, _) = ModelFolder::read_config_with(&self.path, &open_file(opener))?;
         let keys = [
             ("top_k", theirs.top_k as f64, ours.top_k as f64),
             ("rope_theta", theirs.rope_theta, ours.rope_theta),
@@ -151,6 +158,11 @@ impl InitConfig {
                    --tokenizer and that model's tokenizer.json";
         JobError::key("data.path", problem)
     }
+}
+
+fn open_file(opener: &Opener) -> OpenFile {
+    let opener = opener.clone();
+    Arc::new(move |path: &Path| opener.open(path))
 }
 
 /// What a job must share with the model that it starts from, with the values that unset keys imply.

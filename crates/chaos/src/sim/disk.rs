@@ -57,6 +57,10 @@ pub struct Drive {
     pub sync_delay_ms: u64,
     /// Reads do not return while this is set.
     pub reads_hang: bool,
+    /// The folder is a restored copy, and its seal shows that.
+    pub is_unsealed: bool,
+    /// What has been removed since the simulator last looked.
+    pub removed: Vec<String>,
 }
 
 impl Drive {
@@ -79,6 +83,11 @@ impl Drive {
     /// The files that a running process sees.
     pub fn visible_files(&self) -> Files {
         self.visible.iter().map(|(name, content)| (name.clone(), content.bytes.clone())).collect()
+    }
+
+    /// One of those files.
+    pub fn file(&self, name: &str) -> Option<Bytes> {
+        self.visible.get(name).map(|content| content.bytes.clone())
     }
 
     /// Replaces all that is on the disk.
@@ -232,7 +241,9 @@ impl Disk for SimDisk {
 
     async fn remove(&self, name: &str) -> io::Result<()> {
         self.operate(("remove", name), |drive, name| {
-            drive.visible.remove(&name).map(drop).ok_or(io::ErrorKind::NotFound.into())
+            drive.visible.remove(&name).ok_or(io::ErrorKind::NotFound)?;
+            drive.removed.push(name);
+            Ok(())
         })
         .await
     }
@@ -256,5 +267,20 @@ impl Disk for SimDisk {
 
     async fn free_bytes(&self) -> io::Result<u64> {
         self.operate(("free bytes", ""), |drive, _| Ok(drive.free_bytes())).await
+    }
+
+    async fn is_sealed(&self) -> io::Result<bool> {
+        Ok(!self.drive.lock().is_unsealed)
+    }
+
+    async fn seal(&self) -> io::Result<()> {
+        if !self.drive.lock().is_unsealed {
+            return Ok(());
+        }
+        self.operate(("seal", ""), |drive, _| {
+            drive.is_unsealed = false;
+            Ok(())
+        })
+        .await
     }
 }

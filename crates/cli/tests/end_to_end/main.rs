@@ -1,15 +1,18 @@
 //! The real program, with real processes, sockets and disks.
 
+mod archive;
 mod bad_input;
 mod budgets;
 mod cluster;
 mod confirmed_jobs;
 mod etcd;
+mod folders;
 mod fork;
 mod gradient_log;
 mod history;
 mod integrity;
 mod isolation;
+mod job_ids;
 mod job_process;
 mod launchers;
 mod logs;

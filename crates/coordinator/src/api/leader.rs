@@ -113,6 +113,11 @@ impl Leader {
         view::job(&state, id, &state.trainers()).ok_or_else(|| no_such_job(id))
     }
 
+    /// Who submitted the job with this id, even if it has been deleted.
+    pub fn owner(&self, id: &JobId) -> Option<String> {
+        self.term.state().jobs.get(id).map(|entry| entry.record.submission.user.clone())
+    }
+
     /// One job, for a client that will rely on its saved step. It fails while the store is behind the disks,
     /// because they prove only a lower bound and the client may already have seen a later step.
     pub fn status(&self, id: &JobId) -> Result<JobView, LeaderError> {
@@ -149,7 +154,7 @@ impl Leader {
             return Ok(());
         }
         self.check_known_current(&view.id)?;
-        let why = view.reason.as_deref().unwrap_or("its record is being rebuilt");
+        let why = view.public_reason.as_deref().unwrap_or("its record is being rebuilt");
         Err(LeaderError::Unavailable(format!("job {}: {why}", view.id)))
     }
 
@@ -226,6 +231,7 @@ impl Leader {
                 if job.spec.fork.is_some() {
                     return Err(no_such_job(id));
                 }
+                self.check_no_import(id)?;
                 let submitted_at = (self.term.config.platform.unix_time_s)();
                 return Ok(Some(JobRecord::new(Submission::new(user, job, submitted_at))));
             };
@@ -353,7 +359,7 @@ impl Leader {
             next.submission.revision = revision;
             Some(next)
         };
-        records::update(&self.term, id, change).await?;
+        records::update_on_request(&self.term, id, change).await?;
         if refusal.is_none() && self.term.state().jobs.contains_key(id) {
             self.term.announce();
             // This request may be the retry of one that was not confirmed.

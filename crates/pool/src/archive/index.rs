@@ -5,6 +5,8 @@
 //!   and only have to parse.
 //! - A damaged index is replaced only if no intact manifest beside it belongs to another job.
 
+use std::collections::BTreeSet;
+
 use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -25,11 +27,24 @@ pub(super) struct Index {
     #[serde(rename = "card")]
     pub submission: Submission,
     manifest: String,
+    /// The files of the history that the pool had lost.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    lost: BTreeSet<String>,
 }
 
 impl Index {
     pub fn manifest_id(&self) -> Result<FileId, ArchiveError> {
         FileId::parse(&self.manifest).ok_or_else(|| ArchiveError::Damaged(self.manifest.clone()))
+    }
+
+    /// Whether `job` has the same owner, and no other key that changes the result.
+    pub fn has_job_file_of(&self, job: &JobView) -> bool {
+        job.submission.user == self.submission.user
+            && job.submission.job.fingerprint() == self.submission.job.fingerprint()
+    }
+
+    pub fn lacks(&self, file: &FileId) -> bool {
+        !self.lost.is_empty() && self.lost.contains(&file.to_string())
     }
 
     fn encode(&self) -> Vec<u8> {
@@ -59,18 +74,36 @@ impl Archive {
         &self,
         submission: Submission,
         manifest: &FileId,
+        lost: &BTreeSet<FileId>,
     ) -> Result<(), ArchiveError> {
-        let index = Index { submission, manifest: manifest.to_string() };
-        self.0.put(&index_path(&manifest.job, manifest.step), index.encode().into()).await?;
+        let lost = lost.iter().map(ToString::to_string).collect();
+        let index = Index { submission, manifest: manifest.to_string(), lost };
+        self.objects.put(&index_path(&manifest.job, manifest.step), index.encode().into()).await?;
         Ok(())
     }
 
     pub(super) async fn newest_index(&self, id: &JobId) -> Result<Option<Index>, ArchiveError> {
-        let Some(path) = self.steps(id).await?.last().map(|&step| index_path(id, step)) else {
-            return Ok(None);
-        };
-        let index = Index::decode(&self.0.get(&path).await?.bytes().await?);
-        index.map(Some).map_err(|why| ArchiveError::Damaged(format!("{path} ({why})")))
+        let mut step = self.steps(id).await?.pop_last();
+        // A listing may miss both an index that is being written and the one that it replaces.
+        if step.is_none() {
+            step = self.steps(id).await?.pop_last();
+        }
+        while let Some(listed) = step {
+            let index = self.index(id, listed).await;
+            if matches!(index, Err(ArchiveError::Store(object_store::Error::NotFound { .. }))) {
+                step = self.steps(id).await?.pop_last();
+            }
+            if step == Some(listed) {
+                return index.map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) async fn index(&self, id: &JobId, step: u64) -> Result<Index, ArchiveError> {
+        let path = index_path(id, step);
+        let index = Index::decode(&self.objects.get(&path).await?.bytes().await?);
+        index.map_err(|why| ArchiveError::Damaged(format!("{path} ({why})")))
     }
 
     /// Writes the newest index again from the pool's record of `job` and the archived manifest, or removes it if
@@ -90,8 +123,10 @@ impl Archive {
         let identity = |manifest: &Manifest| (manifest.fingerprint, manifest.numerics);
         match newest_intact {
             Some((manifest, _)) if identity(&manifest) != identity(ours.manifest()) => return Ok(false),
-            Some((_, name)) if name.step == step => self.write_index(job.submission.clone(), &name).await?,
-            _ => self.0.delete(&index_path(&job.id, step)).await?,
+            Some((_, name)) if name.step == step => {
+                self.write_index(job.submission.clone(), &name, &BTreeSet::new()).await?
+            }
+            _ => self.objects.delete(&index_path(&job.id, step)).await?,
         }
         tracing::warn!(job = %job.id, "the archive's index of step {step} was damaged, and is replaced");
         Ok(true)

@@ -1,70 +1,143 @@
 //! Restores a job from the archive into a pool, under its old id or a new one.
+//!
+//! The job may be archived again meanwhile, which removes files of the step that is being read. This server waits with that,
+//! and if another pool does it, the restore goes on with the newer step.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_coordinator::{DesiredState, JobView, Leader, LeaderError, Submission};
 
+use super::index::Index;
 use super::{Archive, ArchiveError, FILES_AT_ONCE};
 
 impl Archive {
     /// Adds the archived job to the pool as `id`. An unfinished job is added paused, because its data may be
-    /// at another path in this pool.
+    /// at another path in this pool. If the pool has the job already, this puts back the files that it has lost.
     pub(crate) async fn restore(
         &self,
         leader: &Leader,
         archived: &JobId,
         id: &JobId,
     ) -> Result<JobView, ArchiveError> {
+        let _reading = self.lock(archived).read_owned().await;
         let index = self.newest_index(archived).await?;
-        let index = index
+        let mut index = index
             .ok_or_else(|| LeaderError::NotFound(format!("the archive has no job with the id {archived}")))?;
-        let name = index.manifest_id()?;
         if !leader.is_unused(id) {
             // An earlier attempt may have succeeded.
-            if let Ok(job) = leader.job(id)
-                && job.saved_step >= name.step
-                && self.is_same_job(leader, &job, &index).await?
-            {
-                return Ok(job);
+            if let Some(job) = leader.job(id).ok().filter(|job| index.has_job_file_of(job)) {
+                self.put_back(leader, archived, &job, &index).await?;
+                if job.saved_step >= index.manifest_id()?.step
+                    && self.is_same_job(leader, &job, &index).await?
+                {
+                    return Ok(leader.status(id)?);
+                }
             }
             let taken =
                 format!("the id {id} has been used in this pool; restore the job under another, with --id");
             return Err(LeaderError::Conflict(taken).into());
         }
 
+        leader.check_no_leftovers_after(id, index.manifest_id()?.step).await?;
         let _importing = leader.begin_import(id).await?;
-        let mut importer = Importer {
-            archive: self,
-            leader,
-            id,
-            copies: index.submission.job.spec.save.copies,
-            names: BTreeMap::new(),
-        };
-        let newest = self.read_whole(&name).await?;
-        for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
-            let manifest = self.read_whole(&earlier).await?;
-            importer.copy_in(manifest.shard_files().collect()).await?;
-            importer.add_manifest(&earlier, manifest).await?;
+        let imported = Mutex::default();
+        loop {
+            let copies = index.submission.job.spec.save.copies;
+            let importer =
+                Importer { archive: self, leader, id, copies, imported: &imported, names: BTreeMap::new() };
+            match importer.copy_job(&index).await {
+                Ok((name, manifest, lost)) => {
+                    return Ok(leader
+                        .import(as_restored(index.submission), &name, &manifest, &lost, copies)
+                        .await?);
+                }
+                Err(error @ ArchiveError::Store(object_store::Error::NotFound { .. })) => {
+                    let name = index.manifest_id()?;
+                    let is_another = |newest: &Index| newest.manifest_id().is_ok_and(|it| it != name);
+                    index = self.newest_index(archived).await?.filter(is_another).ok_or(error)?;
+                }
+                Err(error) => return Err(error),
+            }
         }
-        importer.copy_in(newest.files().collect()).await?;
-        let (name, manifest) = importer.add_manifest(&name, newest).await?;
-        let submission = Submission {
-            desired_state: DesiredState::Pause,
-            version: 1,
-            stop_marker: None,
-            initial_step: None,
-            ..index.submission
+    }
+
+    /// Fails unless `job` then has all its files. They are found by their content, since it may have another id here.
+    async fn put_back(
+        &self,
+        leader: &Leader,
+        archived: &JobId,
+        job: &JobView,
+        index: &Index,
+    ) -> Result<(), ArchiveError> {
+        let content = |file: &FileId| (*file.hash().as_bytes(), file.bytes);
+        let by_content =
+            BTreeMap::from_iter(self.files(archived).await?.into_iter().map(|file| (content(&file), file)));
+        let mut tried = BTreeSet::new();
+        // A manifest that is put back may name more files that are missing.
+        let missing = loop {
+            let missing = leader.missing_files(&job.id).await?;
+            let mut has_progressed = false;
+            for file in &missing.files {
+                let Some(source) = by_content.get(&content(file)).filter(|_| tried.insert(file.clone()))
+                else {
+                    continue;
+                };
+                let bytes = match self.read(source).await {
+                    Err(error) if error.is_missing_or_damaged() => continue,
+                    read => read?.bytes().clone(),
+                };
+                leader.put_back(&File::checked(file, bytes).expect("it has that content")).await?;
+                has_progressed = true;
+            }
+            if !has_progressed {
+                break missing;
+            }
         };
-        Ok(leader.import(submission, &name, &manifest).await?)
+        // A job that was restored with a gap in its history has all that it was given.
+        let was_never_there = |file: &&FileId| {
+            let mut file = FileId::clone(file);
+            file.job = archived.clone();
+            job.submission.initial_step.is_some() && index.lacks(&file)
+        };
+        let Some(file) = missing.files.iter().find(|file| !was_never_there(file)) else { return Ok(()) };
+        let (holders, error): (_, fn(_) -> _) = match missing.are_lost {
+            true => ("the pool", LeaderError::Conflict),
+            false => ("any present host", LeaderError::Unavailable),
+        };
+        Err(error(format!(
+            "job {} still lacks {} files, such as {file}, which neither {holders} nor the archive has; with --id, the \
+             archived step {} is restored as another job",
+            job.id,
+            missing.files.len(),
+            index.manifest_id()?.step
+        ))
+        .into())
     }
 
     /// A manifest that names the files which the archive has of its step.
     async fn read_whole(&self, name: &FileId) -> Result<Manifest, ArchiveError> {
         Ok(Manifest::from_file(&self.read(name).await?)?.with_whole_forms(name, |_| true))
+    }
+}
+
+/// The first submission of a restored job. Whoever can write to the archive can call any code trusted, and so can the
+/// administrator of any other pool.
+fn as_restored(mut archived: Submission) -> Submission {
+    if let Some(upload) = &mut Arc::make_mut(&mut archived.job).upload {
+        upload.is_trusted = false;
+    }
+    Submission {
+        desired_state: DesiredState::Pause,
+        version: 1,
+        stop_marker: None,
+        initial_step: None,
+        ..archived
     }
 }
 
@@ -74,12 +147,33 @@ struct Importer<'a> {
     leader: &'a Leader,
     id: &'a JobId,
     copies: usize,
+    /// The files that need not be copied again, by their names in the archive.
+    imported: &'a Mutex<BTreeSet<FileId>>,
     /// The new name of each manifest so far. Renaming changes a manifest's content, and so its hash.
     names: BTreeMap<FileId, FileId>,
 }
 
 impl Importer<'_> {
-    async fn copy_in(&self, files: Vec<&FileId>) -> Result<(), ArchiveError> {
+    /// Returns the newest manifest, under its new name, and those of its files that the archive never had.
+    async fn copy_job(mut self, index: &Index) -> Result<(FileId, Manifest, BTreeSet<FileId>), ArchiveError> {
+        let name = index.manifest_id()?;
+        let newest = self.archive.read_whole(&name).await?;
+        // The kept steps come first. A newer index has them too, so a second attempt has little left to do.
+        for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
+            let manifest = self.archive.read_whole(&earlier).await?;
+            self.copy_in(manifest.shard_files().collect()).await?;
+            self.add_manifest(&earlier, manifest).await?;
+        }
+        let (lost, files): (Vec<_>, _) = newest.files().partition(|file| index.lacks(file));
+        let mut lost = Vec::from_iter(lost.into_iter().cloned());
+        lost.iter_mut().for_each(|file| file.job = self.id.clone());
+        self.copy_in(files).await?;
+        let (name, manifest) = self.add_manifest(&name, newest).await?;
+        Ok((name, manifest, lost.into_iter().collect()))
+    }
+
+    async fn copy_in(&self, mut files: Vec<&FileId>) -> Result<(), ArchiveError> {
+        files.retain(|file| !self.imported.lock().contains(file));
         let copies: Vec<_> = files.into_iter().map(|file| self.copy_one(file)).collect();
         stream::iter(copies).buffer_unordered(FILES_AT_ONCE).try_collect().await
     }
@@ -88,7 +182,9 @@ impl Importer<'_> {
         let bytes = self.archive.read(old).await?.bytes().clone();
         let file = File::new(self.id.clone(), old.step, old.generation, old.kind, bytes)
             .after(old.previous_saved_step());
-        Ok(self.leader.import_file(&file, self.copies).await?)
+        self.leader.import_file(&file, self.copies).await?;
+        self.imported.lock().insert(old.clone());
+        Ok(())
     }
 
     async fn add_manifest(
@@ -107,5 +203,24 @@ impl Importer<'_> {
         self.leader.import_file(&file, self.copies).await?;
         self.names.insert(old.clone(), file.id().clone());
         Ok((file.id().clone(), manifest))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trimtab_job::{Job, JobSpec, Upload};
+    use trimtab_model::torch::Code;
+
+    use super::*;
+
+    #[test]
+    fn restored_code_is_not_trusted_whatever_the_archive_says() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join("model.py"), "import os").unwrap();
+        let upload = Some(Upload { code: Code::pack(folder.path()).unwrap(), is_trusted: true });
+        let spec = JobSpec::parse("steps = 1\ndata.path = 'data'", &[]).unwrap();
+        let job = Job { spec, vocab: 256, data_digest: blake3::hash(b""), upload };
+        let restored = as_restored(Submission::new("admin", job.into(), 0.0));
+        assert!(!restored.job.upload.as_ref().unwrap().is_trusted);
     }
 }

@@ -10,6 +10,7 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::FileId;
 use trimtab_coordinator::{JobView, Leader, Role};
 
+use super::retire::LEFTOVERS_STAY;
 use super::{Archive, ArchiveError, ReadRate};
 
 const PASS_EVERY: Duration = Duration::from_secs(2);
@@ -36,6 +37,8 @@ impl Archive {
             let role = role.borrow().clone();
             if let Role::Leading(leader) = role {
                 for job in leader.jobs() {
+                    // Other jobs do not wait for a request that is using this one's archive.
+                    let Ok(_writing) = self.lock(&job.id).try_write_owned() else { continue };
                     let archived = archived_steps.entry(job.id.clone()).or_insert(0);
                     let damaged = findings.lock().remove(&job.id);
                     if let Err(error) = self.catch_up(&leader, &job, archived, damaged.as_ref()).await {
@@ -64,8 +67,16 @@ impl Archive {
             *archived = self.newest_step(leader, job).await?;
         }
         if *archived < due || damaged.is_some() {
-            *archived = self.update(leader, &job.id, damaged.unwrap_or(&BTreeSet::new())).await?.step;
-            tracing::info!(job = %job.id, "archived step {archived}");
+            match self.update(leader, &job.id, damaged.unwrap_or(&BTreeSet::new()), LEFTOVERS_STAY).await {
+                // Trying again is of no use until the job has caught up, and then a step is due anyway.
+                Err(ahead @ ArchiveError::Ahead { .. }) => {
+                    tracing::warn!(job = %job.id, "not archived: {ahead}")
+                }
+                outcome => {
+                    *archived = outcome?.step;
+                    tracing::info!(job = %job.id, "archived step {archived}");
+                }
+            }
         }
         Ok(())
     }

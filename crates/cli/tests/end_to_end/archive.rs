@@ -1,0 +1,353 @@
+//! The archive keeps what it was given, and `restore` and `delete` do what they report.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use serde_json::{Value, json};
+use trimtab_checkpoint::files::{File, Kind};
+
+use crate::support::{Background, Workspace, digests, wait_for, wait_until};
+
+const ENDLESS: &str = "--set steps=1000000";
+
+fn files(workspace: &Workspace, folder: &str) -> BTreeSet<PathBuf> {
+    let entries = walkdir::WalkDir::new(workspace.path(folder)).into_iter().flatten();
+    entries.filter(|entry| entry.file_type().is_file()).map(|entry| entry.into_path()).collect()
+}
+
+fn assert_refused(workspace: &Workspace, line: &str, words: &str) {
+    let ended = workspace.try_run(line);
+    assert!(ended.status == Some(2) && ended.stderr.contains(words), "{line}: {ended:?}");
+}
+
+/// The files on the hosts of `pool` whose names begin and end so.
+fn on_hosts(workspace: &Workspace, start: &str, end: &str) -> Vec<PathBuf> {
+    let matches = |name: &str| name.starts_with(start) && name.ends_with(end);
+    files(workspace, "pool/hosts")
+        .into_iter()
+        .filter(|it| matches(&it.file_name().unwrap().to_string_lossy()))
+        .collect()
+}
+
+/// Makes whoever opens the file wait, by a lease, until the result is dropped or the kernel's 45 s have passed. The
+/// iterator has an item once somebody has tried.
+fn hold_up_readers(workspace: &Workspace, file: &Path) -> (Background, impl Iterator<Item = String> + use<>) {
+    const SCRIPT: &str = r#"$| = 1; alarm 240; $SIG{IO} = sub { print "opened\n" }; open(my $file, "<", $ARGV[0]) or die;
+        select(undef, undef, undef, 0.05) until fcntl($file, 1024, 1); print "held\n"; sleep 1 while 1"#;
+    let mut child =
+        workspace.command("perl", "-e").arg(SCRIPT).arg(file).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map_while(Result::ok);
+    assert_eq!(lines.next().unwrap(), "held");
+    (Background(child), lines)
+}
+
+/// Archives the finished job `done`, and begins to restore it as `again`. That waits at one of its last files.
+fn hold_up_a_restore(workspace: &Workspace) -> (Background, Background, impl Iterator<Item = Value> + use<>) {
+    workspace.run("cluster up --dir old --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id done --dir old");
+    workspace.run("archive done --dir old");
+    workspace.run("cluster down --dir old");
+    workspace.run("cluster up --dir pool --hosts 4 --archive archive --no-restart");
+    let last =
+        files(workspace, "archive").into_iter().rfind(|it| it.extension().is_some_and(|it| it == "records"));
+    let (lease, mut readers) = hold_up_readers(workspace, &last.unwrap());
+    let (restore, restored) = workspace.start("restore done --id again --dir pool");
+    readers.next().unwrap();
+    (lease, restore, restored)
+}
+
+/// The two hosts that have some shard of that restore.
+fn holders_of_a_shard(workspace: &Workspace) -> Vec<String> {
+    let manifest = wait_for("a manifest", || on_hosts(workspace, "again.", ".manifest").pop());
+    let step = &manifest.file_name().unwrap().to_str().unwrap()[.."again.000000011".len()];
+    let shard = on_hosts(workspace, step, ".shard").pop().unwrap();
+    let copies = on_hosts(workspace, shard.file_name().unwrap().to_str().unwrap(), ".shard");
+    copies
+        .iter()
+        .map(|copy| copy.parent().unwrap().file_name().unwrap().to_str().unwrap().to_owned())
+        .collect()
+}
+
+fn assert_sound(workspace: &Workspace, job: &str) {
+    assert_eq!(workspace.ask(&format!("verify {job}"))["problems"], json!([]));
+}
+
+/// Lets the job save a step after `step`, and pauses it. Returns its saved step.
+fn pause_after(workspace: &Workspace, job: &str, step: u64) -> u64 {
+    workspace.ask(&format!("resume {job}"));
+    wait_until("a later step", || workspace.saved_step(job) > step);
+    workspace.ask(&format!("pause {job}"))["saved_step"].as_u64().unwrap()
+}
+
+#[test]
+fn a_pool_that_is_behind_the_archive_or_keeps_fewer_steps_leaves_it_alone() {
+    let workspace = Workspace::new();
+    // The two pools train the same job, and only the second keeps steps.
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.ask("submit job.toml --id twin --no-wait --set steps=20000");
+    let behind = pause_after(&workspace, "twin", 5);
+    workspace.run("cluster up --dir ahead --hosts 3 --archive archive");
+    workspace
+        .run("submit job.toml --id twin --no-wait --set steps=20000 --set save.keep_every=4 --dir ahead");
+    wait_until("a later step", || {
+        workspace.run("status twin --dir ahead")[0]["saved_step"].as_u64() > Some(behind)
+    });
+    workspace.run("pause twin --dir ahead");
+    let ahead = workspace.run("archive twin --dir ahead")[0]["step"].as_u64().unwrap();
+    workspace.run("cluster down --dir ahead");
+    let archived = files(&workspace, "archive");
+
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    assert_refused(&workspace, "archive twin --dir pool", &format!("the archive has step {ahead}"));
+    pause_after(&workspace, "twin", ahead);
+    assert_refused(&workspace, "archive twin --dir pool", "the archive keeps step 4");
+    assert_eq!(files(&workspace, "archive"), archived);
+    assert_eq!(workspace.ask("restore twin --id again")["saved_step"], ahead);
+    workspace.ask("export again kept --step 4");
+}
+
+#[test]
+fn a_first_copy_that_has_no_index_yet_keeps_another_job_from_its_id() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir old --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id twin --set steps=3 --dir old");
+    workspace.run("archive twin --dir old");
+    workspace.run("cluster down --dir old");
+    fs::remove_file(workspace.path("archive/twin/000000003.json")).unwrap();
+    let archived = files(&workspace, "archive");
+
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id twin --dir pool");
+    assert_refused(&workspace, "archive twin --dir pool", "holds a different job");
+    assert_eq!(files(&workspace, "archive"), archived);
+
+    workspace.run("cluster down --dir pool");
+    fs::write(workspace.path("archive/twin/claim"), "damaged").unwrap();
+    assert_eq!(workspace.run("archive twin --dir old")[0]["step"], 3);
+}
+
+#[test]
+fn a_later_step_replaces_the_index_and_the_files_of_an_earlier_one() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.ask(&format!("submit job.toml --id long --no-wait {ENDLESS}"));
+    let mut step = 0;
+    for _ in 0..2 {
+        step = pause_after(&workspace, "long", step + 3);
+        let leftover = File::new("long".parse().unwrap(), 1, 1, Kind::Shard, "of an interrupted copy".into());
+        fs::create_dir_all(workspace.path("archive/long/files")).unwrap();
+        fs::write(workspace.path(&format!("archive/long/files/{}", leftover.id())), leftover.bytes())
+            .unwrap();
+        let count = workspace.ask("archive long")["files"].as_u64().unwrap() as usize;
+        assert_eq!(files(&workspace, "archive/long/files").len(), count);
+        assert_eq!(
+            files(&workspace, "archive")
+                .iter()
+                .filter(|it| it.extension().is_some_and(|it| it == "json"))
+                .count(),
+            1
+        );
+    }
+}
+
+#[test]
+fn a_restore_goes_on_with_the_step_that_another_pool_archives_meanwhile() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.ask(&format!("submit job.toml --id long --no-wait {ENDLESS}"));
+    let first = pause_after(&workspace, "long", 2);
+    workspace.ask("archive long");
+    workspace.run("cluster down --dir pool");
+    // The later step is archived elsewhere, and takes the place of the first while that is being read.
+    workspace.run("cluster up --dir pool --hosts 2 --archive later");
+    let later = pause_after(&workspace, "long", first + 2);
+    workspace.ask("archive long");
+    workspace.run("cluster down --dir pool");
+
+    workspace.run("cluster up --dir new --hosts 2 --archive archive");
+    let manifest = files(&workspace, "archive")
+        .into_iter()
+        .rfind(|it| it.extension().is_some_and(|it| it == "manifest"));
+    let (lease, mut readers) = hold_up_readers(&workspace, &manifest.unwrap());
+    let (_restore, mut restored) = workspace.start("restore long --dir new");
+    readers.next().unwrap();
+    fs::rename(workspace.path("archive/long"), workspace.path("replaced")).unwrap();
+    fs::rename(workspace.path("later/long"), workspace.path("archive/long")).unwrap();
+    drop(lease);
+    assert_eq!(restored.next().expect("the restore failed")["saved_step"], later);
+    assert_eq!(workspace.run("verify long --dir new")[0]["problems"], json!([]));
+}
+
+#[test]
+fn a_job_is_deleted_only_once_the_archive_has_its_last_step() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir old --hosts 2 --archive archive");
+    let records = workspace.run("submit job.toml --id twin --dir old");
+    workspace.run("archive twin --dir old");
+    // The server takes the job for archived, so the deletion does not race with it.
+    let shard =
+        files(&workspace, "archive").into_iter().find(|it| it.extension().is_some_and(|it| it == "shard"));
+    fs::remove_file(shard.unwrap()).unwrap();
+    workspace.run("delete twin --dir old");
+    assert_eq!(workspace.run("restore twin --id again --dir old")[0]["digest"], records[11]["digest"]);
+    workspace.run("cluster down --dir old");
+
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id twin --set steps=3 --dir pool");
+    assert_refused(&workspace, "delete twin --dir pool", "--force");
+    assert_sound(&workspace, "twin");
+    workspace.ask("delete twin --force");
+    assert!(workspace.run("queue --dir pool").is_empty());
+}
+
+#[test]
+fn hosts_with_the_only_copies_of_a_restore_in_progress_are_not_drained() {
+    let workspace = Workspace::new();
+    let (lease, _restore, mut restored) = hold_up_a_restore(&workspace);
+    let holders = holders_of_a_shard(&workspace);
+    let (_drain, drained) = workspace.start(&format!("drain {} --dir pool", holders.join(" ")));
+    // An empty host is drained by the first pass of the repairer, and that pass judges the others too.
+    let is_draining = |host: &&Value| host["state"] == "draining" || host["state"] == "drained";
+    wait_until("both to drain", || workspace.run("hosts --dir pool").iter().filter(is_draining).count() == 2);
+    workspace.run("cluster up --dir pool --hosts 5 --archive archive --no-restart");
+    workspace.ask("drain h4");
+    let hosts = workspace.run("hosts --dir pool");
+    // On a very busy machine the lease may have run out.
+    let has_ended = !workspace.run("queue --dir pool").is_empty();
+    for host in hosts.iter().filter(|host| holders.iter().any(|id| host["id"] == *id)) {
+        assert!(host["state"] == "draining" || has_ended, "{host}");
+    }
+
+    drop(lease);
+    assert_eq!(restored.next().unwrap()["saved_step"], 12);
+    assert_eq!(drained.count(), 2);
+    holders.iter().for_each(|host| workspace.process("pool", host).kill());
+    workspace.run(&format!("drain {} --forget --dir pool", holders.join(" ")));
+    assert_sound(&workspace, "again");
+}
+
+#[test]
+fn a_restore_writes_again_what_was_lost_while_it_ran() {
+    let workspace = Workspace::new();
+    let (lease, _restore, mut restored) = hold_up_a_restore(&workspace);
+    for shard in on_hosts(&workspace, "again.000000011", ".shard") {
+        fs::remove_file(shard).unwrap();
+    }
+    drop(lease);
+    assert_eq!(restored.next().unwrap()["saved_step"], 12);
+    assert_sound(&workspace, "again");
+}
+
+#[test]
+fn a_job_or_a_fork_may_take_the_id_of_a_restore_that_has_just_failed() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir old --hosts 2 --archive archive");
+    let records = workspace.run("submit job.toml --id done --set save.keep_every=3 --dir old");
+    workspace.run("archive done --dir old");
+    workspace.run("cluster down --dir old");
+    let shard = files(&workspace, "archive")
+        .into_iter()
+        .rfind(|it| it.extension().is_some_and(|it| it == "shard"))
+        .unwrap();
+    fs::write(&shard, vec![0; fs::metadata(&shard).unwrap().len() as usize]).unwrap();
+
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    assert_refused(&workspace, "restore done --id anew --dir pool", "is damaged");
+    let anew = workspace.run("submit job.toml --id anew --set save.keep_every=3 --dir pool");
+    assert_eq!(digests(&anew), digests(&records));
+    assert!(
+        anew[0]["saved_at"].as_f64() > records[11]["saved_at"].as_f64(),
+        "it adopted the restore's steps"
+    );
+    assert_sound(&workspace, "anew");
+
+    assert_refused(&workspace, "restore done --id forked --dir pool", "is damaged");
+    let forked = workspace.run("fork anew --step 3 --id forked --set optimizer.lr=0.001 --dir pool");
+    assert_eq!((&forked[..3], forked.len()), (&anew[..3], 12));
+    assert_sound(&workspace, "forked");
+}
+
+#[test]
+fn a_job_that_has_lost_some_history_is_archived_restored_and_forked_with_that_gap() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let records = workspace.run("submit job.toml --id holed --set save.keep_every=3 --dir pool");
+    workspace.run("cluster down --dir pool");
+    let lost = on_hosts(&workspace, "holed.000000008.", ".records");
+    assert_eq!(lost.len(), 2);
+    lost.iter().for_each(|copy| fs::remove_file(copy).unwrap());
+
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    assert_eq!(workspace.ask("archive holed")["lost_files"], 1);
+    // Each request is sent twice, as after a lost answer. Step 6 lies inside the lost file.
+    for request in [
+        "restore holed --id again",
+        "fork holed --id whole --no-wait",
+        "fork holed --id cut --step 6 --no-wait",
+    ] {
+        assert_eq!(workspace.ask(request)["id"], workspace.ask(request)["id"]);
+    }
+    for job in ["again", "whole", "cut"] {
+        let later = workspace.run(&format!("steps {job} --from 9 --follow --dir pool"));
+        assert_eq!(
+            later.iter().map(|it| &it["digest"]).collect::<Vec<_>>(),
+            Vec::from_iter(records[8..].iter().map(|it| &it["digest"]))
+        );
+        assert!(workspace.try_run(&format!("steps {job} --dir pool")).stderr.contains("data was lost"));
+    }
+}
+
+#[test]
+fn restoring_a_job_that_is_in_the_pool_puts_back_its_lost_files_or_fails() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id done --set save.keep_every=5 --dir pool");
+    workspace.ask("archive done");
+    let lose = |start: &str, end: &str| {
+        let copies = on_hosts(&workspace, start, end);
+        assert!(!copies.is_empty());
+        copies.iter().for_each(|copy| fs::remove_file(copy).unwrap());
+    };
+    workspace.run("cluster down --dir pool");
+    lose("done.000000012.", "");
+    lose("done.000000005.", "");
+    assert_eq!(workspace.ask("restore done")["saved_step"], 12);
+    assert_sound(&workspace, "done");
+
+    lose("done.000000012.", ".shard");
+    let is_that = |file: &PathBuf| {
+        file.to_str().is_some_and(|it| it.contains("done.000000012.") && it.ends_with(".shard"))
+    };
+    files(&workspace, "archive").into_iter().filter(is_that).for_each(|file| fs::remove_file(file).unwrap());
+    assert_refused(&workspace, "restore done --dir pool", "--id");
+}
+
+#[test]
+fn no_other_account_can_enter_the_folders_that_hold_a_job() {
+    let workspace = Workspace::new();
+    let mode = |folder: &Path| fs::metadata(folder).unwrap().permissions().mode() & 0o777;
+    let open = |folder: &Path| fs::set_permissions(folder, fs::Permissions::from_mode(0o755)).unwrap();
+    let up = "cluster up --dir pool --hosts 2 --host-disks scratch --archive archive";
+    workspace.run(up);
+    assert_eq!(mode(&workspace.path("archive")), 0o700);
+    open(&workspace.path("archive"));
+    workspace.run("submit job.toml --id hers --set steps=2 --dir pool");
+    workspace.ask("archive hers");
+    let folders = [
+        workspace.process("pool", "h0").dir,
+        workspace.process("pool", "s0").dir,
+        workspace.path("archive/hers"),
+    ];
+    assert_eq!(folders.each_ref().map(|folder| mode(folder)), [0o700; 3]);
+
+    // As earlier versions left them.
+    workspace.ask("delete hers");
+    workspace.run("cluster down --dir pool");
+    folders.iter().for_each(|folder| open(folder));
+    workspace.run(up);
+    assert_eq!(folders.each_ref().map(|folder| mode(folder)), [0o700; 3]);
+}
