@@ -15,7 +15,8 @@ the least bad one. Nothing bounded the load without spill, or with a `min_hosts`
 - With `balance.spill = false`, hosts spill all the same where nothing else can keep them level: without steering, or if one holds over 1.2 times its share of the experts.
   Granting fewer hosts cannot do that. A job with 16 experts is level on 16 hosts, and after one loss would have to fall to 9, and without steering no two hosts are level.
 
-The four jobs now have FIGURES, on the same numbers of hosts as before.
+The four jobs now have 1.17, 1.20, 1.00 and 1.03, on the same numbers of hosts as before. Dry runs of the built-in jobs of `audit/jobs` and of the simulator, in 388 combinations
+with a number of hosts, gave the same hosts and groups as before.
 
 **Tests.** `over_a_hundred_steps_hosts_are_level_even_if_no_step_can_be` in `crates/train/tests/step/accounting.rs` trains three such jobs. `crates/job/tests/level_hosts.rs` feeds made-up demand to the real
 planner, schedule and spill plan, for fixed and random jobs on every number of equal hosts from 2 to 130 that they may have. `TRIMTAB_JOBS` sets how many are random.
