@@ -399,6 +399,23 @@ def N81():
 
 
 @racy
+def N82():
+    """A `resume` is held up between a standby and the leader. Its client repeats it, and then pauses the job."""
+    pool = start(store="own", hosts=4)
+    train(pool, "a")
+    (standby,) = set(pool.servers) - {leader := pool.leader()}
+    for _ in range(5):
+        assert pool.send(standby, "POST", "jobs/a/pause", timeout=30)[0] == 200
+        pool.cut([(standby, leader)])
+        assert pool.send(standby, "POST", "jobs/a/resume", timeout=2)[0] != 200
+        for order in "resume", "pause":
+            assert pool.send(leader, "POST", f"jobs/a/{order}", timeout=30)[0] == 200
+        pool.cut([(standby, leader)], -1)
+        if line := until(pool, "jobs/a", lambda line: line["state"] != "paused", patience=8):
+            return [f"after a confirmed pause, and no later request, the job is {line['state']}"]
+
+
+@racy
 def W1():
     """The leader dies together with one rack of two. The store and every disk are intact."""
     pool = start(store="own", hosts=4, racks=2)
