@@ -7,7 +7,7 @@ use std::net::TcpStream;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 use serde_json::Value;
 
-use crate::support::{Background, PROGRAM, Workspace, wait_until};
+use crate::support::{Background, PROGRAM, Workspace, wait_for, wait_until};
 
 /// The status of one HTTP request.
 pub fn status_of(address: &str, method: &str, path: &str, token: &str, body: &str) -> u16 {
@@ -173,4 +173,98 @@ fn revoking_a_misspelt_name_fails_even_while_a_server_is_down() {
     workspace.environment.insert("TRIMTAB_URL", format!("http://127.0.0.1:1,{}", listing.url));
     assert_eq!(workspace.try_run("user revoke adda").status, Some(2));
     workspace.run("user revoke ada");
+}
+
+#[test]
+fn links_to_another_jobs_initial_weights_give_nothing() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --data-root .");
+    workspace.run("submit job.toml --id first --set steps=1 --dir pool");
+    for (folder, links, status) in [(".trimtab-init/first", "theft", 2), ("public/first", "fair", 0)] {
+        fs::create_dir_all(workspace.path(folder).parent().unwrap()).unwrap();
+        workspace.run(&format!("export first {folder} --dir pool"));
+        fs::create_dir(workspace.path(links)).unwrap();
+        for file in fs::read_dir(workspace.path(folder)).unwrap().map(Result::unwrap) {
+            std::os::unix::fs::symlink(file.path(), workspace.path(links).join(file.file_name())).unwrap();
+        }
+        let ended =
+            workspace.try_run(&format!("submit job.toml --set init.path={links} --no-wait --dir pool"));
+        assert_eq!(ended.status, Some(status), "{ended:?}");
+    }
+}
+
+/// Sends the headers of a request, and returns once the server has asked for its body or has answered.
+fn open_request(address: &str, path: &str, token: &str, body_bytes: usize) -> (TcpStream, u16) {
+    let mut stream = TcpStream::connect(address).unwrap();
+    let headers = format!("Host: pool\r\nAuthorization: Bearer {token}\r\nContent-Type: application/json");
+    write!(
+        stream,
+        "POST {path} HTTP/1.1\r\n{headers}\r\nContent-Length: {body_bytes}\r\nExpect: 100-continue\r\n\r\n"
+    )
+    .unwrap();
+    let status = next_status(&mut stream);
+    (stream, status)
+}
+
+/// Reads the head of the next response.
+fn next_status(stream: &mut TcpStream) -> u16 {
+    let (mut head, mut byte) = (Vec::new(), [0]);
+    while !head.ends_with(b"\r\n\r\n") {
+        stream.read_exact(&mut byte).unwrap();
+        head.extend(byte);
+    }
+    std::str::from_utf8(&head[9..12]).unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_request_whose_body_comes_after_its_token_was_revoked_does_nothing() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let (token, body) = (add_user(&workspace, "bo --admin"), r#"{"user": "back", "role": "admin"}"#);
+    let (mut request, status) =
+        open_request(&workspace.process("pool", "s0").address, "/v1/users", &token, body.len());
+    assert_eq!(status, 100);
+    workspace.run("user revoke bo --dir pool");
+    request.write_all(body.as_bytes()).unwrap();
+    assert_eq!(next_status(&mut request), 401);
+    assert_eq!(workspace.run("user list --dir pool").len(), 1);
+}
+
+#[test]
+fn a_server_holds_only_so_many_bodies_of_one_user() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let ([ada, bo], address) =
+        (["ada", "bo"].map(|name| add_user(&workspace, name)), workspace.process("pool", "s0").address);
+    let open = |token: &str| open_request(&address, "/v1/estimates", token, 1 << 20);
+    let held = Vec::from_iter((0..32).map(|_| open(&ada)));
+    std::thread::scope(|scope| {
+        let one_more = scope.spawn(|| open(&ada).1);
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        assert_eq!(open(&bo).1, 100);
+        assert!(!one_more.is_finished());
+        drop(held);
+        assert_eq!(one_more.join().unwrap(), 100);
+    });
+}
+
+#[test]
+fn a_standby_turns_a_stranger_away_without_waiting_for_the_body() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --store etcd");
+    for server in workspace.listing("pool").processes.iter().filter(|process| process.role == "server") {
+        // The answer is 503 while no server leads.
+        let status = wait_for("a leader's answer", || {
+            let began = std::time::Instant::now();
+            let (mut request, first) = open_request(&server.address, "/v1/jobs", "none", 2 << 20);
+            let status = if first == 100 { next_status(&mut request) } else { first };
+            assert!(
+                began.elapsed().as_secs() < 60,
+                "{} waited for the body until the request timed out",
+                server.id
+            );
+            (status != 503).then_some(status)
+        });
+        assert_eq!(status, 401);
+    }
 }
