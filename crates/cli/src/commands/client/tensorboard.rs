@@ -30,7 +30,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
-    let (session, job) = args.target.find().await?;
+    let (mut session, job) = args.target.find().await?;
     let path = args.out.join(tensorboard::file_path(&job));
     let open = || {
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
@@ -62,7 +62,11 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     // The speed of a step is measured from the one before it.
     let (mut after, mut limit) = (written.last_step.saturating_sub(1), PAGE_STEPS_MAX);
     while after < job.saved_step {
-        match records_after(&session.client, &job, after, limit).await? {
+        let client = session.client.clone();
+        let Some(page) = session.unless_run_ends(records_after(&client, &job, after, limit)).await? else {
+            continue;
+        };
+        match page {
             Some(records) => {
                 append(&records)?;
                 (after, limit) =
@@ -82,7 +86,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     }
     if args.follow && !session.stopped {
         let mut feed = Feed::new(&session.client, &job, after, true);
-        while let Some(page) = feed.next().await? {
+        while let Some(page) = feed.read(&mut session, Feed::next).await? {
             append(&page.steps)?;
         }
     }
