@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use indicatif::{HumanCount, HumanDuration, ProgressBar, ProgressStyle};
 use trimtab_balance::{DROP_SHARE_WARNED, REROUTE_SHARE_WARNED};
 use trimtab_pool::Client;
-use trimtab_pool::api::{FieldsPage, JobState, JobStatus, StepRecord, StepsPage, StepsQuery};
+use trimtab_pool::api::{FieldsPage, JobState, JobStatus, StepRecord, StepsPage, StepsQuery, by_id};
 
 use super::table::percent;
 use crate::launcher::cluster::Session;
@@ -57,7 +57,7 @@ impl Feed {
             if let Some(page) = session.unless_run_ends(page(self)).await? {
                 return Ok(page);
             }
-            let (job, is_finished) = (session.client.status(&self.job).await?, self.is_finished);
+            let (job, is_finished) = (session.client.status(&by_id(&self.job)).await?, self.is_finished);
             let feed = Self::new(&session.client, &job, self.last_step, self.follows && !session.stopped);
             *self = Self { is_finished, ..feed.up_to(Some(self.stop_step)) };
         }
