@@ -74,10 +74,10 @@ impl State {
     /// Stops the generation's hosts, if it had begun, and applies the consequences of its ending.
     pub fn conclude(&mut self, job: &JobId, generation: Option<&Generation>, ending: Ending) {
         generation.into_iter().for_each(|generation| self.dismiss(generation));
-        let began_at = recoveries::began_at(self, &ending);
+        let began_at = recoveries::began_at(self, job, &ending);
         let outcome = match ending {
             Ending::Dismissed => return,
-            Ending::Unformed(why) => (why, false),
+            Ending::Unformed(why) | Ending::Deadlock(why) => (why, false),
             Ending::Unlisted(hosts) => {
                 let why = "it does not say what its disk holds";
                 for host in self.jobs[job].live.grant.clone().into_iter().filter(|id| hosts.contains(id)) {
@@ -175,6 +175,11 @@ impl State {
         if faults.iter().any(|(_, fault)| matches!(fault, Fault::WrongResult(..))) {
             self.order([Order::Next(Duty::DiscardUncommittedStep)]);
         }
+        let kills = faults.iter().filter(|(_, fault)| matches!(fault, Fault::WorkerKilled(_)));
+        let kills = Vec::from_iter(kills.cloned());
+        if !kills.is_empty() && !judgement.is_fatal {
+            self.follow_faults(id, &kills);
+        }
         Some((judgement.cause, judgement.is_fatal))
     }
 
@@ -202,8 +207,15 @@ impl State {
             live.suspicion.was_over_limit.then(|| over_limit_at.unwrap_or_else(Instant::now));
 
         let failure = self.follow_faults(job, faults);
-        for (host, _) in faults.iter().filter(|(_, fault)| matches!(fault, Fault::Stuck(_))) {
-            self.start_data_probe(job, host, Occasion::StuckHere);
+        for (host, fault) in faults {
+            match fault {
+                Fault::Stuck(_) => self.start_data_probe(job, host, Occasion::StuckHere),
+                Fault::Data(_) => self.start_data_probe(job, host, Occasion::RefusedHere),
+                _ => {}
+            }
+        }
+        if faults.iter().any(|(_, fault)| matches!(fault, Fault::Data(_))) {
+            self.probe_data_on_other_hosts(job);
         }
         self.interrupt(
             job,

@@ -50,6 +50,11 @@ pub(super) fn refuse(file: &InputFile, number: u64, problem: impl std::fmt::Disp
     DataError::bad_input(&file.path, format!("{unit} {number} {problem}"))
 }
 
+/// An error completes a sentence that starts with the record's place.
+pub(super) fn utf8(text: &[u8]) -> Result<&str, String> {
+    str::from_utf8(text).map_err(|error| format!("is not UTF-8 at byte {}; convert it", error.valid_up_to()))
+}
+
 fn choose_field<'a>(given: Option<&'a str>, present: &[&str]) -> Result<&'a str, String> {
     let default = DEFAULT_FIELDS.into_iter().find(|field| present.contains(field));
     let field = given.or(default).unwrap_or(DEFAULT_FIELDS[0]);
@@ -83,8 +88,7 @@ fn jsonl<'a>(
 }
 
 fn parse_line(line: &[u8], field: Option<&str>) -> Result<Option<Record>, String> {
-    let line = String::from_utf8_lossy(line);
-    let line = line.trim_start_matches('\u{feff}').trim();
+    let line = utf8(line)?.trim_start_matches('\u{feff}').trim();
     if line.is_empty() {
         return Ok(None);
     }
@@ -114,7 +118,7 @@ fn parquet<'a>(
     let unreadable = |error: ParquetError| file.unreadable(error);
     let reader = SerializedFileReader::new(file.clone()).map_err(unreadable)?;
     let metadata = reader.metadata().file_metadata();
-    let (schema, rows) = (metadata.schema(), metadata.num_rows().max(1) as u128);
+    let (schema, stated_rows) = (metadata.schema(), metadata.num_rows());
     let present: Vec<_> = schema.get_fields().iter().map(|column| column.name()).collect();
     let field = choose_field(field, &present).map_err(|problem| DataError::bad_input(&file.path, problem))?;
     let columns = schema.get_fields().iter().filter(|column| [field, TOOLS_FIELD].contains(&column.name()));
@@ -125,10 +129,19 @@ fn parquet<'a>(
     let records = RowIter::from_file_into(Box::new(reader)).with_batch_size(PARQUET_ROWS_AT_ONCE);
     let mut records = records.project(Some(projection)).map_err(unreadable)?;
     // The library panics on some damaged pages, and its caller should hear which file has them.
+    let mut read_rows = 0;
     let records = iter::from_fn(move || {
-        catch_unwind(AssertUnwindSafe(|| records.next()))
-            .unwrap_or_else(|_| Some(Err(ParquetError::General("a page is damaged".into()))))
+        let damaged = |problem: String| Some(Err(ParquetError::General(problem)));
+        let row = catch_unwind(AssertUnwindSafe(|| records.next()))
+            .unwrap_or_else(|_| damaged("a page is damaged".into()));
+        if row.is_none() && read_rows != stated_rows {
+            let found = std::mem::replace(&mut read_rows, stated_rows);
+            return damaged(format!("it has {found} rows, and its footer says {stated_rows}"));
+        }
+        read_rows += i64::from(row.is_some());
+        row
     });
+    let rows = stated_rows.max(1) as u128;
     let bytes_before = move |row: u64| (u128::from(file.bytes) * u128::from(row) / rows) as u64;
     let records = (1..).zip(records).map(move |(number, row)| {
         on_read(bytes_before(number) - bytes_before(number - 1));
@@ -144,9 +157,35 @@ fn parse_row(row: &Row, field: &str) -> Result<Option<Record>, String> {
         Some(Field::Bytes(text)) => Ok(document(text.data())),
         Some(Field::Null) => Ok(None),
         Some(Field::ListInternal(_)) => {
-            let json = row.to_json_value().to_string();
+            let json = object_json(row.get_column_iter().map(|(name, value)| Ok((name.clone(), value))))?;
             Ok(Some(Record::Conversation(Conversation { json, field: field.into() })))
         }
         _ => Err(format!("has neither text nor messages in column {field:?}; use --field")),
     }
+}
+
+/// Unlike the library's own JSON, this keeps the order of keys, and reads bytes as text.
+fn to_json(field: &Field) -> Result<String, String> {
+    match field {
+        Field::Bytes(text) => Ok(Value::from(utf8(text.data())?).to_string()),
+        Field::Group(row) => {
+            object_json(row.get_column_iter().map(|(name, value)| Ok((name.clone(), value))))
+        }
+        Field::MapInternal(map) => object_json(map.entries().iter().map(|(key, value)| {
+            let key = to_json(key)?;
+            Ok((serde_json::from_str(&key).unwrap_or(key), value))
+        })),
+        Field::ListInternal(list) => {
+            Ok(format!("[{}]", list.elements().iter().map(to_json).collect::<Result<Vec<_>, _>>()?.join(",")))
+        }
+        _ => Ok(field.to_json_value().to_string()),
+    }
+}
+
+fn object_json<'a>(
+    entries: impl Iterator<Item = Result<(String, &'a Field), String>>,
+) -> Result<String, String> {
+    let entry = |(key, value)| Ok(format!("{}:{}", Value::from(key), to_json(value)?));
+    let entries: Result<Vec<_>, String> = entries.map(|found| found.and_then(entry)).collect();
+    Ok(format!("{{{}}}", entries?.join(",")))
 }

@@ -37,6 +37,8 @@ const SUM_BITS_AIMED: u32 = 29;
 #[derive(Clone, Copy)]
 pub(crate) struct GradientScales {
     pub is_exact: bool,
+    /// Whether the working copies that carry these scales leave the weights as they are.
+    pub has_exact_weights: bool,
     resolution: f64,
     resolution_tolerated: f64,
     tokens: f64,
@@ -60,6 +62,7 @@ impl GradientScales {
         let expert_units = layout.microbatches * expert_rows.div_ceil(layout.expert_chunk_rows).max(1);
         Self {
             is_exact,
+            has_exact_weights: job.spec.has_exact_weights(),
             resolution,
             resolution_tolerated: if is_muon { RESOLUTION_TOLERATED_MUON } else { RESOLUTION_TOLERATED },
             tokens: layout.tokens() as f64,

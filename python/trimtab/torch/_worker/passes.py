@@ -20,6 +20,7 @@ from typing import Any, NamedTuple
 import torch
 from torch import Tensor
 
+from .._experts import UnsupportedModel
 from .._layers import Layer
 from .._seeds import seed
 
@@ -48,7 +49,7 @@ class Pass:
     def __init__(self, unit: int, work: Callable[[Pass], None]) -> None:
         self.stop = Stop("new", None, ())
         self.losses = torch.zeros(0)
-        self._unit = unit
+        self._unit, self._layers = unit, 0
         self._answers: dict[tuple[str, int], tuple[Tensor, ...]] = {}
         self._inbox: queue.SimpleQueue[tuple[Tensor, ...] | None] = queue.SimpleQueue()
         self._outbox: queue.SimpleQueue[Stop | BaseException] = queue.SimpleQueue()
@@ -67,6 +68,14 @@ class Pass:
     def abandon(self) -> None:
         self._inbox.put(None)
         self._thread.join()
+
+    def expect_layers(self, count: int) -> None:
+        """Fails unless the forward pass has been through exactly so many MoE layers."""
+        if count != self._layers:
+            raise UnsupportedModel(
+                f"MoE layer {min(count, self._layers)} was {'skipped' if count > self._layers else 'called twice'}; every "
+                "forward pass must use each one once, in the same order. To drop a layer, multiply its output by zero"
+            )
 
     def _run(self, work: Callable[[Pass], None]) -> None:
         _here.current = self
@@ -90,6 +99,9 @@ class Pass:
         return answer
 
     def _ask(self, kind: str, layer: int, *tensors: Tensor) -> tuple[Tensor, ...]:
+        if kind == "scores" and torch._C._current_graph_task_id() < 0:
+            self.expect_layers(layer)
+            self._layers += 1
         # Activation checkpointing repeats a part of the forward pass, which gets its first answers again.
         if (answer := self._answers.get((kind, layer))) is None:
             self._outbox.put(Stop(kind, layer, tensors))
@@ -110,6 +122,11 @@ def _choose(scores_TE: Tensor, layer: int, top_k: int) -> Tensor:
 def _combine(
     rows_TD: Tensor, gates_TK: Tensor, shares_TE: Tensor, anchor: Tensor, chosen_TK: Tensor, layer: int
 ) -> Tensor:
+    if not torch.equal(chosen_TK, _here.current._answers.get(("scores", layer), [chosen_TK[:0]])[0]):
+        raise UnsupportedModel(
+            f"MoE layer {layer} did not get the choices that were made for it. A job routes by the scores and the bias "
+            "alone, so pass the choices on as they are; to explore, add noise to the scores"
+        )
     output_TD: Tensor = _here.current._ask("rows", layer, rows_TD, gates_TK)[0]
     return output_TD.clone()
 
@@ -166,5 +183,6 @@ class HostRuntime:
         it = self._layers[layer]
         shares_TE = self._shares_TE if self._has_aux_loss else rows_TD.new_empty(len(rows_TD), 0)
         routed = [it.in_job_order(tensor.float(), self.sequences) for tensor in (rows_TD, gates_TK)]
+        chosen_TK = it.in_job_order(chosen_TK.long(), self.sequences)
         output_TD: Tensor = _combine(*routed, shares_TE, self._anchor, chosen_TK, layer)
         return it.in_model_order(output_TD, self.sequences).to(rows_TD.dtype)
