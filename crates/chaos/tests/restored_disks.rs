@@ -110,3 +110,33 @@ fn a_pool_that_was_restored_whole_starts_by_itself_and_its_hosts_vote_again() {
         save_more_steps(cluster, 3);
     });
 }
+
+#[test]
+fn restored_hosts_do_not_answer_for_those_that_joined_after_the_backup() {
+    let mut scenario = Scenario { hosts_wanted: 2, ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count: 4, server_count: 1, racks: 2, copies: 2, ..scenario.layout };
+    Simulator::new().unwrap().run_script(0, &scenario, &["save.keep_every=0"], |cluster| {
+        let (layout, later) = (cluster.layout(), [2, 3]);
+        // The pool begins with two hosts.
+        cluster.expected_hosts = Some(2);
+        cluster.disrupt(&[2, 3, layout.servers().start], Disruption::Kill);
+        cluster.revive(layout.servers().start);
+        save_more_steps(cluster, 3);
+        let backups = [0, 1, layout.store().start].map(|node| (node, cluster.files(node)));
+        later.into_iter().for_each(|host| cluster.revive(host));
+        cluster.expected_hosts = Some(4);
+        cluster.wait(5000);
+        let cancel = |leader: Leader| async move {
+            leader.set_desired_state(&"job".parse().unwrap(), DesiredState::Cancel).await
+        };
+        cluster.ask(30_000, cancel).unwrap();
+
+        cluster.disrupt(&Vec::from_iter(layout.all()), Disruption::Kill);
+        backups.into_iter().for_each(|(node, files)| cluster.restore_backup(node, files));
+        layout.all().filter(|node| !later.contains(node)).for_each(|node| cluster.revive(node));
+        assert!(status(cluster).is_none());
+        later.into_iter().for_each(|host| cluster.revive(host));
+        cluster.wait(30_000);
+        assert!(status(cluster).is_none_or(|job| job.state != JobState::Running));
+    });
+}

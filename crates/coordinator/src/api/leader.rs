@@ -170,9 +170,13 @@ impl Leader {
                 self.term.known_hosts()
             )));
         }
-        Err(self.awaiting(
-            "this server has just taken the lead, and too few hosts have reported to show that its records are current",
-        ))
+        let expected = self.term.known_hosts();
+        let has_unknown_hosts = self.term.state().hosts.len() < expected;
+        let count = format!(" (it expects {expected}; lower --expect-hosts if the pool has fewer)");
+        Err(self.awaiting(&format!(
+            "this server has just taken the lead, and too few hosts have reported to show that its records are current{}",
+            if has_unknown_hosts { &count } else { "" }
+        )))
     }
 
     /// Fails while the store may lack jobs, so that neither their list nor the lack of one may be shown.

@@ -181,7 +181,10 @@ impl Register {
             let other_half_is_away = is_half(group, &may_know_more) || is_half(&present_then, &may_know_more);
             is_half(group, &voted) && !(self.is_rewound && other_half_is_away)
         };
-        pool.absent.is_empty() || is_quorum(&present_then) || is_quorum(&pool.hosts)
+        // Restored copies know nothing of the hosts that joined after their backup.
+        let heard = &pool.inventory.hosts;
+        let may_be_more = heard.len() < pool.expected_hosts && heard.iter().any(|host| !host.is_sealed);
+        pool.absent.is_empty() && !may_be_more || is_quorum(&present_then) || is_quorum(&pool.hosts)
     }
 
     /// Whether the absent hosts are too few to have every copy of a file. A host that lost its disk counts as absent.
