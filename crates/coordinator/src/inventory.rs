@@ -12,8 +12,9 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::files::{
-    DiskLimit, File, FileClient, FileError, FileId, Kind, Peer, Source, disk_reserve,
+    Continuity, DiskLimit, File, FileClient, FileError, FileId, Kind, Peer, Source, disk_reserve,
 };
+use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::{Manifest, repair_targets};
 use trimtab_checkpoint::{HostId, JobId};
 
@@ -32,6 +33,10 @@ pub(crate) struct HostInventory {
     pub free_bytes: u64,
     /// The size of the files of all jobs. What forks share counts once.
     pub listed_bytes: u64,
+    pub continuity: Continuity,
+    pub fencing_token: u64,
+    /// If not, its folder is new or a restored copy, and has been sent no revision since.
+    pub is_sealed: bool,
     pub gone: CancellationToken,
 }
 
@@ -50,6 +55,8 @@ pub(crate) struct Inventory {
     pub jobs: BTreeMap<JobId, BTreeMap<FileId, Holders>>,
     /// The files of [`Kind::Commit`], which are part of no step.
     pub commits: BTreeMap<JobId, BTreeMap<FileId, Holders>>,
+    /// The files of [`Kind::JobList`].
+    pub job_lists: BTreeMap<FileId, Holders>,
     /// How many hosts may hold files, present or not.
     pub pool_size: usize,
     /// What [`Inventory::write`] has added to each host since, or is adding.
@@ -60,17 +67,18 @@ pub(crate) struct Inventory {
 impl Inventory {
     /// An inventory of `hosts`, sorted by id, that lists no files yet.
     pub fn of_hosts(hosts: Vec<HostInventory>, client: FileClient) -> Self {
-        let (unanswered, jobs, commits, added_bytes) = Default::default();
-        Self { hosts, unanswered, jobs, commits, pool_size: usize::MAX, added_bytes, client }
+        let (unanswered, jobs, commits, job_lists, added_bytes) = Default::default();
+        Self { hosts, unanswered, jobs, commits, job_lists, pool_size: usize::MAX, added_bytes, client }
     }
 
     /// Asks the hosts for the files of one job, or of all. Unless it `is_patient`, hosts in backoff get less time.
-    pub async fn fill(self, job: Option<&JobId>, is_patient: bool) -> Self {
+    /// If it `fences`, no removal that was decided from an earlier inventory takes a file that this one lists.
+    pub async fn fill(self, job: Option<&JobId>, is_patient: bool, fences: bool) -> Self {
         let mut inventory = self;
         let asked = std::mem::take(&mut inventory.hosts);
         let answers = join_all(asked.iter().map(|host| {
             let limit = if host.in_backoff && !is_patient { TIMEOUT_IN_BACKOFF } else { TIMEOUT };
-            host.gone.run_until_cancelled(timeout(limit, inventory.client.listing(&host.peer, job)))
+            host.gone.run_until_cancelled(timeout(limit, inventory.client.listing(&host.peer, job, fences)))
         }))
         .await;
 
@@ -81,16 +89,24 @@ impl Inventory {
             };
             host.free_bytes = listing.free_bytes;
             host.listed_bytes = listing.stored_bytes;
+            (host.continuity, host.fencing_token) = (listing.continuity, listing.fencing_token);
+            host.is_sealed = listing.is_sealed;
             for held in listing.files {
-                let jobs =
-                    if held.id.kind == Kind::Commit { &mut inventory.commits } else { &mut inventory.jobs };
-                let holders = jobs.entry(held.id.job.clone()).or_default().entry(held.id).or_default();
-                if held.damaged { &mut holders.damaged } else { &mut holders.intact }
-                    .push(inventory.hosts.len());
+                let (host, holders) = (inventory.hosts.len(), inventory.holders_mut(held.id));
+                if held.damaged { &mut holders.damaged } else { &mut holders.intact }.push(host);
             }
             inventory.hosts.push(host);
         }
         inventory
+    }
+
+    fn holders_mut(&mut self, file: FileId) -> &mut Holders {
+        let files = match file.kind {
+            Kind::JobList => &mut self.job_lists,
+            Kind::Commit => self.commits.entry(file.job.clone()).or_default(),
+            _ => self.jobs.entry(file.job.clone()).or_default(),
+        };
+        files.entry(file).or_default()
     }
 
     pub fn host(&self, id: &HostId) -> Option<&HostInventory> {
@@ -141,8 +157,12 @@ impl Inventory {
     }
 
     pub fn holders(&self, file: &FileId) -> Holders {
-        let jobs = if file.kind == Kind::Commit { &self.commits } else { &self.jobs };
-        jobs.get(&file.job).and_then(|files| files.get(file)).cloned().unwrap_or_default()
+        let files = match file.kind {
+            Kind::JobList => Some(&self.job_lists),
+            Kind::Commit => self.commits.get(&file.job),
+            _ => self.jobs.get(&file.job),
+        };
+        files.and_then(|files| files.get(file)).cloned().unwrap_or_default()
     }
 
     /// The hosts from which `file` can be read, most reliable first.
@@ -275,7 +295,7 @@ impl Inventory {
         )
     }
 
-    /// Removes `files` from every host. A failure is ignored, because the next repair pass tries again.
+    /// Removes `files` from every host that has not fenced this inventory off. A failure is ignored, because the next repair pass tries again.
     pub async fn remove(&self, files: Vec<&FileId>) {
         self.remove_where(files, |_, _| true).await;
     }
@@ -294,7 +314,11 @@ impl Inventory {
         join_all(by_host.into_iter().map(|(host, files)| {
             let host = &self.hosts[host];
             let limit = if host.in_backoff { REMOVAL_TIMEOUT_IN_BACKOFF } else { Duration::MAX };
-            host.gone.run_until_cancelled(timeout(limit, self.client.remove(&host.peer, files)))
+            let token = Some(host.fencing_token).filter(|_| !planted(Bug::SweepsWithALapsedLease));
+            host.gone.run_until_cancelled(timeout(
+                limit,
+                self.client.remove_unless_fenced(&host.peer, files, token),
+            ))
         }))
         .await;
     }
@@ -314,6 +338,9 @@ impl Inventory {
             in_backoff: false,
             free_bytes: 0,
             listed_bytes: 0,
+            continuity: Continuity::default(),
+            fencing_token: 0,
+            is_sealed: true,
             gone: CancellationToken::new(),
         };
         let endpoint =
@@ -330,7 +357,7 @@ impl Inventory {
             };
             let holders = Holders { intact: find(hosts), damaged: find(&hosts.to_uppercase()) };
             if !holders.intact.is_empty() || !holders.damaged.is_empty() {
-                inventory.jobs.entry(file.job.clone()).or_default().insert(file.clone(), holders);
+                *inventory.holders_mut(file.clone()) = holders;
             }
         }
         inventory

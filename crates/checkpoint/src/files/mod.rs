@@ -3,22 +3,26 @@
 //! A file's name contains the hash of its content, and every reader checks the content against the name in a
 //! manifest. No disk has to be trusted: an old or copied disk can lack files, but cannot supply wrong ones.
 
+mod acknowledged;
 mod blob_store;
 mod client;
 mod disk;
 mod disk_limit;
 mod file;
 mod hedging;
+mod identity;
 mod messages;
 mod service;
 mod source;
 mod synced;
 
+pub use acknowledged::Continuity;
 pub use blob_store::{BlobStore, BlobStoreError, DiskListing, Held, JobWrites};
 pub use client::{FileClient, FileError};
 pub use disk::{Disk, DiskEntry, LocalDisk};
 pub use disk_limit::{DiskLimit, NoRoom, disk_reserve};
 pub use file::{File, FileId, Kind};
+pub use identity::{Identity, IdentityError, Owner, SEAL_RENEWAL, pool_id};
 pub use messages::Peer;
 pub use service::serve;
 pub use source::{Extent, Replay, Source};

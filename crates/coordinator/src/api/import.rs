@@ -1,7 +1,14 @@
 //! Imports a job that another pool saved. A fork is added in the same way.
 //!
-//! Invariant: the job's record is created only once every file that its manifest names has all its copies.
+//! Invariants:
+//! - The job's record is created only once an inventory, taken after the last file was written, shows that every file has
+//!   all its copies on hosts that are not draining.
+//! - No host that has a file of an import is drained while that import runs.
+//! - No job begins under an id while the disks may have files of an import whose names would prove later steps of it.
 
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OwnedRwLockReadGuard;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
@@ -9,9 +16,13 @@ use trimtab_checkpoint::saved::Manifest;
 
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::view::JobView;
+use crate::jobs::records;
+use crate::jobs::restore::read_manifest;
 use crate::record::{JobRecord, Saved, Submission};
 use crate::register::{self, Change};
 use crate::term::Event;
+
+const FILES_AT_ONCE: usize = 64;
 
 /// While this lives, what an import has written so far stays on the disks.
 pub struct Importing(#[expect(dead_code, reason = "only its lifetime matters")] OwnedRwLockReadGuard<()>);
@@ -32,7 +43,41 @@ impl Leader {
             self.term.handle(Event::Register(Change::ImportBegins(id)));
         }
         register::publish(&self.term).await?;
+        // A submission may have been on its way to the store. Any later one waits for this import.
+        records::settle(&self.term, id).await;
+        if !self.is_unused(id) {
+            return Err(LeaderError::Unavailable(format!("the id {id} was taken meanwhile")));
+        }
         Ok(importing)
+    }
+
+    /// Fails while an earlier import under this id has left files of steps after `step`, which another is to begin with.
+    pub async fn check_no_leftovers_after(&self, id: &JobId, step: u64) -> Result<(), LeaderError> {
+        if !self.term.state().register.imports().contains(id) {
+            return Ok(());
+        }
+        // The files of a fork have generation 0, and prove nothing.
+        let is_later = |file: &FileId| file.step > step && file.generation > 0;
+        let has_leftovers = self.term.inventory(Some(id)).await.files(id).any(is_later);
+        if has_leftovers { self.check_no_import(id) } else { Ok(()) }
+    }
+
+    /// Fails while an import under this id is running, or has been cut short and may still have files on some disk.
+    pub(super) fn check_no_import(&self, id: &JobId) -> Result<(), LeaderError> {
+        let state = self.term.state();
+        if !state.register.imports().contains(id) {
+            return Ok(());
+        }
+        self.term.repair.notify_one();
+        let advice = match state.hosts.iter().find(|(_, host)| host.session.is_none()) {
+            Some((host, _)) => {
+                format!("; that needs host {host}, so start it, forget it, or choose another id")
+            }
+            None => String::new(),
+        };
+        Err(LeaderError::Unavailable(format!(
+            "a restore or a fork has begun under the id {id}, which is free only once its files have been removed{advice}"
+        )))
     }
 
     /// Stores one file of a job that [`Leader::import`] is about to add.
@@ -44,22 +89,25 @@ impl Leader {
         let first = usize::from(first) % inventory.hosts.len().max(1);
         inventory.hosts.rotate_left(first);
         match inventory.replicate(file.id(), Some(file), copies).await.len() {
-            stored if stored < copies => Err(LeaderError::Unavailable(format!(
-                "only {stored} of {copies} hosts could store {}",
-                file.id()
-            ))),
+            stored if stored < copies => Err(too_few(stored, copies, file.id())),
             _ => Ok(()),
         }
     }
 
-    /// Adds a job whose saved step is `manifest`. Every file of it must have been imported.
+    /// Adds a job whose saved step is `manifest`. Every file of it must have been imported, except the history
+    /// that was `lost` before.
     pub async fn import(
         &self,
         submission: Submission,
         name: &FileId,
         manifest: &Manifest,
+        lost: &BTreeSet<FileId>,
+        copies: usize,
     ) -> Result<JobView, LeaderError> {
         let id = &name.job;
+        self.complete_copies(name, manifest, lost, copies).await?;
+        // A later leader may have swept the files away.
+        self.confirm().await?;
         self.change(id, |record| {
             if record.is_some() {
                 return Err(LeaderError::Conflict(format!("the id {id} was taken meanwhile")));
@@ -70,4 +118,31 @@ impl Leader {
         .await?;
         self.job(id)
     }
+
+    /// Hosts may have left, or begun to drain, since the first files were written.
+    async fn complete_copies(
+        &self,
+        name: &FileId,
+        newest: &Manifest,
+        lost: &BTreeSet<FileId>,
+        copies: usize,
+    ) -> Result<(), LeaderError> {
+        let inventory = self.term.fencing_inventory(Some(&name.job)).await;
+        let mut files = BTreeSet::from_iter(newest.files().chain(newest.earlier()).chain([name]).cloned());
+        for earlier in Vec::from_iter(newest.earlier()) {
+            let manifest = read_manifest(&inventory, earlier).await;
+            files.extend(manifest.map_err(|_| too_few(0, copies, earlier))?.shard_files().cloned());
+        }
+        files.retain(|file| !lost.contains(file) && inventory.lasting_holders(file).len() < copies);
+        let complete = async |file: &FileId| match inventory.replicate(file, None, copies).await.len() {
+            stored if stored < copies => Err(too_few(stored, copies, file)),
+            _ => Ok(()),
+        };
+        stream::iter(Vec::from_iter(files.iter().map(complete))).buffered(FILES_AT_ONCE).try_collect().await
+    }
+}
+
+/// The request is sent again, and then writes the file again.
+pub(super) fn too_few(stored: usize, copies: usize, file: &FileId) -> LeaderError {
+    LeaderError::Unavailable(format!("only {stored} of {copies} hosts could store {file}"))
 }

@@ -13,7 +13,6 @@ use tokio::{
     sync::oneshot,
     time::{sleep, timeout},
 };
-use trimtab_checkpoint::{HostId, JobId};
 
 use crate::election::store::{Deposed, TermStore};
 use crate::metastore::{MetaStore, MetaStoreError, decode, encode};
@@ -48,6 +47,19 @@ pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), Met
     Ok(())
 }
 
+/// Records that the store is a restored copy, so that every leader treats it as a known loss. Call it before any server
+/// uses the store.
+pub async fn note_restored_store(store: &dyn MetaStore) -> Result<(), MetaStoreError> {
+    loop {
+        let old = store.get(KEY).await?;
+        let Some(stored) = decode::<Stored>(old.as_deref()) else { return Ok(()) };
+        if store.swap(KEY, old.as_deref(), Some(&encode(&Stored { is_rewound: true, ..stored }))).await? {
+            tracing::info!("the metadata store may be a restored copy, so the hosts must confirm it");
+            return Ok(());
+        }
+    }
+}
+
 /// Keeps `memory` up to date on a server that is not the leader.
 pub(crate) async fn observe(store: &dyn MetaStore, memory: &Memory) -> Infallible {
     loop {
@@ -63,24 +75,6 @@ fn remember(memory: &Memory, revision: &Revision) {
     if revision.number >= newest.number {
         newest.clone_from(revision);
     }
-}
-
-/// Before a step of `job` is adopted from `holders`, makes sure that a revision names one of them.
-pub(crate) async fn announce_adoption(
-    term: &Arc<Term>,
-    job: &JobId,
-    holders: Vec<HostId>,
-) -> Result<(), Deposed> {
-    {
-        let state = term.state();
-        let manifest_holders = state.register.runs.get(job).map_or(&[][..], |run| &run.manifest_holders);
-        if !state.jobs[job].live.is_current || manifest_holders.iter().any(|known| holders.contains(known)) {
-            return Ok(());
-        }
-    }
-    let begins = Change::RunBegins { job, manifest_holders: holders, state_holders: Vec::new() };
-    term.handle(Event::Register(begins));
-    publish(term).await
 }
 
 /// Publishes a revision that describes the pool as it is now, and returns once it is safe. Without a quorum

@@ -3,8 +3,8 @@
 //! Invariants:
 //! - An index is replaced only by one that gives all that it gives. Any other stays, with its files.
 //! - Nothing is removed once another writer's index is the newest.
-//! - A file that no index leads to may be part of another pool's copy in progress, so it stays for a day. A writer that
-//!   takes longer finds it missing before it writes its index, and copies it again.
+//! - A file that no index leads to may be part of another pool's copy in progress, so it stays for a day unless a
+//!   client has asked for the update. Such a writer finds it missing before it writes its index, and copies it again.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
@@ -12,18 +12,22 @@ use std::time::{Duration, SystemTime};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use trimtab_checkpoint::files::FileId;
-use trimtab_coordinator::SavedStep;
+use trimtab_checkpoint::saved::Manifest;
+use trimtab_coordinator::{LeaderError, SavedStep};
 
 use super::{Archive, ArchiveError, Files, file_path, index_path, keeps};
 
-const LEFTOVERS_STAY: Duration = Duration::from_secs(24 * 3600);
+pub(super) const LEFTOVERS_STAY: Duration = Duration::from_secs(24 * 3600);
 
 impl Archive {
-    /// What may be removed once `saved`, whose files are `named`, has its index. The indices come first.
+    /// What may be removed once `saved`, whose files are `named` and lack those that are `lost`, has its index. The
+    /// indices come first. Fails if that index would overwrite one that must stay.
     pub(super) async fn replaced_by(
         &self,
         saved: &SavedStep,
         named: &Files,
+        lost: &BTreeSet<FileId>,
+        leftovers_stay: Duration,
     ) -> Result<Vec<Path>, ArchiveError> {
         let (id, ours) = (&saved.manifest_id().job, saved.manifest());
         let (mut paths, mut replaced, mut staying) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
@@ -34,8 +38,18 @@ impl Archive {
                     let index = index?;
                     let (files, kept) = self.led_to(&index.manifest_id()?, named).await?;
                     let own = Some(step).filter(|&step| index.submission.job.spec.save.keeps(step));
-                    let is_replaced =
-                        step <= ours.step && kept.into_iter().chain(own).all(|step| keeps(ours, step));
+                    // A lost file may have taken in the history of files that the archive still has.
+                    let has_more_history = index.manifest_id()? != *saved.manifest_id()
+                        && lost.iter().any(|file| !index.lacks(file) && first_step(ours, file) <= step);
+                    let is_replaced = step <= ours.step
+                        && !has_more_history
+                        && kept.into_iter().chain(own).all(|step| keeps(ours, step));
+                    if step == ours.step && !is_replaced {
+                        let why = format!(
+                            "the archive has step {step} of job {id} already, with more than this pool has"
+                        );
+                        return Err(LeaderError::Conflict(why).into());
+                    }
                     if is_replaced { &mut replaced } else { &mut staying }.extend(files);
                     is_replaced
                 }
@@ -44,7 +58,7 @@ impl Archive {
         }
         for (file, object) in self.listing(id).await? {
             let age = SystemTime::from(object.last_modified).elapsed().unwrap_or_default();
-            let is_spent = replaced.contains(&file) || file.step < ours.step && age > LEFTOVERS_STAY;
+            let is_spent = replaced.contains(&file) || file.step < ours.step && age >= leftovers_stay;
             if is_spent && !named.contains_key(&file) && !staying.contains(&file) {
                 paths.push(file_path(&file));
             }
@@ -82,4 +96,10 @@ impl Archive {
         }
         Ok(())
     }
+}
+
+/// The first step whose history may be in `file`.
+fn first_step(manifest: &Manifest, file: &FileId) -> u64 {
+    let segment = manifest.records.iter().chain(&manifest.drops).find(|segment| segment.file == *file);
+    segment.map_or(1, |segment| segment.first_step)
 }

@@ -1,0 +1,224 @@
+//! A folder belongs to one pool and one host, and a copy or a second user of it is noticed.
+
+use std::fs;
+
+use crate::support::{Background, PROGRAM, Process, Workspace, digests, wait_for, wait_until};
+
+/// Starts `process` by hand with other values for some flags, outside its cluster's supervision. Its log is `changed.log`.
+fn start_changed(workspace: &Workspace, process: &Process, changes: &[(&str, &str)]) -> Background {
+    let mut argv = process.argv[1..].to_vec();
+    for (flag, value) in changes.iter().chain(&[("--register", "."), ("--listen", "127.0.0.1:0")]) {
+        let place = argv.iter().position(|word| word == flag).unwrap();
+        argv[place + 1] = (*value).to_owned();
+    }
+    let log = fs::File::create(workspace.path("changed.log")).unwrap();
+    Background(workspace.command(PROGRAM, "").args(argv).stderr(log).spawn().unwrap())
+}
+
+/// Fails as soon as the process is seen to serve.
+fn assert_refuses(workspace: &Workspace, mut process: Background, why: &str) {
+    let log = || fs::read_to_string(workspace.path("changed.log")).unwrap();
+    let status = wait_for("the process to end", || {
+        assert!(!log().contains("listens on") && !log().contains(" serves "), "{}", log());
+        process.0.try_wait().unwrap()
+    });
+    assert!(status.code() == Some(2) && log().contains(why), "{status}: {}", log());
+}
+
+#[test]
+fn neither_a_host_nor_a_server_takes_the_folder_of_another_pool() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir old --hosts 2");
+    workspace.run("user add eve --admin --dir old");
+    workspace.run("cluster down --dir old");
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    for (id, folder) in [("h1", "old/hosts/h1"), ("s0", "old/servers/s0")] {
+        let process = workspace.process("pool", id);
+        process.kill();
+        assert_refuses(&workspace, start_changed(&workspace, &process, &[("--dir", folder)]), "another pool");
+    }
+    assert_eq!(workspace.run("user list --dir old").len(), 2);
+}
+
+#[test]
+fn two_hosts_never_share_a_folder() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    let host = workspace.process("pool", "h1");
+    host.kill();
+    let twin = start_changed(&workspace, &host, &[("--dir", "pool/hosts/h0")]);
+    assert_refuses(&workspace, twin, "belongs to the host h0");
+}
+
+#[test]
+fn a_running_host_ends_once_its_folder_is_another_hosts() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    fs::copy(workspace.path("pool/hosts/h0/_identity"), workspace.path("pool/hosts/h1/_identity")).unwrap();
+    wait_until("the host to end", || {
+        fs::read_to_string(workspace.path("pool/logs/h1.log")).unwrap().contains("belongs to the host h0")
+    });
+}
+
+fn copy(workspace: &Workspace, from: &str, to: &str) {
+    assert!(workspace.command("cp", &format!("-a {from} {to}")).status().unwrap().success());
+}
+
+#[test]
+fn a_copy_of_a_cluster_has_its_jobs_and_shares_nothing_with_it() {
+    let workspace = Workspace::new();
+    let expected = digests(&workspace.run("run job.toml --dir run --hosts 2"));
+    copy(&workspace, "run", "copy");
+    copy(&workspace, "run", "older");
+    // As an earlier version left it.
+    for file in
+        ["control/identity.json", "hosts/h0/_identity", "hosts/h1/_identity", "servers/s0/_store-identity"]
+    {
+        let _ = fs::remove_file(workspace.path("older").join(file));
+    }
+    let read =
+        |folder, file| fs::read_to_string(workspace.path(&format!("{folder}/control/{file}"))).unwrap();
+    let name = |folder| {
+        serde_json::from_str::<serde_json::Value>(&read(folder, "layout.json")).unwrap()["name"].take()
+    };
+    for folder in ["copy", "older"] {
+        assert_eq!(digests(&workspace.run(&format!("steps small --dir {folder}"))), expected);
+        assert!(["secret", "token"].into_iter().all(|file| read(folder, file) != read("run", file)));
+        assert_ne!(name(folder), name("run"));
+    }
+    let token = read("run", "token");
+    assert_eq!(digests(&workspace.run("steps small --dir run")), expected);
+    assert_eq!(read("run", "token"), token);
+}
+
+#[test]
+fn a_cluster_keeps_its_jobs_when_its_secret_changes_or_its_control_folder_is_lost() {
+    let workspace = Workspace::new();
+    let expected = digests(&workspace.run("run job.toml --dir run --hosts 2"));
+    fs::write(workspace.path("run/control/secret"), "7".repeat(64)).unwrap();
+    assert_eq!(digests(&workspace.run("steps small --dir run")), expected);
+    fs::remove_dir_all(workspace.path("run/control")).unwrap();
+    assert_eq!(digests(&workspace.run("steps small --dir run")), expected);
+}
+
+#[test]
+fn disks_outside_the_folder_outlast_its_layout_and_are_not_shared_with_a_copy() {
+    let workspace = Workspace::new();
+    let up = |folder| format!("cluster up --dir {folder} --hosts 2 --host-disks disks");
+    workspace.run(&up("pool"));
+    let expected = digests(&workspace.run("submit job.toml --dir pool"));
+    workspace.run("cluster down --dir pool");
+
+    fs::remove_file(workspace.path("pool/control/layout.json")).unwrap();
+    workspace.run(&up("pool"));
+    assert_eq!(fs::read_dir(workspace.path("disks")).unwrap().count(), 1);
+    workspace.run("cluster down --dir pool");
+
+    copy(&workspace, "pool", "copy");
+    let refused = workspace.try_run(&up("copy"));
+    assert!(refused.status == Some(2) && refused.stderr.contains("is a copy of"), "{refused:?}");
+    fs::remove_dir_all(workspace.path("pool")).unwrap();
+    assert_eq!(digests(&workspace.run("steps small --dir copy")), expected);
+
+    for file in ["layout.json", "identity.json"] {
+        fs::remove_file(workspace.path("copy/control").join(file)).unwrap();
+    }
+    let name = fs::read_dir(workspace.path("disks")).unwrap().next().unwrap().unwrap().file_name();
+    let refused = workspace.try_run(&up("copy"));
+    assert!(refused.status == Some(2) && refused.stderr.contains(name.to_str().unwrap()), "{refused:?}");
+    fs::write(workspace.path("copy/control/identity.json"), format!(r#"{{"name": {name:?}}}"#)).unwrap();
+    workspace.run(&up("copy"));
+    assert_eq!(digests(&workspace.run("steps small --dir copy")), expected);
+}
+
+#[test]
+fn a_restored_machine_with_half_of_the_hosts_answers_nothing_until_the_others_are_back() {
+    let workspace = Workspace::new();
+    let up = "cluster up --dir pool --hosts 4 --no-restart";
+    workspace.run(up);
+    workspace.run("user add ada --dir pool");
+    let listing = workspace.listing("pool");
+    let machine = ["s0", "h0", "h1"].map(|id| workspace.process("pool", id));
+    workspace.run("cluster down --dir pool");
+    machine.iter().for_each(|it| copy(&workspace, it.dir.to_str().unwrap(), &it.id));
+    workspace.run(up);
+    workspace.run("user revoke ada --dir pool");
+    let machine = machine.map(|process| workspace.process("pool", &process.id));
+    let server = &machine[0].address;
+    workspace.listing("pool").processes.iter().for_each(Process::kill);
+    for process in &machine {
+        fs::remove_dir_all(&process.dir).unwrap();
+        copy(&workspace, &process.id, process.dir.to_str().unwrap());
+    }
+
+    let _restored = machine.each_ref().map(|process| process.start_by_hand(&workspace));
+    let ask = |path| crate::security::status_of(server, "GET", path, &listing.token, "");
+    wait_until("the server to lead", || {
+        std::net::TcpStream::connect(server).is_ok() && ask("/v1/hosts") == 200
+    });
+    assert_eq!(ask("/v1/jobs"), 503);
+    let _others = ["h2", "h3"].map(|id| workspace.process("pool", id).start_by_hand(&workspace));
+    assert_eq!(workspace.run("user list --dir pool").len(), 1);
+}
+
+#[test]
+fn whoever_takes_the_port_of_a_server_is_sent_no_token() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    let (server, token) = (workspace.process("pool", "s0"), workspace.listing("pool").token);
+    server.kill();
+    let squatter = wait_for("the port", || std::net::TcpListener::bind(&server.address).ok());
+    let (command, _) = workspace.start("queue --dir pool");
+    let (mut received, mut call) = (Vec::new(), squatter.accept().unwrap().0);
+    call.shutdown(std::net::Shutdown::Write).unwrap();
+    let _ = std::io::Read::read_to_end(&mut call, &mut received);
+    assert!(!received.is_empty() && !String::from_utf8_lossy(&received).contains(&token));
+    drop(command);
+
+    workspace.run("cluster down --dir pool");
+    workspace.run("queue --dir pool");
+    assert_ne!(workspace.process("pool", "s0").address, server.address);
+}
+
+#[test]
+fn a_folder_can_be_read_and_its_job_forked_after_the_data_has_moved() {
+    let workspace = Workspace::new();
+    let expected = digests(&workspace.run("run job.toml --dir run --hosts 2"));
+    workspace.run("cluster up --dir pool --hosts 2 --data-root data");
+    workspace.run("submit job.toml --dir pool");
+    workspace.run("cluster down --dir pool");
+    fs::rename(workspace.path("data"), workspace.path("moved")).unwrap();
+    for folder in ["run", "pool"] {
+        assert_eq!(digests(&workspace.run(&format!("steps small --dir {folder}"))), expected);
+        workspace.run(&format!("export small from-{folder} --dir {folder}"));
+    }
+    let fork = format!("fork small --set steps=14 --set data.path={}", workspace.path("moved").display());
+    assert_eq!(workspace.run(&format!("{fork} --dir run")).len(), 14);
+    assert!(workspace.try_run(&format!("{fork} --dir pool")).stderr.contains("--data-root"));
+}
+
+#[test]
+fn a_fork_on_one_host_in_the_folder_of_a_run_has_a_host_for_its_second_copy() {
+    let workspace = Workspace::new();
+    workspace.run("run job.toml --dir run --hosts 2");
+    assert_eq!(workspace.run("fork small --dir run --hosts 1 --set steps=14").len(), 14);
+}
+
+#[test]
+fn a_follower_gets_every_saved_step_and_ends_after_its_run_has() {
+    let workspace = Workspace::new();
+    let (mut run, mut records) = workspace.start("run job.toml --dir run --hosts 2 --set steps=1000000");
+    records.next().unwrap();
+    let (mut follower, mut followed) = workspace.start("steps small --dir run --follow");
+    let (mut log_follower, mut lines) = workspace.start("logs small --dir run --follow");
+    let mut seen = vec![followed.next().unwrap()];
+    lines.next().unwrap();
+    crate::support::signal(run.0.id(), rustix::process::Signal::INT);
+    run.0.wait().unwrap();
+
+    seen.extend(followed);
+    for command in [&mut follower, &mut log_follower] {
+        assert!(wait_for("a follower to end", || command.0.try_wait().unwrap()).success());
+    }
+    assert_eq!(digests(&seen), digests(&workspace.run("steps small --dir run")));
+}
