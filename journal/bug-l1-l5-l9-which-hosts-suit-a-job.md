@@ -15,5 +15,6 @@ spares and holders with that figure. A job that lacks the hosts for its copies m
 **Tests.** In `chaos/tests/liveness.rs`, the three `…_while_a_job_that_needs_every_host_is_queued` and
 `a_job_with_too_few_hosts_for_its_copies_leaves_them_to_one_that_fits`. In `term/tests.rs`, `spares_that_are_too_small_are_no_reason_to_give_up_a_host`
 and `a_job_keeps_a_host_in_backoff_that_it_needs_for_its_memory`.
+The case that first showed it was run again on real processes, and held.
 
 **Cost.** `Offer` and `Grant` each have a new field, and a `Policy` must now heed the backoff itself.

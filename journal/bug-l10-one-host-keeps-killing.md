@@ -8,5 +8,6 @@
 
 **Tests.** `a_job_with_its_own_code_leaves_a_host_that_keeps_killing_it` in `term/tests.rs`. `kills_and_the_faults_of_hosts_are_not_errors_of_the_code` demanded that
 eight kills on one host fail the job, which is this bug. It now demands that of eight kills on two hosts, and that those on one never do.
+The case that first showed it was run again on real processes, and held.
 
 **Cost.** A job that kills itself is held back between its tries, so it fails some minutes later. With only one host it stalls instead.

@@ -12,5 +12,6 @@ A simulated host seemed to compute while it waited, because its trainer was poll
 
 **Tests.** `what_a_job_prints_takes_no_room_from_other_reports_and_none_is_lost_in_silence` in `term/tests.rs`, and
 `a_generation_in_which_every_host_waits_is_tried_again` in `chaos/tests/liveness.rs`, which loses the report on purpose.
+The case that first showed it was run again on real processes, and held.
 
 **Cost.** A step that only sends, for over a minute and three usual steps, is begun again. A deadlock of an unknown cause still costs more than 30 s.

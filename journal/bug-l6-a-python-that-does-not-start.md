@@ -10,5 +10,6 @@ falls under [the limit on a deadlock](bug-l2-a-dropped-report.md).
 
 **Tests.** `a_host_whose_python_does_not_start_is_stuck` in `coordinator/tests/unit/deadline.rs`, and
 `a_job_goes_on_without_a_host_whose_python_does_not_start` in `python/tests/test_sandbox.py`.
+The case that first showed it was run again on real processes, and held.
 
 **Cost.** `Vitals` has a new field.

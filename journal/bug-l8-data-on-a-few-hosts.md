@@ -8,5 +8,6 @@
 A probe reads only a sample, so a host that passes it and refuses the data all the same is avoided for twice as long each time.
 
 **Test.** `once_a_host_refuses_the_data_no_host_is_tried_until_it_has_read_some` in `term/tests.rs`.
+The case that first showed it was run again on real processes, and held.
 
 **Cost.** The probe's answer has a new form. While the job wants hosts, each host without the data starts a short process for it every 30 s.
