@@ -206,6 +206,8 @@ ACCEPTED = {
     "terms_in_a_list_that_each_pass_empties": ("""
         import time
 
+        BEGAN = time.perf_counter_ns()
+
         class MyNet(Net):
             def __init__(self, *args):
                 super().__init__(*args)
@@ -217,7 +219,7 @@ ACCEPTED = {
                 for block in self.blocks:
                     self.terms.append((x := block(x)).square().mean())
                 add_loss("size", 0.01 * sum(self.terms))
-                log_metric("clock", time.perf_counter_ns() % 1000)
+                log_metric("clock", time.perf_counter_ns() - BEGAN)
                 return self.head(x)
         """,),
     "experts_that_keep_notes_and_follow_the_mode": ("""
