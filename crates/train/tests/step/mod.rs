@@ -7,6 +7,7 @@ mod cross_check;
 mod flipped_weight;
 mod golden;
 mod heldout;
+mod lull;
 mod range;
 mod rerouting;
 mod rounding;
