@@ -18,7 +18,7 @@ use crate::election::store::Deposed;
 use crate::health::links::{self, Investigation};
 use crate::jobs::generation::{Ending, Generation, Plan};
 use crate::jobs::recoveries::push_bounded;
-use crate::jobs::{output, own_code, records, recoveries};
+use crate::jobs::{output, own_code, records, recoveries, suitability};
 use crate::record::{DesiredState, JobRecord, Saved};
 use crate::register;
 use crate::term::{Duty, Event, Term};
@@ -202,7 +202,9 @@ impl Driver<'_> {
         }
         self.investigation = Investigation::default();
         self.term.handle(Event::Committed(generation, steps, recovery));
-        Ok(!self.term.state().jobs[self.job].record.is_done())
+        let state = self.term.state();
+        Ok(!state.jobs[self.job].record.is_done()
+            && !suitability::could_add_a_domain(&state, self.job, Instant::now()))
     }
 }
 

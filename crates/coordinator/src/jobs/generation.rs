@@ -27,7 +27,7 @@ use crate::term::{Duty, HostEntry, Order, State, Term};
 
 /// Why a generation ended.
 pub(crate) enum Ending {
-    /// The job is done, or its desired state or grant has changed.
+    /// The job is done, its desired state or grant has changed, or its copies can be kept further apart.
     Dismissed,
     /// It could not be started, for this reason.
     Unformed(String),

@@ -4,39 +4,68 @@
 //! - The answer for one job never depends on what another job needs.
 //! - A host in backoff is a last resort. A job gets as few of them as it needs, and first those whose backoff ends first.
 //! - A host counts as a trainer for a job only if it has the memory that the policy has worked out for that job.
+//! - A generation whose copies lie in too few failure domains ends with the first step that it saves once a spare holder in
+//!   another domain has settled. The next is planned from the same spares, so it has that domain.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 
+use crate::health::is_too_slow_to_hold;
 use crate::policy::Offer;
 use crate::term::{JobEntry, State};
 
+/// A host that comes and goes must not end one generation after another.
+const SETTLED_AFTER: Duration = Duration::from_secs(3);
+
 /// Every host that could train, sorted by id.
 pub(crate) fn offers(state: &State, now: Instant) -> Vec<Offer> {
-    let offer = |id: &HostId| {
-        let (host, info) = (&state.hosts[id], &state.session(id)?.info);
-        let (domain, memory_bytes) = (info.domain.clone(), info.memory_bytes);
-        let backoff = host.backoff.active(now).map(|(until, _)| until - now);
-        Some(Offer { id: id.clone(), domain, memory_bytes, free_bytes: host.free_bytes, backoff })
-    };
-    state.trainers().into_iter().filter_map(offer).collect()
+    state.trainers().into_iter().filter_map(|id| offer(state, id, now)).collect()
 }
 
-/// The hosts outside the job's grant that could keep its copies, with those in backoff last.
+fn offer(state: &State, id: &HostId, now: Instant) -> Option<Offer> {
+    let (host, info) = (&state.hosts[id], &state.session(id)?.info);
+    let (domain, memory_bytes) = (info.domain.clone(), info.memory_bytes);
+    let backoff = host.backoff.active(now).map(|(until, _)| until - now);
+    Some(Offer { id: id.clone(), domain, memory_bytes, free_bytes: host.free_bytes, backoff })
+}
+
+/// The hosts outside the job's grant that could keep its copies, with those in backoff last. They need not be able to train.
 pub(crate) fn spare_holders(state: &State, job: &JobId, now: Instant) -> Vec<Offer> {
-    let (live, mut spares) = (&state.jobs[job].live, offers(state, now));
+    let stays = |id: &&HostId| !state.hosts[*id].draining && !state.register.quarantine().holds(id);
+    let live = &state.jobs[job].live;
+    let mut spares = Vec::from_iter(state.hosts.keys().filter(stays).filter_map(|id| offer(state, id, now)));
     spares.retain(|offer| live.grant.binary_search(&offer.id).is_err() && !live.full_disks.has(&offer.id));
     spares.sort_by_key(|offer| offer.backoff);
     spares
 }
 
-/// The trusted hosts that no job has, and that are not left out for this one.
+/// Whether a new generation of the job would keep its copies in more failure domains than the running one does.
+pub(super) fn could_add_a_domain(state: &State, job: &JobId, now: Instant) -> bool {
+    let JobEntry { record, live } = &state.jobs[job];
+    let domain = |id: &HostId| state.session(id).map(|session| &session.info.domain);
+    let used = BTreeSet::from_iter(live.involved.iter().filter_map(domain));
+    let adds_one = |id: &HostId| {
+        domain(id).is_some_and(|domain| !used.contains(domain))
+            && state.hosts[id].listed_since.is_some_and(|since| now >= since + SETTLED_AFTER)
+    };
+    let is_taken = |spare: &Offer| spare.backoff.is_none() && !is_too_slow_to_hold(state, job, &spare.id);
+    used.len() < record.submission.job.spec.save.copies
+        && state.hosts.keys().any(adds_one)
+        && spare_holders(state, job, now).iter().any(|spare| adds_one(&spare.id) && is_taken(spare))
+}
+
+/// The trusted hosts that could train, that no job has, and that are not left out for this one.
 fn idle_hosts(state: &State, job: &JobId, now: Instant) -> Vec<Offer> {
     let (left_out, mut idle) = (state.jobs[job].live.left_out(), spare_holders(state, job, now));
     idle.retain(|Offer { id, backoff, .. }| {
         backoff.is_none()
             && !left_out.contains_key(id)
-            && state.session(id).is_some_and(|session| session.generation.is_none())
+            && state
+                .session(id)
+                .is_some_and(|session| session.info.threads > 0 && session.generation.is_none())
     });
     idle
 }

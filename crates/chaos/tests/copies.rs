@@ -1,0 +1,72 @@
+//! Each file has its copies in as many racks as there can be, and no more copies than it should have.
+
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
+
+use trimtab_chaos::nemesis::{Disruption, Layout, Node, Testbed};
+use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
+use trimtab_checkpoint::files::{FileId, Kind};
+
+static SIMULATOR: LazyLock<Simulator> = LazyLock::new(|| Simulator::new().unwrap());
+
+/// Runs `script` once a job on two of four hosts has saved a few steps.
+fn run(racks: usize, snapshot_every: Option<u64>, settings: &[&str], script: impl FnOnce(&mut Scripted<'_>)) {
+    let mut scenario = Scenario { hosts_wanted: 2, snapshot_every, ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count: 4, racks, copies: 2, ..scenario.layout };
+    scenario.weather.phase_ms_max = 100;
+    SIMULATOR.run_script(0, &scenario, &[&["eval.every=0"], settings].concat(), |cluster| {
+        save_more(cluster, 3);
+        script(cluster);
+    });
+}
+
+fn save_more(cluster: &mut Scripted<'_>, steps: u64) -> u64 {
+    let step = cluster.committed_step().unwrap_or(0) + steps;
+    cluster.poll_until("more steps are saved", 1, |it| it.committed_step() >= Some(step));
+    step
+}
+
+/// Each copy of the job's files, with its host.
+fn copies(cluster: &Scripted<'_>) -> Vec<(FileId, Node)> {
+    let of_host =
+        |host| cluster.files(host).into_keys().filter_map(move |name| Some((FileId::parse(&name)?, host)));
+    cluster.layout().hosts().flat_map(of_host).filter(|(file, _)| file.job.as_str() == "job").collect()
+}
+
+/// The fewest racks that have any one manifest, snapshot or gradient of `step`.
+fn fewest_racks(cluster: &Scripted<'_>, step: u64) -> usize {
+    let mut copies = copies(cluster);
+    copies.retain(|(file, _)| file.step == step && (file.kind.is_state() || file.kind == Kind::Manifest));
+    copies.sort();
+    let racks = |copies: &[(FileId, Node)]| {
+        BTreeSet::from_iter(copies.iter().map(|(_, host)| cluster.layout().rack(*host))).len()
+    };
+    copies.chunk_by(|left, right| left.0 == right.0).map(racks).min().unwrap_or(0)
+}
+
+/// Stops the rack that the job does not train in, until the job has gone on without it. Returns its hosts.
+fn stop_the_other_rack(cluster: &mut Scripted<'_>) -> Vec<Node> {
+    let layout = cluster.layout();
+    let trainer: Node = cluster.job("job").unwrap().hosts[0].as_str()[1..].parse().unwrap();
+    let others = Vec::from_iter(layout.hosts().filter(|&host| layout.rack(host) != layout.rack(trainer)));
+    cluster.disrupt(&others, Disruption::Kill);
+    let step = save_more(cluster, 5);
+    assert_eq!(fewest_racks(cluster, step), 1);
+    others
+}
+
+#[test]
+fn a_running_job_saves_to_a_rack_that_has_returned_even_if_that_only_stores() {
+    for (snapshot_every, only_stores) in [(None, false), (None, true), (Some(4), false), (Some(4), true)] {
+        run(2, snapshot_every, &["save.keep_every=0"], |cluster| {
+            let others = stop_the_other_rack(cluster);
+            cluster.storage_only.extend(others.iter().filter(|_| only_stores));
+            others.into_iter().for_each(|host| cluster.revive(host));
+            cluster.wait(8000);
+            for _ in 0..10 {
+                let step = save_more(cluster, 1);
+                assert_eq!(fewest_racks(cluster, step), 2, "{snapshot_every:?}, {only_stores}");
+            }
+        });
+    }
+}
