@@ -70,3 +70,16 @@ fn a_running_job_saves_to_a_rack_that_has_returned_even_if_that_only_stores() {
         });
     }
 }
+
+/// The store is slow to commit the next step, so these two stay the newest.
+#[test]
+fn the_newest_two_steps_of_a_running_job_are_copied_to_a_rack_that_has_returned() {
+    run(2, None, &["save.keep_every=0"], |cluster| {
+        let (others, step) = (stop_the_other_rack(cluster), cluster.committed_step().unwrap());
+        let _held_back = cluster.hold_next_swap("jobs/job");
+        others.into_iter().for_each(|host| cluster.revive(host));
+        cluster.wait(2000);
+        assert_eq!(cluster.committed_step(), Some(step));
+        assert_eq!([step - 1, step].map(|step| fewest_racks(cluster, step)), [2, 2]);
+    });
+}

@@ -3,7 +3,11 @@
 //! This is the only source of file locations. A host that does not answer is left out, so an inventory may
 //! count too few copies, but never counts one that the disk did not list.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use blake3::Hash;
 use bytes::Bytes;
@@ -168,6 +172,14 @@ impl Inventory {
     /// The hosts that have an intact copy of `file` and are not draining.
     pub fn lasting_holders(&self, file: &FileId) -> Vec<usize> {
         self.holders(file).intact.into_iter().filter(|&host| !self.hosts[host].draining).collect()
+    }
+
+    /// Whether `holders` are enough for so many `copies`, and yet in fewer failure domains than trusted hosts allow.
+    pub fn are_too_close(&self, holders: &[usize], copies: usize) -> bool {
+        let domains = BTreeSet::from_iter(holders.iter().map(|&host| &self.hosts[host].domain));
+        let adds_one =
+            |host: &HostInventory| !host.draining && !host.in_backoff && !domains.contains(&host.domain);
+        holders.len() >= copies && domains.len() < copies && self.hosts.iter().any(adds_one)
     }
 
     /// Replicates `file` until `copies` hosts that are not draining have it, if possible, and replaces

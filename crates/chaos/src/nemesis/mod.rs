@@ -12,6 +12,8 @@ mod slow;
 mod store;
 mod testbed;
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::files::{File, FileId};
 
@@ -238,6 +240,10 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
             let (file, copies) = scarcest_now(self.testbed);
             return Err(Promise::EnoughCopies.broken(format!("{file} was left with {copies} copies")));
         }
+        if !self.within(HEALING_LIMIT_MS, |testbed| in_too_few_racks_now(testbed).is_none()) {
+            let file = in_too_few_racks_now(self.testbed).unwrap_or_default();
+            return Err(Promise::EnoughCopies.broken(format!("{file} was left in too few racks")));
+        }
         self.calm = true;
         Ok(())
     }
@@ -251,12 +257,28 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
     }
 }
 
-/// The scarcest file of the newest step, with no allowance for what the nemesis destroyed.
-fn scarcest_now(testbed: &impl Testbed) -> (String, usize) {
-    let step = testbed.recorder().newest().map_or(0, |step| step.step);
+fn disks_now(testbed: &impl Testbed) -> Vec<Files> {
     // Twice, since a running job replaces its files while a real disk is being read.
     let mut disks: Vec<Files> = testbed.layout().hosts().map(|host| testbed.files(host)).collect();
     disks.iter_mut().enumerate().for_each(|(host, disk)| disk.extend(testbed.files(host)));
+    disks
+}
+
+/// A file of the newest two steps whose copies could lie further apart.
+fn in_too_few_racks_now(testbed: &impl Testbed) -> Option<String> {
+    let (layout, step) = (testbed.layout(), testbed.recorder().newest().map_or(0, |step| step.step));
+    let disks = disks_now(testbed);
+    let read =
+        |id: &FileId| disks.iter().find_map(|disk| File::checked(id, disk.get(&id.to_string())?.clone()));
+    let intact = Vec::from_iter(layout.hosts().map(|host| (layout.rack(host), copies::intact(&disks[host]))));
+    let racks = BTreeSet::from_iter(intact.iter().map(|(rack, _)| rack)).len();
+    copies::file_in_too_few_racks((testbed.recorder().job(), step), &intact, read, racks.min(layout.copies))
+}
+
+/// The scarcest file of the newest step, with no allowance for what the nemesis destroyed.
+fn scarcest_now(testbed: &impl Testbed) -> (String, usize) {
+    let step = testbed.recorder().newest().map_or(0, |step| step.step);
+    let disks = disks_now(testbed);
     let read =
         |id: &FileId| disks.iter().find_map(|disk| File::checked(id, disk.get(&id.to_string())?.clone()));
     copies::scarcest_file(

@@ -51,12 +51,24 @@ impl<'a> JobRepair<'a> {
         let JobFiles { snapshot, submission, manifests, .. } = files;
         let mut needs = Needs::new(&snapshot.record, submission.id(), manifests, snapshot.is_short_lived);
         needs.keep(&files.whole_forms);
-        let holders = needs.wanted.iter().map(|wanted| inventory.lasting_holders(wanted.file)).collect();
+        let holders =
+            Vec::from_iter(needs.wanted.iter().map(|wanted| inventory.lasting_holders(wanted.file)));
+        for (wanted, holders) in needs.wanted.iter_mut().zip(&holders) {
+            // What replaces such a file may lie in the same rack, and the job may stop at any step.
+            wanted.is_short_lived =
+                wanted.is_short_lived && !inventory.are_too_close(holders, files.copies());
+        }
         Self { files, needs, holders }
     }
 
     fn short(&self) -> impl Iterator<Item = (&Wanted<'a>, &Vec<usize>)> {
         self.needs.wanted.iter().zip(&self.holders).filter(|(_, holders)| holders.len() < self.files.copies())
+    }
+
+    /// Whether it is running, and some of its files are in fewer failure domains than they could be.
+    pub fn saves_too_close(&self, inventory: &Inventory) -> bool {
+        self.files.snapshot.is_short_lived
+            && self.holders.iter().any(|holders| inventory.are_too_close(holders, self.files.copies()))
     }
 
     /// Tells of missing copies before they are made. A file that has none may yet be salvaged, so that verdict waits.

@@ -208,6 +208,8 @@ impl Repairer {
             files.push(JobFiles::new(id, snapshot, manifests));
         }
         let mut jobs = Vec::from_iter(files.iter().map(|files| JobRepair::new(files, &inventory)));
+        // A job that has just saved a step in too few racks may have saved the next there too.
+        all_safe &= !jobs.iter().any(|job| job.saves_too_close(&inventory));
         jobs.iter().for_each(|job| job.publish_if_short(&term, &inventory));
         // First, since the copies may need the space, and a job that has lost a host is writing new steps beside the old.
         let garbage = jobs.iter().flat_map(|job| job.garbage(&inventory));
