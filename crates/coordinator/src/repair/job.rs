@@ -19,8 +19,16 @@ pub(super) struct JobFiles {
     pub snapshot: Snapshot,
     pub submission: File,
     manifests: Manifests,
-    /// Of the newest step.
+    /// The newest step and the kept ones, as far as they have a gradient log.
+    pub logged_steps: Vec<LoggedStep>,
+}
+
+/// A step that takes a replay to read.
+pub(super) struct LoggedStep {
+    pub manifest: Arc<Manifest>,
     pub whole_forms: Vec<Shard>,
+    /// A kept step has a log only if `save.keep_every` was changed after it had been saved.
+    pub is_kept: bool,
 }
 
 pub(super) struct JobRepair<'a> {
@@ -32,9 +40,20 @@ pub(super) struct JobRepair<'a> {
 
 impl JobFiles {
     pub fn new(id: JobId, snapshot: Snapshot, manifests: Manifests) -> Self {
-        let newest = manifests.first().and_then(|(id, manifest)| Some(manifest.as_ref()?.whole_forms(id)));
+        let kept = manifests.first().and_then(|(_, newest)| newest.as_ref()).map_or(&[][..], |it| &it.kept);
+        let logged = |(id, manifest): &(FileId, Option<Arc<Manifest>>)| {
+            let is_kept = kept.binary_search(id).is_ok();
+            let is_wanted = is_kept || id.step == snapshot.record.saved_step();
+            let manifest = manifest.clone().filter(|it| is_wanted && !it.log.files.is_empty())?;
+            Some(LoggedStep { whole_forms: manifest.whole_forms(id), manifest, is_kept })
+        };
+        let logged_steps = manifests.iter().filter_map(logged).collect();
         let submission = snapshot.record.submission.to_file(&id);
-        Self { submission, id, snapshot, manifests, whole_forms: newest.unwrap_or_default() }
+        Self { submission, id, snapshot, manifests, logged_steps }
+    }
+
+    pub fn whole_forms(&self) -> impl Iterator<Item = &FileId> {
+        self.logged_steps.iter().flat_map(|step| &step.whole_forms).map(|shard| &shard.file)
     }
 
     pub fn copies(&self) -> usize {
@@ -50,7 +69,7 @@ impl<'a> JobRepair<'a> {
     pub fn new(files: &'a JobFiles, inventory: &Inventory) -> Self {
         let JobFiles { snapshot, submission, manifests, .. } = files;
         let mut needs = Needs::new(&snapshot.record, submission.id(), manifests, snapshot.is_short_lived);
-        needs.keep(&files.whole_forms);
+        needs.keep(files.whole_forms());
         let holders =
             Vec::from_iter(needs.wanted.iter().map(|wanted| inventory.lasting_holders(wanted.file)));
         for (wanted, holders) in needs.wanted.iter_mut().zip(&holders) {

@@ -1,7 +1,7 @@
 //! Decides which of a job's files must exist and which are garbage. No I/O.
 //!
 //! Invariant: a file is garbage only if no present or future manifest can name it. Those are the files of
-//! steps up to the saved one that the saved manifest neither names nor has as whole forms. This holds however stale the record is.
+//! steps up to the saved one that no retained manifest names or has as whole forms. This holds however stale the record is.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -63,9 +63,9 @@ impl<'a> Needs<'a> {
         Self { wanted, named, unread, record }
     }
 
-    /// Keeps the whole forms of the newest step too. They are not among the `wanted`, since the step is safe without them.
-    pub fn keep(&mut self, whole_forms: &'a [Shard]) {
-        self.named.extend(whole_forms.iter().map(|shard| &shard.file));
+    /// Keeps these whole forms too. They are not among the `wanted`, since a step is safe without them.
+    pub fn keep(&mut self, whole_forms: impl Iterator<Item = &'a FileId>) {
+        self.named.extend(whole_forms);
     }
 
     /// Whether nothing will ever need `file` again. Older submissions are needed until the newest is safe.
@@ -89,10 +89,12 @@ impl<'a> Needs<'a> {
         }
     }
 
-    /// An unreadable manifest of an earlier step may name any shard of that step. The newest may name any
-    /// file.
+    /// An unreadable manifest of an earlier step may name any state up to that step, since it may have a gradient log.
+    /// The newest may name any file.
     fn unread_may_name(&self, file: &FileId) -> bool {
-        self.unread.contains(&file.step) || self.unread.contains(&self.record.saved_step())
+        self.unread.contains(&file.step)
+            || file.kind.is_state() && self.unread.last() >= Some(&file.step)
+            || self.unread.contains(&self.record.saved_step())
     }
 }
 
@@ -101,7 +103,26 @@ mod tests {
     use trimtab_checkpoint::files::File;
 
     use super::*;
-    use crate::record::tests::submission;
+    use crate::record::tests::{file, record_at, submission};
+
+    #[test]
+    fn the_log_of_an_earlier_step_stays_while_its_manifest_cannot_be_read() {
+        let (record, submission) = (record_at(20), file(1, 0, Kind::Submission));
+        let newest = Manifest { step: 20, ..Manifest::before_first_step(0, blake3::hash(b"")) };
+        let manifests =
+            vec![(file(20, 1, Kind::Manifest), Some(newest.into())), (file(13, 1, Kind::Manifest), None)];
+        let needs = Needs::new(&record, &submission, &manifests, false);
+        for (step, kind, stays) in [
+            (8, Kind::Shard, true),
+            (12, Kind::Gradients, true),
+            (13, Kind::Shard, true),
+            (12, Kind::Records, false),
+            (14, Kind::Gradients, false),
+        ] {
+            let file = file(step, 1, kind);
+            assert_eq!([!needs.is_garbage(&file, true), needs.is_in_doubt(&file, 20)], [stays; 2], "{file}");
+        }
+    }
 
     /// Its copies are for good, though no manifest lists it as kept until the next step is saved.
     #[test]

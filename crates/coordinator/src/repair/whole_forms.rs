@@ -1,6 +1,6 @@
-//! Stores the newest step of a paused, cancelled or failed job whole, so that reading it takes no replay.
+//! Stores the newest step of a paused, cancelled or failed job whole, and every kept step, so that reading them takes no replay.
 //!
-//! A later version of trimtab may have another optimizer, and must still be able to export and fork that step.
+//! A later version of trimtab may have another optimizer, and must still be able to export and fork those steps.
 //!
 //! Invariant: the log stays as it is. The step is safe without its whole forms, so a failure here only costs a retry.
 
@@ -11,21 +11,25 @@ use trimtab_checkpoint::files::{FileId, Source};
 use trimtab_checkpoint::saved::Shard;
 use trimtab_protocol::replay::encode_job;
 
-use super::job::JobFiles;
+use super::job::{JobFiles, LoggedStep};
 use crate::inventory::Inventory;
 use crate::term::Term;
 
 const CHUNKS_AT_ONCE: usize = 16;
 
-/// Gives each whole form of the job's newest step its copies, for as long as the job stays at rest.
+/// Gives each whole form its copies. Those of the newest step get them only for as long as the job stays at rest.
 pub(super) async fn store(term: &Term, inventory: &Inventory, files: &JobFiles) {
-    let (record, forms) = (&files.snapshot.record, &files.whole_forms);
-    let Some(manifest) = files.newest().filter(|_| !forms.is_empty() && !record.wants_hosts()) else {
-        return;
-    };
+    for step in files.logged_steps.iter().filter(|step| step.is_kept || !files.snapshot.record.wants_hosts())
+    {
+        store_step(term, inventory, files, step).await;
+    }
+}
+
+async fn store_step(term: &Term, inventory: &Inventory, files: &JobFiles, step: &LoggedStep) {
+    let (record, LoggedStep { manifest, whole_forms: forms, is_kept }) = (&files.snapshot.record, step);
     let (encoded_job, copies) = (encode_job(&record.submission.job), files.copies());
     let store = async |(Shard { file, .. }, source): (&Shard, Source)| {
-        if term.state().jobs[&file.job].record.wants_hosts() {
+        if !is_kept && term.state().jobs[&file.job].record.wants_hosts() {
             return;
         }
         if inventory.holders(file).intact.is_empty() {
