@@ -59,3 +59,16 @@ fn a_step_with_a_log_is_stored_whole_once_it_is_kept() {
         cluster.verify("job");
     });
 }
+
+#[test]
+fn the_saved_step_stays_kept_when_fewer_steps_are_to_be_kept() {
+    Simulator::new().unwrap().run_script(0, &scenario(), &["save.keep_every=1"], |cluster| {
+        let step = pause_after(cluster, 3);
+        set_keep_every(cluster, 50_000);
+        set_keep_every(cluster, 0);
+        assert!(cluster.order(Order::Resume, LIMIT_MS));
+        let last = pause_after(cluster, step + 5);
+        assert!(manifest(cluster, last).1.kept.iter().map(|kept| kept.step).eq(1..=step));
+        cluster.verify("job");
+    });
+}

@@ -63,6 +63,10 @@ pub struct Submission {
     /// For a job with its own code, what its first hosts computed. Every later host must compute the same.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<SelfTest>,
+    /// A step that an earlier `save.keep_every` kept, and that was the saved step when that setting was changed. Only the
+    /// manifest after it lists it as kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_step: Option<u64>,
     /// No part of its value.
     #[serde(skip)]
     pub cached_file: CachedFile,
@@ -111,8 +115,14 @@ impl Submission {
             stop_marker: None,
             initial_step: None,
             reference: None,
+            kept_step: None,
             cached_file: CachedFile::default(),
         }
+    }
+
+    /// Whether `step` is to be kept for good, if it is the saved step or a later one.
+    pub(crate) fn keeps(&self, step: u64) -> bool {
+        self.job.spec.save.keeps(step) || self.kept_step == Some(step)
     }
 
     /// Orders its copies by age.
@@ -232,6 +242,16 @@ impl JobRecord {
             .iter_mut()
             .for_each(|it| it.platform = SelfTest::brief_platform(&it.platform));
         self
+    }
+
+    /// Takes up a job file with other settings. The saved step stays kept if it was.
+    pub fn with_job(&self, job: Arc<Job>) -> Self {
+        let (mut next, step) =
+            (self.with_desired_state(self.submission.desired_state.clone()), self.saved_step());
+        next.submission.kept_step =
+            (step > 0 && self.submission.keeps(step) && !job.spec.save.keeps(step)).then_some(step);
+        next.submission.job = job;
+        next
     }
 
     /// Replaces the submission with one from the disks, and moves forward to its stop marker.

@@ -118,7 +118,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     // A pause has raised the job's generation too.
     let generation = GenerationId { job: id, number: newest(Kind::Manifest)?.generation + 10 };
     let (mut saved_step, started) = (manifest.step, Instant::now());
-    let head = Head { id: newest(Kind::Manifest)?.clone(), manifest, open_segments: Vec::new() };
+    let head =
+        Head { id: newest(Kind::Manifest)?.clone(), manifest, is_kept: false, open_segments: Vec::new() };
     let mut writer = ManifestWriter::new(&job, &generation, Some(&head), &copyset, &client, machine).await;
     let (mut noise, mut manifests) = (Noise(blake3::Hasher::new().finalize_xof()), Vec::<FileId>::new());
     let (mut json_bytes, mut json_records, mut slowest_seconds) = (0, 0, 0.0_f64);

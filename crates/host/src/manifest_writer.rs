@@ -38,6 +38,8 @@ pub struct ManifestWriter {
     /// The newest manifest, and its name unless no step is saved yet.
     manifest: Manifest,
     manifest_id: Option<FileId>,
+    /// Whether the next manifest is to list that one as kept.
+    is_kept: bool,
     segments: Segments,
     /// The record and the drop log entry of each step since the newest manifest.
     unsaved: Vec<(StepRecord, Bytes)>,
@@ -79,6 +81,7 @@ impl ManifestWriter {
             generation: generation.clone(),
             manifest,
             manifest_id: head.map(|head| head.id.clone()),
+            is_kept: head.is_some_and(|head| head.is_kept),
             unsaved: Vec::new(),
             chunk_hashes: Vec::new(),
             shown: Vec::new(),
@@ -120,10 +123,8 @@ impl ManifestWriter {
         let (last, _) = self.unsaved.last().expect("a step was added");
         let (manifest, saved_at) = (&mut self.manifest, last.saved_at);
         manifest.previous = self.manifest_id.take();
-        manifest
-            .kept
-            .extend(manifest.previous.clone().filter(|previous| self.job.spec.save.keeps(previous.step)));
-        manifest.step = last.step;
+        manifest.kept.extend(manifest.previous.clone().filter(|_| self.is_kept));
+        (manifest.step, self.is_kept) = (last.step, self.job.spec.save.keeps(last.step));
         manifest.advance(shards, std::mem::take(&mut self.chunk_hashes));
         for (rank, appended) in drop_logs.into_iter().enumerate().filter(|(_, it)| !it.files.is_empty()) {
             manifest.drop_logs.resize(manifest.drop_logs.len().max(rank + 1), Vec::new());

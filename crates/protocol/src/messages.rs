@@ -191,6 +191,8 @@ pub struct DropLogEnd {
 pub struct Head {
     pub id: FileId,
     pub manifest: Manifest,
+    /// Whether the step is kept for good, which an earlier `save.keep_every` may have decided.
+    pub is_kept: bool,
     pub open_segments: Vec<(FileId, Vec<Peer>)>,
 }
 

@@ -249,11 +249,7 @@ impl Leader {
                     "the id {id} belongs to another job; submit under a new id"
                 )));
             }
-            Ok((submission.job != job).then(|| {
-                let mut next = record.with_desired_state(submission.desired_state.clone());
-                next.submission.job = job;
-                next
-            }))
+            Ok((submission.job != job).then(|| record.with_job(job)))
         })
         .await?;
         self.job(id)

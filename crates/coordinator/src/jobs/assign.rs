@@ -41,7 +41,8 @@ pub(crate) fn assignments(
             history::still_unsealed(&manifest.records).iter().chain(history::still_open(&manifest.drops));
         let open_segments =
             open.map(|segment| (segment.file.clone(), inventory.sources(&segment.file))).collect();
-        Head { id: saved.manifest.clone(), manifest: manifest.clone(), open_segments }
+        let is_kept = record.submission.keeps(manifest.step);
+        Head { id: saved.manifest.clone(), manifest: manifest.clone(), is_kept, open_segments }
     });
     let drop_log_end = |rank: usize| {
         let log =

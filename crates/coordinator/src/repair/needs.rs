@@ -45,7 +45,7 @@ impl<'a> Needs<'a> {
         wanted.extend(newest.into_iter().flat_map(Manifest::history_files).map(lasting));
         for (id, manifest) in manifests {
             let is_short_lived = saves_often
-                && !record.submission.job.spec.save.keeps(id.step)
+                && !record.submission.keeps(id.step)
                 && newest.is_some_and(|newest| newest.kept.binary_search(id).is_err());
             wanted.push(Wanted { file: id, shard: None, is_short_lived });
             let shards = manifest.iter().flat_map(|manifest| manifest.state());
