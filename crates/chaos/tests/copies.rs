@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-use trimtab_chaos::nemesis::{Disruption, Layout, Node, Testbed};
+use trimtab_chaos::nemesis::{Disruption, Files, Layout, Node, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::files::{FileId, Kind};
 
@@ -81,5 +81,29 @@ fn the_newest_two_steps_of_a_running_job_are_copied_to_a_rack_that_has_returned(
         cluster.wait(2000);
         assert_eq!(cluster.committed_step(), Some(step));
         assert_eq!([step - 1, step].map(|step| fewest_racks(cluster, step)), [2, 2]);
+    });
+}
+
+#[test]
+fn every_file_is_copied_off_a_disk_that_can_be_read_but_not_synced() {
+    run(4, None, &[], |cluster| {
+        assert!(cluster.order(Order::Pause, 30_000));
+        cluster.wait(15_000);
+        let before = copies(cluster);
+        let is_newest =
+            |file: &FileId| file.kind == Kind::Manifest && Some(file.step) == cluster.committed_step();
+        let holders =
+            Vec::from_iter(before.iter().filter(|(file, _)| is_newest(file)).map(|(_, host)| *host));
+        let (failing, replaced) = (holders[0], holders[1]);
+        cluster.fail_syncs(failing);
+        cluster.recorder().excuse(cluster.files(replaced).into_keys());
+        cluster.replace_files(replaced, Files::new());
+        cluster.wait(30_000);
+        let after = copies(cluster);
+        let is_saved =
+            |file: &FileId| file.kind != Kind::Submission && Some(file.step) <= cluster.committed_step();
+        for (file, _) in before.iter().filter(|(file, _)| is_saved(file)) {
+            assert!(after.iter().filter(|(it, host)| it == file && *host != failing).count() >= 2, "{file}");
+        }
     });
 }

@@ -50,6 +50,8 @@ pub struct Drive {
     pub peak_bytes: u64,
     /// Every operation before this time fails.
     pub failing_until_ms: u64,
+    /// Nothing can be made durable any more, as on a file system that has become read-only.
+    pub syncs_fail: bool,
     latency_ms_max: u64,
     /// Operations begun before this time wait for it.
     pub hung_until_ms: u64,
@@ -158,7 +160,9 @@ impl SimDisk {
                 life.world.trace((life.node, verb, Some(&name).filter(|name| !name.contains(".card"))));
                 tracing::trace!(target: "disk", node = life.node, "{verb} {name}");
                 let mut drive = drive.lock();
-                if life.world.now_ms() < drive.failing_until_ms {
+                if life.world.now_ms() < drive.failing_until_ms
+                    || drive.syncs_fail && verb.starts_with("sync")
+                {
                     Err(io::Error::other("input/output error"))
                 } else {
                     operation(&mut drive, name)

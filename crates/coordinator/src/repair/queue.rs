@@ -99,7 +99,10 @@ async fn repair(
         }
         let content = match wanted.shard {
             Some(shard) if has_none(wanted.file) => salvage(inventory, shard).await.ok(),
-            _ => (wanted.file == files.submission.id()).then(|| files.submission.clone()),
+            _ if wanted.file == files.submission.id() => Some(files.submission.clone()),
+            // A disk that cannot sync lists every file as damaged, and yet its copy may have the right hash.
+            _ if has_none(wanted.file) => inventory.fetch(wanted.file).await.ok(),
+            _ => None,
         };
         let twin = first.as_ref().map(|(twin, holders)| (*twin, &holders[..]));
         let holders = inventory.replicate_beside(wanted.file, content.as_ref(), files.copies(), twin).await;
