@@ -142,6 +142,7 @@ impl MeteredDisk {
 }
 
 #[async_trait]
+#[deny(clippy::missing_trait_methods, reason = "a default would hide what the disk within does")]
 impl Disk for MeteredDisk {
     async fn write(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         self.count(self.disk.write(name, bytes)).await
@@ -165,6 +166,10 @@ impl Disk for MeteredDisk {
 
     async fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         self.count(self.disk.read(name, range)).await
+    }
+
+    async fn evict(&self, name: &str) -> io::Result<()> {
+        self.disk.evict(name).await
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {

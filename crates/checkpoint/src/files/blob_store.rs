@@ -271,6 +271,8 @@ impl BlobStore {
     }
 
     async fn hash(&self, id: &FileId) -> Result<blake3::Hash, BlobStoreError> {
+        // The page cache would hide damage on the device. A file system that refuses this can still be read.
+        let _ = with_timeout(0, self.0.disk.evict(&id.to_string())).await;
         let mut hasher = blake3::Hasher::new();
         for start in (0..id.bytes.max(1)).step_by(CHECK_BYTES_AT_ONCE as usize) {
             let range = start..id.bytes.min(start.saturating_add(CHECK_BYTES_AT_ONCE));

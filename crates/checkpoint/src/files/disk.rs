@@ -18,7 +18,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
 use tokio::time::timeout;
 
 use super::synced::Synced;
@@ -67,6 +67,10 @@ pub trait Disk: Send + Sync {
     async fn sync_folder(&self) -> io::Result<()>;
     /// Reads a range, or the part of it that the file has.
     async fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
+    /// Drops what is cached of a durable file, so that the next read comes from the device.
+    async fn evict(&self, _name: &str) -> io::Result<()> {
+        Ok(())
+    }
     /// Removes a file.
     async fn remove(&self, name: &str) -> io::Result<()>;
     /// Every file.
@@ -254,6 +258,14 @@ impl Disk for LocalDisk {
                 progress.fetch_add(1, Relaxed);
             }
             Ok(bytes.into())
+        })
+        .await
+    }
+
+    async fn evict(&self, name: &str) -> io::Result<()> {
+        let name = name.to_owned();
+        self.look(move |folder, _| {
+            Ok(fadvise(fs::File::open(folder.join(name))?, 0, None, Advice::DontNeed)?)
         })
         .await
     }
