@@ -107,3 +107,31 @@ fn every_file_is_copied_off_a_disk_that_can_be_read_but_not_synced() {
         }
     });
 }
+
+#[test]
+fn the_copies_that_a_rolling_restart_has_added_go_again() {
+    for (snapshot_every, is_paused) in [(None, true), (Some(4), true), (Some(4), false)] {
+        run(4, snapshot_every, &["save.keep_every=5"], |cluster| {
+            let step = save_more(cluster, 15);
+            assert!(!is_paused || cluster.order(Order::Pause, 30_000));
+            let most_copies = |cluster: &Scripted<'_>| {
+                let mut copies = copies(cluster);
+                copies.retain(|(file, _)| file.kind.is_state() && (is_paused || file.step <= step));
+                copies.sort();
+                copies.chunk_by(|left, right| left.0 == right.0).map(<[_]>::len).max()
+            };
+            let mut has_had_surplus = false;
+            for host in cluster.layout().hosts() {
+                cluster.disrupt(&[host], Disruption::Kill);
+                cluster.wait(5000);
+                has_had_surplus |= most_copies(cluster) > Some(2);
+                cluster.revive(host);
+                cluster.wait(500);
+            }
+            assert!(has_had_surplus);
+            cluster.wait(25_000);
+            assert_eq!(most_copies(cluster), Some(2), "{snapshot_every:?}, {is_paused}");
+            cluster.verify("job");
+        });
+    }
+}

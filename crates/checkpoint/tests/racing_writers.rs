@@ -102,3 +102,14 @@ async fn a_file_does_not_stay_if_a_writer_that_claims_nothing_has_taken_its_room
     assert!(matches!(outcome, Err(BlobStoreError::NoRoom(_))), "{outcome:?}");
     assert_eq!(lengths, [1001]);
 }
+
+#[tokio::test]
+async fn a_copy_may_take_the_reserve_but_never_passes_the_capacity() {
+    let (_, lengths) = race(async |_, of_host| {
+        let refused = of_host.put(&file("rival", 2, 2001), None).await;
+        assert!(matches!(refused, Err(BlobStoreError::NoRoom(_))), "{refused:?}");
+        of_host.put(&file("rival", 3, 2000), None).await.unwrap();
+    })
+    .await;
+    assert_eq!(lengths, [2000]);
+}

@@ -33,7 +33,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::disk_limit::{Usage, has_ample_room, stored_bytes};
 use super::file::PARTIAL_SUFFIX;
-use super::{Disk, DiskEntry, DiskLimit, File, FileId, NoRoom};
+use super::{Disk, DiskEntry, DiskLimit, File, FileId, Kind, NoRoom};
 use crate::{
     HostId, JobId,
     sabotage::{Bug, planted},
@@ -152,8 +152,11 @@ impl BlobStore {
     }
 
     /// Stores a file durably, replacing a damaged one of the same name. Without a `limit` it may take any free space.
+    /// Only the small files that record orders and commits may pass the disk's capacity.
     pub async fn put(&self, file: &File, limit: Option<DiskLimit>) -> Result<(), BlobStoreError> {
         let (disk, id) = (&self.0.disk, file.id());
+        let is_of_a_step = !matches!(id.kind, Kind::Submission | Kind::Register | Kind::Commit);
+        let limit = limit.or(is_of_a_step.then_some(DiskLimit::CAPACITY));
         let number = self.0.puts.fetch_add(1, Ordering::Relaxed);
         let partial = id.partial_name(&format!("{}{number}", self.0.writer));
         let _claim = self.claim(&partial);
@@ -383,7 +386,7 @@ async fn with_timeout<T>(bytes: u64, work: impl Future<Output = io::Result<T>>) 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::files::{Kind, LocalDisk};
+    use crate::files::LocalDisk;
 
     #[tokio::test]
     async fn rot_and_wiping_show_in_the_inventory() {

@@ -101,7 +101,7 @@ impl LocalDisk {
         }
     }
 
-    /// Counts no more space as free than the files leave of `capacity_bytes`. Writes are not refused.
+    /// Counts no more space as free than the files leave of `capacity_bytes`. It is the blob store that refuses writes.
     pub fn with_capacity(self, capacity_bytes: Option<u64>) -> Self {
         Self { capacity_bytes, ..self }
     }

@@ -18,10 +18,15 @@ use crate::JobId;
 const AMPLE_BYTES: u64 = 1 << 30;
 
 /// The limit on a job's files, which the disk that takes them enforces.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskLimit {
     /// Up to this size they may use the disk's reserve.
     pub estimate_bytes: u64,
+}
+
+impl DiskLimit {
+    /// For the copies of what is saved already. They may take the reserve, but no more than the disk has free.
+    pub(super) const CAPACITY: Self = Self { estimate_bytes: u64::MAX };
 }
 
 /// A job's files do not fit its limit.
@@ -65,7 +70,8 @@ impl Usage {
     pub fn check(self, limit: DiskLimit, free_bytes: u64) -> Result<(), NoRoom> {
         let Self { used_bytes, stored_bytes, own_claimed_bytes, others_claimed_bytes } = self;
         // A greedy job's claim that is about to be refused must not stop one that keeps to its estimate.
-        let is_within_estimate = used_bytes.saturating_add(own_claimed_bytes) <= limit.estimate_bytes;
+        let is_within_estimate = limit != DiskLimit::CAPACITY
+            && used_bytes.saturating_add(own_claimed_bytes) <= limit.estimate_bytes;
         let bytes =
             own_claimed_bytes.saturating_add(if is_within_estimate { 0 } else { others_claimed_bytes });
         room_after(bytes, [used_bytes, stored_bytes], free_bytes, limit.estimate_bytes)

@@ -1,22 +1,24 @@
-//! Moves closed history files to emptier disks, as [`crate::repair::spread_plan`] decides.
+//! Moves closed history files to emptier disks, and removes the surplus copies of all lasting files, as
+//! [`crate::repair::spread_plan`] decides.
 //!
 //! Invariants:
 //! - A copy is removed only after `save.copies` other hosts have each reread theirs.
 //! - No removal is sent while somebody reads the job, or while the lease has lapsed. One that a deposed leader had sent
 //!   already can leave a file one copy short, until the next pass.
+//! - A generation counts on the holders of the files that it began with, so their surplus goes only while the job has none.
 //! - The names that forks give to one content move together, and stay links.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
-use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::history;
 
 use super::job::JobRepair;
 use crate::inventory::Inventory;
 use crate::repair::spread_plan::{Content, Move, Site, plan};
-use crate::term::Term;
+use crate::term::{JobEntry, Term};
 
 /// Training needs the links too, and the next pass should come soon.
 const BYTES_PER_PASS: u64 = 128 << 20;
@@ -28,7 +30,13 @@ pub(super) struct Spread {
     contents: Vec<Content>,
     /// The names of each content.
     names: Vec<Vec<FileId>>,
+    /// Those of the names that the job's next generation would read or continue.
+    needed_to_resume: BTreeSet<FileId>,
     moves: Vec<Move>,
+}
+
+fn is_at_rest(JobEntry { live, .. }: &JobEntry) -> bool {
+    !live.driven && live.is_witnessed()
 }
 
 impl Spread {
@@ -44,17 +52,37 @@ impl Spread {
             room_bytes: inventory.room_bytes(index),
         }));
         let mut by_content = BTreeMap::new();
-        for JobRepair { files, .. } in jobs {
+        for JobRepair { files, needs, .. } in jobs {
             let Some(manifest) = files.newest() else { continue };
-            for file in manifest.closed_history_files() {
-                let (holders, copies) = (inventory.lasting_holders(file), files.copies());
-                let index =
-                    *by_content.entry((*file.hash().as_bytes(), holders.clone())).or_insert_with(|| {
-                        holders.iter().for_each(|&host| sites[host].history_bytes += file.bytes);
-                        spread.contents.push(Content { bytes: file.bytes, holders, copies });
-                        spread.names.push(Vec::new());
-                        spread.names.len() - 1
-                    });
+            let (closed, copies) = (BTreeSet::from_iter(manifest.closed_history_files()), files.copies());
+            let lasting = needs.wanted.iter().filter(|it| !it.is_short_lived).map(|it| it.file);
+            // A new leader asks the first holders for the newest manifest, and the submission is small.
+            let may_be_surplus = |file: &&FileId| {
+                !closed.contains(file)
+                    && file.kind != Kind::Submission
+                    && (file.kind != Kind::Manifest || file.step < manifest.step)
+                    && inventory.lasting_holders(file).len() > copies
+            };
+            let mut surplus = BTreeSet::from_iter(lasting.chain(files.whole_forms()).filter(may_be_surplus));
+            if !surplus.is_empty() {
+                let newest =
+                    manifest.files().chain(files.whole_forms().filter(|it| it.step == manifest.step));
+                let newest = BTreeSet::from_iter(newest.filter(|file| surplus.contains(file)));
+                if !is_at_rest(&term.state().jobs[&files.id]) {
+                    surplus.retain(|file| !newest.contains(file));
+                }
+                spread.needed_to_resume.extend(newest.into_iter().cloned());
+            }
+            for file in manifest.closed_history_files().chain(surplus) {
+                let (holders, is_closed_history) = (inventory.lasting_holders(file), closed.contains(file));
+                let key = (*file.hash().as_bytes(), holders.clone(), is_closed_history);
+                let index = *by_content.entry(key).or_insert_with(|| {
+                    let history_bytes = if is_closed_history { file.bytes } else { 0 };
+                    holders.iter().for_each(|&host| sites[host].history_bytes += history_bytes);
+                    spread.contents.push(Content { bytes: file.bytes, holders, copies, is_closed_history });
+                    spread.names.push(Vec::new());
+                    spread.names.len() - 1
+                });
                 spread.contents[index].copies = spread.contents[index].copies.max(copies);
                 spread.names[index].push(file.clone());
             }
@@ -88,7 +116,11 @@ impl Spread {
     ) -> bool {
         let names = &self.names[content];
         let is_in_use = || {
-            let is_read = |name: &FileId| term.state().jobs[&name.job].pinned_steps().next().is_some();
+            let is_read = |name: &FileId| {
+                let entry = &term.state().jobs[&name.job];
+                entry.pinned_steps().next().is_some()
+                    || self.needed_to_resume.contains(name) && !is_at_rest(entry)
+            };
             names.iter().any(is_read)
         };
         if is_in_use() {

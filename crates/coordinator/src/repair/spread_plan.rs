@@ -1,4 +1,4 @@
-//! Decides which copies of closed history files move to which disks. No I/O.
+//! Decides which copies of closed history files move to which disks, and which surplus copies of any file go. No I/O.
 //!
 //! A disk's *load* is its history over the room that it has left. So equal disks end with equal shares, a large disk takes
 //! more, and a disk that runs out of room gives its history away for as long as any other has some.
@@ -26,12 +26,14 @@ pub(crate) struct Site<'a> {
     pub room_bytes: u64,
 }
 
-/// The content of a closed file, which forks may share.
+/// The content of a file, which forks may share.
 pub(crate) struct Content {
     pub bytes: u64,
     /// The sites with an intact copy.
     pub holders: Vec<usize>,
     pub copies: usize,
+    /// Only closed history counts toward a disk's load, and moves.
+    pub is_closed_history: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -59,7 +61,8 @@ pub(crate) fn plan(mut sites: Vec<Site<'_>>, contents: &[Content], bytes_max: u6
         sites.iter().filter(|site| site.is_open).map(|site| site.load_with(0)).fold(f64::INFINITY, f64::min)
     };
     let mut load_min = emptiest(&sites);
-    for (content, Content { bytes, holders, copies }) in contents.iter().enumerate().rev() {
+    for (content, Content { bytes, holders, copies, is_closed_history }) in contents.iter().enumerate().rev()
+    {
         let domains_of = |holders: &mut dyn Iterator<Item = &usize>| {
             BTreeSet::from_iter(holders.map(|&site| domains[site])).len().min(*copies)
         };
@@ -70,12 +73,14 @@ pub(crate) fn plan(mut sites: Vec<Site<'_>>, contents: &[Content], bytes_max: u6
         let by_load =
             |one: &usize, other: &usize| sites[*one].load_with(0).total_cmp(&sites[*other].load_with(0));
         let found = if holders.len() > *copies {
-            holders
-                .iter()
-                .copied()
-                .filter(|&from| stays_apart(from, None))
-                .max_by(by_load)
-                .map(|from| (from, None))
+            let surplus = holders.iter().copied().filter(|&from| stays_apart(from, None));
+            let fullest = match is_closed_history {
+                true => surplus.max_by(by_load),
+                false => surplus.min_by_key(|&from| (sites[from].is_open, sites[from].room_bytes)),
+            };
+            fullest.map(|from| (from, None))
+        } else if !is_closed_history {
+            None
         } else {
             let mut sources = holders.clone();
             sources.retain(|&from| {
@@ -98,7 +103,9 @@ pub(crate) fn plan(mut sites: Vec<Site<'_>>, contents: &[Content], bytes_max: u6
             })
         };
         let Some((from, to)) = found else { continue };
-        sites[from].history_bytes = sites[from].history_bytes.saturating_sub(*bytes);
+        if *is_closed_history {
+            sites[from].history_bytes = sites[from].history_bytes.saturating_sub(*bytes);
+        }
         sites[from].room_bytes = sites[from].room_bytes.saturating_add(*bytes);
         if let Some(to) = to {
             sites[to].history_bytes += bytes;
@@ -150,7 +157,9 @@ mod tests {
     }
 
     fn on(holders: &[usize], count: usize) -> Vec<Content> {
-        (0..count).map(|_| Content { bytes: 7, holders: holders.to_vec(), copies: 2 }).collect()
+        (0..count)
+            .map(|_| Content { bytes: 7, holders: holders.to_vec(), copies: 2, is_closed_history: true })
+            .collect()
     }
 
     #[test]
@@ -174,7 +183,9 @@ mod tests {
             files in prop::collection::vec((1..40_u64, prop::collection::btree_set(0..3_usize, 2..=3)), 0..40),
         ) {
             let (domains, capacities): (Vec<_>, Vec<_>) = sites.into_iter().unzip();
-            let content = |(bytes, holders): (_, BTreeSet<_>)| Content { bytes, holders: Vec::from_iter(holders), copies: 2 };
+            let content = |(bytes, holders): (_, BTreeSet<_>)| {
+                Content { bytes, holders: Vec::from_iter(holders), copies: 2, is_closed_history: true }
+            };
             let mut contents = Vec::from_iter(files.into_iter().map(content));
             settle(&domains, &capacities, &mut contents);
             prop_assert!(contents.iter().all(|content| content.holders.len() == 2));
