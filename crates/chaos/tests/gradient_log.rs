@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 
 use trimtab_chaos::nemesis::{Disruption, Files, Layout, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
-use trimtab_checkpoint::files::{File, FileId, Kind, Source};
+use trimtab_checkpoint::files::{Extent, File, FileId, Kind, Source};
 use trimtab_checkpoint::sabotage::{Bug, plant};
 use trimtab_checkpoint::saved::Manifest;
 
@@ -185,5 +185,22 @@ fn a_fork_of_a_logged_step_follows_its_parent() {
         };
         cluster.wait_until("the parent gets as far", |it| record(it).is_some());
         assert_eq!(fork.digest, Some(record(cluster).unwrap().digest));
+    });
+}
+
+/// Such an entry grows with `save.every`, and would pass the limit on a file long before its chunk does.
+#[test]
+fn a_chunk_gets_a_snapshot_instead_of_an_entry_that_is_longer() {
+    let mut scenario = Scenario { save_every: 20, snapshot_every: Some(4), ..Scenario::clean(0) };
+    scenario.weather.phase_ms_max = 20;
+    SIMULATOR.run_script(0, &scenario, &["save.keep_every=0", "eval.every=0"], |cluster| {
+        for _ in 0..3 {
+            save_more(cluster, 20);
+            for (source, _) in chunks(cluster) {
+                let bytes = |extent: &Extent| extent.range.end - extent.range.start;
+                assert!(source.log.iter().all(|entry| bytes(entry) <= bytes(&source.snapshot)), "{source:?}");
+            }
+        }
+        cluster.verify("job");
     });
 }

@@ -82,8 +82,14 @@ impl<'a> DropLog<'a> {
             bytes = if fits { bytes } else { 0 };
             fits
         };
-        let files: Vec<File> =
-            parts.chunk_by(fits_with_previous).map(|run| to_file(run.concat().into())).collect();
+        let mut files = Vec::new();
+        for run in Vec::from_iter(parts.chunk_by(fits_with_previous)) {
+            if !files.is_empty() {
+                // The drops of many steps take long to copy and hash, and this thread sends the heartbeats.
+                tokio::task::yield_now().await;
+            }
+            files.push(to_file(run.concat().into()));
+        }
         let ids: Vec<FileId> = files.iter().map(|file| file.id().clone()).collect();
         self.open_files.extend(ids.iter().map(|id| (id.clone(), self.assignment.copyset.clone())));
         let known: Vec<FileId> = self.open_files.iter().map(|(id, _)| id.clone()).collect();

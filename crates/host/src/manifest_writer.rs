@@ -134,6 +134,10 @@ impl ManifestWriter {
         }
         let (mut records_json, mut drop_entries) = (Vec::new(), Vec::new());
         for (record, drops) in self.unsaved.drain(..) {
+            if !records_json.is_empty() {
+                // The records of many steps take long to encode, and this thread sends the heartbeats.
+                tokio::task::yield_now().await;
+            }
             let record = StepRecord { saved_at, save_delay_seconds: saved_at - record.saved_at, ..record };
             let record_json = match self.shown.iter().find(|(shown, _)| shown.step == record.step) {
                 Some((_, json)) => json.clone(),
