@@ -18,6 +18,8 @@ pub struct Claim {
     pub submitted_at: f64,
     /// The newest saved step.
     pub saved_step: u64,
+    /// Whether some disks have had no room for it.
+    pub has_full_disks: bool,
     /// The offered hosts that it has now, sorted.
     pub held: Vec<HostId>,
     /// Hosts that it cannot use.

@@ -146,6 +146,7 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
                 job: record.submission.job.clone(),
                 submitted_at: record.submission.submitted_at,
                 saved_step: record.saved_step(),
+                has_full_disks: live.full_disks.reasons().next().is_some(),
                 held: held.into_iter().filter(usable).cloned().collect(),
                 avoid: left_out.into_keys().cloned().collect(),
             });

@@ -161,6 +161,7 @@ fn index(claim: &Claim, size: &Size, indices: &BTreeMap<&HostId, usize>) -> sche
         min_hosts: size.min_hosts,
         // Once a job has begun, its own files are part of what fills the disks.
         need: Room { disk_bytes: if claim.saved_step == 0 { size.need.disk_bytes } else { 0 }, ..size.need },
+        has_full_disks: claim.has_full_disks,
         held: indexed(&claim.held),
         avoid: indexed(&claim.avoid),
         last_resorts: Vec::new(),
@@ -213,7 +214,16 @@ mod tests {
         };
         let claim = |id: String, job: &Job, held| {
             let (id, job) = (id.parse().unwrap(), Arc::new(job.clone()));
-            Claim { id, user: "ada".into(), job, submitted_at: 0.0, saved_step: 0, held, avoid: Vec::new() }
+            Claim {
+                id,
+                user: "ada".into(),
+                job,
+                submitted_at: 0.0,
+                saved_step: 0,
+                has_full_disks: false,
+                held,
+                avoid: Vec::new(),
+            }
         };
         let offers = ["a", "b"].map(offer);
         let mut claims =

@@ -65,6 +65,8 @@ pub(crate) struct Claim {
     pub min_hosts: usize,
     /// What it needs of each host.
     pub need: Room,
+    /// Whether some disks have had no room for it.
+    pub has_full_disks: bool,
     /// The hosts that it has now.
     pub held: Vec<usize>,
     /// Hosts that it must not get.

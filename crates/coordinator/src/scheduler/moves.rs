@@ -73,7 +73,8 @@ impl<'a> Round<'a> {
         let held = self.given[job].len();
         let needed = self.claims[job].min_hosts - held;
         let mut offer = self.offer(job, self.shares.deserved[job] - held);
-        if offer.len() < needed && self.has_scarce_hosts(job) {
+        // The job that gave up its hosts would be moved onto the very disks that are full.
+        if offer.len() < needed && self.has_scarce_hosts(job) && !self.claims[job].has_full_disks {
             self.add_scarce_hosts(job, needed, &mut offer);
         }
         if offer.len() >= needed {

@@ -58,6 +58,7 @@ impl Pool {
             hosts_wanted,
             min_hosts,
             need: Room::default(),
+            has_full_disks: false,
             held: Vec::new(),
             avoid: Vec::new(),
             last_resorts: Vec::new(),
