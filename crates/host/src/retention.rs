@@ -31,13 +31,13 @@ impl Retention {
 
     /// Takes in the answer, once `step` is committed after `previous_step`.
     pub fn retire_released(&mut self, still_named: &BTreeSet<FileId>, previous_step: u64, step: u64) {
-        for file in self.released.extract_if(.., |file| !still_named.contains(file)) {
+        for file in self.released.difference(still_named) {
             // State stays for one more step, so that `verify` can recompute this one.
             let last_step = if file.kind.is_state() { step } else { previous_step };
-            self.retired.push((file, last_step));
+            self.retired.push((file.clone(), last_step));
         }
         // History may be named for good. Whoever merges it later releases it again.
-        self.released.retain(|file| file.kind.is_state());
+        self.released.retain(|file| file.kind.is_state() && still_named.contains(file));
     }
 
     /// A manifest has one writer, and only the `next_step` names it.
