@@ -53,6 +53,9 @@ pub struct Submission {
     /// The newest revision of the register when it was changed. A version may be used again if it was never confirmed.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub revision: u64,
+    /// Whether it stands in for one of which every copy was lost, and of which only the desired state is known.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_restated: bool,
     /// Where it stood when it was stopped; `None` while it should run.
     #[serde(default)]
     #[serde(rename = "halt")]
@@ -112,6 +115,7 @@ impl Submission {
             desired_state: DesiredState::Run,
             version: 1,
             revision: 0,
+            is_restated: false,
             stop_marker: None,
             initial_step: None,
             reference: None,
@@ -123,6 +127,15 @@ impl Submission {
     /// Whether `step` is to be kept for good, if it is the saved step or a later one.
     pub(crate) fn keeps(&self, step: u64) -> bool {
         self.job.spec.save.keeps(step) || self.kept_step == Some(step)
+    }
+
+    /// Whether both are versions of one job. A job keeps its owner and its result for good.
+    pub(crate) fn is_same_job(&self, other: &Self) -> bool {
+        // A deleted job has lost the job file that its fingerprint came from.
+        let is_deleted = [self, other].iter().any(|it| it.desired_state == DesiredState::Delete);
+        self.user == other.user
+            && (self.job.fingerprint() == other.job.fingerprint()
+                || is_deleted && self.submitted_at == other.submitted_at)
     }
 
     /// Orders its copies by age.
@@ -224,8 +237,13 @@ impl JobRecord {
         if desired_state == DesiredState::Delete {
             (old.job, old.reference) = (old.job.without_details().into(), None);
         }
-        let submission =
-            Submission { desired_state, version: self.submission.version + 1, stop_marker, ..old };
+        let submission = Submission {
+            desired_state,
+            version: self.submission.version + 1,
+            is_restated: false,
+            stop_marker,
+            ..old
+        };
         Self { submission, generation, ..self.clone() }
     }
 

@@ -12,6 +12,8 @@
 //!   a file that passes it is removed before it gets its final name.
 //! - A folder that is new or a restored copy is listed as unsealed, until it is given a revision of the register. Only a
 //!   leader with a quorum sends one.
+//! - A removal that comes with the token of a listing takes no file once a later listing has fenced that one off, however
+//!   long it was held up.
 //! - A damaged file is marked and kept, because its other chunks may be the last good copies.
 
 use std::{
@@ -31,8 +33,10 @@ use futures::future::{join, ready};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::acknowledged::{Acknowledged, Continuity};
 use super::disk_limit::{Usage, has_ample_room, stored_bytes};
 use super::file::PARTIAL_SUFFIX;
 use super::{Disk, DiskEntry, DiskLimit, File, FileId, Kind, NoRoom};
@@ -94,6 +98,10 @@ pub struct DiskListing {
     pub free_bytes: u64,
     /// What the files of all jobs take, listed or not. What forks share counts once.
     pub stored_bytes: u64,
+    /// Whether the disk can have gone back unnoticed.
+    pub continuity: Continuity,
+    /// For the removals that are decided from this listing.
+    pub fencing_token: u64,
     /// If not, the folder may have gone back in time, so the lack of a file proves nothing.
     pub is_sealed: bool,
 }
@@ -106,6 +114,10 @@ struct Inner {
     host: HostId,
     disk: Arc<dyn Disk>,
     damaged: Mutex<BTreeSet<FileId>>,
+    acknowledged: Mutex<Acknowledged>,
+    fencing_token: AtomicU64,
+    /// Held for reading while a file is removed under a token.
+    removing: RwLock<()>,
     writing: Mutex<BTreeMap<String, Weak<()>>>,
     puts: AtomicU64,
     /// What all files took, and when.
@@ -135,12 +147,21 @@ impl BlobStore {
             host,
             disk,
             damaged: Mutex::default(),
+            acknowledged: Mutex::default(),
+            fencing_token: AtomicU64::new(0),
+            removing: RwLock::default(),
             writing: Mutex::default(),
             puts: AtomicU64::new(0),
             stored_bytes: Mutex::default(),
             writer,
             job_writes: Mutex::default(),
         }))
+    }
+
+    /// Gives this process a number that is far from that of any other which has served these files.
+    pub fn begin_incarnation(&self, number: u64) {
+        self.0.acknowledged.lock().begin(number);
+        self.0.fencing_token.store(number, Ordering::SeqCst);
     }
 
     /// Tells the scrubber that the job's process is writing the files of this generation.
@@ -158,6 +179,10 @@ impl BlobStore {
     /// Stores a file durably, replacing a damaged one of the same name. Without a `limit` it may take any free space.
     /// Only the small files that record orders and commits may pass the disk's capacity.
     pub async fn put(&self, file: &File, limit: Option<DiskLimit>) -> Result<(), BlobStoreError> {
+        self.write(file, limit).await.map(|()| self.0.acknowledged.lock().stored(file))
+    }
+
+    async fn write(&self, file: &File, limit: Option<DiskLimit>) -> Result<(), BlobStoreError> {
         let (disk, id) = (&self.0.disk, file.id());
         let is_of_a_step = !matches!(id.kind, Kind::Submission | Kind::Register | Kind::Commit);
         let limit = limit.or(is_of_a_step.then_some(DiskLimit::CAPACITY));
@@ -191,10 +216,13 @@ impl BlobStore {
             });
         }
         self.0.damaged.lock().remove(file.id());
-        if id.kind == Kind::Register
-            && let Err(error) = with_timeout(0, disk.seal()).await
-        {
-            tracing::warn!(host = %self.0.host, "cannot seal this folder: {error}");
+        if id.kind == Kind::Register {
+            if with_timeout(0, disk.is_sealed()).await != Ok(true) {
+                self.0.acknowledged.lock().note_unsealed();
+            }
+            if let Err(error) = with_timeout(0, disk.seal()).await {
+                tracing::warn!(host = %self.0.host, "cannot seal this folder: {error}");
+            }
         }
         Ok(())
     }
@@ -300,18 +328,41 @@ impl BlobStore {
     /// Removes a file, if it is here.
     pub async fn remove(&self, id: &FileId) -> Result<(), BlobStoreError> {
         self.0.damaged.lock().remove(id);
+        self.0.acknowledged.lock().forget(id);
         match with_timeout(id.bytes, self.0.disk.remove(&id.to_string())).await {
             Err(BlobStoreError::Absent) => Ok(()),
             other => other,
         }
     }
 
+    /// Removes files, and stops as soon as the `fencing_token` is out of date.
+    pub async fn remove_all(&self, ids: &[FileId], fencing_token: Option<u64>) -> Result<(), BlobStoreError> {
+        for id in ids {
+            let _removing = match fencing_token {
+                Some(_) => Some(self.0.removing.read().await),
+                None => None,
+            };
+            if fencing_token.is_some_and(|token| token != self.0.fencing_token.load(Ordering::SeqCst)) {
+                break;
+            }
+            self.remove(id).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns once no removal that was decided from an earlier listing can take another file.
+    pub async fn fence_removals(&self) {
+        self.0.fencing_token.fetch_add(1, Ordering::SeqCst);
+        drop(self.0.removing.write().await);
+    }
+
     /// Lists the files of one job, or of all.
     pub async fn listing(&self, job: Option<&JobId>) -> Result<DiskListing, BlobStoreError> {
+        let fencing_token = self.0.fencing_token.load(Ordering::SeqCst);
         let free_bytes = with_timeout(0, self.0.disk.free_bytes()).await?;
         // The folder may be sealed, or swapped, while it is read.
         let was_sealed = with_timeout(0, self.0.disk.is_sealed()).await?;
-        let entries = with_timeout(0, self.0.disk.list()).await?;
+        let (entries, continuity) = self.entries_with_revision().await?;
         let is_sealed = was_sealed && with_timeout(0, self.0.disk.is_sealed()).await?;
         let stored_bytes = stored_bytes(&entries);
         let found = entries
@@ -332,7 +383,23 @@ impl BlobStore {
             .iter_mut()
             .for_each(|held| held.damaged |= folder_synced.is_err() || damaged.contains(&held.id));
         files.sort_by(|left, right| left.id.cmp(&right.id));
-        Ok(DiskListing { files, free_bytes, stored_bytes, is_sealed })
+        Ok(DiskListing { files, free_bytes, stored_bytes, is_sealed, continuity, fencing_token })
+    }
+
+    /// Lists the disk, after writing the newest revision again if the disk has lost it.
+    async fn entries_with_revision(&self) -> Result<(Vec<DiskEntry>, Continuity), BlobStoreError> {
+        let expected = self.0.acknowledged.lock().files();
+        let mut entries = with_timeout(0, self.0.disk.list()).await?;
+        let (lost_revision, continuity) = {
+            let mut acknowledged = self.0.acknowledged.lock();
+            (acknowledged.compare(&expected, &entries), acknowledged.continuity())
+        };
+        if let Some(revision) = lost_revision
+            && self.write(&revision, None).await.is_ok()
+        {
+            entries = with_timeout(0, self.0.disk.list()).await?;
+        }
+        Ok((entries, continuity))
     }
 
     /// Makes the content of a file durable, unless it is known to be. Returns `None` if the file has gone meanwhile.
