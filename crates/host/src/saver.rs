@@ -8,6 +8,8 @@
 //! 3. The coordinator swaps the job's record. Only then are the step, and those skipped before it, visible.
 //! 4. The commit ack travels down the tree. With it go the files that a host is done with and the manifest still names.
 //!
+//! Until a generation has saved a step, rank 0 tells all hosts after each skipped one whether the leader wants the next saved.
+//!
 //! Invariant: no file is written before the commit ack for the previous saved step has come, and the file's name
 //! says which step that was. Every file therefore proves a commit, which is how a lost store is rebuilt.
 
@@ -79,6 +81,8 @@ pub(super) struct Saver<'a> {
     communicator: Communicator,
     /// The last step that was committed.
     saved_step: u64,
+    /// Whether all hosts have heard that the next step is to be saved out of turn.
+    must_save: bool,
     state_writer: StateWriter<'a>,
     drop_log: DropLog<'a>,
     /// Stores files within the job's limit on each disk.
@@ -104,6 +108,7 @@ impl<'a> Saver<'a> {
             assignment,
             communicator,
             saved_step: assignment.saved_step,
+            must_save: false,
             state_writer: StateWriter::new(host, files.clone(), assignment),
             drop_log: DropLog::resume(assignment),
             files,
@@ -132,7 +137,7 @@ impl<'a> Saver<'a> {
         if let Some(meter) = &machine.memory_meter {
             (machine.tune_allocator)(step, meter);
         }
-        let is_saved = step == self.next_saved_after(self.saved_step);
+        let is_saved = std::mem::take(&mut self.must_save) || step == self.next_saved_after(self.saved_step);
         let (report, drops) = self.log_drops(report).await?;
         let hashes = chunks.iter().map(|&(index, _, hash)| (index, hash)).collect();
         self.state_writer.add_gradients(gradients);
@@ -150,6 +155,10 @@ impl<'a> Saver<'a> {
             }
         }
         if !is_saved {
+            if self.saved_step == self.assignment.saved_step {
+                let order = encode(&*leader.must_save.borrow());
+                self.must_save = decode(&self.communicator.broadcast(order).await.map_err(link_fault)?)?;
+            }
             return Ok(None);
         }
         let Committed { commit_ack, still_named } =
@@ -282,7 +291,9 @@ impl<'a> Saver<'a> {
         tracing::debug!(target: "phase", step, phase = "commit");
         let records_json =
             entry.records_json.split_off(entry.records_json.len().saturating_sub(RECORDS_SENT_MAX));
-        leader.report(Report::Prepared { manifest: entry.manifest.id().clone(), records_json }).await;
+        if !planted(Bug::PreparedStepIsNotReported) {
+            leader.report(Report::Prepared { manifest: entry.manifest.id().clone(), records_json }).await;
+        }
         // This wait is bounded: the coordinator either answers, ends the generation, or misses its
         // heartbeats.
         let commit_ack = leader.commit_acks.recv().await;

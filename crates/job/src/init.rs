@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 use trimtab_data::{Dataset, Opener};
 use trimtab_model::ModelConfig;
-use trimtab_model::weights::{ModelFolder, OpenFile};
+use trimtab_model::weights::{ModelFolder, OpenFile, with_twin_experts};
 
 use crate::{JobError, JobSpec};
 
@@ -39,6 +39,17 @@ impl InitConfig {
     ) -> Result<ModelFolder, JobError> {
         if spec.torch.is_none() {
             let (theirs, their_vocab) = ModelFolder::read_config_with(&self.path, &open_file(opener))?;
+            if theirs.experts == 2
+                && with_twin_experts(&spec.model).is_some()
+                && let Some(folder) =
+                    ModelFolder::open_with(&self.path, open_file(opener))?.without_twin_experts()?
+            {
+                Self::check_sizes(
+                    (&spec.model, vocab),
+                    (&ModelConfig { experts: 1, ..theirs }, their_vocab),
+                )?;
+                return Ok(folder);
+            }
             Self::check_sizes((&spec.model, vocab), (&theirs, their_vocab))?;
         }
         Ok(ModelFolder::open_with(&self.path, open_file(opener))?)
