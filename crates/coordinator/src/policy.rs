@@ -22,6 +22,8 @@ pub struct Claim {
     pub failures: u32,
     /// Whether its next step is overdue.
     pub is_stalled: bool,
+    /// Whether some disks have had no room for it.
+    pub has_full_disks: bool,
     /// The offered hosts that it has now, sorted.
     pub held: Vec<HostId>,
     /// Hosts that it cannot use.

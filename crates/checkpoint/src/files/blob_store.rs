@@ -177,12 +177,15 @@ impl BlobStore {
     }
 
     /// Stores a file durably, replacing a damaged one of the same name. Without a `limit` it may take any free space.
+    /// Only the small files that record orders and commits may pass the disk's capacity.
     pub async fn put(&self, file: &File, limit: Option<DiskLimit>) -> Result<(), BlobStoreError> {
         self.write(file, limit).await.map(|()| self.0.acknowledged.lock().stored(file))
     }
 
     async fn write(&self, file: &File, limit: Option<DiskLimit>) -> Result<(), BlobStoreError> {
         let (disk, id) = (&self.0.disk, file.id());
+        let is_of_a_step = !matches!(id.kind, Kind::Submission | Kind::Register | Kind::Commit);
+        let limit = limit.or(is_of_a_step.then_some(DiskLimit::CAPACITY));
         let number = self.0.puts.fetch_add(1, Ordering::Relaxed);
         let partial = id.partial_name(&format!("{}{number}", self.0.writer));
         let _claim = self.claim(&partial);
@@ -308,6 +311,8 @@ impl BlobStore {
     }
 
     async fn hash(&self, id: &FileId) -> Result<blake3::Hash, BlobStoreError> {
+        // The page cache would hide damage on the device. A file system that refuses this can still be read.
+        let _ = with_timeout(0, self.0.disk.evict(&id.to_string())).await;
         let mut hasher = blake3::Hasher::new();
         for start in (0..id.bytes.max(1)).step_by(CHECK_BYTES_AT_ONCE as usize) {
             let range = start..id.bytes.min(start.saturating_add(CHECK_BYTES_AT_ONCE));

@@ -263,11 +263,7 @@ impl Leader {
                     "the id {id} belongs to another job; submit under a new id"
                 )));
             }
-            Ok((submission.job != job || submission.is_restated).then(|| {
-                let mut next = record.with_desired_state(submission.desired_state.clone());
-                next.submission.job = job;
-                next
-            }))
+            Ok((submission.job != job || submission.is_restated).then(|| record.with_job(job)))
         })
         .await?;
         self.job(id)
