@@ -5,9 +5,13 @@ use super::*;
 /// Has the leader send the swap of a pause, and holds that back until the step after the committed one is durable.
 /// Returns what lets the swap through, and that step.
 fn hold_a_pause(cluster: &mut Scripted<'_>) -> (impl FnOnce() + use<>, u64) {
+    hold_a_pause_within(cluster, 100)
+}
+
+fn hold_a_pause_within(cluster: &mut Scripted<'_>, wait_ms: u64) -> (impl FnOnce() + use<>, u64) {
     // The hosts stand still, so that no commit comes first.
     let (hosts, step) = (Vec::from_iter(cluster.layout().hosts()), cluster.committed_step().unwrap() + 1);
-    cluster.wait(100);
+    cluster.wait(wait_ms);
     cluster.disrupt(&hosts, Disruption::Freeze);
     cluster.begin_request(
         |leader| async move { leader.set_desired_state(&id("job"), DesiredState::Pause).await },
@@ -327,5 +331,34 @@ fn a_job_is_not_called_lost_while_its_record_catches_up() {
         let history = cluster.recorder().history();
         let mut reasons = history.iter().filter_map(|answer| answer.seen.status()?.reason.as_ref());
         assert_eq!(reasons.find(|reason| reason.contains("data was lost")), None);
+    });
+}
+
+/// The step that the first pause cut off is the first of its generation, and the rebuilt record has a lower number.
+#[test]
+fn a_step_that_a_pause_cut_off_is_not_adopted_after_the_store_is_lost() {
+    run(HOSTS, &["min_hosts=5"], |cluster| {
+        for wish in [DesiredState::Pause, DesiredState::Run, DesiredState::Pause] {
+            assert!(order(cluster, "job", wish));
+        }
+        cluster.wait(WATCH_MS);
+        let paused = status(cluster, "job").unwrap().unwrap();
+        assert!(order(cluster, "job", DesiredState::Run));
+        cluster.poll_until("its generation begins", 1, |it| {
+            !holders(it, |file| file.kind == Kind::Shard && file.generation > paused.generation).is_empty()
+        });
+        let (let_through, _) = hold_a_pause_within(cluster, 0);
+        let_through();
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.disrupt(&[4], Disruption::Kill);
+        assert!(order(cluster, "job", DesiredState::Run));
+        cluster.wait(WATCH_MS);
+        crash(cluster, Files::new());
+        start_all_but(cluster, &[4]);
+        assert!(order(cluster, "job", DesiredState::Pause));
+        let first = status(cluster, "job").unwrap().unwrap().saved_step;
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert_eq!([first, status(cluster, "job").unwrap().unwrap().saved_step], [paused.saved_step; 2]);
     });
 }

@@ -288,7 +288,8 @@ async fn newest_step<'a>(
     let (proven, copies) = (proven_step(inventory.files(id)), job.spec.save.copies);
     let (generation, may_adopt) = {
         let state = term.state();
-        let may_adopt = state.jobs[id].live.is_current || state.register.may_adopt(id, record);
+        let has_every_order = state.jobs[id].live.is_current || state.register.may_adopt(id, record);
+        let may_adopt = has_every_order && record.submission.stop_marker.is_none();
         (record.generation.max(state.register.generation(id)), may_adopt)
     };
     let candidates = adoptable(inventory.files(id), record.saved_step(), generation);

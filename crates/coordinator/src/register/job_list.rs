@@ -43,6 +43,9 @@ pub(crate) struct ListedJob {
     /// The version of its newest submission, and what that asks for. Earlier versions did not list it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub order: Option<(u64, DesiredState)>,
+    /// The highest number that its record has had. No step of an earlier generation may be adopted.
+    #[serde(default)]
+    pub generation: u64,
 }
 
 /// The whole list at some moment.
@@ -60,7 +63,13 @@ impl Checkpoint {
 
 impl ListedJob {
     fn new(record: &JobRecord, saved_step: u64) -> Self {
-        Self { name: record.submission.job.spec.name.clone(), saved_step, manifest: None, order: None }
+        Self {
+            name: record.submission.job.spec.name.clone(),
+            saved_step,
+            manifest: None,
+            order: None,
+            generation: 0,
+        }
     }
 }
 
@@ -89,7 +98,8 @@ impl JobList {
             };
             let order = self.lost_order(id, record).or(Some((record.submission.version, desired_state)));
             let manifest = saved.map(|saved| saved.manifest.to_string());
-            (id.clone(), ListedJob { manifest, order, ..ListedJob::new(record, saved_step) })
+            let generation = record.generation.max(self.generation(id));
+            (id.clone(), ListedJob { manifest, order, generation, ..ListedJob::new(record, saved_step) })
         };
         // An old revision may list a job that has been deleted since, so it counts only for a job that has a record.
         let set_back = heard.lost(|id| records.get(id).copied()).filter(|(id, _)| records.contains_key(id));
@@ -123,6 +133,10 @@ impl JobList {
         self.present.extend(changes.present.clone());
         self.lost.extend(changes.lost.clone());
         self
+    }
+
+    pub fn generation(&self, id: &JobId) -> u64 {
+        self.present.get(id).map_or(0, |job| job.generation)
     }
 
     /// The newest order that the job with this id is known to have had.

@@ -205,7 +205,7 @@ impl Register {
 
     /// The newest generation that this job's record is known to have had.
     pub fn generation(&self, id: &JobId) -> u64 {
-        self.runs.get(id).map_or(0, |run| run.generation.max(run.fence))
+        self.runs.get(id).map_or(0, |run| run.generation).max(self.listed.generation(id))
     }
 
     /// Whether no order that `record` lacks can have cut off a step which is durable and not known to be committed.
@@ -298,7 +298,6 @@ impl Register {
         for (id, run) in &mut running {
             let Some(record) = records.get(id) else { continue };
             run.submission_version = run.submission_version.max(record.submission.version);
-            run.fence = run.fence.max(record.generation);
         }
         let checkpoint = self.next_checkpoint.as_ref().or(self.checkpoint.as_ref());
         Revision {

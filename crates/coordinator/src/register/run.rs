@@ -26,9 +26,6 @@ pub(crate) struct Run {
     /// The generation whose commits the `witnesses` hold. It is 0 if a version without witnesses began the run.
     #[serde(default)]
     pub generation: u64,
-    /// The record's own number, which is higher once that generation is fenced off. No earlier one's step may be adopted.
-    #[serde(default)]
-    pub fence: u64,
     /// Each of these has a file for every commit after `floor`, before anybody learns of it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub witnesses: Witnesses,
