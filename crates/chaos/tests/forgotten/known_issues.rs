@@ -84,7 +84,8 @@ fn a_commit_that_arrives_after_the_store_went_back_adds_no_step_to_a_paused_job(
         let other = (0..8).rfind(|host| !with_manifest.contains(host)).unwrap();
         let files = Vec::from_iter(cluster.files(other).into_keys().filter_map(|name| FileId::parse(&name)));
         let shard = files.iter().find(|file| file.kind == Kind::Shard && file.step == step + 1).unwrap();
-        cluster.disrupt(&[holders(cluster, |file| file == shard), vec![leader]].concat(), Disruption::Kill);
+        let lost = [holders(cluster, |file| file == shard), vec![leader]].concat();
+        cluster.disrupt(&lost, Disruption::Kill);
         assert!(order(cluster, "job", DesiredState::Pause));
         assert_eq!(status(cluster, "job").unwrap().unwrap().saved_step, step);
         crash(cluster, backup);
