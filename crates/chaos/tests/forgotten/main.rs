@@ -31,9 +31,19 @@ fn run(job_hosts: usize, settings: &[&str], script: impl FnOnce(&mut Scripted<'_
 
 /// Hosts in a rack each, two servers, and a job on `job_hosts` that has shown step 3.
 fn run_on(host_count: usize, job_hosts: usize, settings: &[&str], script: impl FnOnce(&mut Scripted<'_>)) {
+    run_with_phases(150, host_count, job_hosts, settings, script);
+}
+
+fn run_with_phases(
+    phase_ms_max: u64,
+    host_count: usize,
+    job_hosts: usize,
+    settings: &[&str],
+    script: impl FnOnce(&mut Scripted<'_>),
+) {
     let mut scenario = Scenario { hosts_wanted: job_hosts, ..Scenario::clean(0) };
     scenario.layout = Layout { host_count, server_count: 2, racks: host_count, copies: 2, ..scenario.layout };
-    scenario.weather.phase_ms_max = 150;
+    scenario.weather.phase_ms_max = phase_ms_max;
     SIMULATOR.run_script(0, &scenario, &[&["save.keep_every=0"], settings].concat(), |cluster| {
         await_shown(cluster, 3);
         script(cluster);

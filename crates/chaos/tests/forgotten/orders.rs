@@ -97,7 +97,7 @@ fn add_eve(cluster: &mut Scripted<'_>) {
     let add = async |leader: Leader| {
         leader.add_account(blake3::hash(b"eve"), &Account { user: "eve".into(), is_admin: true }).await
     };
-    assert_eq!(cluster.ask(LIMIT_MS, move |leader| add(leader)), Some(true));
+    assert_eq!(cluster.ask(LIMIT_MS, add), Some(true));
 }
 
 fn is_accepted(cluster: &mut Scripted<'_>) -> Option<bool> {

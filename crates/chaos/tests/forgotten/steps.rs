@@ -215,26 +215,26 @@ fn the_sweep_spares_a_fork_whose_record_arrives_while_it_waits() {
     });
 }
 
-/// The holders of the manifests of a job on two hosts, and its third witness.
-fn witnesses(cluster: &Scripted<'_>) -> [Node; 3] {
-    let mut all = holders(cluster, |file| file.kind == Kind::Commit);
-    all.sort_by_key(|host| !manifest_holders(cluster, 3).contains(host));
-    all.try_into().expect("there are three witnesses")
+/// A job on two hosts of eight, with the holders of its manifests and its third witness. Its phases are too short for a
+/// witness to be replaced.
+fn with_three_witnesses(script: impl FnOnce(&mut Scripted<'_>, [Node; 3])) {
+    run_with_phases(40, 8, 2, &[], |cluster| {
+        let mut all = holders(cluster, |file| file.kind == Kind::Commit);
+        let step = cluster.committed_step().unwrap();
+        all.sort_by_key(|host| !manifest_holders(cluster, step).contains(host));
+        script(cluster, all.try_into().expect("there are three witnesses"));
+    });
 }
 
 /// Nothing shows that the store has gone back. The witness has restarted, so it cannot vouch for its disk.
 #[test]
 fn one_old_witness_never_answers_for_the_others_however_long_they_are_away() {
-    run_on(8, 2, &[], |cluster| {
-        let [old, second, third] = witnesses(cluster);
+    with_three_witnesses(|cluster, [old, second, third]| {
         await_shown(cluster, 6);
         let (old_disk, backup) = (cluster.files(old), store(cluster));
         let shown = await_shown(cluster, 12);
         crash(cluster, backup);
         cluster.replace_files(old, old_disk);
-        (0..8)
-            .filter(|host| ![old, second, third].contains(host))
-            .for_each(|it| unwrite(cluster, it, is_after(6)));
         let since_s = cluster.now_s();
         start_all_but(cluster, &[second, third]);
         cluster.wait(10 * WATCH_MS);
@@ -248,8 +248,7 @@ fn one_old_witness_never_answers_for_the_others_however_long_they_are_away() {
 /// Its process has run throughout, and so notices that its disk has gone back.
 #[test]
 fn nor_does_one_whose_disk_went_back_while_it_ran() {
-    run_on(8, 2, &[], |cluster| {
-        let [old, second, third] = witnesses(cluster);
+    with_three_witnesses(|cluster, [old, second, third]| {
         await_shown(cluster, 6);
         let (old_disk, backup) = (cluster.files(old), store(cluster));
         let shown = await_shown(cluster, 12);
@@ -267,8 +266,7 @@ fn nor_does_one_whose_disk_went_back_while_it_ran() {
 /// Both are soon sent a revision, after which they look whole to this leader and the next.
 #[test]
 fn two_witnesses_with_empty_disks_do_not_answer_for_the_third() {
-    run_on(8, 2, &[], |cluster| {
-        let [first, knowing, third] = witnesses(cluster);
+    with_three_witnesses(|cluster, [first, knowing, third]| {
         let backup = store(cluster);
         let shown = await_shown(cluster, 12);
         crash(cluster, backup);
@@ -307,9 +305,10 @@ fn a_job_on_two_hosts_goes_on_after_the_store_and_one_of_them_are_lost() {
 fn a_host_that_is_wiped_while_it_runs_keeps_its_vote() {
     for (wiped, dead) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
         run_on(3, 3, &[], |cluster| {
-            await_shown(cluster, 6);
+            cluster.wait(WATCH_MS);
+            // The repairer comes by every ten seconds.
             cluster.replace_files(wiped, Files::new());
-            cluster.wait(5000);
+            cluster.wait(1000);
             assert!(goes_on_without_the_store_and(cluster, dead), "host {wiped} was wiped, and {dead} died");
         });
     }
