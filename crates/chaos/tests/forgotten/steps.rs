@@ -288,7 +288,7 @@ fn goes_on_without_the_store_and(cluster: &mut Scripted<'_>, dead: Node) -> bool
     cluster.replace_files(store, Files::new());
     cluster.revive(store);
     cluster.wait(LIMIT_MS);
-    cluster.recorder().newest().unwrap().step > step + 1
+    cluster.job("job").is_some_and(|view| view.is_current && view.saved_step > step + 1)
 }
 
 #[test]
