@@ -1,6 +1,7 @@
 //! What a data set knows about its tokenizer beyond `tokenizer.json`. Exports pass it on to transformers.
 
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 /// Where nothing names a tokenizer's end-of-text token, it is the first of these that the tokenizer has.
@@ -38,12 +39,14 @@ impl SpecialTokens {
     /// Tools such as lm-eval fail on a tokenizer with no end-of-text token. For data that has none, this names
     /// one that the tokenizer has anyway, or else the zero byte, which text does not contain.
     pub fn tokenizer_config(&self, tokenizer_json: &[u8]) -> Value {
-        let tokenizer: Value = serde_json::from_slice(tokenizer_json).unwrap_or_default();
-        let unused = || END_OF_TEXT_SPELLINGS.iter().find_map(|text| added_token(&tokenizer, text));
-        let mut config = match self.end_of_text.clone().or_else(unused) {
-            Some(token) => json!({"eos_token": token.text}),
+        let Outline { added_tokens, model } = serde_json::from_slice(tokenizer_json).unwrap_or_default();
+        let is_added = |text: &&str| added_tokens.iter().any(|added| added.content == *text);
+        let unused = || END_OF_TEXT_SPELLINGS.into_iter().find(is_added);
+        let has_zero_byte = |vocab: &RawValue| serde_json::from_str::<ZeroByte>(vocab.get()).is_ok();
+        let mut config = match self.end_of_text.as_ref().map(|token| token.text.as_str()).or_else(unused) {
+            Some(text) => json!({"eos_token": text}),
             // The spelling is also a letter, which must still be tokenized as that letter's bytes.
-            None if tokenizer["model"]["vocab"][ZERO_BYTE].is_u64() => {
+            None if model.vocab.is_some_and(has_zero_byte) => {
                 json!({"eos_token": ZERO_BYTE, "split_special_tokens": true})
             }
             None => json!({}),
@@ -55,7 +58,35 @@ impl SpecialTokens {
     }
 }
 
+/// The little that an export needs of a tokenizer. A server reads this, and all of a user's file could take gigabytes.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Outline<'a> {
+    added_tokens: Vec<Added>,
+    #[serde(borrow)]
+    model: Model<'a>,
+}
+
+#[derive(Deserialize)]
+struct Added {
+    content: String,
+}
+
+#[derive(Default, Deserialize)]
+struct Model<'a> {
+    #[serde(borrow)]
+    vocab: Option<&'a RawValue>,
+}
+
+/// A vocabulary that has [`ZERO_BYTE`].
+#[derive(Deserialize)]
+struct ZeroByte {
+    #[serde(rename = "\u{100}")]
+    _id: u64,
+}
+
 /// The token that a `tokenizer.json` keeps whole wherever it finds `text`.
+#[cfg(feature = "prepare")]
 pub(crate) fn added_token(tokenizer: &Value, text: &str) -> Option<Token> {
     let added = tokenizer["added_tokens"].as_array()?.iter().find(|added| added["content"] == text)?;
     Some(Token { id: added["id"].as_u64()?.try_into().ok()?, text: text.to_owned() })

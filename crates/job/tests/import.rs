@@ -62,3 +62,11 @@ fn the_chunks_are_an_exports_body_and_their_sum_shows_any_change() {
         assert!(import.check(read_all(&job).1).unwrap_err().to_string().contains("put those back"));
     }
 }
+
+#[test]
+fn a_config_that_would_take_far_more_memory_than_its_text_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = format!(r#"{{"padding": [{}0]}}"#, r#"{"":0},"#.repeat(500_000));
+    fs::write(folder.path().join(ExportFile::Config.name()), config).unwrap();
+    assert!(ModelFolder::read_config(folder.path()).unwrap_err().to_string().contains("too many values"));
+}

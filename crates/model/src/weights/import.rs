@@ -15,13 +15,17 @@ use crate::{ModelConfig, hugging_face};
 use half::{bf16, f16};
 use safetensors::Dtype;
 use safetensors::tensor::{Metadata, TensorInfo};
+use serde::Deserialize;
 use serde_json::Value;
+use serde_json::value::RawValue;
 
 use crate::weights::{ExportFile, FolderError, TensorList, TensorSum};
 
 const INDEX_FILE: &str = "model.safetensors.index.json";
 /// As in the safetensors library.
 const JSON_BYTES_MAX: u64 = 100_000_000;
+/// What JSON may take once it is parsed. It is enough for a vocabulary of a million tokens.
+const PARSED_BYTES_MAX: usize = 256 << 20;
 /// Bounds the memory that taking a digest needs.
 const READ_VALUES: usize = 1 << 18;
 
@@ -139,9 +143,8 @@ impl ModelFolder {
     /// Whether the folder has a tokenizer that numbers tokens differently from `tokenizer_json`.
     pub fn has_other_tokenizer(&self, tokenizer_json: &[u8]) -> Result<bool, FolderError> {
         let path = self.path.join(ExportFile::Tokenizer.name());
-        let theirs: Value = serde_json::from_slice(tokenizer_json).unwrap_or_default();
-        let ours = read_if_present(&path, &self.open, read_json)?;
-        Ok(ours.is_some_and(|ours| ours["model"]["vocab"] != theirs["model"]["vocab"]))
+        let ours = read_if_present(&path, &self.open, |file| vocabulary(&read_text(file)?))?;
+        Ok(ours.is_some_and(|ours| ours != vocabulary(tokenizer_json).unwrap_or_default()))
     }
 
     /// Fills `values` with those of a tensor from index `first` on, and returns their share of the digest.
@@ -224,7 +227,49 @@ fn read_header(mut file: File) -> io::Result<(File, u64, Metadata)> {
 }
 
 fn read_json(file: File) -> io::Result<Value> {
-    Ok(serde_json::from_reader(BufReader::new(file.take(JSON_BYTES_MAX)))?)
+    parse_json(&read_text(file)?)
+}
+
+fn read_text(file: File) -> io::Result<Vec<u8>> {
+    let mut text = Vec::new();
+    file.take(JSON_BYTES_MAX).read_to_end(&mut text).map(|_| text)
+}
+
+/// Parsed JSON can take a hundred times the memory of its text, so that is estimated first.
+fn parse_json(text: &[u8]) -> io::Result<Value> {
+    let (mut parsed_bytes, mut is_in_string, mut is_escaped) = (0, false, false);
+    for byte in text {
+        match byte {
+            _ if is_escaped => is_escaped = false,
+            b'\\' => is_escaped = true,
+            b'"' => is_in_string = !is_in_string,
+            _ if is_in_string => {}
+            b',' | b':' => parsed_bytes += 48,
+            b'[' => parsed_bytes += 144,
+            b'{' => parsed_bytes += 640,
+            _ => {}
+        }
+    }
+    if parsed_bytes > PARSED_BYTES_MAX {
+        return Err(io::Error::other("it has too many values"));
+    }
+    Ok(serde_json::from_slice(text)?)
+}
+
+/// How a tokenizer numbers its tokens; null if it does not say.
+fn vocabulary(tokenizer_json: &[u8]) -> io::Result<Value> {
+    #[derive(Deserialize)]
+    struct Tokenizer<'a> {
+        #[serde(borrow)]
+        model: Option<Model<'a>>,
+    }
+    #[derive(Deserialize)]
+    struct Model<'a> {
+        #[serde(borrow)]
+        vocab: Option<&'a RawValue>,
+    }
+    let vocab = serde_json::from_slice::<Tokenizer>(tokenizer_json)?.model.and_then(|model| model.vocab);
+    vocab.map_or(Ok(Value::Null), |vocab| parse_json(vocab.get().as_bytes()))
 }
 
 fn read_if_present<T>(
