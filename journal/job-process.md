@@ -90,4 +90,4 @@ A probe preempts nobody, and a job has at most one on a host. The check again al
 
 ## What remains
 
-A thread that the kernel cannot interrupt, as on some FUSE mounts, keeps a killed child's memory until the mount answers. The host does not count that memory against the next job.
+A thread that the kernel cannot interrupt, as on some FUSE mounts, keeps a killed child's memory until the mount answers. The host did not count that memory against the next job; [now it does](bug-k9-memory-of-a-killed-process.md).

@@ -85,7 +85,8 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     let metered = vitals::MeteredDisk { disk: disk.clone(), meter: disk_meter.clone() };
     let blob_store = BlobStore::new(info.peer.id.clone(), Arc::new(metered));
     let config = JobConfig { info: info.clone(), endpoint: endpoint.clone(), disk, machine, python };
-    let (starter, mesh_listener) = (Starter { config, program: job_program }, MeshListener::default());
+    let (starter, mesh_listener) =
+        (Starter { config, program: job_program, leftovers: Default::default() }, MeshListener::default());
     let lender = Arc::new(recompute::Lender::new(starter.clone()));
     let mut supervisor =
         Supervisor::new(starter.clone(), blob_store.clone(), mesh_listener.clone(), lender.clone());
@@ -104,7 +105,7 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
             let (reports, outbox) = mpsc::channel(OUTBOX_MESSAGES);
             tokio::select! {
                 biased;
-                () = send_with_pulses(sender, outbox, info.heartbeat_timeout, &disk_meter) => {}
+                () = send_with_pulses(sender, outbox, info.heartbeat_timeout, &disk_meter, || starter.free_memory_bytes()) => {}
                 () = follow_orders(&mut supervisor, receiver, reports, &mut last_rank) => {}
             }
             supervisor.stop();

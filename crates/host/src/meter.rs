@@ -81,13 +81,16 @@ pub(crate) async fn send_with_pulses(
     mut reports: mpsc::Receiver<(GenerationId, Report)>,
     heartbeat_timeout: Duration,
     disk: &Meter,
+    free_memory_bytes: impl Fn() -> u64,
 ) {
     let mut ticker = Ticker::new(heartbeat_timeout / BEATS_PER_TIMEOUT);
     disk.take();
     loop {
         let message = tokio::select! {
             biased;
-            (elapsed, stopped) = ticker.tick() => FromHost::Pulse(Pulse { elapsed, stopped, disk: disk.take() }),
+            (elapsed, stopped) = ticker.tick() => {
+                FromHost::Pulse(Pulse { elapsed, stopped, disk: disk.take(), memory_bytes: free_memory_bytes() })
+            }
             report = reports.recv() => match report {
                 Some((generation, report)) => FromHost::Report(generation, report),
                 None => return,

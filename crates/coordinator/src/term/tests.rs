@@ -100,6 +100,18 @@ fn a_stuck_host_has_one_probe_of_the_data_at_a_time() {
 }
 
 #[test]
+fn a_host_gets_no_job_while_a_killed_process_holds_its_memory() {
+    use trimtab_protocol::vitals::{FromHost, Pulse};
+    let state = &mut pool();
+    Arc::make_mut(&mut state.job(&job()).record.submission.job).spec.min_hosts = Some(3);
+    for (memory_bytes, hosts) in [(1 << 20, 0), (1 << 40, 3)] {
+        state.handle(Event::Heard(&host("a"), FromHost::Pulse(Pulse { memory_bytes, ..Pulse::default() })));
+        state.handle(Event::Tick);
+        assert_eq!(state.jobs[&job()].live.grant.len(), hosts);
+    }
+}
+
+#[test]
 fn a_new_connection_ends_the_old_one_and_outlasts_it() {
     let state = &mut pool();
     let [old, new] = [10, 11].map(|number| join(state, "a", number));

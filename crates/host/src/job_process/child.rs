@@ -25,7 +25,7 @@ use trimtab_checkpoint::files::LocalDisk;
 use trimtab_net::{Connection, Endpoint, Receiver, Sender, Tcp};
 use trimtab_protocol::{HostInfo, MESSAGE_BYTES_MAX};
 
-use super::{Channels, Death, HostEnds, JobConfig, channels, mesh_calls, work};
+use super::{Channels, Death, HostEnds, JobConfig, Leftovers, channels, mesh_calls, work};
 use crate::Machine;
 use crate::PythonConfig;
 
@@ -62,17 +62,29 @@ pub struct Settings {
 }
 
 /// In the host: starts the process, and carries its messages until either end hangs up.
-pub(super) async fn run(program: JobProgram, config: JobConfig, channels: Channels) -> Death {
-    let outcome = start_and_relay(program, config, channels).await;
+pub(super) async fn run(
+    program: JobProgram,
+    config: JobConfig,
+    channels: Channels,
+    leftovers: Leftovers,
+) -> Death {
+    let outcome = start_and_relay(program, config, channels, leftovers).await;
     outcome.unwrap_or_else(|error| Death::Crashed(error.to_string()))
 }
 
-async fn start_and_relay(program: JobProgram, config: JobConfig, channels: Channels) -> io::Result<Death> {
+async fn start_and_relay(
+    program: JobProgram,
+    config: JobConfig,
+    channels: Channels,
+    leftovers: Leftovers,
+) -> io::Result<Death> {
     let JobProgram { command, memory_limit_bytes, folder, capacity_bytes } = program;
+    let memory_limit_bytes = leftovers.leave_of(memory_limit_bytes);
     let ((stream, stdin), (datagrams, stdout)) = (UnixStream::pair()?, UnixDatagram::pair()?);
     let mut command = tokio::process::Command::from(command());
     command.stdin(OwnedFd::from(stdin.into_std()?)).stdout(OwnedFd::from(stdout.into_std()?));
     let mut child = command.kill_on_drop(true).spawn()?;
+    let _until_it_is_killed = leftovers.watch(child.id());
     // It holds the child's ends of the sockets.
     drop(command);
 

@@ -11,6 +11,7 @@
 //! process. The simulator connects the two directly.
 
 mod child;
+mod leftovers;
 mod mesh_calls;
 mod supervisor;
 mod work;
@@ -26,6 +27,7 @@ use trimtab_protocol::recompute::{Answer, Request};
 use trimtab_protocol::{Fault, GenerationId, HostInfo, OUTBOX_MESSAGES, Order, Report};
 
 pub use child::{JobProgram, Settings, end_over_limit, serve_parent};
+pub(crate) use leftovers::Leftovers;
 pub(crate) use supervisor::Supervisor;
 pub(crate) use work::Host;
 
@@ -124,14 +126,20 @@ impl Death {
 pub(crate) struct Starter {
     pub config: JobConfig,
     pub program: Option<JobProgram>,
+    pub leftovers: Leftovers,
 }
 
 impl Starter {
+    /// The host's memory, less what killed processes still hold.
+    pub fn free_memory_bytes(&self) -> u64 {
+        self.leftovers.leave_of(self.config.info.memory_bytes)
+    }
+
     pub fn start(&self) -> JobProcess {
         let (ends, channels) = channels();
         let config = self.config.clone();
         let life = match self.program.clone() {
-            Some(program) => tokio::spawn(child::run(program, config, channels)),
+            Some(program) => tokio::spawn(child::run(program, config, channels, self.leftovers.clone())),
             None => tokio::spawn(async {
                 work::serve(config, channels).await;
                 Death::Crashed("it has ended".into())
