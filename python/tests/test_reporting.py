@@ -110,3 +110,27 @@ def test_what_the_model_prints_is_in_the_jobs_log_alone_and_bounded(pool, job):
     assert "\x1b" not in printed and "lines left out" in printed and len(printed) < 17_000
     assert log.message[log.level == "info"].str.contains("running").any()
     assert not any(b"in step 3" in it.read_bytes() for it in Path(pool.dir).rglob("*.log"))
+
+
+COUNTING = """
+from trimtab.torch import current_step
+
+def loss(model, inputs, targets):
+    print(f"began step {current_step()}.")
+    if current_step() == 7:
+        raise ValueError("it ends here")
+    return token_losses(model(inputs), targets)
+"""
+
+
+def test_a_line_of_an_unsaved_step_is_shown_only_with_a_failure_and_is_marked(root, pool):
+    (root / "counting").mkdir()
+    (root / "counting" / "model.py").write_text(COMMON + OWN + COUNTING)
+    paths = {"data.path": root / "data", "model.code": root / "counting"}
+    job = pool.submit(KEYS | paths | {"steps": 10, "save.every": 4})
+    with pytest.raises(trimtab.JobFailed, match="it ends here"):
+        job.wait()
+    log = job.logs()
+    lines = set(log.message[log.level == "model"])
+    assert {"began step 3.", "(not saved) began step 5."} <= lines
+    assert not lines & {f"began step {step}." for step in (5, 6, 7)}

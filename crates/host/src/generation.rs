@@ -22,7 +22,7 @@ use trimtab_model::Engine;
 use trimtab_net::collectives::{Communicator, Mesh};
 
 use super::faults::{crash_fault, train_fault};
-use super::leader_link::LeaderLink;
+use super::leader_link::{LeaderLink, OutputLink};
 use super::vitals::{self, ComputeMeter};
 use super::{Host, saver::Saver};
 use crate::chunk_reader::{ChunkReader, ReadError};
@@ -122,15 +122,9 @@ async fn test_and_train(
         train_and_save(host, model.engine(), assignment, mesh, meter, leader).await
     };
     let outcome = work.await.map_err(|fault| model.explain(fault));
-    report_output(&*model.engine(), leader).await;
+    let last_step = if outcome.is_ok() { assignment.job.spec.steps } else { u64::MAX };
+    leader.output().report(&*model.engine(), last_step).await;
     outcome
-}
-
-async fn report_output(engine: &dyn Engine, leader: &mut LeaderLink) {
-    let lines = engine.take_output();
-    if !lines.is_empty() {
-        leader.report(Report::Output(lines)).await;
-    }
 }
 
 async fn train_and_save(
@@ -160,8 +154,8 @@ async fn train_and_save(
 
     let (computed, mut to_save) = mpsc::channel::<Computed>(UNSAVED_STEPS_MAX);
     let (assigned, communicator) = (assignment.clone(), mesh.communicator(TRAIN_CHANNEL));
-    let of_training = engine.clone();
-    let training = move |compute| train(of_training, assigned, communicator, compute, start, computed);
+    let printed = leader.output();
+    let training = move |compute| train(engine, assigned, communicator, compute, start, computed, printed);
     let training = async { host.train(|compute| meter.clone().measure(compute, training)).await? };
     let saving = async {
         let mut saver = Saver::start(host, assignment, mesh.communicator(SAVE_CHANNEL)).await;
@@ -171,7 +165,6 @@ async fn train_and_save(
             saver.restore_copies(chunks).await?;
         }
         while let Some((output, permit)) = to_save.recv().await {
-            report_output(&*engine, leader).await;
             let commit_ack = saver.save(output?, leader).await?;
             drop(permit);
             if let Some(commit_ack) = commit_ack {
@@ -212,13 +205,15 @@ async fn train(
     compute: Compute,
     Start { chunks, resident, checks, serving }: Start,
     computed: mpsc::Sender<Computed>,
+    printed: OutputLink,
 ) -> Result<(), Fault> {
     let Assignment { job, members, placement, saved_step, sources, .. } = &*assignment;
     let fault = |error| train_fault(members, error);
     let data = job.open_data().map_err(|error| Fault::Data(error.to_string()))?;
     let hashes: BTreeMap<_, _> = sources.iter().map(|source| (source.index, source.hash)).collect();
     let saved = (*saved_step > 0).then_some(Checkpoint { step: *saved_step, chunks, hashes: hashes.clone() });
-    let starting = Trainer::start(engine, job.clone(), data, communicator, placement.clone(), compute, saved);
+    let starting =
+        Trainer::start(engine.clone(), job.clone(), data, communicator, placement.clone(), compute, saved);
     let mut trainer = starting.await.map_err(fault)?;
     trainer.set_checks(checks);
     trainer.leave_state_in(resident);
@@ -233,7 +228,7 @@ async fn train(
     let unsaved = Arc::new(Semaphore::new(UNSAVED_STEPS_MAX));
     // The last step's output, until the saver may have it.
     let mut held: Option<Computed> = None;
-    for _ in *saved_step..job.spec.steps {
+    for number in *saved_step + 1..=job.spec.steps {
         let waiting_since = Instant::now();
         let permit = unsaved.clone().acquire_owned().await.expect("the semaphore is never closed");
         trainer.note_save_wait(waiting_since.elapsed());
@@ -258,6 +253,7 @@ async fn train(
             Err(other) if !matches!(other, Fault::Diverged { .. }) => return Err(other),
             output => held = Some((output, permit)),
         }
+        printed.report(&*engine, number).await;
         if matches!(held, Some((Err(_), _))) {
             break;
         }

@@ -1,6 +1,7 @@
 //! A generation's channels to and from the leader.
 
 use tokio::sync::mpsc;
+use trimtab_model::Engine;
 use trimtab_protocol::{CommitAck, GenerationId, Report};
 
 pub(super) struct LeaderLink {
@@ -13,5 +14,25 @@ impl LeaderLink {
     pub async fn report(&self, report: Report) {
         // If the leader is gone, this generation is about to be dropped.
         let _ = self.reports.send((self.generation.clone(), report)).await;
+    }
+
+    pub fn output(&self) -> OutputLink {
+        OutputLink { generation: self.generation.clone(), reports: self.reports.clone() }
+    }
+}
+
+/// Passes on what the job's own code prints.
+pub(super) struct OutputLink {
+    generation: GenerationId,
+    reports: mpsc::Sender<(GenerationId, Report)>,
+}
+
+impl OutputLink {
+    /// The leader shows the new lines once `step` is saved, so no later step may have begun.
+    pub async fn report(&self, engine: &dyn Engine, step: u64) {
+        let lines = engine.take_output();
+        if !lines.is_empty() {
+            let _ = self.reports.send((self.generation.clone(), Report::Output(lines, step))).await;
+        }
     }
 }

@@ -112,8 +112,8 @@ pub enum Report {
     Failed(Fault),
     /// Once from every rank: each expert that it holds has processed tokens in this generation.
     Serving,
-    /// From any rank: lines that the job's own code has printed, for the job's log.
-    Output(Vec<String>),
+    /// From any rank: lines that the job's own code has printed, for the job's log, and the last step that they may come from.
+    Output(Vec<String>, u64),
     /// From every rank, once a second.
     Vitals(Vitals),
 }

@@ -48,6 +48,7 @@ impl State {
         for id in generation.sessions.keys() {
             self.hosts.entry(id.clone()).and_modify(|host| host.backoff.served(now));
         }
+        self.show_saved_output(&generation.id.job);
         let entry = self.job(&generation.id.job);
         let (commit_ack, live) =
             (CommitAck { step, pinned: entry.pinned_steps().collect() }, &mut entry.live);
@@ -74,6 +75,7 @@ impl State {
     /// Stops the generation's hosts, if it had begun, and applies the consequences of its ending.
     pub fn conclude(&mut self, job: &JobId, generation: Option<&Generation>, ending: Ending) {
         generation.into_iter().for_each(|generation| self.dismiss(generation));
+        self.end_output(job, &ending);
         let began_at = recoveries::began_at(self, &ending);
         let outcome = match ending {
             Ending::Dismissed => return,

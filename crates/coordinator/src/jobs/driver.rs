@@ -18,7 +18,7 @@ use crate::election::store::Deposed;
 use crate::health::links::{self, Investigation};
 use crate::jobs::generation::{Ending, Generation, Plan};
 use crate::jobs::recoveries::push_bounded;
-use crate::jobs::{output, own_code, records, recoveries};
+use crate::jobs::{own_code, records, recoveries};
 use crate::record::{DesiredState, JobRecord, Saved};
 use crate::register;
 use crate::term::{Duty, Event, Term};
@@ -128,7 +128,6 @@ impl Driver<'_> {
                 () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => break,
             };
             match report {
-                Report::Output(lines) => output::log(self.job, &lines),
                 Report::SelfTested(test) if generation.is_self_test => tests.push((host, test)),
                 Report::Failed(fault) if generation.is_self_test => faults.push((host, fault)),
                 _ if generation.is_self_test => {}
@@ -154,7 +153,7 @@ impl Driver<'_> {
                         self.term.handle(Event::Serving(self.job));
                     }
                 }
-                Report::SelfTested(_) | Report::Vitals(_) => {}
+                Report::SelfTested(_) | Report::Vitals(_) | Report::Output(..) => {}
             }
         }
         if tests.is_empty() {

@@ -16,6 +16,7 @@ use crate::inventory::Inventory;
 use crate::jobs::blame::Suspicion;
 use crate::jobs::following::Trail;
 use crate::jobs::full_disks::FullDisks;
+use crate::jobs::output::HeldOutput;
 use crate::jobs::own_code::Strikes;
 use crate::record::{JobRecord, Recovery};
 use crate::register::CachedSuspects;
@@ -94,6 +95,7 @@ pub(crate) struct Live {
     pub verified_step: Weak<AtomicU64>,
     /// The newest records, in order and with no gaps.
     pub recent: VecDeque<Arc<StepRecord>>,
+    pub output: HeldOutput,
     pub recoveries: VecDeque<Recovery>,
     pub interruption: Option<Interruption>,
     /// What the pins of its saved step share, and the same for the earlier steps that may still have some.
