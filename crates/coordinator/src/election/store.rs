@@ -3,6 +3,7 @@
 //! Invariants:
 //! - Every write is a compare-and-swap from the value that this term last read or wrote.
 //! - A write that fails ends the term. The leader never merges or guesses; the next term reads everything again.
+//! - No key is written faster than etcd's quota allows between two compactions.
 //! - Writes to one key take turns, and writes to different keys do not wait for each other.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -10,7 +11,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tokio::{
     sync::OwnedMutexGuard,
-    time::{Instant, sleep},
+    time::{Instant, sleep, sleep_until},
 };
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::sabotage::{Bug, planted};
@@ -23,37 +24,60 @@ pub(crate) const POLL: Duration = Duration::from_millis(200);
 /// A leader that cannot reach the store for this long lets go of the hosts, since another server may
 /// be able to. It is longer than an election among etcd's members.
 const STORE_TIMEOUT: Duration = Duration::from_secs(8);
+/// etcd keeps every value for up to two minutes, and its default quota is 2 GiB. Each order writes the whole register again.
+const KEY_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
+/// A key may be written so far ahead of that rate.
+const BURST: Duration = Duration::from_secs(8);
 
 /// The term is over: the store is out of reach, or somebody else has written to it.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error("the metadata store is out of reach, or was changed by another server")]
 pub(crate) struct Deposed;
 
-type LastSeen = Arc<tokio::sync::Mutex<Option<Vec<u8>>>>;
+#[derive(Default)]
+struct KeyState {
+    last_seen: Option<Vec<u8>>,
+    /// When its writes so far would have ended at the highest rate.
+    busy_until: Option<Instant>,
+}
 
 pub(crate) struct TermStore {
     pub inner: Arc<dyn MetaStore>,
     /// Cancelled when the term ends.
     pub over: CancellationToken,
     pub quota: Mutex<Quota>,
-    last_seen: Mutex<BTreeMap<String, LastSeen>>,
+    keys: Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<KeyState>>>>,
 }
 
 impl TermStore {
     pub fn new(inner: Arc<dyn MetaStore>) -> Self {
-        Self { inner, over: CancellationToken::new(), quota: Mutex::default(), last_seen: Mutex::default() }
+        Self { inner, over: CancellationToken::new(), quota: Mutex::default(), keys: Mutex::default() }
     }
 
     /// Notes what `key` held when the term began. Any other key is expected to be absent.
     pub fn expect(&self, key: &str, value: Option<Vec<u8>>) {
-        self.last_seen.lock().insert(key.to_owned(), Arc::new(value.into()));
+        let state = KeyState { last_seen: value, busy_until: None };
+        self.keys.lock().insert(key.to_owned(), Arc::new(state.into()));
     }
 
     /// Waits for the turn to write `key`.
     pub async fn lock(&self, key: &str) -> LockedKey {
-        let last_seen = self.last_seen.lock().entry(key.to_owned()).or_default().clone();
-        let last_seen = last_seen.lock_owned().await;
-        LockedKey { store: self.inner.clone(), over: self.over.clone(), key: key.to_owned(), last_seen }
+        let state = self.keys.lock().entry(key.to_owned()).or_default().clone();
+        let state = state.lock_owned().await;
+        LockedKey { store: self.inner.clone(), over: self.over.clone(), key: key.to_owned(), state }
+    }
+}
+
+impl KeyState {
+    /// Waits until so many more bytes may be written.
+    async fn pace(&mut self, bytes: usize) {
+        let now = Instant::now();
+        let start = self.busy_until.map_or(now, |until| until.max(now));
+        let end =
+            *self.busy_until.insert(start + Duration::from_secs_f64(bytes as f64 / KEY_BYTES_PER_SECOND));
+        if end > now + BURST {
+            sleep_until(end - BURST).await;
+        }
     }
 }
 
@@ -62,24 +86,25 @@ pub(crate) struct LockedKey {
     store: Arc<dyn MetaStore>,
     over: CancellationToken,
     key: String,
-    last_seen: OwnedMutexGuard<Option<Vec<u8>>>,
+    state: OwnedMutexGuard<KeyState>,
 }
 
 impl LockedKey {
     /// What the store should hold.
     pub fn last_seen(&self) -> Option<&[u8]> {
-        self.last_seen.as_deref()
+        self.state.last_seen.as_deref()
     }
 
     /// Replaces the value with `new`, or ends the term.
     ///
     /// Call it from a task of its own. If it were cancelled halfway, the store could change without this term knowing.
     pub async fn swap(&mut self, new: Vec<u8>) -> Result<(), Deposed> {
+        self.state.pace(new.len()).await;
         if planted(Bug::NoFencing)
             && self.key.starts_with("jobs/")
             && let Ok(current) = self.store.get(&self.key).await
         {
-            *self.last_seen = current;
+            self.state.last_seen = current;
         }
         let outcome = swap_surely(&*self.store, &self.key, self.last_seen(), &new, Instant::now()).await;
         if let Err(error) = &outcome {
@@ -89,7 +114,7 @@ impl LockedKey {
             self.over.cancel();
             return Err(Deposed);
         }
-        *self.last_seen = Some(new);
+        self.state.last_seen = Some(new);
         Ok(())
     }
 }
@@ -115,5 +140,41 @@ pub(crate) async fn swap_surely(
             return outcome;
         }
         sleep(POLL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::metastore::Entry;
+
+    /// Takes every write at once.
+    struct Sink;
+
+    #[async_trait::async_trait]
+    impl MetaStore for Sink {
+        async fn get(&self, _: &str) -> Result<Option<Entry>, MetaStoreError> {
+            Ok(None)
+        }
+
+        async fn list(&self, _: &str) -> Result<Vec<(String, Entry)>, MetaStoreError> {
+            Ok(Vec::new())
+        }
+
+        async fn swap(&self, _: &str, _: Option<&[u8]>, _: Option<&[u8]>) -> Result<bool, MetaStoreError> {
+            Ok(true)
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_key_cannot_fill_etcd_between_two_compactions_and_holds_up_no_other() {
+        let (store, began) = (TermStore::new(Arc::new(Sink)), Instant::now());
+        for _ in 0..6000 {
+            store.lock("register").await.swap(vec![0; 100_000]).await.unwrap();
+        }
+        let elapsed = began.elapsed();
+        assert!(elapsed > Duration::from_secs(120));
+        store.lock("jobs/job").await.swap(vec![0; 100_000]).await.unwrap();
+        assert_eq!(began.elapsed(), elapsed);
     }
 }
