@@ -482,6 +482,9 @@ pub struct Archived {
     pub files: usize,
     /// How much of them had to be copied this time.
     pub copied_bytes: u64,
+    /// The files of its history that the pool has lost, and that the archive therefore lacks.
+    #[serde(default)]
+    pub lost_files: usize,
 }
 
 /// How to delete a job.
@@ -492,6 +495,10 @@ pub struct DeleteQuery {
     #[serde(default)]
     #[param(required = false)]
     pub force: bool,
+    /// Answer only once the present hosts have removed the job's files, or after 20 s.
+    #[serde(default)]
+    #[param(required = false)]
+    pub wait: bool,
     /// With a ticket, the answer is 202 while the job is being archived, as for any long task. Without one it is 503.
     #[param(max_length = 64)]
     pub ticket: Option<String>,

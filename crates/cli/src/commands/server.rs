@@ -1,11 +1,13 @@
 //! `trimtab server`: the API and a candidate for leader, on real sockets and a real metadata store.
 
 use std::net::ToSocketAddrs;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
 use tokio::sync::watch;
+use trimtab_checkpoint::files::{Identity, Owner};
 use trimtab_checkpoint::saved::history::SEAL_BYTES;
 use trimtab_coordinator as coordinator;
 use trimtab_coordinator::metastore::{Embedded, Etcd, EtcdMember, MetaStore};
@@ -13,7 +15,7 @@ use trimtab_coordinator::{CoordinatorConfig, FairShare, Role};
 use trimtab_net::Platform;
 use trimtab_pool::{ApiConfig, ServeError, TlsFiles, Token};
 
-use super::daemon::{Daemon, await_port, check_reachable, host_and_port, listen};
+use super::daemon::{Daemon, await_port, check_reachable, host_and_port, keep_folder, listen};
 use crate::launcher::cluster::{ApiTlsArgs, EtcdTlsArgs, Store};
 use crate::launcher::failure::{BadInput, Failure, Outcome};
 
@@ -48,9 +50,9 @@ pub struct Args {
     /// Copy each job here after every kept step and when it ends. S3 takes the usual AWS_* variables
     #[arg(long, value_name = "FOLDER|s3://BUCKET/PREFIX")]
     archive: Option<String>,
-    /// How many hosts the pool has. A new leader then knows when it has heard from them all
-    #[arg(long, value_name = "N", default_value_t = 0, hide_default_value = true)]
-    expect_hosts: usize,
+    /// Required: how many hosts the pool has. A server whose store is empty cannot otherwise tell a new pool from a lost store
+    #[arg(long, value_name = "N", env = "TRIMTAB_EXPECT_HOSTS")]
+    expect_hosts: Option<NonZeroUsize>,
     /// Answer and repair, but give no job any hosts
     #[arg(long)]
     no_training: bool,
@@ -59,6 +61,9 @@ pub struct Args {
     encrypt: bool,
     #[command(flatten)]
     tls: ApiTlsArgs,
+    /// On loopback, serve plain HTTP beside TLS, as a local cluster does for browsers and scripts
+    #[arg(long, hide_short_help = true)]
+    tls_optional: bool,
     #[command(flatten)]
     etcd_tls: EtcdTlsArgs,
 }
@@ -72,23 +77,39 @@ pub fn run(args: Args) -> Outcome {
 }
 
 async fn serve(args: Args) -> Outcome {
+    let expected_hosts = args.expect_hosts.ok_or_else(|| {
+        Failure::bad_input(
+            "give --expect-hosts or set TRIMTAB_EXPECT_HOSTS, with the number of the pool's hosts; without it, a server \
+             that has lost its store would deny their jobs",
+        )
+    })?;
     let advertised = args.advertise_api.as_ref().unwrap_or(&args.api);
     check_reachable(advertised, "--advertise-api")?;
     let token =
         Token::read(&args.token_file).with_context(|| format!("--token-file {}", args.token_file.display()));
     let admin_token = token.bad_input()?;
     let ApiTlsArgs { tls_certificate, tls_key, tls_ca: authority } = args.tls.clone();
-    let tls = tls_certificate.zip(tls_key).map(|(certificate, key)| TlsFiles { certificate, key, authority });
+    let is_optional = args.tls_optional;
+    let tls = tls_certificate.zip(tls_key).map(|(certificate, key)| TlsFiles {
+        certificate,
+        key,
+        authority,
+        is_optional,
+    });
     let endpoint = args.daemon.endpoint(args.encrypt)?;
     let _claim = args.daemon.claim_id(advertised)?;
-    let store = open_store(&args)?;
+    let (store, identity) = open_store(&args).await?;
+    let keeper = async {
+        let Some(identity) = identity else { return std::future::pending().await };
+        keep_folder(identity, async || ()).await
+    };
     await_port(&args.api).await;
     let acceptor = listen(&endpoint, &args.listen).await?;
     let coordinator = CoordinatorConfig {
         server_id: args.daemon.id()?.to_string(),
         api_url: format!("{}://{advertised}", if tls.is_some() { "https" } else { "http" }),
         nonce: getrandom::u64()?,
-        expected_hosts: args.expect_hosts,
+        expected_hosts: expected_hosts.get(),
         trains: !args.no_training,
         store: store.clone(),
         endpoint,
@@ -113,19 +134,34 @@ async fn serve(args: Args) -> Outcome {
             other => Ok(other?),
         },
         outcome = tokio::spawn(coordinator::serve(coordinator, acceptor, role)) => Ok(outcome?),
+        outcome = keeper => outcome,
     }
 }
 
-fn open_store(args: &Args) -> Outcome<Arc<dyn MetaStore>> {
+/// The store, and its folder if it is embedded.
+async fn open_store(args: &Args) -> Outcome<(Arc<dyn MetaStore>, Option<Arc<Identity>>)> {
     match &args.store {
-        Store::Embedded => Ok(Arc::new(Embedded::open(&args.daemon.dir)?)),
+        Store::Embedded => {
+            args.daemon.close_folder();
+            let identity = args.daemon.claim_folder(Owner::Store)?;
+            identity.unseal_if_replaced(Embedded::FILE)?;
+            let store = Embedded::open(&args.daemon.dir)?;
+            // Opening the store may have written to it.
+            if !identity.renew_seal() {
+                coordinator::note_restored_store(&store).await?;
+                if let Err(error) = identity.seal() {
+                    tracing::warn!("cannot seal {}: {error}", args.daemon.dir.display());
+                }
+            }
+            Ok((Arc::new(store), Some(identity)))
+        }
         Store::Etcd => {
             Err(Failure::bad_input("--store needs etcd's URLs here; `trimtab etcd` runs a member"))
         }
         Store::Urls(urls) => {
             let tls = args.etcd_tls.files();
             let members = urls.iter().map(|url| EtcdMember::new(url, tls.as_ref())).collect::<Result<_, _>>();
-            Ok(Arc::new(Etcd::new(members.bad_input()?, &args.pool)))
+            Ok((Arc::new(Etcd::new(members.bad_input()?, &args.pool)), None))
         }
     }
 }
