@@ -20,6 +20,12 @@ The records were listed in one call. Nothing bounded what a user keeps in the st
 **Tests.** `small_records.rs` in the coordinator's cluster tests; `a_list_that_takes_many_pages_is_whole` and
 `a_cluster_that_was_full_takes_writes_again_once_it_has_compacted` on real etcd; and the unit tests of `cause.rs` and `quota.rs`.
 
+The test of pages passes without the fix too, since failing would take 256 MiB of records.
+
+**Run on real etcd.** The cases of X1, both ways, and of X3 hold. That of X2 saved 13,823 steps with no outage, about twice what had stopped the pool, but on a machine too busy
+for the 20,000 that it asks for. Pools that `4fcd48e` had stopped were started with the fix, and each then trained a new job: after X1 within 7 s, with etcd's alarm raised
+within 20 s, and with 1,100 copies of a long record within 6 s.
+
 **Cost.** The two limits are new, and finished jobs count until they are deleted. A past recovery's cause has at most 400 bytes after a change of leader.
 An earlier version cannot read a record whose job file is stored apart, and rebuilds it from the hosts' disks. The leader keeps each job's encoded
 submission in memory. A leader that dies between storing a job file and its record, or before removing a replaced one, leaves that file in the store.
