@@ -27,12 +27,14 @@ pub enum Bug {
     TrustsAnOldLease,
     /// The files of an interrupted fork are swept away while their writer may still write its record.
     SweepsUnfenced,
-    /// A leader that was frozen goes on with a sweep.
+    /// A leader that was frozen goes on with a sweep, and no host fences it off.
     SweepsWithALapsedLease,
     /// Entries are added to a gradient log that one of its holders has lost.
     ContinuesAnIncompleteLog,
     /// A sealed file leaves one disk without having reached another.
     MovesWithoutCopying,
+    /// Rank 0 waits for the commit of a step that it has not reported.
+    PreparedStepIsNotReported,
     /// A host removes a file once it is done with it, although the manifest still names it.
     RemovesOnOneHostsView,
 }

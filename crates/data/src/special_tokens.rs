@@ -28,12 +28,20 @@ pub struct SpecialTokens {
     /// The spelling of the token that the chat template may start with. Plain text does not get it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bos_token: Option<String>,
+    /// The chat template's `eos_token`, if it uses one and that is not `end_of_text`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub eos_token: Option<String>,
     /// Jinja, as transformers' `apply_chat_template` takes it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub chat_template: Option<String>,
 }
 
 impl SpecialTokens {
+    /// What the chat template gets as `eos_token`.
+    pub fn eos_token(&self) -> Option<&str> {
+        self.eos_token.as_deref().or(self.end_of_text.as_ref().map(|token| &*token.text))
+    }
+
     /// The keys that `tokenizer_config.json` needs beside `tokenizer_json`.
     ///
     /// Tools such as lm-eval fail on a tokenizer with no end-of-text token. For data that has none, this names
@@ -43,7 +51,7 @@ impl SpecialTokens {
         let is_added = |text: &&str| added_tokens.iter().any(|added| added.content == *text);
         let unused = || END_OF_TEXT_SPELLINGS.into_iter().find(is_added);
         let has_zero_byte = |vocab: &RawValue| serde_json::from_str::<ZeroByte>(vocab.get()).is_ok();
-        let mut config = match self.end_of_text.as_ref().map(|token| token.text.as_str()).or_else(unused) {
+        let mut config = match self.eos_token().or_else(unused) {
             Some(text) => json!({"eos_token": text}),
             // The spelling is also a letter, which must still be tokenized as that letter's bytes.
             None if model.vocab.is_some_and(has_zero_byte) => {
@@ -83,6 +91,36 @@ struct Model<'a> {
 struct ZeroByte {
     #[serde(rename = "\u{100}")]
     _id: u64,
+}
+
+/// The part of a tokenizer that adds tokens around each text.
+pub(crate) struct PostProcessor {
+    /// What it puts first, if anything.
+    pub first_token: Option<u32>,
+    /// The tokenizer's file, with nothing that adds tokens.
+    pub json_without: Vec<u8>,
+}
+
+impl PostProcessor {
+    pub fn that_adds_tokens(tokenizer_json: &[u8]) -> Option<Self> {
+        let mut tokenizer: Value = serde_json::from_slice(tokenizer_json).ok()?;
+        let whole = tokenizer.get_mut("post_processor")?.take();
+        let parts = whole["processors"].as_array().map_or(std::slice::from_ref(&whole), Vec::as_slice);
+        let (adding, others): (Vec<_>, Vec<_>) = parts.iter().partition(|part| {
+            let mut template = part["single"].as_array().into_iter().flatten();
+            part["cls"].is_array() || template.any(|piece| piece["SpecialToken"].is_object())
+        });
+        let outermost = adding.last()?;
+        let first_token = match outermost["single"][0]["SpecialToken"]["id"].as_str() {
+            Some(name) => &outermost["special_tokens"][name]["ids"][0],
+            None => &outermost["cls"][1],
+        };
+        if !others.is_empty() {
+            tokenizer["post_processor"] = json!({"type": "Sequence", "processors": others});
+        }
+        let first_token = first_token.as_u64().and_then(|id| id.try_into().ok());
+        Some(Self { first_token, json_without: tokenizer.to_string().into_bytes() })
+    }
 }
 
 /// The token that a `tokenizer.json` keeps whole wherever it finds `text`.

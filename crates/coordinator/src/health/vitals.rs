@@ -90,18 +90,27 @@ pub(super) struct Work {
     recent: Recent<Vitals>,
     /// Whether it has loaded its model and its part of the saved step.
     pub has_begun: bool,
+    /// The latest time after which it is known to have finished a computation.
+    pub worked_at: Option<Instant>,
     /// For how long it has been computing without finishing anything.
     pub unfinished_for: Duration,
     /// Likewise, and without using a processor.
     pub blocked_for: Duration,
     /// For how long the thread that reads the data has been blocked.
     pub poll_blocked_for: Duration,
+    /// For how long it has waited for its Python to start.
+    pub python_blocked_for: Duration,
+    /// For how long it has neither computed, nor used its disk, nor written to a host outside the job.
+    pub idle_for: Duration,
 }
 
 impl Work {
     pub fn note(&mut self, now: Instant, vitals: Vitals) {
         let Vitals { elapsed, stopped, compute, processor, is_poll_blocked, .. } = vitals;
         self.has_begun |= !compute.busy.is_zero() || compute.finished_calls > 0;
+        if compute.finished_calls > 0 {
+            self.worked_at = now.checked_sub(elapsed);
+        }
         let is_unfinished = compute.finished_calls == 0 && !compute.busy.is_zero();
         let is_blocked = is_unfinished && processor < elapsed.mul_f64(BLOCKED_BELOW);
         // The time for which the whole process was frozen is not the computation's.
@@ -110,6 +119,11 @@ impl Work {
         self.blocked_for = if is_blocked { self.blocked_for + ran_for } else { Duration::ZERO };
         self.poll_blocked_for =
             if is_poll_blocked { self.poll_blocked_for + ran_for } else { Duration::ZERO };
+        self.python_blocked_for =
+            if vitals.is_starting_python { self.python_blocked_for + ran_for } else { Duration::ZERO };
+        let writes = vitals.outside_writes.iter().map(|(_, usage)| usage);
+        let is_idle = [&compute, &vitals.disk].into_iter().chain(writes).all(|it| *it == Usage::default());
+        self.idle_for = if is_idle { self.idle_for + ran_for } else { Duration::ZERO };
         self.recent.push(now, vitals);
     }
 

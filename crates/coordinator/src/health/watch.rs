@@ -42,6 +42,8 @@ pub(crate) struct JobHealth {
     pub(super) work: Vec<Work>,
     ranks: BTreeMap<HostId, usize>,
     has_committed: bool,
+    /// What [`Self::served_until`] was when the generation ended, or else when this one began or last saved a step.
+    served_at: Option<Instant>,
     commits_since_look: u32,
     /// Since its last saved step, or since it got hosts. It counts looks, so the leader's own pauses are left out.
     waited_s: f64,
@@ -53,6 +55,8 @@ pub(crate) struct JobHealth {
     pub(super) avoided: BTreeMap<HostId, (Instant, u32)>,
     /// What it waits for, if its step is overdue.
     pub stall: Option<Stall>,
+    /// Why its generation must end, if all its hosts wait for each other or for the leader.
+    pub deadlock: Option<String>,
 }
 
 struct Tolerated {
@@ -70,11 +74,19 @@ impl JobHealth {
         self.ranks = self.members.iter().map(|(id, _)| id.clone()).zip(0..).collect();
         self.work = self.members.iter().map(|_| Work::default()).collect();
         self.suspects.retain(|id, _| self.ranks.contains_key(id));
+        self.served_at = Some(Instant::now());
+    }
+
+    /// The last time at which all hosts of its latest generation are known to have been at work. A fault is reported
+    /// only after a timeout, so this is nearer to when it struck.
+    pub fn served_until(&self) -> Option<Instant> {
+        self.work.iter().map(|work| work.worked_at).min().flatten().max(self.served_at)
     }
 
     pub fn end_generation(&mut self) {
         self.pace.interrupt();
-        (self.work, self.has_committed) = (Vec::new(), false);
+        self.served_at = self.served_until();
+        (self.work, self.has_committed, self.deadlock) = (Vec::new(), false, None);
     }
 
     pub fn note_vitals(&mut self, now: Instant, host: &HostId, vitals: Vitals) {
@@ -91,6 +103,7 @@ impl JobHealth {
         let computed_s = records.iter().map(|record| record.seconds.total()).sum();
         self.pace.note_commit(now, computed_s, self.members.len());
         self.commits_since_look += 1;
+        self.served_at = Some(now);
         (self.has_committed, self.waited_s, self.times_stuck, self.stall) = (true, 0.0, 0, None);
     }
 
@@ -254,7 +267,10 @@ fn leave_out_suspects(state: &mut State, job: &JobId, now: Instant) -> bool {
     let bytes_per_host = state_bytes_per_host(&record.submission.job, members.len()).max(sent_bytes);
     let usual_starvation = symptoms::usual_starvation(&readings(state, job, now));
     let (mut leaving, mut cases) = (Vec::new(), Vec::new());
-    for hosts in by_machine.into_values().chain(holders) {
+    // The job may not be able to do without all of them, so the likeliest culprits go first.
+    let mut groups = Vec::from_iter(by_machine.into_values().chain(holders));
+    groups.sort_by_key(|hosts| std::cmp::Reverse(hosts.iter().map(|id| suspects[*id].guilt()).max()));
+    for hosts in groups {
         if !can_do_without(state, job, &[&leaving[..], &hosts].concat(), now) {
             continue;
         }
@@ -285,7 +301,7 @@ fn leave_out_suspects(state: &mut State, job: &JobId, now: Instant) -> bool {
     has_cases
 }
 
-/// Ends the generation as if its stuck hosts had reported a fault. Says whether there were any.
+/// Ends the generation as if its stuck hosts had reported a fault, or blames nobody for a deadlock. Says whether it did either.
 fn end_if_stuck(state: &mut State, job: &JobId) -> bool {
     let JobEntry { record, live } = &state.jobs[job];
     let JobHealth { members, work, has_committed, times_stuck, .. } = &live.health;
@@ -297,7 +313,9 @@ fn end_if_stuck(state: &mut State, job: &JobId) -> bool {
     let stuck =
         deadline::stuck(work, &patience).into_iter().map(|(rank, why)| (members[rank].0.clone(), why));
     let stuck = Vec::from_iter(stuck);
-    if stuck.is_empty() {
+    let call_max_s = record.submission.job.spec.torch.as_ref().map_or(0, |torch| torch.timeout_seconds);
+    let deadlock = deadline::deadlock(work, &patience, Duration::from_secs(call_max_s));
+    if stuck.is_empty() && deadlock.is_none() {
         return false;
     }
     for (host, why) in stuck {
@@ -306,6 +324,10 @@ fn end_if_stuck(state: &mut State, job: &JobId) -> bool {
     let health = &mut state.job(job).live.health;
     health.times_stuck += 1;
     health.end_generation();
+    if deadlock.is_some() {
+        health.deadlock = deadlock;
+        state.order([Order::Announce]);
+    }
     true
 }
 

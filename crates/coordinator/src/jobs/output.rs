@@ -44,7 +44,8 @@ impl HeldOutput {
     fn take_at(&mut self, ending: &Ending) -> Vec<String> {
         let is_of_the_pool =
             |(_, fault): &(_, Fault)| matches!(fault, Fault::Cut(_) | Fault::Closed(_) | Fault::Disk(..));
-        let may_explain = matches!(ending, Ending::Faults(faults) if !faults.iter().all(is_of_the_pool));
+        let may_explain = matches!(ending, Ending::Deadlock(_))
+            || matches!(ending, Ending::Faults(faults) if !faults.iter().all(is_of_the_pool));
         self.0.drain(..).filter(|_| may_explain).map(|(_, line)| format!("{UNSAVED_MARK}{line}")).collect()
     }
 }

@@ -165,6 +165,8 @@ impl Repairer {
                     || state.register.floor_above(id, record).is_some()
                     || !adoptable(inventory.files(id), record.saved_step(), record.generation).is_empty();
                 if alive && (behind || live.blocked.is_some())
+                    || live.awaits_adoption
+                    || state.register.lost_order(id, record).is_some()
                     || inventory.submissions_after(id, Some(record.submission.age())).next().is_some()
                 {
                     suspects.push((id.clone(), live.turn.clone()));
@@ -187,7 +189,7 @@ impl Repairer {
         let (snapshots, mut drained) = self.snapshot();
         let term = self.term.clone();
         let no_import = term.imports.try_write().ok().filter(|_| !term.state().register.imports().is_empty());
-        let inventory = term.inventory(None).await;
+        let inventory = term.fencing_inventory(None).await;
         self.catch_up(&inventory).await?;
         if let Some(_no_import) = no_import {
             sweep::sweep(&term, &inventory).await?;

@@ -61,7 +61,8 @@ pub(crate) enum Event<'a> {
     TakenBack(&'a Case, Duration),
     /// The job was no faster without the hosts of this case.
     NoFaster(&'a Case),
-    DataUnread(&'a JobId, &'a HostId),
+    /// The host cannot read the job's data, for this reason.
+    DataUnread(&'a JobId, &'a HostId, String),
     /// A read of its data has hung on a host on which the job got stuck.
     DataHung(&'a JobId),
     DataProbeEnded(&'a JobId, &'a HostId),
@@ -77,7 +78,9 @@ pub(crate) enum Event<'a> {
     Blocked(&'a JobId, Option<String>),
     /// Whether a job must wait for a later step on the disks, which clients may have seen.
     AwaitsAdoption(&'a JobId, bool),
-    /// A job's newest records are out of date, or not worth their memory.
+    /// A job's record has been moved forward to a step on the disks.
+    Adopted(&'a JobId),
+    /// A job's newest records are not worth their memory.
     EvictRecords(&'a JobId),
     Counted(&'a JobId, (Copies, HolderSets)),
     /// A repair pass has ended, and no file depends on these hosts.
@@ -122,15 +125,16 @@ impl State {
             Event::Links(finding) => links::note(self, finding),
             Event::TakenBack(case, well_for) => case.close(self, well_for),
             Event::NoFaster(case) => case.tolerate(self),
-            Event::DataUnread(job, host) => self.job(job).live.avoid_for_hung_data(host),
+            Event::DataUnread(job, host, why) => self.job(job).live.note_unread_data(host, why),
             Event::DataHung(job) => self.probe_data_on_other_hosts(job),
-            Event::DataProbeEnded(job, host) => self.job(job).live.end_data_probe(host),
+            Event::DataProbeEnded(job, host) => drop(self.job(job).live.data_probes.remove(host)),
 
             Event::Inventoried(inventory, job) => self.note_disk_use(inventory, job.is_none()),
             Event::StepsFound(inventory) => self.note_proven_steps(inventory),
             Event::CaughtUp(inventory) => self.mark_current_jobs(inventory),
             Event::Blocked(job, why) => self.block(job, why),
             Event::AwaitsAdoption(job, awaits) => self.job(job).live.awaits_adoption = awaits,
+            Event::Adopted(job) => self.note_adoption(job),
             Event::EvictRecords(job) => self.job(job).live.recent.clear(),
             Event::Counted(job, copies) => self.job(job).live.copies = Some(copies),
             Event::Repaired(unneeded) => self.mark_drained(unneeded),

@@ -3,7 +3,8 @@
 use tokio::sync::mpsc;
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::Peer;
-use trimtab_protocol::{Fault, HostInfo};
+use trimtab_protocol::vitals::FromHost;
+use trimtab_protocol::{Fault, GenerationId, HostInfo, Report};
 
 use super::*;
 use crate::FairShare;
@@ -158,4 +159,49 @@ fn a_job_keeps_a_host_in_backoff_that_it_needs_for_its_memory() {
     state.hosts.get_mut(&host("a")).unwrap().backoff.slow = Some("it stutters".into());
     state.handle(Event::Tick);
     assert_eq!(state.jobs[&job()].live.grant, ["a", "b"].map(host));
+}
+
+#[test]
+fn what_a_job_prints_takes_no_room_from_other_reports_and_none_is_lost_in_silence() {
+    let (state, generation) = (&mut pool(), GenerationId { job: job(), number: 1 });
+    let (gone, (reports, _inbox)) = (join(state, "a", 10), mpsc::channel(1));
+    let session = state.hosts.get_mut(&host("a")).unwrap().session.as_mut().unwrap();
+    session.generation = Some((generation.clone(), reports));
+    let output = FromHost::Report(generation, Report::Output(vec!["forward".into()]));
+    assert!(state.handle(Event::Heard(&host("a"), output)).is_empty());
+
+    let is_ended_by_a_report = || {
+        state.session(&host("a")).unwrap().relay(Report::Serving);
+        gone.is_cancelled()
+    };
+    assert_eq!([is_ended_by_a_report(), is_ended_by_a_report()], [false, true]);
+}
+
+#[test]
+fn once_a_host_refuses_the_data_no_host_is_tried_until_it_has_read_some() {
+    let state = &mut pool();
+    Arc::make_mut(&mut state.job(&job()).record.submission.job).spec.hosts = Some(2);
+    join(state, "d", 3);
+    state.handle(Event::Tick);
+    let orders = orders_after_fault(state, Fault::Data("it is missing".into()));
+    assert_eq!(orders, ["probe data", "probe data", "probe data", "announce"]);
+    state.handle(Event::DataUnread(&job(), &host("a"), "it is missing".into()));
+    state.handle(Event::Tick);
+    assert_eq!(state.jobs[&job()].live.grant, []);
+
+    state.handle(Event::DataProbeEnded(&job(), &host("d")));
+    state.handle(Event::Tick);
+    assert_eq!(state.jobs[&job()].live.grant, ["b", "d"].map(host));
+}
+
+#[test]
+fn a_job_with_its_own_code_leaves_a_host_that_keeps_killing_it() {
+    let state = &mut pool();
+    state.handle(Event::Tick);
+    let spec = &mut Arc::make_mut(&mut state.job(&job()).record.submission.job).spec;
+    spec.model.code = Some("model".into());
+    for _ in 0..20 {
+        assert_eq!(orders_after_fault(state, Fault::WorkerKilled("it was killed".into())), ["announce"]);
+    }
+    assert_eq!(Vec::from_iter(state.jobs[&job()].live.left_out().into_keys()), [&host("a")]);
 }

@@ -6,15 +6,12 @@
 //!   the end of the generation prompt to the end of that turn. A template that leaves this unclear is refused.
 
 use std::fmt::Write;
-use std::io;
 use std::ops::Range;
 
 use minijinja::syntax::SyntaxConfig;
-use minijinja::value::Kwargs;
 use minijinja::{Environment, Error, ErrorKind, Value, context};
-use serde::Serialize;
-use serde_json::ser::{Formatter, PrettyFormatter, Serializer};
 
+use super::python_json;
 use super::records::{Conversation, TOOLS_FIELD};
 use crate::SpecialTokens;
 
@@ -27,8 +24,20 @@ const GENERATION_MARKS: [char; 2] = ['\u{fdd0}', '\u{fdd1}'];
 pub(super) struct ChatTemplate {
     environment: Environment<'static>,
     has_generation_blocks: bool,
-    /// Empty if there is no such token.
-    end_of_text: String,
+    tokens: Delimiters,
+}
+
+/// What the template knows as `bos_token` and `eos_token`. Each is empty if there is no such token.
+struct Delimiters {
+    bos: String,
+    eos: String,
+}
+
+impl Delimiters {
+    /// Some templates, such as Phi's, close every conversation with the end-of-text token.
+    fn without_end<'a>(&self, text: &'a str) -> &'a str {
+        text.strip_suffix(&self.eos).unwrap_or(text)
+    }
 }
 
 /// A conversation's text, and the assistant's byte ranges in it, in order.
@@ -48,26 +57,30 @@ impl ChatTemplate {
         environment.add_function("strftime_now", strftime_now);
         // Templates ask this of `tools`, and in Python `None` is not.
         environment.add_test("iterable", |value: Value| !value.is_none() && value.try_iter().is_ok());
-        environment.add_filter("tojson", to_json);
+        python_json::add_to(&mut environment);
         let [open, close] = GENERATION_MARKS;
         environment.add_filter("mark_generation", move |text: String| format!("{open}{text}{close}"));
-        if let Some(token) = &special_tokens.end_of_text {
-            environment.add_global("eos_token", token.text.clone());
+        if let Some(text) = special_tokens.eos_token() {
+            environment.add_global("eos_token", text.to_owned());
         }
         if let Some(text) = &special_tokens.bos_token {
             environment.add_global("bos_token", text.clone());
         }
-        let marked = generation_blocks_as_filters(source);
+        // Jinja reads every kind of line end as a newline.
+        let source = source.replace("\r\n", "\n").replace('\r', "\n");
+        let marked = generation_blocks_as_filters(&source);
         let has_generation_blocks = marked != source;
         environment.add_template_owned(NAME, marked)?;
-        let end_of_text =
-            special_tokens.end_of_text.as_ref().map(|token| token.text.clone()).unwrap_or_default();
-        Ok(Self { environment, has_generation_blocks, end_of_text })
+        let tokens = Delimiters {
+            bos: special_tokens.bos_token.clone().unwrap_or_default(),
+            eos: special_tokens.eos_token().unwrap_or_default().to_owned(),
+        };
+        Ok(Self { environment, has_generation_blocks, tokens })
     }
 
     /// An error completes a sentence that starts with the record's place.
     pub fn render(&self, conversation: &Conversation) -> Result<Rendered, String> {
-        let record: Value = serde_json::from_str(&conversation.json).map_err(|error| error.to_string())?;
+        let record = python_json::parse(&conversation.json).map_err(|error| error.to_string())?;
         let field = |name: &str| record.get_attr(name).ok().filter(|value| !value.is_undefined());
         let messages: Vec<Value> = field(&conversation.field)
             .and_then(|list| Some(list.try_iter().ok()?.collect()))
@@ -89,7 +102,7 @@ impl ChatTemplate {
             return Ok(remove_marks(&text));
         }
         let turns = (0..messages.len()).filter(|turn| role(&messages[*turn]).as_deref() == Some("assistant"));
-        let assistant = turns.map(|turn| find_turn(&text, &messages[..=turn], &self.end_of_text, &render));
+        let assistant = turns.map(|turn| find_turn(&text, &messages[..=turn], &self.tokens, &render));
         Ok(Rendered { assistant: assistant.collect::<Result<_, _>>()?, text })
     }
 }
@@ -102,7 +115,7 @@ fn role(message: &Value) -> Option<String> {
 fn find_turn(
     whole: &str,
     messages: &[Value],
-    end_of_text: &str,
+    tokens: &Delimiters,
     render: &impl Fn(&[Value], bool) -> Result<String, String>,
 ) -> Result<Range<usize>, String> {
     let unclear = || {
@@ -110,31 +123,61 @@ fn find_turn(
          --chat-template that marks the assistant's text with {% generation %}"
             .to_owned()
     };
+    let user = context! { role => "user", content => "?" };
+    let end = end_of_turn(whole, messages, tokens, &user, render)?.ok_or_else(unclear)?;
     let before = &messages[..messages.len() - 1];
-    // A conversation that the assistant opens has no prompt, and many templates cannot render an empty one.
-    if before.is_empty() {
-        return Ok(0..0);
-    }
-    // Some templates, such as Phi's, close every conversation with the end-of-text token.
-    let as_prefix = |text: &str| {
-        let mut forms = [text, text.strip_suffix(end_of_text).unwrap_or(text)].into_iter();
-        forms.find(|form| whole.starts_with(form)).map(str::len)
+    let prompt = if before.is_empty() {
+        opening_prompt(&whole[..end], &user, render).ok_or_else(unclear)?
+    } else {
+        let earlier = render(before, false)?;
+        if !whole.starts_with(tokens.without_end(&earlier)) {
+            return Err(unclear());
+        }
+        render(before, true)?
     };
-    as_prefix(&render(before, false)?).ok_or_else(unclear)?;
-    let prompt = render(before, true)?;
     let start =
         prompt.chars().zip(whole.chars()).take_while(|(a, b)| a == b).map(|(a, _)| a.len_utf8()).sum();
+    Ok(start..end)
+}
+
+/// Where the last of `messages` ends in `whole`, or `None` if that is unclear.
+fn end_of_turn(
+    whole: &str,
+    messages: &[Value],
+    tokens: &Delimiters,
+    user: &Value,
+    render: &impl Fn(&[Value], bool) -> Result<String, String>,
+) -> Result<Option<usize>, String> {
+    let as_prefix = |text: &str| whole.starts_with(text).then_some(text.len());
     if let Some(end) = as_prefix(&render(messages, false)?) {
-        return Ok(start..end);
+        return Ok(Some(end));
     }
-    // Templates of reasoning models, such as Qwen3's, give only the last turn a thinking block. Render this turn as
-    // history, by adding a user's turn and cutting that off again.
-    let user = context! { role => "user", content => "?" };
-    let (once, twice) =
-        (render(std::slice::from_ref(&user), false)?, render(&[user.clone(), user.clone()], false)?);
-    let extended = render(&[messages, &[user]].concat(), false)?;
-    let history = twice.strip_prefix(&once).and_then(|turn| extended.strip_suffix(turn));
-    Ok(start..history.and_then(as_prefix).ok_or_else(unclear)?)
+    // Some templates write the last turn differently: Qwen3's gives it a thinking block, Phi's follows it with the
+    // end-of-text token, and OLMo 3's ends it with that token in place of the usual one. Render this turn as history, by
+    // adding a user's turn and cutting that off again.
+    let once = render(std::slice::from_ref(user), false)?;
+    let twice = render(&[user.clone(), user.clone()], false);
+    let users_turn = match &twice {
+        Ok(twice) => twice.strip_prefix(&once).or_else(|| twice.strip_prefix(tokens.without_end(&once))),
+        // The template insists that roles alternate.
+        Err(_) => Some(once.strip_prefix(&tokens.bos).unwrap_or(&once)),
+    };
+    let extended = render(&[messages, std::slice::from_ref(user)].concat(), false)?;
+    Ok(users_turn.and_then(|turn| extended.strip_suffix(turn)).and_then(as_prefix))
+}
+
+/// The text before an answer that opens a conversation, given the text up to that answer's end.
+fn opening_prompt(
+    text: &str,
+    user: &Value,
+    render: &impl Fn(&[Value], bool) -> Result<String, String>,
+) -> Option<String> {
+    // Many templates cannot render an empty conversation. Their generation prompt is what they add to another.
+    render(&[], true).ok().or_else(|| {
+        let [without, with] = [false, true].map(|prompts| render(std::slice::from_ref(user), prompts).ok());
+        let prompt = with.as_ref()?.strip_prefix(&without?).filter(|prompt| !prompt.is_empty())?;
+        Some(text[..text.find(prompt)? + prompt.len()].to_owned())
+    })
 }
 
 /// `{% generation %}` is an extension of transformers'. A filter block has the same effect on white space.
@@ -167,41 +210,4 @@ fn strftime_now(format: &str) -> Result<String, Error> {
         (chrono::DateTime::from_timestamp(TODAY_UNIX_S, 0).unwrap_or_default(), String::new());
     write!(text, "{}", today.format(format))?;
     Ok(text)
-}
-
-/// Python's `json.dumps`, which transformers puts in the place of Jinja's filter.
-fn to_json(value: &Value, options: Kwargs) -> Result<String, Error> {
-    let invalid = |problem: String| Error::new(ErrorKind::InvalidOperation, problem);
-    let (indent, ensure_ascii): (Option<usize>, Option<bool>) =
-        (options.get("indent")?, options.get("ensure_ascii")?);
-    options.assert_all_used()?;
-    if ensure_ascii == Some(true) {
-        return Err(invalid("tojson(ensure_ascii=True) is not supported".into()));
-    }
-    let (mut json, spaces) = (Vec::new(), " ".repeat(indent.unwrap_or(0)));
-    let written = match indent {
-        Some(_) => value.serialize(&mut Serializer::with_formatter(
-            &mut json,
-            PrettyFormatter::with_indent(spaces.as_bytes()),
-        )),
-        None => value.serialize(&mut Serializer::with_formatter(&mut json, Spaced)),
-    };
-    written.map(|()| String::from_utf8_lossy(&json).into_owned()).map_err(|error| invalid(error.to_string()))
-}
-
-/// One line, with a space after each comma and colon.
-struct Spaced;
-
-impl Formatter for Spaced {
-    fn begin_array_value<W: ?Sized + io::Write>(&mut self, writer: &mut W, first: bool) -> io::Result<()> {
-        writer.write_all(if first { b"" } else { b", " })
-    }
-
-    fn begin_object_key<W: ?Sized + io::Write>(&mut self, writer: &mut W, first: bool) -> io::Result<()> {
-        self.begin_array_value(writer, first)
-    }
-
-    fn begin_object_value<W: ?Sized + io::Write>(&mut self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(b": ")
-    }
 }
