@@ -5,7 +5,7 @@
 **Cause.** Admission and the export of `tokenizer_config.json` parsed those files whole.
 
 **Fix.** A model folder's JSON is refused if it would take more than 256 MiB, by an estimate from its punctuation. Of a tokenizer, admission parses only the vocabulary,
-and an export only the added tokens and one entry.
+and an export only the added tokens, the post-processor and one entry.
 
 **Test.** `a_config_that_would_take_far_more_memory_than_its_text_is_refused`. The tokenizer's part has no test of its memory.
 

@@ -7,6 +7,8 @@ use serde_json::{Value, json};
 /// Where nothing names a tokenizer's end-of-text token, it is the first of these that the tokenizer has.
 pub(crate) const END_OF_TEXT_SPELLINGS: [&str; 5] =
     ["<|endoftext|>", "<|end_of_text|>", "<｜end▁of▁sentence｜>", "</s>", "<eos>"];
+/// Real ones have a few hundred bytes. A longer one is exported as it is.
+const POST_PROCESSOR_BYTES_MAX: usize = 1 << 20;
 /// How byte-level tokenizers spell the zero byte.
 const ZERO_BYTE: &str = "\u{100}";
 
@@ -47,7 +49,7 @@ impl SpecialTokens {
     /// Tools such as lm-eval fail on a tokenizer with no end-of-text token. For data that has none, this names
     /// one that the tokenizer has anyway, or else the zero byte, which text does not contain.
     pub fn tokenizer_config(&self, tokenizer_json: &[u8]) -> Value {
-        let Outline { added_tokens, model } = serde_json::from_slice(tokenizer_json).unwrap_or_default();
+        let Outline { added_tokens, model, .. } = serde_json::from_slice(tokenizer_json).unwrap_or_default();
         let is_added = |text: &&str| added_tokens.iter().any(|added| added.content == *text);
         let unused = || END_OF_TEXT_SPELLINGS.into_iter().find(is_added);
         let has_zero_byte = |vocab: &RawValue| serde_json::from_str::<ZeroByte>(vocab.get()).is_ok();
@@ -73,6 +75,8 @@ struct Outline<'a> {
     added_tokens: Vec<Added>,
     #[serde(borrow)]
     model: Model<'a>,
+    #[serde(borrow)]
+    post_processor: Option<&'a RawValue>,
 }
 
 #[derive(Deserialize)]
@@ -103,8 +107,9 @@ pub(crate) struct PostProcessor {
 
 impl PostProcessor {
     pub fn that_adds_tokens(tokenizer_json: &[u8]) -> Option<Self> {
-        let mut tokenizer: Value = serde_json::from_slice(tokenizer_json).ok()?;
-        let whole = tokenizer.get_mut("post_processor")?.take();
+        let text = serde_json::from_slice::<Outline>(tokenizer_json).ok()?.post_processor?.get();
+        let whole: Value =
+            serde_json::from_str(Some(text).filter(|it| it.len() <= POST_PROCESSOR_BYTES_MAX)?).ok()?;
         let parts = whole["processors"].as_array().map_or(std::slice::from_ref(&whole), Vec::as_slice);
         let (adding, others): (Vec<_>, Vec<_>) = parts.iter().partition(|part| {
             let mut template = part["single"].as_array().into_iter().flatten();
@@ -115,11 +120,15 @@ impl PostProcessor {
             Some(name) => &outermost["special_tokens"][name]["ids"][0],
             None => &outermost["cls"][1],
         };
-        if !others.is_empty() {
-            tokenizer["post_processor"] = json!({"type": "Sequence", "processors": others});
-        }
+        let rest =
+            if others.is_empty() { Value::Null } else { json!({"type": "Sequence", "processors": others}) };
+        // `text` is a part of the file.
+        let start = text.as_ptr().addr() - tokenizer_json.as_ptr().addr();
+        let json_without =
+            [&tokenizer_json[..start], rest.to_string().as_bytes(), &tokenizer_json[start + text.len()..]]
+                .concat();
         let first_token = first_token.as_u64().and_then(|id| id.try_into().ok());
-        Some(Self { first_token, json_without: tokenizer.to_string().into_bytes() })
+        Some(Self { first_token, json_without })
     }
 }
 
@@ -128,4 +137,18 @@ impl PostProcessor {
 pub(crate) fn added_token(tokenizer: &Value, text: &str) -> Option<Token> {
     let added = tokenizer["added_tokens"].as_array()?.iter().find(|added| added["content"] == text)?;
     Some(Token { id: added["id"].as_u64()?.try_into().ok()?, text: text.to_owned() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_post_processor_of_a_tokenizer_is_rewritten() {
+        let file =
+            |processor: &str| format!(r#"{{ "z": [ 1 ], "post_processor": {processor} , "model": {{}} }}"#);
+        let found = PostProcessor::that_adds_tokens(file(r#"{"cls": ["[CLS]", 7]}"#).as_bytes()).unwrap();
+        assert_eq!((found.first_token, found.json_without), (Some(7), file("null").into_bytes()));
+        assert!(PostProcessor::that_adds_tokens(file("null").as_bytes()).is_none());
+    }
 }

@@ -167,7 +167,7 @@ fn what_a_job_prints_takes_no_room_from_other_reports_and_none_is_lost_in_silenc
     let (gone, (reports, _inbox)) = (join(state, "a", 10), mpsc::channel(1));
     let session = state.hosts.get_mut(&host("a")).unwrap().session.as_mut().unwrap();
     session.generation = Some((generation.clone(), reports));
-    let output = FromHost::Report(generation, Report::Output(vec!["forward".into()]));
+    let output = FromHost::Report(generation, Report::Output(vec!["forward".into()], 8));
     assert!(state.handle(Event::Heard(&host("a"), output)).is_empty());
 
     let is_ended_by_a_report = || {
