@@ -165,6 +165,7 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
                 saved_step: record.saved_step(),
                 failures: live.failures,
                 is_stalled: live.health.stall.is_some(),
+                has_full_disks: live.full_disks.reasons().next().is_some(),
                 held: held.into_iter().filter(usable).cloned().collect(),
                 avoid: left_out
                     .into_keys()
