@@ -153,7 +153,7 @@ impl Driver<'_> {
                         self.term.handle(Event::Serving(self.job));
                     }
                 }
-                Report::SelfTested(_) | Report::Output(_) | Report::Vitals(_) => {}
+                Report::SelfTested(_) | Report::Vitals(_) | Report::Output(..) => {}
             }
         }
         if tests.is_empty() {

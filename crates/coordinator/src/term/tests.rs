@@ -101,6 +101,18 @@ fn a_stuck_host_has_one_probe_of_the_data_at_a_time() {
 }
 
 #[test]
+fn a_host_gets_no_job_while_a_killed_process_holds_its_memory() {
+    use trimtab_protocol::vitals::{FromHost, Pulse};
+    let state = &mut pool();
+    Arc::make_mut(&mut state.job(&job()).record.submission.job).spec.min_hosts = Some(3);
+    for (memory_bytes, hosts) in [(1 << 20, 0), (1 << 40, 3)] {
+        state.handle(Event::Heard(&host("a"), FromHost::Pulse(Pulse { memory_bytes, ..Pulse::default() })));
+        state.handle(Event::Tick);
+        assert_eq!(state.jobs[&job()].live.grant.len(), hosts);
+    }
+}
+
+#[test]
 fn a_new_connection_ends_the_old_one_and_outlasts_it() {
     let state = &mut pool();
     let [old, new] = [10, 11].map(|number| join(state, "a", number));
@@ -155,7 +167,7 @@ fn what_a_job_prints_takes_no_room_from_other_reports_and_none_is_lost_in_silenc
     let (gone, (reports, _inbox)) = (join(state, "a", 10), mpsc::channel(1));
     let session = state.hosts.get_mut(&host("a")).unwrap().session.as_mut().unwrap();
     session.generation = Some((generation.clone(), reports));
-    let output = FromHost::Report(generation, Report::Output(vec!["forward".into()]));
+    let output = FromHost::Report(generation, Report::Output(vec!["forward".into()], 8));
     assert!(state.handle(Event::Heard(&host("a"), output)).is_empty());
 
     let is_ended_by_a_report = || {
