@@ -170,9 +170,13 @@ impl Leader {
                 self.term.known_hosts()
             )));
         }
-        Err(self.awaiting(
-            "this server has just taken the lead, and too few hosts have reported to show that its records are current",
-        ))
+        let expected = self.term.known_hosts();
+        let has_unknown_hosts = self.term.state().hosts.len() < expected;
+        let count = format!(" (it expects {expected}; lower --expect-hosts if the pool has fewer)");
+        Err(self.awaiting(&format!(
+            "this server has just taken the lead, and too few hosts have reported to show that its records are current{}",
+            if has_unknown_hosts { &count } else { "" }
+        )))
     }
 
     /// Fails while the store may lack jobs, so that neither their list nor the lack of one may be shown.
@@ -259,11 +263,7 @@ impl Leader {
                     "the id {id} belongs to another job; submit under a new id"
                 )));
             }
-            Ok((submission.job != job || submission.is_restated).then(|| {
-                let mut next = record.with_desired_state(submission.desired_state.clone());
-                next.submission.job = job;
-                next
-            }))
+            Ok((submission.job != job || submission.is_restated).then(|| record.with_job(job)))
         })
         .await?;
         self.job(id)
