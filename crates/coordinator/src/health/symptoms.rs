@@ -16,6 +16,8 @@ const SEVERE_EXCESS_SHARE: f64 = 0.5;
 /// A disk that is not always busy is hidden behind the next step.
 const SEVERE_DISK_BUSY_SHARE: f64 = 0.85;
 const DISK_SLOWER_MIN: f64 = 3.0;
+/// A disk whose calls have taken this long for a moment is slow too, however many quick ones lower its mean.
+const SLOW_DISK_CALL_S: f64 = 0.2;
 const PROCESSOR_SLOWER_MIN: f64 = 1.35;
 const PROCESSOR_SLOWER_SEVERE: f64 = 4.0;
 /// The kernel counts processor time in hundredths of a second.
@@ -181,7 +183,11 @@ fn slow_processors(hosts: &[Reading], compares_machines: bool) -> ByRank {
 
 fn slow_disks(hosts: &[Reading]) -> ByRank {
     let usual_busy = median(hosts.iter().map(|host| host.disk.busy_share)).unwrap_or(0.0);
-    let usual_s = median(hosts.iter().map(|host| host.disk.seconds_per_call)).unwrap_or(0.0);
+    let call_s = |host: &Reading| match host.disk.peak_seconds_per_call {
+        peak_s if peak_s >= SLOW_DISK_CALL_S => peak_s,
+        _ => host.disk.seconds_per_call,
+    };
+    let usual_s = median(hosts.iter().map(call_s)).unwrap_or(0.0);
     each(hosts, |host| {
         let Load { busy_share, seconds_per_call, .. } = host.disk;
         let excess = busy_share - usual_busy;

@@ -39,6 +39,8 @@ impl<T> Recent<T> {
 pub(super) struct Load {
     pub busy_share: f64,
     pub seconds_per_call: f64,
+    /// The same in the one measurement in which it was highest.
+    pub peak_seconds_per_call: f64,
     pub total_s: f64,
     pub stopped_share: f64,
 }
@@ -47,7 +49,10 @@ impl Load {
     /// Takes each measurement's length, the time for which the process was stopped, and the usage.
     fn of(measurements: impl Iterator<Item = (Duration, Duration, Usage)>) -> Self {
         let (mut elapsed, mut stopped, mut sum) = (Duration::ZERO, Duration::ZERO, Usage::default());
+        let per_call_s = |usage: Usage| usage.total.as_secs_f64() / usage.finished_calls.max(1) as f64;
+        let mut peak_seconds_per_call: f64 = 0.0;
         for (length, late, usage) in measurements {
+            peak_seconds_per_call = peak_seconds_per_call.max(per_call_s(usage));
             elapsed += length;
             stopped += if late >= STOP_MIN { late } else { Duration::ZERO };
             sum.busy += usage.busy;
@@ -57,7 +62,8 @@ impl Load {
         let share = |part: Duration| part.div_duration_f64(elapsed.max(VITALS_EVERY));
         Self {
             busy_share: share(sum.busy),
-            seconds_per_call: sum.total.as_secs_f64() / sum.finished_calls.max(1) as f64,
+            seconds_per_call: per_call_s(sum),
+            peak_seconds_per_call,
             total_s: sum.total.as_secs_f64(),
             stopped_share: share(stopped),
         }
@@ -137,6 +143,7 @@ impl Work {
         Load {
             busy_share: (of_host.busy_share + own.busy_share).min(1.0),
             seconds_per_call: of_host.seconds_per_call.max(own.seconds_per_call),
+            peak_seconds_per_call: of_host.peak_seconds_per_call.max(own.peak_seconds_per_call),
             total_s: of_host.total_s + own.total_s,
             ..of_host
         }

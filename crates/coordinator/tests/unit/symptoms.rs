@@ -58,6 +58,16 @@ fn hosts_that_are_slow_alike_have_no_symptom() {
     assert_eq!(found(delay(|_, _| true)), []);
 }
 
+/// Rank 0 syncs one file after another, while the others have had one sync among quick calls.
+#[test]
+fn the_busiest_of_disks_that_sync_slowly_alike_has_no_symptom() {
+    let change = |rank, host: &mut Reading| {
+        let (busy_share, seconds_per_call) = if rank == 0 { (1.0, 0.6) } else { (0.25, 0.15) };
+        host.disk = Load { busy_share, seconds_per_call, peak_seconds_per_call: 0.7, ..Load::default() };
+    };
+    assert_eq!(found(change), []);
+}
+
 #[test]
 fn a_host_that_has_more_to_do_or_holds_nobody_up_has_no_symptom() {
     let change = |rank, host: &mut Reading| match rank {
