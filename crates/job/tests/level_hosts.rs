@@ -67,6 +67,9 @@ fn jobs_that_once_were_not_level() {
     assert_level("tokens_per_step=80 model.experts=4 model.top_k=1 parallelism.microbatch_tokens=16");
     assert_level("tokens_per_step=4096 model.experts=4 balance.spill=false");
     assert_level("tokens_per_step=16384 balance.controller=none balance.capacity_factor=0.5");
+    assert_level(
+        "tokens_per_step=224 model.experts=2 model.top_k=1 parallelism.microbatch_tokens=17 parallelism.expert_parallel_size=1",
+    );
 }
 
 #[test]

@@ -19,6 +19,9 @@ use trimtab_numerics::wire::RowFormat;
 
 /// The most expert work that a host is planned to have, over the mean. It leaves room for drops that were not foreseen.
 pub(super) const PLANNED_LOAD_MAX: f64 = 1.2;
+/// The same over many steps, for a job that insists on more hosts than it could use. Each gets so few expert chunks that
+/// chance needs more room.
+const CROWDED_LOAD_MAX: f64 = 1.1;
 
 /// The slowest pair of machines, which an exchange waits for, gets only this part of a link.
 const PAIR_LINK_SHARE: f64 = 0.15;
@@ -208,9 +211,11 @@ impl CostModel<'_> {
             work.link_weight_bytes = work.link_weight_bytes.max(out.weight_bytes * of_weights);
         }
         let [token_bytes, weight_bytes] = [token_bytes, weight_bytes].map(|bytes| bytes as u64);
+        let is_crowded = hosts.len() > super::hosts_max(self.job);
+        let mean_load_max = if is_crowded { CROWDED_LOAD_MAX } else { PLANNED_LOAD_MAX };
         Candidate {
             parallelism: Parallelism { groups, memory, memory_bytes, token_bytes, weight_bytes, work },
-            is_uneven: load > LOAD_MAX && mean_load > PLANNED_LOAD_MAX,
+            is_uneven: load > LOAD_MAX && mean_load > mean_load_max,
             overload: (load - PLANNED_LOAD_MAX).max(0.0),
             excess_bytes,
             step_s: work.seconds(MachineSpeeds::ORDINARY),
