@@ -1,14 +1,13 @@
 //! The register, which lets a leader detect a metadata store that was lost or rolled back.
 //!
-//! **The rule.** Every change that a client may rely on, except a further step of a running generation, creates a new
-//! numbered [`Revision`]. It is written to the store and then to every connected host, so a later revision on any
-//! host proves that the store has lost changes. A new leader answers nothing until half of the hosts have reported
-//! their revisions. If none is later, the store is current. Otherwise the leader first rebuilds the job records from
-//! the disks. Running jobs are checked one by one, by asking the hosts that store their manifests.
+//! **The rule.** Every change that a client may rely on is [witnessed](witness) on the hosts' disks before anybody learns of
+//! it. A further step of a running generation goes to that job's witnesses. Anything else creates a new numbered [`Revision`],
+//! which is written to the store and then to every connected host, so a later revision on any host proves that the store has
+//! lost changes. A new leader answers nothing until half of the hosts have reported their revisions. If none is later, the
+//! store is current. Otherwise the leader first rebuilds the job records from the disks. Running jobs are checked one by one,
+//! by asking their witnesses. No timeout takes the place of an answer.
 //!
-//! **The limit.** A leader is deceived if every server and host that it hears has missed all that the store lost, and
-//! those hosts are at least half of the pool. That looks exactly as if the other half had died, so no rule can avoid it
-//! and still continue without half of the hosts. journal/an-old-store.md has the cases, and those with old disks.
+//! docs/architecture.md states the fault model, under "Losing the metadata store".
 //!
 //! Its state is private to this module, and others change it through [`Change`]. `staleness` makes the decisions, without
 //! I/O. `sync` publishes revisions, and `upkeep` reads and tidies those on the disks.
@@ -37,7 +36,7 @@ use trimtab_checkpoint::{HostId, JobId};
 pub use self::accounts::Account;
 use self::accounts::Accounts;
 pub(crate) use self::change::Change;
-use self::job_list::{JobList, step_to_list};
+use self::job_list::{Checkpoint, JobList, step_to_list};
 pub(crate) use self::quarantine::CachedSuspects;
 use self::quarantine::Quarantine;
 pub use self::quarantine::SuspectSteps;
@@ -45,8 +44,8 @@ use self::revision::Revision;
 pub(crate) use self::revision::register_id;
 use self::run::{Doubt, Run};
 pub use self::sync::note_restored_store;
-pub(crate) use self::sync::{announce_adoption, load, observe, publish, publish_surely};
-use crate::record::JobRecord;
+pub(crate) use self::sync::{load, observe, publish, publish_surely};
+use crate::record::{DesiredState, JobRecord};
 
 /// The newest revision that this process has seen, whether or not it was the leader then.
 pub(crate) type Memory = Arc<Mutex<Revision>>;
@@ -59,6 +58,11 @@ type JobRecords<'a> = BTreeMap<&'a JobId, &'a JobRecord>;
 pub(crate) struct Register {
     /// The newest known revision.
     head: Revision,
+    /// Every job that the head lists, once its checkpoint has been read.
+    listed: JobList,
+    /// The checkpoint of the head, once it has been read, and a later one for the next revision.
+    checkpoint: Option<Arc<Checkpoint>>,
+    next_checkpoint: Option<Arc<Checkpoint>>,
     memory: Memory,
     /// The running jobs that the next revision will list.
     runs: BTreeMap<JobId, Run>,
@@ -67,6 +71,8 @@ pub(crate) struct Register {
     /// The records that are in the store, and wait for a revision before they are shown.
     proposed: BTreeMap<JobId, JobRecord>,
     accounts: Accounts,
+    /// Those of the newest revision that this term knows to be on enough disks.
+    safe_accounts: Option<Accounts>,
     quarantine: Quarantine,
     imports: BTreeSet<JobId>,
     /// Whether enough hosts have reported to be sure that `head` is the newest revision.
@@ -88,6 +94,10 @@ pub(crate) struct Register {
     news_spread: u64,
     /// The revision files that have been read already.
     read: BTreeSet<FileId>,
+    /// The submissions on the disks that are of another job than the record with their id.
+    foreign_submissions: BTreeSet<FileId>,
+    /// The ids that have a manifest on some disk, and no record.
+    unclaimed: BTreeSet<JobId>,
 }
 
 /// What a revision from outside the store shows about the store.
@@ -109,13 +119,27 @@ impl Register {
         &self.accounts
     }
 
+    pub fn safe_accounts(&self) -> Option<&Accounts> {
+        self.safe_accounts.as_ref()
+    }
+
+    /// Whether the disks have steps under this id that are all that is left of a job.
+    pub fn is_unclaimed(&self, id: &JobId) -> bool {
+        self.unclaimed.contains(id) && !self.imports.contains(id)
+    }
+
+    /// Whether this submission is of another job than the record with its id.
+    pub fn is_foreign(&self, submission: &FileId) -> bool {
+        self.foreign_submissions.contains(submission)
+    }
+
     pub fn quarantine(&self) -> &Quarantine {
         &self.quarantine
     }
 
     /// The jobs that the newest revision lists.
     pub fn listed_jobs(&self) -> &JobList {
-        &self.head.jobs
+        &self.listed
     }
 
     /// The ids under which an import has begun and not ended.
@@ -156,7 +180,12 @@ impl Register {
     /// The step that this job is known to have saved, if its `record` no longer reaches it.
     pub fn lost_step(&self, id: &JobId, record: &JobRecord) -> Option<u64> {
         let record = self.proposed(id).unwrap_or(record);
-        self.head.jobs.lost_step(id, record).max(self.heard.lost_step(id, record))
+        self.listed.lost_step(id, record).max(self.heard.lost_step(id, record))
+    }
+
+    /// The order that the job is known to have had, if its `record` lacks it.
+    pub fn lost_order(&self, id: &JobId, record: &JobRecord) -> Option<(u64, DesiredState)> {
+        self.listed.lost_order(id, self.proposed(id).unwrap_or(record))
     }
 
     /// The record that is being witnessed, which the newest revision may list already.
@@ -170,19 +199,19 @@ impl Register {
 
     /// The manifest of a step that this job is known to have committed, if that is later than its `record`'s.
     pub fn floor_above(&self, id: &JobId, record: &JobRecord) -> Option<FileId> {
-        let floor = self.runs.get(id).map_or_else(|| self.head.jobs.manifest(id), |run| run.floor.clone());
+        let floor = self.runs.get(id).map_or_else(|| self.listed.manifest(id), |run| run.floor.clone());
         floor.filter(|floor| (floor.step, floor.generation) > record.saved_position())
     }
 
-    /// The newest generation of this job that is known to have begun.
+    /// The newest generation that this job's record is known to have had.
     pub fn generation(&self, id: &JobId) -> u64 {
-        self.runs.get(id).map_or(0, |run| run.generation)
+        self.runs.get(id).map_or(0, |run| run.generation.max(run.fence))
     }
 
     /// Whether no order that `record` lacks can have cut off a step which is durable and not known to be committed.
     pub fn may_adopt(&self, id: &JobId, record: &JobRecord) -> bool {
         let has_every_order = |run: &Run| record.submission.version >= run.submission_version;
-        self.runs.get(id).map_or(self.head.jobs.manifest(id).is_none(), has_every_order)
+        self.runs.get(id).map_or(self.listed.manifest(id).is_none(), has_every_order)
     }
 
     /// The step beyond `record` that this job may have shown to clients, if there is one.
@@ -199,18 +228,36 @@ impl Register {
         self.runs.contains_key(id) || self.lost_step(id, record).is_some()
     }
 
-    /// Call this when the disks prove a step that the job's record lacks. No revision need show that loss.
-    pub fn note_rewound(&mut self, id: &JobId) {
-        self.runs.entry(id.clone()).and_modify(|run| run.was_rewound = true);
-    }
-
     /// Makes `revision` the head.
     fn adopt(&mut self, revision: Revision) {
         assert!(revision.number >= self.head.number, "revision numbers only rise");
         self.merge(&revision);
         self.read.insert(revision.to_file().id().clone());
         (self.runs, self.imports) = (revision.running.clone(), revision.imports.clone());
-        (self.head, self.has_quorum, self.is_spread) = (revision, false, false);
+        (self.has_quorum, self.safe_accounts, self.next_checkpoint) = (false, None, None);
+        self.set_head(revision);
+    }
+
+    fn set_head(&mut self, revision: Revision) {
+        let is_named = |it: &&Arc<Checkpoint>| Some(it.file.id()) == revision.checkpoint.as_ref();
+        self.checkpoint = self.next_checkpoint.iter().chain(&self.checkpoint).find(is_named).cloned();
+        (self.head, self.is_spread) = (revision, false);
+        self.list_jobs();
+    }
+
+    fn list_jobs(&mut self) {
+        let earlier = self.checkpoint.as_ref().map(|it| it.jobs.clone()).unwrap_or_default();
+        self.listed = earlier.with_changes(&self.head.jobs);
+    }
+
+    /// The checkpoint that the head names, until it has been read.
+    fn unread_checkpoint(&self) -> Option<&FileId> {
+        self.head.checkpoint.as_ref().filter(|_| self.checkpoint.is_none())
+    }
+
+    fn next_list(&self, records: &JobRecords<'_>) -> JobList {
+        // Records that may be out of date must not replace the list by which they are rebuilt.
+        if self.is_rewound { self.listed.clone() } else { self.listed.next(records, &self.runs, &self.heard) }
     }
 
     /// Takes in a revision from a disk or from this process's memory.
@@ -249,20 +296,22 @@ impl Register {
             .collect::<JobRecords<'_>>();
         let mut running = self.runs.clone();
         for (id, run) in &mut running {
-            let version = records.get(id).map_or(0, |record| record.submission.version);
-            run.submission_version = run.submission_version.max(version);
+            let Some(record) = records.get(id) else { continue };
+            run.submission_version = run.submission_version.max(record.submission.version);
+            run.fence = run.fence.max(record.generation);
         }
+        let checkpoint = self.next_checkpoint.as_ref().or(self.checkpoint.as_ref());
         Revision {
             number: self.head.number,
             term_id,
             running,
             // Records that may be out of date must not replace the hash that will show when they are rebuilt.
             resting: if self.is_rewound { self.head.resting } else { Some(self.hash_of_resting(records)) },
-            jobs: if self.is_rewound {
-                self.head.jobs.clone()
-            } else {
-                self.head.jobs.next(records, &self.runs, &self.heard)
+            jobs: match checkpoint {
+                Some(checkpoint) => self.next_list(records).changes_since(&checkpoint.jobs, records),
+                None => self.next_list(records).changes_since(&JobList::default(), records),
             },
+            checkpoint: checkpoint.map(|it| it.file.id().clone()),
             accounts: self.accounts.clone(),
             quarantine: self.quarantine.clone(),
             imports: self.imports.clone(),

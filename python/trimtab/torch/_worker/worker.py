@@ -15,7 +15,7 @@ import itertools
 import math
 import os
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NoReturn
 
 import torch
@@ -29,6 +29,8 @@ from .._seeds import seed
 from .._trace import Attributes
 from . import experts
 from .channel import Channel, GradientWindow, SharedMemory
+from .guard import TRIAL_STEPS, Beginning, Guard, TrialGuard, name_writes
+from .marks import Marker
 from .optimizers import Chunks
 from .own_optimizer import Rate
 from .passes import HostRuntime, Pass, Stop
@@ -40,8 +42,12 @@ _EVALUATION_UNIT = 0
 _SELF_TEST_STEP = 0
 
 
+def predates_guard(job: dict[str, Any]) -> bool:
+    """See `Probe::observed` in crates/model/src/torch/probe.rs."""
+    return not job["is_trial"] and "observed" not in job
+
+
 def build(job: dict[str, Any]) -> Model:
-    seed(job["seed"])
     arguments = job["vocab"], job["args"], job["seed"], job["trial_seq_len"]
     with reporting_to(Report(1)):
         return Model(os.environ["TRIMTAB_CODE"], *arguments, saves_buffers=not job["predates_check"])
@@ -68,6 +74,7 @@ class Suspended:
     attributes: Attributes
     report: Report
     sequences: int
+    beginning: Beginning
     is_silent: bool = False
     weights: int = 0
 
@@ -78,32 +85,42 @@ class Worker:
     Attributes:
         take_gradient: Is given a dense parameter, a row of it, and its gradient from that row on, as a backward pass
             yields them.
+        guard: Judges every pass.
     """
 
     def __init__(self, model: Model, job: dict[str, Any]) -> None:
         self.model, self.job = model, job
+        if predates_guard(job) and model.layers[0].ranks_groups_by_best:
+            raise UnsupportedModel(
+                "an earlier version of trimtab did not see that this model limits its routing to groups, and gave some "
+                "assignments a gate of zero. Export the job, and start a new one from that folder with init.path"
+            )
         with reporting_to(Report(1)):
-            self.chunks = Chunks(model, job)
+            self.chunks = Chunks(model, job, predates_guard(job))
         self._runtime = HostRuntime(model.layers, job["has_aux_loss"])
         model.hand_over(self._runtime)
         self.take_gradient: Callable[[Tensor, int, Tensor], None] = lambda weight, first, gradient: None
         self._eager_loss: Callable[[Tensor, Tensor], Tensor] = model.loss
         if not job["compile"]:
             use_sparse_embedding(model)
-            self._eager_loss = loss_in_blocks(model, lambda *rows: self.take_gradient(*rows)) or model.loss
+            self._eager_loss = loss_in_blocks(model, self._take) or model.loss
         self._dense, self._dense_start = _Flat(model.dense.values()), -1
         for weight in self._dense.tensors:
             if weight.requires_grad:
                 weight.register_post_accumulate_grad_hook(self._hand_over_gradient)  # type: ignore[no-untyped-call]
         self._initial = [weight.detach().reshape(-1) for weight in self._dense.tensors]
-        self._loss = torch.compile(model.loss) if job["compile"] else self._eager_loss
+        is_compiled = job["compile"] and not job["is_trial"]
+        self._loss = torch.compile(model.loss) if is_compiled else self._eager_loss
         # A pass does not enter the experts, and they are many.
         listed = (
             expert for layer in model.layers if isinstance(layer, ListedLayer) for expert in layer.module
         )
         of_experts = {module for expert in listed for module in expert.modules()}
         self._modules = [it for it in model.module.modules() if it not in of_experts]
-        self._attributes_as_built = Attributes(self._modules)
+        self._containers = Marker(model).containers(self._modules)
+        self._attributes_as_built = Attributes(self._modules, self._containers)
+        self.guard = TrialGuard(model) if job["is_trial"] else Guard(model, job.get("observed"))
+        self._trained: set[Tensor] = set()
         self._experts_are_training = True
         self._passes: dict[int, Suspended] = {}
 
@@ -116,22 +133,39 @@ class Worker:
         is_training: bool,
         around: Any = None,
         loss_scale: float = 1.0,
+        target_share: float = 1.0,
     ) -> Suspended:
         """`around` is a context manager for the pass's thread."""
-        report = Report(step, is_open=is_training)
+        stands_for_compiled = is_training and self.job["compile"] and self.job["is_trial"]
+        report = Report(step, is_open=is_training, stands_for_compiled=stands_for_compiled)
+        beginning = Beginning(step, is_training, kind=(inputs_BS.shape, step > TRIAL_STEPS))
 
         def work(this: Pass) -> None:
-            with torch.set_grad_enabled(is_training), around or contextlib.nullcontext():
+            with (
+                torch.set_grad_enabled(is_training),
+                around or contextlib.nullcontext(),
+                self.guard.observing(beginning),
+            ):
                 # An evaluation is too rare to repay compiling the model a second time.
                 losses_BS = (self._loss if is_training else self._eager_loss)(inputs_BS, targets_BS)
+                this.expect_layers(len(self.model.layers))
                 this.losses = losses_BS.detach().double().sum(1)
                 report.is_open = False
                 if is_training:
-                    # The host divides by the step's targets.
-                    terms = sum(report.terms.values()) * (targets_BS != IGNORED_TARGET).sum()
+                    if losses_BS.detach()[
+                        targets_BS == IGNORED_TARGET
+                    ].nan_to_num().any() and not predates_guard(self.job):
+                        raise UnsupportedModel(
+                            "loss() is not zero where the target is -100, as it is for a prompt. A job divides the sum "
+                            "by the other targets, so multiply it by `targets != -100`, or pass that term to add_loss"
+                        )
+                    # The host divides by the step's targets, and a term is a mean over all its tokens.
+                    terms = sum(report.terms.values()) * (targets_BS.numel() * target_share)
                     (loss_scale * (losses_BS.sum() + terms)).backward()  # type: ignore[no-untyped-call]
 
-        return Suspended(Pass(unit, work), is_training, self._attributes_as_built, report, len(inputs_BS))
+        return Suspended(
+            Pass(unit, work), is_training, self._attributes_as_built, report, len(inputs_BS), beginning
+        )
 
     def advance(self, suspended: Suspended, *answer: Tensor) -> Stop:
         """Runs a pass to its next stop."""
@@ -139,12 +173,18 @@ class Worker:
         self._runtime.sequences = suspended.sequences
         if suspended.is_training != self.model.module.training:
             self._set_mode(suspended.is_training)
+        if suspended.this.stop.kind == "new":
+            self.guard.begin(suspended.beginning)
+        self._trained = suspended.beginning.trained
         with (
+            self.guard.keeping_weights(),
             reporting_to(suspended.report),
             contextlib.redirect_stdout(None if suspended.is_silent else sys.stdout),
         ):
             stop = suspended.this.resume(*answer)
-        suspended.attributes = Attributes(self._modules)
+        if stop.layer is None:
+            self.guard.end(suspended.beginning, suspended.report.asked_for_step)
+        suspended.attributes = Attributes(self._modules, self._containers)
         return stop
 
     def prepare_experts(self, is_training: bool) -> None:
@@ -153,13 +193,23 @@ class Worker:
 
     def _set_mode(self, is_training: bool) -> None:
         # Through the whole model, whose `train` may keep some parts in evaluation mode.
-        self.model.module.train(is_training)
+        with self.guard.keeping_weights(), self.guard.setting_mode():
+            self.model.module.train(is_training)
         self._experts_are_training = is_training
 
     def _hand_over_gradient(self, weight: Tensor) -> None:
         gradient, weight.grad = weight.grad, None
         if gradient is not None:
-            self.take_gradient(weight, 0, gradient)
+            self._take(weight, 0, gradient)
+
+    def _take(self, weight: Tensor, first: int, gradient: Tensor) -> None:
+        self._trained.add(weight)
+        self.take_gradient(weight, first, gradient)
+
+    def _in_hosts_memory(self) -> Iterator[tuple[str, Tensor]]:
+        yield from self.model.dense.items()
+        for layer in self.model.layers:
+            yield from ((it.name, it.value) for number in range(layer.count) for it in layer.weights(number))
 
     def serve(self, channel: Channel, buffer: SharedMemory, weights: SharedMemory) -> NoReturn:
         self._buffer, self._weights, self._window = buffer, weights, GradientWindow(channel, buffer)
@@ -167,6 +217,7 @@ class Worker:
         self.take_gradient = lambda weight, first, gradient: self._window.add(
             offsets[weight] + first * math.prod(weight.shape[1:]), gradient
         )
+        name_writes(self._in_hosts_memory, lambda error: channel.fail(str(error)))
         while True:
             ((name, arguments),) = channel.receive().items()
             self._window.reply(getattr(self, f"_{name}")(**arguments) or "done")
@@ -184,12 +235,16 @@ class Worker:
     def _initial_bias(self, layer: int) -> None:
         self._buffer.write(self.model.initial_biases_E[layer])
 
-    def _begin(self, id: int, unit: int, step: int, tokens: int, weights: int, training: bool) -> Any:
+    def _begin(
+        self, id: int, unit: int, step: int, tokens: int, weights: int, training: bool, target_share: float
+    ) -> Any:
         seq_len = min(tokens, self.job["seq_len"])
         shape = (tokens // seq_len, seq_len)
         inputs_BS, targets_BS = (it.view(torch.int32).long() for it in self._buffer.arrays(shape, shape))
         targets_BS[targets_BS < 0] = IGNORED_TARGET
-        self._passes[id] = self.start_pass(unit, max(step, 1), inputs_BS, targets_BS, training)
+        self._passes[id] = self.start_pass(
+            unit, max(step, 1), inputs_BS, targets_BS, training, target_share=target_share
+        )
         self._passes[id].weights, self._passes[id].is_silent = weights, step == _SELF_TEST_STEP
         return self._resume(id)
 
@@ -255,3 +310,5 @@ class Worker:
         weights, saved = state[: chunk.parameters], state[chunk.parameters :]
         with reporting_to(Report(step)):
             chunk.update(weights, saved, gradient, Rate(rate, rate_share), is_first=step == 1)
+        if self.chunks.own and not predates_guard(self.job):
+            self.chunks.own.check_rates_are_as_made()
