@@ -20,8 +20,16 @@ pub(super) struct JobFiles {
     pub snapshot: Snapshot,
     pub submission: File,
     manifests: Manifests,
-    /// Of the newest step.
+    /// The newest step and the kept ones, as far as they have a gradient log.
+    pub logged_steps: Vec<LoggedStep>,
+}
+
+/// A step that takes a replay to read.
+pub(super) struct LoggedStep {
+    pub manifest: Arc<Manifest>,
     pub whole_forms: Vec<Shard>,
+    /// A kept step has a log only if `save.keep_every` was changed after it had been saved.
+    pub is_kept: bool,
 }
 
 pub(super) struct JobRepair<'a> {
@@ -33,9 +41,20 @@ pub(super) struct JobRepair<'a> {
 
 impl JobFiles {
     pub fn new(id: JobId, snapshot: Snapshot, manifests: Manifests) -> Self {
-        let newest = manifests.first().and_then(|(id, manifest)| Some(manifest.as_ref()?.whole_forms(id)));
+        let kept = manifests.first().and_then(|(_, newest)| newest.as_ref()).map_or(&[][..], |it| &it.kept);
+        let logged = |(id, manifest): &(FileId, Option<Arc<Manifest>>)| {
+            let is_kept = kept.binary_search(id).is_ok();
+            let is_wanted = is_kept || id.step == snapshot.record.saved_step();
+            let manifest = manifest.clone().filter(|it| is_wanted && !it.log.files.is_empty())?;
+            Some(LoggedStep { whole_forms: manifest.whole_forms(id), manifest, is_kept })
+        };
+        let logged_steps = manifests.iter().filter_map(logged).collect();
         let submission = snapshot.record.submission.to_file(&id);
-        Self { submission, id, snapshot, manifests, whole_forms: newest.unwrap_or_default() }
+        Self { submission, id, snapshot, manifests, logged_steps }
+    }
+
+    pub fn whole_forms(&self) -> impl Iterator<Item = &FileId> {
+        self.logged_steps.iter().flat_map(|step| &step.whole_forms).map(|shard| &shard.file)
     }
 
     pub fn copies(&self) -> usize {
@@ -51,13 +70,25 @@ impl<'a> JobRepair<'a> {
     pub fn new(files: &'a JobFiles, inventory: &Inventory) -> Self {
         let JobFiles { snapshot, submission, manifests, .. } = files;
         let mut needs = Needs::new(&snapshot.record, submission.id(), manifests, snapshot.is_short_lived);
-        needs.keep(&files.whole_forms);
-        let holders = needs.wanted.iter().map(|wanted| inventory.lasting_holders(wanted.file)).collect();
+        needs.keep(files.whole_forms());
+        let holders =
+            Vec::from_iter(needs.wanted.iter().map(|wanted| inventory.lasting_holders(wanted.file)));
+        for (wanted, holders) in needs.wanted.iter_mut().zip(&holders) {
+            // What replaces such a file may lie in the same rack, and the job may stop at any step.
+            wanted.is_short_lived =
+                wanted.is_short_lived && !inventory.are_too_close(holders, files.copies());
+        }
         Self { files, needs, holders }
     }
 
     fn short(&self) -> impl Iterator<Item = (&Wanted<'a>, &Vec<usize>)> {
         self.needs.wanted.iter().zip(&self.holders).filter(|(_, holders)| holders.len() < self.files.copies())
+    }
+
+    /// Whether it is running, and some of its files are in fewer failure domains than they could be.
+    pub fn saves_too_close(&self, inventory: &Inventory) -> bool {
+        self.files.snapshot.is_short_lived
+            && self.holders.iter().any(|holders| inventory.are_too_close(holders, self.files.copies()))
     }
 
     /// Tells of missing copies before they are made. A file that has none may yet be salvaged, so that verdict waits.

@@ -170,6 +170,7 @@ fn index(claim: &Claim, size: &Size, indices: &BTreeMap<&HostId, usize>) -> sche
         min_hosts: size.min_hosts,
         // Once a job has begun, its own files are part of what fills the disks.
         need: Room { disk_bytes: if claim.saved_step == 0 { size.need.disk_bytes } else { 0 }, ..size.need },
+        has_full_disks: claim.has_full_disks,
         held: indexed(&claim.held),
         avoid: indexed(&claim.avoid),
         last_resorts: Vec::new(),
@@ -232,6 +233,7 @@ mod tests {
                 saved_step: 0,
                 failures: 0,
                 is_stalled: false,
+                has_full_disks: false,
                 held,
                 avoid: Vec::new(),
             }

@@ -1,0 +1,137 @@
+//! Each file has its copies in as many racks as there can be, and no more copies than it should have.
+
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
+
+use trimtab_chaos::nemesis::{Disruption, Files, Layout, Node, Order, Testbed};
+use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
+use trimtab_checkpoint::files::{FileId, Kind};
+
+static SIMULATOR: LazyLock<Simulator> = LazyLock::new(|| Simulator::new().unwrap());
+
+/// Runs `script` once a job on two of four hosts has saved a few steps.
+fn run(racks: usize, snapshot_every: Option<u64>, settings: &[&str], script: impl FnOnce(&mut Scripted<'_>)) {
+    let mut scenario = Scenario { hosts_wanted: 2, snapshot_every, ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count: 4, racks, copies: 2, ..scenario.layout };
+    scenario.weather.phase_ms_max = 100;
+    SIMULATOR.run_script(0, &scenario, &[&["eval.every=0"], settings].concat(), |cluster| {
+        save_more(cluster, 3);
+        script(cluster);
+    });
+}
+
+fn save_more(cluster: &mut Scripted<'_>, steps: u64) -> u64 {
+    let step = cluster.committed_step().unwrap_or(0) + steps;
+    cluster.poll_until("more steps are saved", 1, |it| it.committed_step() >= Some(step));
+    step
+}
+
+/// Each copy of the job's files, with its host.
+fn copies(cluster: &Scripted<'_>) -> Vec<(FileId, Node)> {
+    let of_host =
+        |host| cluster.files(host).into_keys().filter_map(move |name| Some((FileId::parse(&name)?, host)));
+    cluster.layout().hosts().flat_map(of_host).filter(|(file, _)| file.job.as_str() == "job").collect()
+}
+
+/// The fewest racks that have any one manifest, snapshot or gradient of `step`.
+fn fewest_racks(cluster: &Scripted<'_>, step: u64) -> usize {
+    let mut copies = copies(cluster);
+    copies.retain(|(file, _)| file.step == step && (file.kind.is_state() || file.kind == Kind::Manifest));
+    copies.sort();
+    let racks = |copies: &[(FileId, Node)]| {
+        BTreeSet::from_iter(copies.iter().map(|(_, host)| cluster.layout().rack(*host))).len()
+    };
+    copies.chunk_by(|left, right| left.0 == right.0).map(racks).min().unwrap_or(0)
+}
+
+/// Stops the rack that the job does not train in, until the job has gone on without it. Returns its hosts.
+fn stop_the_other_rack(cluster: &mut Scripted<'_>) -> Vec<Node> {
+    let layout = cluster.layout();
+    let trainer: Node = cluster.job("job").unwrap().hosts[0].as_str()[1..].parse().unwrap();
+    let others = Vec::from_iter(layout.hosts().filter(|&host| layout.rack(host) != layout.rack(trainer)));
+    cluster.disrupt(&others, Disruption::Kill);
+    let step = save_more(cluster, 5);
+    assert_eq!(fewest_racks(cluster, step), 1);
+    others
+}
+
+#[test]
+fn a_running_job_saves_to_a_rack_that_has_returned_even_if_that_only_stores() {
+    for (snapshot_every, only_stores) in [(None, false), (None, true), (Some(4), false), (Some(4), true)] {
+        run(2, snapshot_every, &["save.keep_every=0"], |cluster| {
+            let others = stop_the_other_rack(cluster);
+            cluster.storage_only.extend(others.iter().filter(|_| only_stores));
+            others.into_iter().for_each(|host| cluster.revive(host));
+            cluster.wait(8000);
+            for _ in 0..10 {
+                let step = save_more(cluster, 1);
+                assert_eq!(fewest_racks(cluster, step), 2, "{snapshot_every:?}, {only_stores}");
+            }
+        });
+    }
+}
+
+/// The store is slow to commit the next step, so these two stay the newest.
+#[test]
+fn the_newest_two_steps_of_a_running_job_are_copied_to_a_rack_that_has_returned() {
+    run(2, None, &["save.keep_every=0"], |cluster| {
+        let (others, step) = (stop_the_other_rack(cluster), cluster.committed_step().unwrap());
+        let _held_back = cluster.hold_next_swap("jobs/job");
+        others.into_iter().for_each(|host| cluster.revive(host));
+        cluster.wait(2000);
+        assert_eq!(cluster.committed_step(), Some(step));
+        assert_eq!([step - 1, step].map(|step| fewest_racks(cluster, step)), [2, 2]);
+    });
+}
+
+#[test]
+fn every_file_is_copied_off_a_disk_that_can_be_read_but_not_synced() {
+    run(4, None, &[], |cluster| {
+        assert!(cluster.order(Order::Pause, 30_000));
+        cluster.wait(15_000);
+        let before = copies(cluster);
+        let is_newest =
+            |file: &FileId| file.kind == Kind::Manifest && Some(file.step) == cluster.committed_step();
+        let holders =
+            Vec::from_iter(before.iter().filter(|(file, _)| is_newest(file)).map(|(_, host)| *host));
+        let (failing, replaced) = (holders[0], holders[1]);
+        cluster.fail_syncs(failing);
+        cluster.recorder().excuse(cluster.files(replaced).into_keys());
+        cluster.replace_files(replaced, Files::new());
+        cluster.wait(30_000);
+        let after = copies(cluster);
+        let is_saved =
+            |file: &FileId| file.kind != Kind::Submission && Some(file.step) <= cluster.committed_step();
+        for (file, _) in before.iter().filter(|(file, _)| is_saved(file)) {
+            assert!(after.iter().filter(|(it, host)| it == file && *host != failing).count() >= 2, "{file}");
+        }
+    });
+}
+
+#[test]
+fn the_copies_that_a_rolling_restart_has_added_go_again() {
+    for (snapshot_every, is_paused) in [(None, true), (Some(4), true), (Some(4), false)] {
+        run(4, snapshot_every, &["save.keep_every=5"], |cluster| {
+            let step = save_more(cluster, 15);
+            assert!(!is_paused || cluster.order(Order::Pause, 30_000));
+            let most_copies = |cluster: &Scripted<'_>| {
+                let mut copies = copies(cluster);
+                copies.retain(|(file, _)| file.kind.is_state() && (is_paused || file.step <= step));
+                copies.sort();
+                copies.chunk_by(|left, right| left.0 == right.0).map(<[_]>::len).max()
+            };
+            let mut has_had_surplus = false;
+            for host in cluster.layout().hosts() {
+                cluster.disrupt(&[host], Disruption::Kill);
+                cluster.wait(5000);
+                has_had_surplus |= most_copies(cluster) > Some(2);
+                cluster.revive(host);
+                cluster.wait(500);
+            }
+            assert!(has_had_surplus);
+            cluster.wait(25_000);
+            assert_eq!(most_copies(cluster), Some(2), "{snapshot_every:?}, {is_paused}");
+            cluster.verify("job");
+        });
+    }
+}
