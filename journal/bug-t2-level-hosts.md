@@ -11,8 +11,9 @@ the least bad one. Nothing bounded the load without spill, or with a `min_hosts`
 - If spill leaves a host above 1.25 times the mean, its group shares the rows by systematic sampling instead (`Plan::in_turns`). Each host then has exactly an even share on average,
   and the remainder moves from step to step.
 - If no plan keeps the bound in every step, the planner takes one whose groups' shares are within 1.2 times the mean. A single group always is.
-  Where `min_hosts` is above what the job could use, the limit is 1.1, since a random job reached 1.33 on 46 hosts with 1.2.
-- A job gets no more hosts than a step keeps expert chunks, or three. A new job whose `min_hosts` is above that is refused.
+  Where `min_hosts` is above what the job could use, the limit is 1.1.
+- A job gets no more hosts than a step keeps expert chunks, or three. A new job is refused if its `min_hosts` is above that, or above both 8 and what it could use anyway.
+  A first version allowed one host for each chunk however many they were, and chance then put random jobs at 1.30 to 1.33 on 46 to 115 hosts.
 - With `balance.spill = false`, hosts spill all the same where nothing else can keep them level: without steering, or if one holds over 1.2 times its share of the experts.
   Granting fewer hosts cannot do that. A job with 16 experts is level on 16 hosts, and after one loss would have to fall to 9, and without steering no two hosts are level.
 

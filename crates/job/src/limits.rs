@@ -78,7 +78,7 @@ impl JobSpec {
             );
             return Err(JobError::key("parallelism.expert_parallel_size", problem));
         }
-        let level_hosts = crate::placement::hosts_taking_turns_max(self);
+        let level_hosts = crate::placement::min_hosts_max(self);
         if self.min_hosts() > level_hosts {
             let problem = format!(
                 "is {}, and a step can be shared evenly among {level_hosts} hosts at most: lower it, or raise \

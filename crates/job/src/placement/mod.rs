@@ -127,16 +127,26 @@ impl Placement {
 
 /// The most hosts among which `job`'s expert work can be levelled to within the promised 1.3 times the mean.
 pub fn hosts_max(job: &Job) -> usize {
-    /// Spill moves whole expert chunks, so a host may end one chunk above the mean.
-    const EXPERT_CHUNKS_PER_HOST_MIN: usize = 4;
-    let layout = job.batch_layout();
-    let rows = layout.tokens() * job.spec.model.top_k / layout.microbatches;
-    let most = layout.microbatches * (rows / layout.expert_chunk_rows / EXPERT_CHUNKS_PER_HOST_MIN).max(1);
-    most.min(hosts_taking_turns_max(&job.spec))
+    level_hosts_max(&job.spec)
 }
 
-/// The most hosts that are level over 100 steps if they take turns at the expert chunks. A job may insist on so many.
-pub(crate) fn hosts_taking_turns_max(spec: &JobSpec) -> usize {
+fn level_hosts_max(spec: &JobSpec) -> usize {
+    /// Spill moves whole expert chunks, so a host may end one chunk above the mean.
+    const EXPERT_CHUNKS_PER_HOST_MIN: usize = 4;
+    let layout = spec.batch_layout();
+    let rows = layout.tokens() * spec.model.top_k / layout.microbatches;
+    let most = layout.microbatches * (rows / layout.expert_chunk_rows / EXPERT_CHUNKS_PER_HOST_MIN).max(1);
+    most.min(hosts_taking_turns_max(spec))
+}
+
+/// The most hosts that a job may insist on. A few are level over 100 steps with fewer expert chunks than many are.
+pub(crate) fn min_hosts_max(spec: &JobSpec) -> usize {
+    const FEW_HOSTS: usize = 8;
+    level_hosts_max(spec).max(hosts_taking_turns_max(spec).min(FEW_HOSTS))
+}
+
+/// One for each expert chunk that a step keeps.
+fn hosts_taking_turns_max(spec: &JobSpec) -> usize {
     /// So few can take turns even at a single chunk.
     const ALWAYS_LEVEL: usize = 3;
     LoadModel::of(spec).kept_chunks(&spec.batch_layout(), spec.model.experts).max(ALWAYS_LEVEL)
