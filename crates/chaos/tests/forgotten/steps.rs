@@ -306,9 +306,9 @@ fn a_host_that_is_wiped_while_it_runs_keeps_its_vote() {
     for (wiped, dead) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
         run_on(3, 3, &[], |cluster| {
             cluster.wait(WATCH_MS);
-            // The repairer comes by every ten seconds.
+            // The job saves whole steps again within that time, and the repairer comes by only every ten seconds.
             cluster.replace_files(wiped, Files::new());
-            cluster.wait(1000);
+            cluster.wait(3000);
             assert!(goes_on_without_the_store_and(cluster, dead), "host {wiped} was wiped, and {dead} died");
         });
     }
