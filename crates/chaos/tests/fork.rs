@@ -173,10 +173,15 @@ fn a_removal_that_the_network_holds_up_does_not_take_the_files_of_the_next_attem
                 cluster.revive(first);
             });
         });
-        let files = files_of(cluster, "short");
+        // Two writers of one file each have a partial file, and leave only one between them.
+        let whole_files = |cluster: &Scripted<'_>| {
+            let names = cluster.layout().hosts().flat_map(|host| cluster.files(host).into_keys());
+            names.filter(|name| name.starts_with("short.") && !name.ends_with(".partial")).count()
+        };
+        let files = whole_files(cluster);
         cluster.mend(&cuts);
         cluster.wait(30_000);
-        assert!(files_of(cluster, "short") >= files);
+        assert!(whole_files(cluster) >= files);
         cluster.verify("short");
     };
     assert!((0..3).all(|seed| passes(seed, None, script)));
