@@ -14,3 +14,6 @@ each family's published routing.
 
 **Cost.** Two more short forward passes in the trial, and a field in the probe. A job with this routing that an earlier version saved can be read and exported, but
 a fork of it fails with the advice to start from its export, because its probe has no groups and it would go on with zero gates. `steer` still refuses this routing.
+
+**The table.** All 63 classes were run again. Qwen4Moe keeps its earlier row: this time its third loss differed from the plain loop's by 4e-4, with the same digits under `4fcd48e`, so its other
+two tests did not run. In that step two of a token's scores lie 3e-8 apart, which rounding can reorder. It passes the trial.
