@@ -12,6 +12,7 @@ import pandas as pd
 import pytest
 import torch
 from fixed_text import fixed_text
+from tokenizers import Tokenizer, models, normalizers, pre_tokenizers, processors, trainers
 from transformers import AutoModelForCausalLM, AutoTokenizer, PreTrainedTokenizerFast
 
 import trimtab
@@ -245,3 +246,154 @@ def test_lm_eval_scores_an_export_with_no_extra_arguments(tmp_path, vocab):
     bits = model(tokens, labels=tokens).loss.item() * (tokens.numel() - 1) / math.log(2)
     assert results["score"]["bits_per_byte,none"] == pytest.approx(bits / len(text.encode()), rel=1e-4)
     assert "write" in results
+
+
+def test_a_parquet_page_that_fails_its_checksum_is_refused(tmp_path):
+    source, lines = tmp_path / "part.parquet", [f"This is line {n}." for n in range(400)]
+    options = {"compression": None, "use_dictionary": False, "write_page_checksum": True}
+    pd.DataFrame({"text": lines}).to_parquet(source, **options)
+    trimtab.prepare(tmp_path / "sound", {"text": source})
+    source.write_bytes(source.read_bytes().replace(b"is line 200", b"is lime 200"))
+    with pytest.raises(trimtab.BadInput, match=r"part\.parquet: cannot be read .*checksum"):
+        trimtab.prepare(tmp_path / "damaged", {"text": source})
+
+
+QUESTION = {"role": "user", "content": "What is the class of a thing, and what is the thing made from?"}
+ANSWER = {"role": "assistant", "content": "It is made from its class."}
+
+
+def prepared_chat(folder, tokenizer, template, source, **options):
+    """The text of a source's tokens, and that of the tokens which have a loss."""
+    tokenizer.chat_template = None
+    tokenizer.save_pretrained(folder / "tokenizer")
+    (folder / "template.jinja").write_bytes(template.encode())
+    options |= {"tokenizer": folder / "tokenizer", "chat_template": folder / "template.jinja"}
+    trimtab.prepare(folder / "data", {"chat": source}, **options)
+    stored, vocab = np.fromfile(folder / "data/chat.tokens", "<u2"), len(tokenizer)
+    return tokenizer.decode((stored % vocab).tolist()), tokenizer.decode(stored[stored < vocab].tolist())
+
+
+def test_a_conversation_from_parquet_keeps_the_order_of_its_keys_and_its_bytes(tmp_path, chat_tokenizer):
+    call = {"call": {"name": "move", "arguments": {"to": "b", "from": "a"}}}
+    tools = [{"type": "function", "function": {"name": "move", "description": "Moves a file."}}]
+    messages = [QUESTION | call, ANSWER | call]
+    binary = [it | {"content": it["content"].encode()} for it in messages]
+    pd.DataFrame([{"messages": binary, "tools": tools}]).to_parquet(tmp_path / "chat.parquet")
+    template = "{{ tools | tojson }}{% for m in messages %}{{ m.content }}{{ m.call | tojson }}{% endfor %}"
+    text, _ = prepared_chat(tmp_path, chat_tokenizer, template, tmp_path / "chat.parquet")
+    wanted = chat_tokenizer.apply_chat_template(messages, tools=tools, chat_template=template, tokenize=False)
+    assert text == wanted + "<|im_end|>"
+
+
+LINES = "".join(f"Line {n} says that the class of a thing is what it is made from.\n" for n in range(400))
+
+
+def llama_2_style_tokenizer(folder, start="normalizer"):
+    """It marks the start of a text in one of two ways, and its post-processor adds `<s>`."""
+    tokenizer = Tokenizer(models.BPE(unk_token="<unk>"))
+    if start == "normalizer":
+        tokenizer.normalizer = normalizers.Sequence([normalizers.Prepend("▁"), normalizers.Replace(" ", "▁")])
+    else:
+        tokenizer.pre_tokenizer = pre_tokenizers.Metaspace(prepend_scheme="first", split=False)
+    options = {"special_tokens": ["<unk>", "<s>", "</s>"], "initial_alphabet": ["\n"], "show_progress": False}
+    tokenizer.train_from_iterator(LINES.split(), trainers.BpeTrainer(vocab_size=150, **options))
+    tokenizer.post_processor = processors.TemplateProcessing(single="<s> $A", special_tokens=[("<s>", 1)])
+    folder.mkdir()
+    tokenizer.save(str(folder / "tokenizer.json"))
+    (folder / "tokenizer_config.json").write_text('{"bos_token": "<s>", "eos_token": "</s>"}')
+    return tokenizer
+
+
+@pytest.mark.parametrize("start", ["normalizer", "pre-tokenizer"])
+def test_cutting_text_into_pieces_changes_no_token_where_a_tokenizer_marks_the_start(tmp_path, start):
+    tokenizer = llama_2_style_tokenizer(tmp_path / "llama", start)
+    documents = [LINES * 8, *LINES.splitlines() * 8, "class\n" * 40_000, "thing" * 1000]
+    source = write_jsonl(tmp_path / "text.jsonl", ({"text": it} for it in documents))
+    trimtab.prepare(tmp_path / "data", {"text": source}, tokenizer=tmp_path / "llama")
+    wanted = [token for it in documents for token in [*tokenizer.encode(it, add_special_tokens=False).ids, 2]]
+    assert np.array_equal(np.fromfile(tmp_path / "data/text.tokens", "u1"), wanted)
+
+
+@pytest.mark.parametrize("has_bos", [False, True])
+def test_an_export_encodes_text_as_its_data_has_it(tmp_path, has_bos):
+    tokenizer = llama_2_style_tokenizer(tmp_path / "llama")
+    wanted = tokenizer.encode(LINES, add_special_tokens=has_bos).ids
+    source = tmp_path / ("tokens.npy" if has_bos else "text.txt")
+    np.save(source, wanted) if has_bos else source.write_text(LINES)
+    data = trimtab.prepare(tmp_path / "data", {"text": source}, tokenizer=tmp_path / "llama")
+    assert np.array_equal(np.fromfile(tmp_path / "data/text.tokens", "u1")[: len(wanted)], wanted)
+    train_and_export(tmp_path, data["path"])
+    assert AutoTokenizer.from_pretrained(tmp_path / "model")(LINES).input_ids == wanted
+
+
+TURNS = "{% for m in messages %}<{{ m.role }}>{{ m.content }}END{% endfor %}"
+PROMPT = "{{ '<assistant>' if add_generation_prompt else CLOSE }}"
+ALTERNATES = "{{ raise_exception('no') if messages[1] is defined and messages[1].role == messages[0].role }}"
+OLMO_3_END = "{{ eos_token if loop.last and m.role == 'assistant' else '<end>' }}"
+
+
+@pytest.mark.parametrize(
+    ("start", "end", "close", "opens", "targets"),
+    [
+        ("system<end>", OLMO_3_END, "''", False, "A<end>A<|im_end|>"),
+        ("", "<end>", "eos_token", False, "A<end>A<end><|im_end|>"),
+        (ALTERNATES, "<end>", "eos_token", False, "A<end>A<end><|im_end|>"),
+        ("system", "<end>", "''", True, "A<end>A<end>A<end><|im_end|>"),
+        ("{{ messages[0].role }}", "<end>", "''", True, "A<end>A<end>A<end><|im_end|>"),
+    ],
+    ids=["olmo-3", "phi", "phi-alternating", "opening", "opening-no-empty"],
+)
+def test_every_answer_has_a_loss_to_the_end_of_its_turn(
+    tmp_path, chat_tokenizer, start, end, close, opens, targets
+):
+    chat_tokenizer.add_tokens(["<user>", "<assistant>", "<end>"], special_tokens=True)
+    template = start + TURNS.replace("END", end) + PROMPT.replace("CLOSE", close)
+    source = write_jsonl(tmp_path / "chat.jsonl", [{"messages": [ANSWER] * opens + [QUESTION, ANSWER] * 2}])
+    _, found = prepared_chat(tmp_path, chat_tokenizer, template, source)
+    assert found == targets.replace("A", ANSWER["content"])
+
+
+NUMBERS = [1e-05, -1.5e-7, 1e16, 1.25e100, 1e15, 0.0001, 2.0, -0.0, 2**64, -(2**70), 10**50, 7]
+EVERY_WAY_TO_PRINT = """{% for m in messages %}{{ m | tojson }}{{ m | tojson(indent=2) }}{{ m.numbers }}
+{% for n in m.numbers %}{{ n }} {{ n | string }} {{ '=' ~ n }} {{ n is number }} {{ n is float }}
+{% endfor %}{% endfor %}"""
+ENDED_TURNS = "{% for m in messages %}{{ m.role }}: {{ m.content }}{{ eos_token }}{% endfor %}"
+
+
+@pytest.mark.parametrize(
+    ("template", "separator"),
+    [
+        ("{% for m in messages %}\r\n<{{ m.role }}>\r{{ m.content }}\r\n{% endfor %}", None),
+        (EVERY_WAY_TO_PRINT, None),
+        (ENDED_TURNS, "\n\n"),
+        (ENDED_TURNS, "<|endoftext|>"),
+    ],
+    ids=["line-ends", "numbers", "plain-separator", "special-separator"],
+)
+def test_a_template_gives_the_same_text_as_in_transformers(tmp_path, chat_tokenizer, template, separator):
+    more = {"numbers": NUMBERS, "more": {"z": [], "é\n": {}, "a": [None, True, {"b": "\x7f\x01"}]}}
+    messages = [QUESTION | more, ANSWER | more]
+    source = write_jsonl(tmp_path / "chat.jsonl", [{"messages": messages}] * 20)
+    text, _ = prepared_chat(tmp_path, chat_tokenizer, template, source, separator=separator)
+    wanted = chat_tokenizer.apply_chat_template(messages, chat_template=template, tokenize=False)
+    assert text == (wanted + (separator or "<|im_end|>")) * 20
+    if separator:
+        train_and_export(tmp_path, tmp_path / "data")
+        exported = AutoTokenizer.from_pretrained(tmp_path / "model")
+        assert exported.apply_chat_template(messages, tokenize=False) == wanted
+
+
+def test_the_export_of_one_expert_with_sigmoid_gates_runs_in_transformers_and_starts_a_job(tmp_path):
+    (tmp_path / "text.txt").write_text(LINES)
+    data = trimtab.prepare(tmp_path / "data", {"text": tmp_path / "text.txt"})["path"]
+    keys = ["model.experts=1", "model.top_k=1", "model.gate=sigmoid", "model.layers=2", "model.init_std=0.3"]
+    keys.append("exchange.precision=f32")
+    train_and_export(tmp_path, data, *keys)
+    (again := tmp_path / "again").mkdir()
+    first, *_ = train_and_export(again, data, *keys, f"init.path={tmp_path / 'model'}")
+
+    job = {"steps": 3, "tokens_per_step": 256, "model": {"seq_len": 32}, "data": {"path": data}}
+    tokens = torch.as_tensor(trimtab.Batches(job).train(1).tokens.astype(np.int64))
+    logits = AutoModelForCausalLM.from_pretrained(tmp_path / "model")(tokens[:, :-1]).logits
+    loss = torch.nn.functional.cross_entropy(logits.flatten(0, 1), tokens[:, 1:].flatten())
+    assert loss.item() == pytest.approx(first["loss"], rel=1e-4)

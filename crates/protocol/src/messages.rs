@@ -96,6 +96,8 @@ pub enum Order {
     Stop(GenerationId),
     /// Sent to rank 0, which broadcasts it to the other ranks.
     Committed(GenerationId, CommitAck),
+    /// Likewise. If the generation has saved nothing yet, it saves its next step, whatever `save.every` says.
+    Save(GenerationId),
 }
 
 /// From a host to the leader.
@@ -112,8 +114,8 @@ pub enum Report {
     Failed(Fault),
     /// Once from every rank: each expert that it holds has processed tokens in this generation.
     Serving,
-    /// From any rank: lines that the job's own code has printed, for the job's log.
-    Output(Vec<String>),
+    /// From any rank: lines that the job's own code has printed, for the job's log, and the last step that they may come from.
+    Output(Vec<String>, u64),
     /// From every rank, once a second.
     Vitals(Vitals),
 }
@@ -191,6 +193,8 @@ pub struct DropLogEnd {
 pub struct Head {
     pub id: FileId,
     pub manifest: Manifest,
+    /// Whether the step is kept for good, which an earlier `save.keep_every` may have decided.
+    pub is_kept: bool,
     pub open_segments: Vec<(FileId, Vec<Peer>)>,
 }
 

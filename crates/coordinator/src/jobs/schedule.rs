@@ -33,9 +33,24 @@ impl State {
             self.job(&id).live.driven = true;
             self.order([Order::Start(Task::Drive(id))]);
         }
+        self.ask_for_saves();
         for id in to_probe {
             self.job(&id).live.is_probing = true;
             self.order([Order::Start(Task::ProbeJoining(id))]);
+        }
+    }
+
+    /// The order is repeated until a step is saved, since a process that is still starting misses it.
+    fn ask_for_saves(&mut self) {
+        let owing = self.jobs.values().filter(|entry| entry.live.must_save && entry.live.awaits_first_step);
+        let ask = |id: &HostId| {
+            let (generation, _) = self.session(id)?.generation.as_ref()?;
+            let is_rank_0 = self.hosts[id].last_rank.as_ref()?.rank == 0;
+            (is_rank_0 && self.jobs[&generation.job].live.must_save)
+                .then(|| Order::Tell(id.clone(), trimtab_protocol::Order::Save(generation.clone())))
+        };
+        for order in Vec::from_iter(owing.flat_map(|entry| &entry.live.grant).filter_map(ask)) {
+            self.order([order]);
         }
     }
 
@@ -60,7 +75,8 @@ impl State {
 
         let mut changed = false;
         for (id, entry) in &mut self.jobs {
-            let Grant { mut hosts, min_hosts, memory_bytes, reason } = grants.remove(id).unwrap_or_default();
+            let Grant { mut hosts, min_hosts, memory_bytes, reason, must_save } =
+                grants.remove(id).unwrap_or_default();
             let left_out = entry.live.left_out();
             hosts.retain(|host| !left_out.contains_key(host));
             hosts.retain(|host| reserved.get(host).is_none_or(|owner| owner == id) && free.remove(host));
@@ -71,6 +87,7 @@ impl State {
             }
             (entry.live.note, entry.live.hosts_needed, entry.live.memory_needed_bytes) =
                 (reason, min_hosts, memory_bytes);
+            entry.live.must_save = must_save;
             changed |= move_toward(&mut entry.live, hosts, min_hosts);
             if !entry.record.wants_hosts() {
                 entry.live.interruption = None;
@@ -146,12 +163,39 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
                 job: record.submission.job.clone(),
                 submitted_at: record.submission.submitted_at,
                 saved_step: record.saved_step(),
+                failures: live.failures,
+                is_stalled: live.health.stall.is_some(),
+                has_full_disks: live.full_disks.reasons().next().is_some(),
                 held: held.into_iter().filter(usable).cloned().collect(),
-                avoid: left_out.into_keys().cloned().collect(),
+                avoid: left_out
+                    .into_keys()
+                    .chain(unproven_hosts(live, &state.hosts, offered, now))
+                    .cloned()
+                    .collect(),
             });
         }
     }
     claims
+}
+
+/// The hosts that were lost lately, if the job has had to start on one in backoff and is yet to save a step there. They would
+/// take its place as soon as they are back, and may then be lost again before any step is saved.
+fn unproven_hosts<'a>(
+    live: &'a Live,
+    hosts: &'a BTreeMap<HostId, HostEntry>,
+    offered: &BTreeSet<&HostId>,
+    now: Instant,
+) -> Vec<&'a HostId> {
+    let is_on_last_resort = live.awaits_first_step
+        && live.health.stall.is_none()
+        && live.grant.iter().all(|id| offered.contains(id) && !live.avoid.contains_key(id))
+        && live.grant.iter().any(|id| hosts[id].backoff.active(now).is_some());
+    if !is_on_last_resort {
+        return Vec::new();
+    }
+    let unproven =
+        hosts.iter().filter(|(id, host)| host.backoff.was_lost_lately() && !live.grant.contains(id));
+    unproven.map(|(id, _)| id).collect()
 }
 
 /// Adds the hosts that may not run the job's code. A host that has restarted gets another try, as do all of them when the

@@ -106,7 +106,16 @@ impl Policy for FairShare {
             let reason =
                 grant.reason.map(|it| it.to_string()).or_else(|| too_small_for_its_hosts(&claim.job));
             let Size { min_hosts, need, .. } = self.sizes[&claim.id];
-            (claim.id.clone(), Grant { hosts, min_hosts, memory_bytes: need.memory_bytes, reason })
+            (
+                claim.id.clone(),
+                Grant {
+                    hosts,
+                    min_hosts,
+                    memory_bytes: need.memory_bytes,
+                    reason,
+                    must_save: grant.must_save,
+                },
+            )
         });
         grants.collect()
     }
@@ -161,10 +170,13 @@ fn index(claim: &Claim, size: &Size, indices: &BTreeMap<&HostId, usize>) -> sche
         min_hosts: size.min_hosts,
         // Once a job has begun, its own files are part of what fills the disks.
         need: Room { disk_bytes: if claim.saved_step == 0 { size.need.disk_bytes } else { 0 }, ..size.need },
+        has_full_disks: claim.has_full_disks,
         held: indexed(&claim.held),
         avoid: indexed(&claim.avoid),
         last_resorts: Vec::new(),
         saved_step: claim.saved_step,
+        failures: claim.failures,
+        is_stalled: claim.is_stalled,
     }
 }
 
@@ -213,7 +225,18 @@ mod tests {
         };
         let claim = |id: String, job: &Job, held| {
             let (id, job) = (id.parse().unwrap(), Arc::new(job.clone()));
-            Claim { id, user: "ada".into(), job, submitted_at: 0.0, saved_step: 0, held, avoid: Vec::new() }
+            Claim {
+                id,
+                user: "ada".into(),
+                job,
+                submitted_at: 0.0,
+                saved_step: 0,
+                failures: 0,
+                is_stalled: false,
+                has_full_disks: false,
+                held,
+                avoid: Vec::new(),
+            }
         };
         let offers = ["a", "b"].map(offer);
         let mut claims =

@@ -14,7 +14,7 @@ pub(super) fn toward(shares: &Shares, claims: &[Claim], hosts: &[Host], history:
     // Jobs are started before others grow, because growth can use any number of hosts.
     for &job in order.iter().filter(|&&job| shares.deserved[job] > 0) {
         if round.given[job].len() < claims[job].min_hosts {
-            round.start(job);
+            round.start(job, history.has_lost_hosts(&claims[job]));
         }
     }
     for &job in order.iter().filter(|&&job| shares.deserved[job] > 0) {
@@ -69,12 +69,16 @@ impl<'a> Round<'a> {
         Self { shares, claims, hosts, order, given, may_change, idle }
     }
 
-    fn start(&mut self, job: usize) {
+    fn start(&mut self, job: usize, has_lost_hosts: bool) {
         let held = self.given[job].len();
         let needed = self.claims[job].min_hosts - held;
         let mut offer = self.offer(job, self.shares.deserved[job] - held);
-        if offer.len() < needed && self.has_scarce_hosts(job) {
+        // The job that gave up its hosts would be moved onto the very disks that are full.
+        if offer.len() < needed && self.has_scarce_hosts(job) && !self.claims[job].has_full_disks {
             self.add_scarce_hosts(job, needed, &mut offer);
+        }
+        if has_lost_hosts {
+            self.add_unsettled_hosts(job, needed, &mut offer);
         }
         if offer.len() >= needed {
             self.accept(job, &offer);
@@ -83,6 +87,8 @@ impl<'a> Round<'a> {
             // find enough hosts free at once.
             let reserved: Vec<usize> = self.idle_for(job).take(needed).collect();
             self.idle.retain(|host| !reserved.contains(host));
+            // So are those of the jobs that have settled. They run on, but no job further back may take from them.
+            offer.iter().filter_map(|(_, giver)| *giver).for_each(|giver| self.may_change[giver] = false);
         }
     }
 
@@ -160,6 +166,17 @@ impl<'a> Round<'a> {
         }
     }
 
+    /// A job that a fault would stop may take the surplus of jobs that have not settled, if they can run on without it.
+    /// That happens once for each fault, so it cannot keep them from saving steps.
+    fn add_unsettled_hosts(&self, job: usize, needed: usize, offer: &mut Vec<(usize, Option<usize>)>) {
+        let runs_on = |giver: &&usize| !self.may_change[**giver] && self.shares.deserved[**giver] > 0;
+        let surplus = self.order.iter().rev().filter(runs_on).flat_map(|&giver| {
+            let count = self.given[giver].len().saturating_sub(self.shares.deserved[giver]);
+            self.suitable_in(giver, job).take(count).map(move |host| (host, Some(giver)))
+        });
+        offer.extend(surplus.take(needed.saturating_sub(offer.len())));
+    }
+
     /// The hosts of `giver` that suit `job`, last first, so that the rest keep their ranks.
     fn suitable_in(&self, giver: usize, job: usize) -> impl Iterator<Item = usize> {
         self.given[giver]
@@ -191,7 +208,7 @@ impl<'a> Round<'a> {
                     claim.held.iter().position(|held| held == host).unwrap_or(usize::MAX)
                 });
             }
-            Grant { hosts, reason: reasons.next().flatten() }
+            Grant { hosts, reason: reasons.next().flatten(), must_save: false }
         };
         self.given.into_iter().zip(self.claims).map(grant).collect()
     }

@@ -16,6 +16,7 @@ use crate::inventory::Inventory;
 use crate::jobs::blame::Suspicion;
 use crate::jobs::following::Trail;
 use crate::jobs::full_disks::FullDisks;
+use crate::jobs::output::HeldOutput;
 use crate::jobs::own_code::Strikes;
 use crate::record::{DesiredState, JobRecord, Recovery, Submission};
 use crate::register::CachedSuspects;
@@ -55,14 +56,16 @@ pub(crate) struct Live {
     pub involved: Vec<HostId>,
     /// Whether a generation is running that has saved nothing yet.
     pub awaits_first_step: bool,
+    /// Whether other jobs wait for it to save a step.
+    pub must_save: bool,
     /// Hosts that must not run it for now, and why.
     pub avoid: BTreeMap<HostId, (Instant, String)>,
     /// Hosts that cannot run its code, and why. Each is tried again when the session with this number has ended.
     pub unsuitable: BTreeMap<HostId, (u64, String)>,
     /// Where its process has hung or ended, and whether it is held back for that.
     pub trail: Trail,
-    /// The hosts on which a task is trying to read its data.
-    pub data_probes: BTreeSet<HostId>,
+    /// The hosts on which a task is trying to read its data, each with the reason if it is left out meanwhile.
+    pub data_probes: BTreeMap<HostId, Option<String>>,
     pub full_disks: FullDisks,
     /// The evidence against its code.
     pub strikes: Strikes,
@@ -98,6 +101,7 @@ pub(crate) struct Live {
     pub verified_step: Weak<AtomicU64>,
     /// The newest records, in order and with no gaps.
     pub recent: VecDeque<Arc<StepRecord>>,
+    pub output: HeldOutput,
     pub recoveries: VecDeque<Recovery>,
     pub interruption: Option<Interruption>,
     /// What the pins of its saved step share, and the same for the earlier steps that may still have some.
@@ -120,6 +124,7 @@ impl Live {
     pub fn left_out(&self) -> BTreeMap<&HostId, &str> {
         let avoided = self.avoid.iter().map(|(host, (_, why))| (host, why.as_str()));
         avoided
+            .chain(self.data_probes.iter().filter_map(|(host, why)| Some((host, why.as_deref()?))))
             .chain(self.full_disks.reasons())
             .chain(self.unsuitable.iter().map(|(host, (_, why))| (host, why.as_str())))
             .collect()

@@ -14,6 +14,7 @@ use tokenizers_trainer::models::wordlevel::WordLevel;
 use tokenizers_trainer::pre_tokenizers::byte_level::ByteLevel;
 use tokenizers_trainer::pre_tokenizers::whitespace::WhitespaceSplit;
 
+use super::pieces::Piece;
 use super::pretrained::Pretrained;
 use crate::special_tokens::{END_OF_TEXT_SPELLINGS, added_token};
 use crate::{DataError, SpecialTokens, Token, VOCAB_MAX};
@@ -84,7 +85,7 @@ impl Tokenizer {
         let is_special = separator.starts_with('<') && separator.ends_with('>');
         // The trainer numbers special tokens first.
         let end_of_text = is_special.then(|| Token { id: 0, text: separator.into() });
-        let special_tokens = SpecialTokens { end_of_text, bos_token: None, chat_template };
+        let special_tokens = SpecialTokens { end_of_text, chat_template, ..SpecialTokens::default() };
         let trainer = BpeTrainer::builder()
             .vocab_size(vocab)
             .special_tokens(Vec::from_iter(is_special.then(|| AddedToken::from(separator, true))))
@@ -121,19 +122,21 @@ impl Tokenizer {
             ));
         }
         let described: Value = serde_json::from_slice(&json).unwrap_or_default();
-        let end_of_text = match separator {
-            Some(separator) => added_token(&described, separator),
-            None => eos_token
-                .as_deref()
-                .into_iter()
-                .chain(END_OF_TEXT_SPELLINGS)
-                .find_map(|it| added_token(&described, it)),
-        };
+        let own_end = eos_token
+            .as_deref()
+            .into_iter()
+            .chain(END_OF_TEXT_SPELLINGS)
+            .find_map(|it| added_token(&described, it));
+        let end_of_text = separator.map_or(own_end.clone(), |separator| added_token(&described, separator));
         let separator =
             separator.or(end_of_text.as_ref().map(|token| &*token.text)).unwrap_or(NEWLINE).into();
         let chat_template = chat_template.or(files.chat_template);
         let bos_token = bos_token.filter(|_| chat_template.is_some());
-        let special_tokens = SpecialTokens { end_of_text, bos_token, chat_template };
+        let eos_token = eos_token.or(own_end.map(|token| token.text)).filter(|text| {
+            let is_used = chat_template.as_ref().is_some_and(|template| template.contains("eos_token"));
+            is_used && end_of_text.as_ref().is_none_or(|token| token.text != *text)
+        });
+        let special_tokens = SpecialTokens { end_of_text, bos_token, eos_token, chat_template };
         Ok(Self { vocab, json, separator, special_tokens, model: Some(model) })
     }
 
@@ -141,18 +144,25 @@ impl Tokenizer {
         self.special_tokens.end_of_text.as_ref()
     }
 
-    pub fn encode(&self, text: &[u8]) -> Result<Vec<u32>, DataError> {
+    pub fn encode(&self, Piece { text, is_continuation }: &Piece) -> Result<Vec<u32>, DataError> {
         let Some(model) = &self.model else {
             return Ok(text.iter().map(|byte| u32::from(*byte)).collect());
         };
         let mut options = EncodeOptions::no_specials();
         (options.padding, options.truncation) = (Override::Off, Override::Off);
         let (mut tokens, mut encoded) = (Vec::new(), Vec::new());
+        let mut encode = |text: &str| -> Result<Vec<u32>, DataError> {
+            model.encode_into(text, &options, &mut encoded).map_err(cannot_encode)?;
+            Ok(encoded.drain(..).map(|token| token.id()).collect())
+        };
+        let text = str::from_utf8(text).map_err(cannot_encode)?;
         // Each document alone, since some tokenizers treat the start of a text specially.
-        for (number, document) in documents(&String::from_utf8_lossy(text), self.end_of_text()).enumerate() {
+        for (number, document) in documents(text, self.end_of_text()).enumerate() {
             tokens.extend(self.end_of_text().filter(|_| number > 0).map(|token| token.id));
-            model.encode_into(document, &options, &mut encoded).map_err(cannot_encode)?;
-            tokens.extend(encoded.drain(..).map(|token| token.id()));
+            tokens.extend(match number == 0 && *is_continuation {
+                true => encode_continuation(document, &mut encode)?,
+                false => encode(document)?,
+            });
         }
         Ok(tokens)
     }
@@ -179,6 +189,24 @@ impl OffsetTokenizer {
         let ranges = encoding.get_offsets().iter().map(|(start, end)| *start..*end);
         Ok(encoding.get_ids().iter().copied().zip(ranges).collect())
     }
+}
+
+/// The tokens of `text` in the middle of a document. Whatever the tokenizer adds to the start of a text goes to a
+/// character that is put before it, and is then left out together with that character.
+fn encode_continuation(
+    text: &str,
+    encode: &mut impl FnMut(&str) -> Result<Vec<u32>, DataError>,
+) -> Result<Vec<u32>, DataError> {
+    // Each may merge with what follows, but hardly all.
+    for lead in ["a", "0", "\n", "."] {
+        // A tokenizer may have no token for it.
+        let Ok(lead_tokens) = encode(lead) else { continue };
+        let tokens = encode(&[lead, text].concat())?;
+        if let Some(tokens) = tokens.strip_prefix(&lead_tokens[..]).filter(|_| !lead_tokens.is_empty()) {
+            return Ok(tokens.to_vec());
+        }
+    }
+    encode(text)
 }
 
 /// What lies between end-of-text tokens.

@@ -58,10 +58,13 @@ impl Pool {
             hosts_wanted,
             min_hosts,
             need: Room::default(),
+            has_full_disks: false,
             held: Vec::new(),
             avoid: Vec::new(),
             last_resorts: Vec::new(),
             saved_step: 0,
+            failures: 0,
+            is_stalled: false,
         };
         self.jobs.push(Job {
             claim,
