@@ -189,7 +189,8 @@ impl Leader {
     pub async fn open(&self, id: &JobId, step: Option<u64>) -> Result<SavedStep, LeaderError> {
         self.status(id)?;
         let (record, pin) = {
-            let entry @ JobEntry { record, live } = &self.term.state().jobs[id];
+            let entry @ JobEntry { live, .. } = &self.term.state().jobs[id];
+            let record = entry.shown_record();
             if record.submission.desired_state == DesiredState::Delete {
                 return Err(no_such_job(id));
             }

@@ -11,7 +11,7 @@ use trimtab_protocol::HostInfo;
 use utoipa::ToSchema;
 
 use crate::health::Stall;
-use crate::record::{DesiredState, Recovery, Submission};
+use crate::record::{DesiredState, JobRecord, Recovery, Submission};
 use crate::term::{Copies, JobEntry, State};
 
 const NOT_KNOWN_CURRENT: &str = "the hosts that could confirm its saved step are away, and it may have saved more; bring them \
@@ -141,9 +141,9 @@ pub struct HostView {
 
 /// `None` if the job is unknown or deleted.
 pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Option<JobView> {
-    let (entry @ JobEntry { record, live }, register) = (state.jobs.get(id)?, &state.register);
+    let (entry @ JobEntry { live, .. }, register) = (state.jobs.get(id)?, &state.register);
+    let record @ JobRecord { submission, .. } = entry.shown_record();
     let lost = || live.blocked.clone().or_else(|| live.copies.as_ref()?.0.lost.clone());
-    let submission = live.last_witnessed.as_ref().unwrap_or(&record.submission);
     let (state, reason) = match &submission.desired_state {
         DesiredState::Delete => return None,
         DesiredState::Run if !live.is_current && !record.is_done() => {
@@ -156,8 +156,9 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
         DesiredState::Run if live.is_unwitnessed => (JobState::Stalled, lost()),
         DesiredState::Run => state_of_a_runnable_job(entry, trainers),
     };
-    let set_back =
-        register.lost_step(id, record).filter(|_| live.is_current && live.proven_step <= record.saved_step());
+    let set_back = register
+        .lost_step(id, &entry.record)
+        .filter(|_| live.is_current && live.proven_step <= record.saved_step());
     let set_back = set_back.map(|step| {
         format!("data was lost: it had saved step {step} at least, of which no host has a copy, so those steps are computed again")
     });
@@ -188,7 +189,7 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
         reason,
         public_reason,
         stall: live.health.stall.clone().filter(|_| state == JobState::Stalled),
-        saved_step: entry.known_step(),
+        saved_step: record.saved_step().max(live.proven_step),
         is_current,
         digest: current.map(|saved| saved.digest.clone()),
         generation: record.generation,

@@ -5,8 +5,8 @@
 //! - Anything else is witnessed by a revision that lists it, after its submission has its copies. So is a step that one of
 //!   those hosts could not store.
 //!
-//! A change that is in the store and not witnessed makes its job wait, until the repairer has witnessed it. If it is an order,
-//! clients go on seeing the job as it was before.
+//! A change that is in the store and not witnessed makes its job wait, until the repairer has witnessed it. Clients go on
+//! seeing the job as it was before.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -18,7 +18,7 @@ use crate::jobs::following::Trail;
 use crate::jobs::full_disks::FullDisks;
 use crate::jobs::output::HeldOutput;
 use crate::jobs::own_code::Strikes;
-use crate::record::{DesiredState, JobRecord, Recovery, Submission};
+use crate::record::{DesiredState, JobRecord, Recovery};
 use crate::register::CachedSuspects;
 use crate::term::{Order, State};
 
@@ -87,8 +87,8 @@ pub(crate) struct Live {
     pub is_current: bool,
     /// Whether its record is in the store alone. See [`crate::register::witness`].
     pub is_unwitnessed: bool,
-    /// What clients are shown meanwhile, if this term knows that only an order waits for that.
-    pub last_witnessed: Option<Submission>,
+    /// What clients are shown meanwhile, if this term has witnessed an earlier record.
+    pub last_witnessed: Option<JobRecord>,
     /// The commit file that this term wrote last.
     pub last_commit: Option<FileId>,
     /// The hosts that could not store a commit of the running generation in time, and when.
@@ -145,12 +145,17 @@ impl JobEntry {
         Self { live: Live { recoveries: record.recoveries.clone(), ..Live::default() }, record }
     }
 
+    /// The record that clients may see.
+    pub fn shown_record(&self) -> &JobRecord {
+        self.live.last_witnessed.as_ref().unwrap_or(&self.record)
+    }
+
     /// The newest step that its record or the disks show to be committed.
     pub fn known_step(&self) -> u64 {
         self.record.saved_step().max(self.live.proven_step)
     }
 
-    /// Pins the saved step.
+    /// Pins the saved step, and with it the one before, which may be the one that is shown.
     pub fn pin(&self) -> Pin {
         Pin(self.live.pin.clone())
     }
@@ -176,10 +181,10 @@ impl State {
             live.earlier_pins.retain(|(_, pin)| pin.strong_count() > 0);
         }
         // The files of a deleted job may go at once, since that may be what makes room.
-        if old.saved != record.saved || record.submission.desired_state == DesiredState::Delete {
+        if record.submission.desired_state == DesiredState::Delete {
             live.last_witnessed = None;
-        } else if !is_witnessed && live.is_witnessed() && old.submission != record.submission {
-            live.last_witnessed = Some(old.submission.clone());
+        } else if !is_witnessed && live.is_witnessed() {
+            live.last_witnessed = Some(old.clone());
         }
         (*old, live.written_at) = (record, Some(Instant::now()));
         live.is_unwitnessed |= !is_witnessed;
