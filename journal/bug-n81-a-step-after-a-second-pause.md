@@ -6,3 +6,5 @@ The store was then lost. The next leader confirmed another `pause` at step 8, an
 The case `N81` in `audit/known_issues/` does the same on purpose, and showed it in its one run on each of `8b6c3d9`, `c72f7d4` and `a73c25c`. It needs the uncommitted step to be the first of its generation.
 
 **Likely cause.** The rebuilt record has the generation of its last committed step, so the second pause does not raise it past that of the leftover manifest.
+
+**Fix.** `8f996bb` adopts no step for a stopped job. The case did not show the bug in its one run on `468202e`, which has that commit.
