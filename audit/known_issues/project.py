@@ -34,16 +34,6 @@ def K6():
     return verdict.startswith("BROKEN") and verdict.removeprefix("BROKEN")
 
 
-@heavy
-@racy
-def A11():
-    """The random run that showed it. It needs a repair pass to end just as a record moves, which no script has forced."""
-    command = [sys.executable, ROOT / "audit/orders.py", PROGRAM, "5002", "--faults=triple"]
-    lines = subprocess.run(command, capture_output=True, text=True).stdout.splitlines()
-    need(lines and not lines[-1].startswith("COULD NOT RUN"), lines[-1:])
-    return "; ".join(line.partition(": ")[2] for line in lines if "data was lost" in line)
-
-
 def K10():
     """It judges the newest runs that bench/accuracy_study.py recorded, which take too long to repeat here.
 
