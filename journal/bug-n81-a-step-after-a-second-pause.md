@@ -3,8 +3,12 @@
 **How it showed.** In seed 5014 of `audit/orders.py --faults store`, on `8b6c3d9`, a job was paused at step 8 while step 9 was on the disks and not committed. It was resumed, and stayed queued.
 The store was then lost. The next leader confirmed another `pause` at step 8, and a second later adopted step 9.
 
-The case `N81` in `audit/known_issues/` does the same on purpose, and showed it in its one run on each of `8b6c3d9`, `c72f7d4` and `a73c25c`. It needs the uncommitted step to be the first of its generation.
+A scripted case showed it on `8b6c3d9`, `c72f7d4` and `a73c25c`. It needs the uncommitted step to be the first of its generation.
 
-**Likely cause.** The rebuilt record has the generation of its last committed step, so the second pause does not raise it past that of the leftover manifest.
+**Cause.** The rebuilt record had the generation of its last committed step, so the second pause did not raise it past that of the leftover manifest.
 
-**Fix.** `8f996bb` adopts no step for a stopped job. The case did not show the bug in its one run on `468202e`, which has that commit.
+**Fix.** A job that has a stop marker adopts no step that was not witnessed. The register also lists every job's generation, and no step of an earlier one is adopted. The scripted case then held.
+
+**Test.** `a_step_that_a_pause_cut_off_is_not_adopted_after_the_store_is_lost` in `crates/chaos/tests/forgotten/`.
+
+**Cost.** One number for each job in the register.

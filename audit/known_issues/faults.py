@@ -4,7 +4,7 @@ import time
 
 from known_issues.support import PROGRAM, racy
 from orders import job_file
-from pool import Pool, isolate, now
+from pool import Pool, isolate, now, sh
 
 
 def start(**layout):
@@ -48,6 +48,24 @@ def N82():
         pool.cut([(standby, leader)], -1)
         if line := until(pool, "jobs/a", lambda line: line["state"] != "paused", patience=8):
             return [f"after a confirmed pause, and no later request, the job is {line['state']}"]
+
+
+@racy
+def K3():
+    """A member confirms a write, and is killed. A backup from just before that write is copied over its data."""
+    pool = start(store="members", hosts=2)
+    member = pool.members[1]
+    log = pool.logs / f"{member.name}.log"
+    time.sleep(10)
+    member.back_up()
+    assert pool.ask("POST", "users", {"user": "ada"})[0] in (200, 201)
+    member.kill()
+    sh(f"cp -R {member.dir}.old/data/. {member.dir}/data")
+    before = len(log.read_text())
+    member.start()
+    time.sleep(15)
+    if "going on with the disk that we last ran on" in log.read_text()[before:]:
+        return ["it goes on with a disk that lacks a confirmed write"]
 
 
 def run(case):
