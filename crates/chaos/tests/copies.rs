@@ -71,6 +71,31 @@ fn a_running_job_saves_to_a_rack_that_has_returned_even_if_that_only_stores() {
     }
 }
 
+/// Its disk takes the first steps and is then full. Once they are removed, it seems to have room again.
+#[test]
+fn a_rack_with_too_small_a_disk_does_not_end_one_generation_after_another() {
+    run(2, None, &["save.keep_every=0"], |cluster| {
+        let (small, step) = (stop_the_other_rack(cluster)[0], cluster.committed_step().unwrap());
+        let state = copies(cluster).into_iter().filter(|(file, _)| file.step == step && file.kind.is_state());
+        let step_bytes = state.map(|(file, _)| file.bytes).sum::<u64>() / 2;
+        cluster.storage_only.insert(small);
+        cluster.set_disk_capacity_of(small, 3 * step_bytes);
+        let generation = |cluster: &Scripted<'_>| cluster.job("job").unwrap().generation;
+        let before = generation(cluster);
+        cluster.revive(small);
+        cluster.wait(60_000);
+        // The disk is tried twice, and each try takes a generation with it and one without.
+        assert!((2..=4).contains(&(generation(cluster) - before)), "{}", generation(cluster) - before);
+
+        cluster.set_disk_capacity_of(small, step_bytes * 100);
+        cluster.wait(70_000);
+        for _ in 0..10 {
+            let step = save_more(cluster, 1);
+            assert_eq!(fewest_racks(cluster, step), 2);
+        }
+    });
+}
+
 /// The store is slow to commit the next step, so these two stay the newest.
 #[test]
 fn the_newest_two_steps_of_a_running_job_are_copied_to_a_rack_that_has_returned() {

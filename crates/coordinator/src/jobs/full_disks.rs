@@ -14,11 +14,17 @@ use crate::term::{HostEntry, Order, State};
 
 /// An abandoned step frees the very room that it had taken, which must not start the job again and again.
 const LEFT_OUT_FOR_MIN: Duration = Duration::from_secs(3);
+/// A disk that is too small for the job has room again whenever the job has left it. So the time until a generation is ended
+/// for its sake doubles each time that it is full, up to about an hour.
+const RETRIED_AFTER: Duration = Duration::from_secs(30);
+const DOUBLINGS_MAX: u32 = 7;
 
 /// The hosts on which one job may neither train nor keep copies.
 #[derive(Default)]
 pub(crate) struct FullDisks {
     shortages: BTreeMap<HostId, Shortage>,
+    /// For each disk that has been full: how many generations that has ended, and when it is worth another.
+    retries: BTreeMap<HostId, (u32, Instant)>,
     /// Whether the hosts that no job has would be enough for it, if only they had room.
     pub keep_it_from_idle_hosts: bool,
 }
@@ -31,6 +37,7 @@ struct Shortage {
 
 /// Takes in the faults that ended a generation of `job`. Says whether full disks explain them all.
 pub(crate) fn leave_out(state: &mut State, job: &JobId, faults: &[(HostId, Fault)]) -> bool {
+    let mut full = BTreeSet::new();
     for (_, fault) in faults {
         if let Fault::DiskFull { host, free_bytes_needed, .. } = fault {
             let shortage = Shortage {
@@ -40,7 +47,13 @@ pub(crate) fn leave_out(state: &mut State, job: &JobId, faults: &[(HostId, Fault
             };
             state.job(job).live.full_disks.shortages.insert(host.clone(), shortage);
             state.order([Order::Repair]);
+            full.insert(host);
         }
+    }
+    for host in full {
+        let retries = &mut state.job(job).live.full_disks.retries;
+        let times = retries.get(host).map_or(0, |(times, _)| *times).min(DOUBLINGS_MAX);
+        retries.insert(host.clone(), (times + 1, Instant::now() + RETRIED_AFTER * (1 << times)));
     }
     let mut causes = faults.iter().filter(|(_, fault)| !matches!(fault, Fault::Closed(_))).peekable();
     causes.peek().is_some() && causes.all(|(_, fault)| cause(fault).is_some())
@@ -69,6 +82,11 @@ impl FullDisks {
 
     pub fn has(&self, host: &HostId) -> bool {
         self.shortages.contains_key(host)
+    }
+
+    /// Whether it is too soon to end a generation only to try this disk again.
+    pub fn was_recently_full(&self, host: &HostId, now: Instant) -> bool {
+        self.retries.get(host).is_some_and(|(_, retry_at)| now < *retry_at)
     }
 
     /// Each host, and what is wrong with it.

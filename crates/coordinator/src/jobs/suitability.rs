@@ -5,7 +5,8 @@
 //! - A host in backoff is a last resort. A job gets as few of them as it needs, and first those whose backoff ends first.
 //! - A host counts as a trainer for a job only if it has the memory that the policy has worked out for that job.
 //! - A generation whose copies lie in too few failure domains ends with the first step that it saves once a spare holder in
-//!   another domain has settled. The next is planned from the same spares, so it has that domain.
+//!   another domain has settled. The next is planned from the same spares, so it has that domain. A spare whose disk has
+//!   been full must wait longer each time.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -50,6 +51,7 @@ pub(super) fn could_add_a_domain(state: &State, job: &JobId, now: Instant) -> bo
     let adds_one = |id: &HostId| {
         domain(id).is_some_and(|domain| !used.contains(domain))
             && state.hosts[id].listed_since.is_some_and(|since| now >= since + SETTLED_AFTER)
+            && !live.full_disks.was_recently_full(id, now)
     };
     let is_taken = |spare: &Offer| spare.backoff.is_none() && !is_too_slow_to_hold(state, job, &spare.id);
     used.len() < record.submission.job.spec.save.copies
