@@ -66,8 +66,8 @@ pub struct Submission {
     /// For a job with its own code, what its first hosts computed. Every later host must compute the same.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<SelfTest>,
-    /// A step that an earlier `save.keep_every` kept, and that was the saved step when that setting was changed. Only the
-    /// manifest after it lists it as kept.
+    /// The newest step that an earlier `save.keep_every` kept. If it is the saved step, no manifest lists it as kept yet, and
+    /// the archive may lack it in any case.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_step: Option<u64>,
     /// No part of its value.
@@ -125,8 +125,15 @@ impl Submission {
     }
 
     /// Whether `step` is to be kept for good, if it is the saved step or a later one.
-    pub(crate) fn keeps(&self, step: u64) -> bool {
+    pub fn keeps(&self, step: u64) -> bool {
         self.job.spec.save.keeps(step) || self.kept_step == Some(step)
+    }
+
+    /// The newest step up to `saved_step` that this `save.keep_every` or an earlier one keeps.
+    pub fn last_kept(&self, saved_step: u64) -> Option<u64> {
+        let keep_every = self.job.spec.save.keep_every;
+        let last_multiple = saved_step.checked_rem(keep_every).map(|rest| saved_step - rest);
+        last_multiple.max(self.kept_step.filter(|&step| step <= saved_step)).filter(|&step| step > 0)
     }
 
     /// Whether both are versions of one job. A job keeps its owner and its result for good.
@@ -264,10 +271,10 @@ impl JobRecord {
 
     /// Takes up a job file with other settings. The saved step stays kept if it was.
     pub fn with_job(&self, job: Arc<Job>) -> Self {
-        let (mut next, step) =
-            (self.with_desired_state(self.submission.desired_state.clone()), self.saved_step());
-        next.submission.kept_step =
-            (step > 0 && self.submission.keeps(step) && !job.spec.save.keeps(step)).then_some(step);
+        let mut next = self.with_desired_state(self.submission.desired_state.clone());
+        if job.spec.save.keep_every != self.submission.job.spec.save.keep_every {
+            next.submission.kept_step = self.submission.last_kept(self.saved_step());
+        }
         next.submission.job = job;
         next
     }

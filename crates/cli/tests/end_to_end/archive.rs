@@ -111,6 +111,24 @@ fn a_pool_that_is_behind_the_archive_or_keeps_fewer_steps_leaves_it_alone() {
 }
 
 #[test]
+fn a_kept_step_is_archived_even_if_fewer_steps_are_to_be_kept_by_then() {
+    let workspace = Workspace::new();
+    let submit = "submit job.toml --id long --no-wait --set steps=20000";
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.ask(&format!("{submit} --set save.keep_every=4"));
+    let step = pause_after(&workspace, "long", 5);
+    workspace.ask(&format!("{submit} --set save.keep_every=10000"));
+    workspace.run("cluster down --dir pool");
+
+    // The archive had no turn before the change, as if it had been out of reach.
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    wait_until("an index", || workspace.path(&format!("archive/long/{step:09}.json")).exists());
+    workspace.ask("restore long --id again");
+    pause_after(&workspace, "again", step + 2);
+    workspace.ask(&format!("export again kept --step {}", step / 4 * 4));
+}
+
+#[test]
 fn a_first_copy_that_has_no_index_yet_keeps_another_job_from_its_id() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir old --hosts 2 --archive archive");

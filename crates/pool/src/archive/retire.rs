@@ -37,7 +37,7 @@ impl Archive {
                 index => {
                     let index = index?;
                     let (files, kept) = self.led_to(&index.manifest_id()?, named).await?;
-                    let own = Some(step).filter(|&step| index.submission.job.spec.save.keeps(step));
+                    let own = Some(step).filter(|&step| index.submission.keeps(step));
                     // A lost file may have taken in the history of files that the archive still has.
                     let has_more_history = index.manifest_id()? != *saved.manifest_id()
                         && lost.iter().any(|file| !index.lacks(file) && first_step(ours, file) <= step);

@@ -59,8 +59,7 @@ impl Archive {
         archived: &mut u64,
         damaged: Option<&BTreeSet<FileId>>,
     ) -> Result<(), ArchiveError> {
-        let keep_every = job.submission.job.spec.save.keep_every;
-        let last_kept = job.saved_step.checked_div(keep_every).map_or(0, |count| count * keep_every);
+        let last_kept = job.submission.last_kept(job.saved_step).unwrap_or(0);
         let due = if job.state.has_ended() { job.saved_step } else { last_kept };
         if *archived < due {
             // Another server may have archived a later step.
