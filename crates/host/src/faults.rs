@@ -50,6 +50,9 @@ pub(super) fn file_fault(error: FileError) -> Fault {
             let free_bytes_needed = free_bytes.saturating_add(missing_bytes.saturating_mul(2));
             Fault::DiskFull { host, free_bytes_needed, why: error.to_string() }
         }
+        error @ FileError::TooLong(_) => Fault::OverLimit(format!(
+            "the history of one save is too large: {error}; lower `save.every` or `tokens_per_step`, or use more `hosts`"
+        )),
         other => Fault::Refused(other.to_string()),
     }
 }

@@ -20,6 +20,8 @@ use crate::{HostId, JobId};
 
 /// A peer that sends nothing for this long is unreachable. A busy peer sends a keepalive every second.
 const PEER_TIMEOUT: Duration = Duration::from_secs(6);
+/// The limit on a message covers the request as well as its file.
+const REQUEST_BYTES_MAX: usize = 4 << 10;
 const IDLE_LINKS_PER_PEER: usize = 4;
 /// An older idle connection may have died unnoticed, and finding that out would take a whole timeout.
 const IDLE_LINK_AGE_MAX: Duration = Duration::from_secs(30);
@@ -36,6 +38,9 @@ pub enum FileError {
     /// No host is known to have the file.
     #[error("no live host has a copy")]
     NoCopy,
+    /// No host would accept the file.
+    #[error("file {0} is too long to send, since the limit is 2 GiB")]
+    TooLong(FileId),
 }
 
 struct Link {
@@ -69,6 +74,10 @@ impl FileClient {
     pub async fn put(&self, peer: &Peer, file: &File) -> Result<(), FileError> {
         match self.own(peer) {
             Some(blob_store) => blob_store.put(file, self.limit).await.map_err(refused_by(peer)),
+            // The peer would hang up, which looks like a cut link.
+            None if file.bytes().len() > FILE_BYTES_MAX - REQUEST_BYTES_MAX => {
+                Err(FileError::TooLong(file.id().clone()))
+            }
             None => self.call(peer, Request::Put(file.id().clone()), file.bytes().clone()).await.map(drop),
         }
     }
