@@ -109,6 +109,19 @@ fn the_newest_two_steps_of_a_running_job_are_copied_to_a_rack_that_has_returned(
     });
 }
 
+/// Known issue N124. The job saves in one rack until its next generation, which begins about 4 s after the other's return.
+#[test]
+#[should_panic(expected = "the saved step is lost with its rack")]
+fn a_rack_may_be_lost_two_seconds_after_another_has_returned() {
+    run(2, None, &["save.keep_every=0"], |cluster| {
+        let others = stop_the_other_rack(cluster);
+        others.into_iter().for_each(|host| cluster.revive(host));
+        cluster.wait(2000);
+        let step = save_more(cluster, 1);
+        assert_eq!(fewest_racks(cluster, step), 2, "the saved step is lost with its rack");
+    });
+}
+
 #[test]
 fn every_file_is_copied_off_a_disk_that_can_be_read_but_not_synced() {
     run(4, None, &[], |cluster| {
