@@ -351,3 +351,15 @@ fn no_other_account_can_enter_the_folders_that_hold_a_job() {
     workspace.run(up);
     assert_eq!(folders.each_ref().map(|folder| mode(folder)), [0o700; 3]);
 }
+
+#[test]
+fn an_export_of_lost_shards_says_so() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("submit job.toml --id done --set steps=3 --dir pool");
+    workspace.run("cluster down --dir pool");
+    on_hosts(&workspace, "done.", ".shard").into_iter().for_each(|it| fs::remove_file(it).unwrap());
+    let ended = workspace.try_run("export done weights --dir pool");
+    assert!(ended.status != Some(0) && ended.stderr.contains("data was lost"), "{ended:?}");
+    assert!(!ended.stderr.contains("no answer"), "{ended:?}");
+}

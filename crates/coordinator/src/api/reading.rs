@@ -87,6 +87,16 @@ impl SavedStep {
         self.read(source, self.id.step).await
     }
 
+    /// Fails if some chunk is known to be unreadable. Only those that lack an intact copy are read for this.
+    pub async fn check_readable(&self) -> Result<(), LeaderError> {
+        for source in self.sources.get_or_init(|| self.sources_of(&self.id, &self.manifest)) {
+            if source.extents().any(|extent| self.inventory.holders(&extent.file).intact.is_empty()) {
+                self.read(source, self.id.step).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Where to read each chunk of this step or of an earlier one, whose `manifest` has the name `id`.
     pub(super) fn sources_of(&self, id: &FileId, manifest: &Manifest) -> Vec<Source> {
         self.inventory.chunk_sources(&prefer_whole_forms(manifest.clone(), id, &self.inventory))

@@ -1,7 +1,8 @@
 //! Exports a saved step as a Hugging Face model, one file at a time.
 //!
 //! The step is pinned while its weights are streamed, so a running job can go on saving, and the server holds
-//! only a few chunks in memory. If a chunk cannot be read, the response ends before its declared length.
+//! only a few chunks in memory. A chunk that is known to be missing is refused at once. If another cannot be read, the
+//! response ends before its declared length.
 //!
 //! Downloads run within their user's budget, so that one user cannot block another. A download ends when its token
 //! is revoked, and the listener closes one that the client has stopped reading.
@@ -111,6 +112,8 @@ async fn contents(saved: &Arc<SavedStep>, file: ExportFile) -> Result<(u64, Cont
             String::from(upload.code.clone()).into_bytes()
         }
         ExportFile::Weights => {
+            // Once the response has begun, it can no longer say why it ends.
+            saved.check_readable().await?;
             let chunks = Chunks::of(job);
             let (tensors, runs) = exported_tensors(job, &chunks).map_err(ApiError::internal)?;
             let (header, bytes) = safetensors_header(tensors);
