@@ -10,3 +10,5 @@ and the error names `--force`, which skips the archive. The API answers 202 mean
 **Test.** `a_job_is_deleted_only_once_the_archive_has_its_last_step`.
 
 **Cost.** A deletion reads the job's whole archive once, counts as one of the user's two long tasks, and needs `--force` while the archive is out of reach or the job cannot be read.
+
+A job whose hosts are away is [deleted at once, and archived when they return](bug-n111-delete-while-hosts-are-away.md).

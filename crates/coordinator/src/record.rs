@@ -33,6 +33,15 @@ pub enum DesiredState {
     Fail(String),
     /// Free its space. Only the submission stays, without its job file and code, so that an old disk cannot bring the job back.
     Delete,
+    /// Deleted as far as clients can tell. Its files stay, as those of a cancelled job do, until the archive has them.
+    DeleteOnceArchived,
+}
+
+impl DesiredState {
+    /// Whether the job is gone for clients.
+    pub fn is_deleted(&self) -> bool {
+        matches!(self, Self::Delete | Self::DeleteOnceArchived)
+    }
 }
 
 /// A submitted job, with its owner and its desired state. The hosts' disks hold copies, from which a lost

@@ -455,7 +455,7 @@ pub struct Credentials {
 }
 
 /// Begins a `{job}` that is an id and never a name. No name has a colon.
-pub(crate) const ID_PREFIX: &str = "id:";
+pub const ID_PREFIX: &str = "id:";
 
 /// The word that means the job with this id, whoever asks and whatever other jobs are named.
 pub fn by_id(id: &str) -> String {

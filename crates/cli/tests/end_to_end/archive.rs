@@ -353,6 +353,38 @@ fn no_other_account_can_enter_the_folders_that_hold_a_job() {
 }
 
 #[test]
+fn a_job_that_is_deleted_while_its_hosts_are_away_is_archived_when_they_return() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive --no-restart");
+    let paused = ["kept", "given-up"].map(|job| {
+        workspace.ask(&format!("submit job.toml --id {job} --no-wait {ENDLESS}"));
+        pause_after(&workspace, job, 2);
+        workspace.ask(&format!("status {job}"))
+    });
+    workspace.run("cluster up --dir pool --hosts 5 --archive archive --no-restart");
+    // The new hosts may be given submissions and history, but no shard moves to them.
+    let away = ["h0", "h1"].map(|host| workspace.process("pool", host));
+    away.iter().for_each(|host| host.kill());
+    for job in ["kept", "given-up"] {
+        workspace.ask(&format!("cancel {job}"));
+        assert_eq!(workspace.ask(&format!("delete {job}"))["awaits_archive"], true);
+        assert_refused(&workspace, &format!("resume {job} --dir pool"), "there is no job");
+    }
+    assert_refused(&workspace, &format!("submit job.toml --id kept {ENDLESS} --dir pool"), "another job");
+    assert!(workspace.run("queue --dir pool").is_empty());
+    assert_eq!(workspace.ask("delete id:given-up --force")["awaits_archive"], false);
+
+    // The deletion outlasts the server, and its store.
+    workspace.run("cluster down --dir pool");
+    fs::remove_dir_all(workspace.path("pool/servers")).unwrap();
+    workspace.run("cluster up --dir pool --hosts 5 --archive archive --no-restart");
+    wait_until("the space to be freed", || on_hosts(&workspace, "", ".shard").is_empty());
+    assert!(workspace.run("queue --dir pool").is_empty());
+    assert_eq!(workspace.ask("restore kept --id again")["digest"], paused[0]["digest"]);
+    assert!(!workspace.path("archive/given-up").exists());
+}
+
+#[test]
 fn an_export_of_lost_shards_says_so() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 2");

@@ -60,11 +60,22 @@ pub struct Leader {
     pub(super) segments: Arc<SegmentCache>,
     pub(super) opened: Arc<OpenedSteps>,
     pub(super) recomputing: Arc<super::recompute::Turns>,
+    shows_deleted_jobs: bool,
 }
 
 impl Leader {
     pub(crate) fn new(term: Arc<Term>) -> Self {
-        Self { term, segments: Arc::default(), opened: Arc::default(), recomputing: Arc::default() }
+        let (segments, opened, recomputing) = Default::default();
+        Self { term, segments, opened, recomputing, shows_deleted_jobs: false }
+    }
+
+    /// The same leader, for which a job that is to be [deleted once archived](DesiredState::DeleteOnceArchived) still exists.
+    pub fn with_deleted_jobs(&self) -> Self {
+        Self { shows_deleted_jobs: true, ..self.clone() }
+    }
+
+    fn shows(&self, view: &JobView) -> bool {
+        self.shows_deleted_jobs || !view.submission.desired_state.is_deleted()
     }
 
     /// Succeeds only if no other server had taken over before this call.
@@ -104,13 +115,13 @@ impl Leader {
         let state = self.term.state();
         let (trainers, wanted) =
             (state.trainers(), state.jobs.iter().filter(|(_, it)| is_wanted(&it.record)));
-        wanted.filter_map(|(id, _)| view::job(&state, id, &trainers)).collect()
+        wanted.filter_map(|(id, _)| view::job(&state, id, &trainers)).filter(|it| self.shows(it)).collect()
     }
 
     /// One job.
     pub fn job(&self, id: &JobId) -> Result<JobView, LeaderError> {
         let state = self.term.state();
-        view::job(&state, id, &state.trainers()).ok_or_else(|| no_such_job(id))
+        view::job(&state, id, &state.trainers()).filter(|it| self.shows(it)).ok_or_else(|| no_such_job(id))
     }
 
     /// Who submitted the job with this id, even if it has been deleted.
@@ -256,7 +267,7 @@ impl Leader {
                 )));
             }
             if submission.user != user
-                || submission.desired_state == DesiredState::Delete
+                || submission.desired_state.is_deleted()
                 || submission.job.fingerprint() != job.fingerprint()
             {
                 return Err(LeaderError::Conflict(format!(
@@ -293,6 +304,8 @@ impl Leader {
                 (old, new) if old == new => Ok(None),
                 (DesiredState::Delete, _) => Err(no_such_job(id)),
                 (_, DesiredState::Delete) => Ok(Some(record.with_desired_state(desired_state))),
+                (DesiredState::DeleteOnceArchived, _) => Err(no_such_job(id)),
+                (_, DesiredState::DeleteOnceArchived) => Ok(Some(record.with_desired_state(desired_state))),
                 _ if record.is_done() => refuse("done"),
                 (DesiredState::Cancel, _) => refuse("cancelled"),
                 _ => Ok(Some(record.with_desired_state(desired_state))),

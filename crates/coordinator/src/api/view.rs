@@ -139,7 +139,7 @@ pub struct HostView {
     pub stored_bytes: u64,
 }
 
-/// `None` if the job is unknown or deleted.
+/// `None` if the job is unknown, or deleted with its files.
 pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Option<JobView> {
     let (entry @ JobEntry { record, live }, register) = (state.jobs.get(id)?, &state.register);
     let lost = || live.blocked.clone().or_else(|| live.copies.as_ref()?.0.lost.clone());
@@ -151,7 +151,7 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
         }
         _ if record.is_done() => (JobState::Done, lost()),
         DesiredState::Fail(why) => (JobState::Failed, Some(why.clone())),
-        DesiredState::Cancel => (JobState::Cancelled, lost()),
+        DesiredState::Cancel | DesiredState::DeleteOnceArchived => (JobState::Cancelled, lost()),
         DesiredState::Pause => (JobState::Paused, lost()),
         DesiredState::Run if live.is_unwitnessed => (JobState::Stalled, lost()),
         DesiredState::Run => state_of_a_runnable_job(entry, trainers),

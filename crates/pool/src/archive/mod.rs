@@ -38,7 +38,7 @@ use tokio::sync::RwLock;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Source};
 use trimtab_checkpoint::saved::{Manifest, ManifestError};
-use trimtab_coordinator::{JobView, Leader, LeaderError, SavedStep};
+use trimtab_coordinator::{DesiredState, JobView, Leader, LeaderError, SavedStep};
 
 use self::check::ReadRate;
 use self::index::Index;
@@ -127,7 +127,11 @@ impl Archive {
         damaged: &BTreeSet<FileId>,
         leftovers_stay: Duration,
     ) -> Result<Archived, ArchiveError> {
-        let (job, saved) = (leader.job(id)?, leader.open(id, None).await?);
+        let (mut job, saved) = (leader.job(id)?, leader.open(id, None).await?);
+        if job.submission.desired_state.is_deleted() {
+            // Earlier versions can read such an index too.
+            job.submission.desired_state = DesiredState::Cancel;
+        }
         let step = saved.manifest().step;
         if let Some(root) = self.folder.clone() {
             let id = id.clone();

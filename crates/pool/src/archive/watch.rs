@@ -1,4 +1,6 @@
 //! Background archiving, which runs after each kept step, when a job ends, and when a check finds damage.
+//!
+//! It also completes the deletion of a job that could not be read when it was deleted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -8,7 +10,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::FileId;
-use trimtab_coordinator::{JobView, Leader, Role};
+use trimtab_coordinator::{DesiredState, JobView, Leader, Role};
 
 use super::retire::LEFTOVERS_STAY;
 use super::{Archive, ArchiveError, ReadRate};
@@ -27,7 +29,43 @@ impl Archive {
     /// Keeps the archive current and intact whenever this server leads. Training never waits for it.
     pub(crate) async fn keep_current(&self, role: watch::Receiver<Role>) {
         let findings = Findings::default();
-        tokio::join!(self.keep_updating(&role, &findings), self.keep_checking(&role, &findings));
+        tokio::join!(
+            self.keep_updating(&role, &findings),
+            self.keep_checking(&role, &findings),
+            self.keep_deleting(&role)
+        );
+    }
+
+    async fn keep_deleting(&self, role: &watch::Receiver<Role>) {
+        let mut warned_at = BTreeMap::new();
+        loop {
+            tokio::time::sleep(PASS_EVERY).await;
+            let Role::Leading(leader) = role.borrow().clone() else { continue };
+            let leader = leader.with_deleted_jobs();
+            for JobView { id, .. } in
+                leader.jobs().into_iter().filter(|job| job.submission.desired_state.is_deleted())
+            {
+                if warned_at.get(&id).is_some_and(|at: &Instant| at.elapsed() < PAUSE_AFTER_FAILURE) {
+                    continue;
+                }
+                if let Err(error) = self.finish_deletion(&leader, &id).await {
+                    tracing::warn!(
+                        job = %id,
+                        "deleted, but its files stay until it is archived: {error}. `trimtab delete id:{id} --force` gives them up"
+                    );
+                    warned_at.insert(id, Instant::now());
+                }
+            }
+        }
+    }
+
+    async fn finish_deletion(&self, leader: &Leader, id: &JobId) -> Result<(), ArchiveError> {
+        // The archive is read back only once the job can be read, because S3 charges for that.
+        let saved = leader.open(id, None).await?;
+        saved.check_readable().await?;
+        drop(saved);
+        self.store(leader, id).await?;
+        Ok(leader.set_desired_state(id, DesiredState::Delete).await?)
     }
 
     async fn keep_updating(&self, role: &watch::Receiver<Role>, findings: &Findings) {

@@ -157,9 +157,10 @@ impl Client {
     }
 
     /// Deletes a job that has ended, and frees its space. This call has no timeout while the job is being archived.
-    pub async fn delete(&self, id: &str, mut query: DeleteQuery) -> Answer<()> {
+    /// Returns whether its files stay until hosts that are away let it be archived.
+    pub async fn delete(&self, id: &str, mut query: DeleteQuery) -> Answer<bool> {
         query.ticket = Some(random_hex(TICKET_BYTES));
-        self.remove(&["jobs", &by_id(id)], &query, true).await
+        Ok(self.remove(&["jobs", &by_id(id)], &query, true).await? == StatusCode::OK)
     }
 
     /// Verifies a job's files, history and newest step. This call has no timeout.
@@ -196,7 +197,7 @@ impl Client {
     /// Forgets a host that is gone for good.
     pub async fn forget_host(&self, host: &str) -> Answer<()> {
         let existed = self.hosts().await?.iter().any(|known| known.id == host);
-        self.remove(&["hosts", host], &(), existed).await
+        self.remove(&["hosts", host], &(), existed).await.map(drop)
     }
 
     /// Every user.
@@ -212,7 +213,7 @@ impl Client {
     /// Revokes a user's token. The user's jobs go on.
     pub async fn revoke_user(&self, user: &str) -> Answer<()> {
         let existed = self.users().await?.iter().any(|known| known.user == user);
-        self.remove(&["users", user], &(), existed).await
+        self.remove(&["users", user], &(), existed).await.map(drop)
     }
 
     async fn page<T: DeserializeOwned>(&self, path: &[&str], query: &impl Serialize) -> Answer<T> {
@@ -249,7 +250,7 @@ impl Client {
 
     /// If the thing `existed` and a later try finds it gone, an earlier one whose answer was lost took effect.
     /// If it did not, the name is wrong, and an outage must not make that look like success.
-    async fn remove(&self, path: &[&str], query: &impl Serialize, existed: bool) -> Answer<()> {
+    async fn remove(&self, path: &[&str], query: &impl Serialize, existed: bool) -> Answer<StatusCode> {
         let tries = AtomicU32::new(0);
         let count = |request: RequestBuilder| {
             tries.fetch_add(1, Ordering::Relaxed);
@@ -261,9 +262,9 @@ impl Client {
                 Err(ClientError::Refused { status: 404, .. })
                     if existed && tries.load(Ordering::Relaxed) > 1 =>
                 {
-                    return Ok(());
+                    return Ok(StatusCode::NO_CONTENT);
                 }
-                answer => return answer.map(drop),
+                answer => return answer,
             }
         }
     }

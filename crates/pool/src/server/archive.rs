@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
 use trimtab_checkpoint::JobId;
-use trimtab_coordinator::{JobView, Leader};
+use trimtab_coordinator::{DesiredState, HostState, JobView, Leader, LeaderError};
 
 use super::Server;
 use super::error::{ApiError, Path, Query};
@@ -50,16 +50,16 @@ pub(super) async fn store(
         .await
 }
 
-/// Checks the archive of a job that is about to be deleted, and brings it up to date. Returns false while that is under
-/// way, and true at once if there is no archive or nothing to put there.
-pub(super) async fn is_archived(
+/// Checks the archive of a job that is about to be deleted, and brings it up to date. Returns `None` while that is under
+/// way, and then how to delete the job. If hosts that are away keep it from being read, its files stay until they return.
+pub(super) async fn prepare_deletion(
     server: &Server,
     leader: &Leader,
     caller: &User,
     view: &JobView,
     ticket: Option<String>,
-) -> Result<bool, ApiError> {
-    let Some(archive) = server.archive.clone() else { return Ok(true) };
+) -> Result<Option<DesiredState>, ApiError> {
+    let Some(archive) = server.archive.clone() else { return Ok(Some(DesiredState::Delete)) };
     let id = &view.id;
     let not_deleted = |error: ApiError| {
         let status = if error.status == StatusCode::GONE { StatusCode::CONFLICT } else { error.status };
@@ -71,20 +71,29 @@ pub(super) async fn is_archived(
     };
     leader.check_current(view).map_err(|error| not_deleted(error.into()))?;
     if view.saved_step == 0 {
-        return Ok(true);
+        return Ok(Some(DesiredState::Delete));
     }
     let what = format!("archive step {} of {id} to delete it", view.saved_step);
     let work = {
         let (leader, id) = (leader.clone(), id.clone());
-        async move { Ok(archive.store(&leader, &id).await?) }
+        async move {
+            let is_a_host_away = || leader.hosts().iter().any(|host| host.state == HostState::Down);
+            match archive.store(&leader, &id).await {
+                Ok(_) => Ok(DesiredState::Delete),
+                Err(ArchiveError::Pool(LeaderError::Unavailable(_))) if is_a_host_away() => {
+                    Ok(DesiredState::DeleteOnceArchived)
+                }
+                Err(error) => Err(error.into()),
+            }
+        }
     };
     let ticket = Ticket { ticket: ticket.unwrap_or_default() };
-    let answer = server.run_long_task(caller, what, ticket, work).await;
+    let answer = server.poll_long_task(caller, what, ticket, work).await;
     // Another request may have deleted the job meanwhile, or resumed it if it had failed.
     let now = leader.status(id)?;
-    Ok(answer.map_err(not_deleted)?.status() == StatusCode::OK
-        && now.state.has_ended()
-        && now.saved_step == view.saved_step)
+    let outcome = answer.map_err(not_deleted)?;
+    let outcome = outcome.filter(|_| now.state.has_ended() && now.saved_step == view.saved_step);
+    outcome.map(serde_json::from_value).transpose().map_err(ApiError::internal)
 }
 
 /// Bring an archived job into this pool (administrators only)

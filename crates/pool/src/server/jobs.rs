@@ -11,14 +11,14 @@ use trimtab_job::placement::MachineSpeeds;
 
 use super::Server;
 use super::admission::admit;
-use super::archive::is_archived;
+use super::archive::prepare_deletion;
 use super::budget::Work;
 use super::error::{ApiError, Body, Path, Query, Reply};
-use super::lookup::{OwnJob, check_unambiguous, find};
+use super::lookup::{OwnJob, check_unambiguous, find, find_own};
 use super::users::authenticate;
 use crate::api::{
-    DeleteQuery, Estimate, JobState, JobStatus, Parent, QueueEntry, SpeedsQuery, Submission, UnconfirmedJob,
-    UnconfirmedState, User, by_id,
+    DeleteQuery, Estimate, ID_PREFIX, JobState, JobStatus, Parent, QueueEntry, SpeedsQuery, Submission,
+    UnconfirmedJob, UnconfirmedState, User, by_id,
 };
 use crate::client::fresh_job_id;
 
@@ -187,29 +187,41 @@ async fn change(OwnJob { leader, caller, view }: OwnJob, desired_state: DesiredS
     delete, path = "/v1/jobs/{job}", params(("job" = String, Path), DeleteQuery),
     responses(
         (status = NO_CONTENT, description = "Deleted"),
+        (status = OK, description = "Deleted, but its files stay until hosts that are away let it be archived"),
         (status = ACCEPTED, description = "Not yet archived; ask again"),
     ),
 )]
 pub(super) async fn delete(
     State(server): State<Server>,
-    OwnJob { leader, caller, view }: OwnJob,
+    caller: User,
     Path(job): Path<String>,
     Query(query): Query<DeleteQuery>,
 ) -> Result<StatusCode, ApiError> {
+    let leader = server.leader()?;
+    // This is how a deleted job is given up that still waits to be archived.
+    let leader = if query.force && job.starts_with(ID_PREFIX) { leader.with_deleted_jobs() } else { leader };
+    let view = find_own(&leader, &caller, &job)?;
     check_unambiguous(&leader, &caller, &job, &view)?;
     let (id, state) = (view.id.clone(), view.state);
     if !state.has_ended() {
         let job = by_id(id.as_str());
         return Err(ApiError::conflict(format!("job {id} is {state}; run `trimtab cancel {job}` first")));
     }
-    if !query.force && !is_archived(&server, &leader, &caller, &view, query.ticket.clone()).await? {
+    let deletion = match query.force {
+        true => Some(DesiredState::Delete),
+        false => prepare_deletion(&server, &leader, &caller, &view, query.ticket.clone()).await?,
+    };
+    let Some(deletion) = deletion else {
         // A client that knows nothing of long tasks would take 202 for success.
         let busy =
             || ApiError::unavailable(format!("job {id} is being archived before it is deleted; ask again"));
         return query.ticket.map(|_| StatusCode::ACCEPTED).ok_or_else(busy);
-    }
-    leader.set_desired_state(&id, DesiredState::Delete).await?;
+    };
+    leader.set_desired_state(&id, deletion.clone()).await?;
     tracing::info!(by = caller.user, job = %id, "deleted");
+    if deletion == DesiredState::DeleteOnceArchived {
+        return Ok(StatusCode::OK);
+    }
     if query.wait {
         let _ = tokio::time::timeout(REMOVAL_TIMEOUT, leader.await_removal(&id)).await;
     }

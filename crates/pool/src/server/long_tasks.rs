@@ -47,9 +47,23 @@ impl Server {
         &self,
         caller: &User,
         what: String,
-        Ticket { ticket }: Ticket,
+        ticket: Ticket,
         work: impl Future<Output = Result<T, ApiError>> + Send + 'static,
     ) -> Result<Response, ApiError> {
+        Ok(match self.poll_long_task(caller, what, ticket, work).await? {
+            Some(value) => Json(value).into_response(),
+            None => StatusCode::ACCEPTED.into_response(),
+        })
+    }
+
+    /// Likewise, but gives the outcome itself, or `None` if the work goes on.
+    pub(super) async fn poll_long_task<T: Serialize>(
+        &self,
+        caller: &User,
+        what: String,
+        Ticket { ticket }: Ticket,
+        work: impl Future<Output = Result<T, ApiError>> + Send + 'static,
+    ) -> Result<Option<Value>, ApiError> {
         if ticket.len() > TICKET_BYTES_MAX {
             return Err(ApiError::invalid(format!("`ticket` may have at most {TICKET_BYTES_MAX} bytes")));
         }
@@ -58,13 +72,13 @@ impl Server {
         let outcome =
             self.long_tasks.start(key.clone(), || self.budgets.take_turn(caller, Work::LongTask), work)?;
         match timeout(WAIT, outcome).await {
-            Ok(Ok(value)) => Ok(Json(value).into_response()),
+            Ok(Ok(value)) => Ok(Some(value)),
             Ok(Err(error)) => {
                 // The error may be temporary, so the same ticket must be able to start the task again.
                 self.long_tasks.0.lock().remove(&key);
                 Err(error)
             }
-            Err(_) => Ok(StatusCode::ACCEPTED.into_response()),
+            Err(_) => Ok(None),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! `trimtab pause`, `resume`, `cancel` and `delete`.
 
 use serde_json::json;
-use trimtab_pool::api::{DeleteQuery, JobStatus};
+use trimtab_pool::api::{DeleteQuery, ID_PREFIX, JobStatus};
 use trimtab_pool::{Client, ClientError};
 
 use super::{Target, note_if_stopped};
@@ -33,11 +33,21 @@ pub struct DeleteArgs {
 }
 
 pub async fn delete(DeleteArgs { target, force }: DeleteArgs, output: Output) -> Outcome {
-    let (session, JobStatus { id, .. }) = target.find().await?;
+    let session = target.connect().await?;
+    let id = match (session.client.status(&target.job).await, target.job.strip_prefix(ID_PREFIX)) {
+        // It may be deleted already, and wait to be archived.
+        (Err(ClientError::Refused { status: 404, .. }), Some(id)) if force => id.to_owned(),
+        (status, _) => status?.id,
+    };
     // A cluster that runs only for this command would stop before it has removed anything.
-    session.client.delete(&id, DeleteQuery { force, wait: session.stopped, ticket: None }).await?;
+    let query = DeleteQuery { force, wait: session.stopped, ticket: None };
+    let awaits_archive = session.client.delete(&id, query).await?;
+    let files = match awaits_archive {
+        true => "it is not archived yet, so its files stay until the hosts that are down have returned",
+        false => "hosts free its space shortly",
+    };
     output.result(
-        &json!({ "id": id, "deleted": true }),
-        format_args!("{id} is deleted; hosts free its space shortly"),
+        &json!({ "id": id, "deleted": true, "awaits_archive": awaits_archive }),
+        format_args!("{id} is deleted; {files}"),
     )
 }
