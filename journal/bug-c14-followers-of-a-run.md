@@ -9,3 +9,6 @@
 **Test.** `a_follower_gets_every_saved_step_and_ends_after_its_run_has`.
 
 **The cost.** The follower of an interrupted `run` ends, and no longer waits for that `run` to be typed again.
+
+**`fork` and `submit`.** When they followed their job in the folder of a `run`, they still went on asking its dead address after that `run` had ended. They now read the rest from the stopped folder, and fail with the reason
+if the job is unfinished. The test is `a_command_that_waits_for_a_job_in_the_folder_of_a_run_ends_after_that_run_has`.

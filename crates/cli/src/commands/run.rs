@@ -238,7 +238,7 @@ pub(super) async fn follow(cluster: &mut Running, status: &JobStatus, output: Ou
         output.note(format_args!("resuming after step {}", status.saved_step));
     }
     let outcome = tokio::select! {
-        outcome = until_done(&client, status, output) => outcome,
+        outcome = until_done(&client, None, status, output) => outcome,
         failure = cluster.lost() => return Err(failure),
     };
     // Asking makes the server write the job's last lines, which it would lose when the cluster stops.

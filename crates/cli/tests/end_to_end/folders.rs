@@ -222,3 +222,18 @@ fn a_follower_gets_every_saved_step_and_ends_after_its_run_has() {
     }
     assert_eq!(digests(&seen), digests(&workspace.run("steps small --dir run")));
 }
+
+#[test]
+fn a_command_that_waits_for_a_job_in_the_folder_of_a_run_ends_after_that_run_has() {
+    let workspace = Workspace::new();
+    let (mut run, mut records) = workspace.start("run job.toml --dir run --hosts 2 --set steps=1000000");
+    records.next().unwrap();
+    // It prints the steps that it has from its parent.
+    let (mut fork, mut records) = workspace.start("fork small --dir run --set steps=1000001");
+    records.next().unwrap();
+    crate::support::signal(run.0.id(), rustix::process::Signal::INT);
+    run.0.wait().unwrap();
+    assert_eq!(wait_for("the command to end", || fork.0.try_wait().unwrap()).code(), Some(1));
+    let log = fs::read_to_string(workspace.path("commands/logs/stderr.log")).unwrap();
+    assert!(log.contains("that had this folder has ended"), "{log}");
+}

@@ -93,12 +93,22 @@ impl Feed {
 }
 
 /// Shows a job's progress, or under `--json` prints its records from step 1. Fails unless the job ends done.
-pub async fn until_done(client: &Client, job: &JobStatus, output: Output) -> Outcome {
+/// With the `session` that `client` is of, this also ends when a `trimtab run` does that has the folder.
+pub async fn until_done(
+    client: &Client,
+    mut session: Option<&mut Session>,
+    job: &JobStatus,
+    output: Output,
+) -> Outcome {
     let shown = if output.json { 0 } else { job.saved_step.saturating_sub(1) };
     let mut feed = Feed::new(client, job, shown, true);
     let mut progress = Progress::new(job, output);
     let mut latest = job.clone();
-    while let Some(page) = feed.next().await? {
+    while let Some(page) = match &mut session {
+        Some(session) => feed.read(session, Feed::next).await?,
+        None => feed.next().await?,
+    } {
+        let client = session.as_ref().map_or(client, |session| &session.client);
         let is_overflowing = page.steps.iter().any(|record| {
             record.dropped_share() > DROP_SHARE_WARNED || record.rerouted_share() > REROUTE_SHARE_WARNED
         });
@@ -115,10 +125,17 @@ pub async fn until_done(client: &Client, job: &JobStatus, output: Output) -> Out
         latest = page.job;
     }
     progress.bar.finish_and_clear();
-    conclude(client, &latest, output).await
+    conclude(session.as_ref().map_or(client, |session| &session.client), &latest, output).await
 }
 
 async fn conclude(client: &Client, job: &JobStatus, output: Output) -> Outcome {
+    if !job.state.has_ended() {
+        return Err(Failure::other(format!(
+            "the `trimtab run` that had this folder has ended, so job {} waits with {} of {} steps saved; `trimtab cluster \
+             up` goes on with it",
+            job.id, job.saved_step, job.steps
+        )));
+    }
     if job.state != JobState::Done {
         return Err(unfinished(job));
     }

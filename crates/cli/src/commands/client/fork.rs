@@ -66,7 +66,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         let _ = session.client.with_timeout(Duration::ZERO).logs(&fork.id, LogsQuery::default()).await;
     }
     let Some(folder) = run_folder.filter(|_| !args.no_wait) else {
-        return show_queued(&session, &pool, &fork, args.no_wait, output).await;
+        return show_queued(session, &pool, &fork, args.no_wait, output).await;
     };
     make_way(&session.client, &fork, output).await?;
     let copies = copies_of(&session.client.report(&fork.id).await?.job_file);

@@ -133,12 +133,12 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         return output.result(&estimate, describe_estimate(&estimate));
     }
     let job = session.client.submit(submission).await?;
-    show_queued(&session, &args.pool, &job, args.no_wait, output).await
+    show_queued(session, &args.pool, &job, args.no_wait, output).await
 }
 
 /// Says that `job` is queued, and follows it if that is wanted and possible.
 pub(super) async fn show_queued(
-    session: &Session,
+    mut session: Session,
     pool: &Pool,
     job: &JobStatus,
     no_wait: bool,
@@ -148,14 +148,14 @@ pub(super) async fn show_queued(
     if no_wait || session.stopped {
         output.result(job, &job.id)?;
         output.note(format_args!("{} is queued. To follow it: {follow}", job.name));
-        note_if_stopped(session, [job], output);
+        note_if_stopped(&session, [job], output);
         return Ok(());
     }
     output.note(format_args!(
         "{} is queued as {}. Ctrl-C leaves it running; to come back: {follow}",
         job.name, job.id
     ));
-    until_done(&session.client, job, output).await
+    until_done(&session.client.clone(), Some(&mut session), job, output).await
 }
 
 pub fn describe_estimate(estimate: &Estimate) -> String {
