@@ -9,3 +9,6 @@
 **Test.** `a_folder_can_be_read_and_its_job_forked_after_the_data_has_moved`.
 
 **The cost.** A misspelt `--data-root` of `trimtab server` is a warning, and an error only when a job is submitted. `cluster up` still refuses it.
+
+**Folders of `4fcd48e`.** The first fix never recognised their roots, because it looked for a path in JSON whose quotation marks were escaped. Such a job could not be forked once its data had moved.
+The recorded job is now parsed, and only in a folder that this version has not yet started. The test is `the_job_of_an_earlier_versions_run_can_be_forked_after_the_data_has_moved`.

@@ -237,3 +237,21 @@ fn a_command_that_waits_for_a_job_in_the_folder_of_a_run_ends_after_that_run_has
     let log = fs::read_to_string(workspace.path("commands/logs/stderr.log")).unwrap();
     assert!(log.contains("that had this folder has ended"), "{log}");
 }
+
+#[test]
+fn the_job_of_an_earlier_versions_run_can_be_forked_after_the_data_has_moved() {
+    let workspace = Workspace::new();
+    workspace.run("run job.toml --dir run --hosts 2");
+    // As 4fcd48e left it.
+    let file = workspace.path("run/control/layout.json");
+    let mut layout: serde_json::Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    let roots = layout.pointer_mut("/settings/data_roots").unwrap();
+    *roots = serde_json::json!([workspace.path("data").canonicalize().unwrap()]);
+    fs::write(file, layout.to_string()).unwrap();
+    fs::remove_file(workspace.path("run/control/identity.json")).unwrap();
+
+    fs::rename(workspace.path("data"), workspace.path("moved")).unwrap();
+    let moved = workspace.path("moved");
+    let fork = format!("fork small --set steps=14 --set data.path={} --dir run", moved.display());
+    assert_eq!(workspace.run(&fork).len(), 14);
+}

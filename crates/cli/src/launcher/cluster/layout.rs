@@ -10,6 +10,7 @@ use std::{env, fs, io};
 
 use serde::{Deserialize, Serialize};
 use trimtab_coordinator::metastore::EtcdMember;
+use trimtab_job::Job;
 
 use super::folder::{Folder, write_private};
 use super::home::Home;
@@ -184,11 +185,11 @@ impl Layout {
 
 /// Earlier versions of `trimtab run` made roots of their job's own paths, which may have moved since.
 fn has_only_its_jobs_roots(folder: &Folder, settings: &Settings) -> bool {
-    let is_in_job = |root| {
-        let (job, root) = (fs::read_to_string(folder.job()).ok()?, serde_json::to_string(root).ok()?);
-        Some(job.contains(&root))
-    };
-    settings.data_roots.iter().all(|root| is_in_job(root) == Some(true))
+    let recorded_job = || serde_json::from_slice(&fs::read(folder.job()).ok()?).ok();
+    let is_earlier = !settings.data_roots.is_empty() && !folder.identity().exists();
+    let Some(Job { mut spec, .. }) = is_earlier.then(recorded_job).flatten() else { return false };
+    // The path of `[init]` may be spelt otherwise, since links in it were not resolved.
+    settings.data_roots[0] == spec.data.path && settings.data_roots.len() == spec.paths_mut().count()
 }
 
 /// One more than the highest number among the hosts' folders.
