@@ -12,3 +12,6 @@ or is refused if its state lies outside the folder. The last path of an earlier 
 **Tests.** `a_copy_of_a_cluster_has_its_jobs_and_shares_nothing_with_it` and `disks_outside_the_folder_outlast_its_layout_and_are_not_shared_with_a_copy`. Slurm was not run.
 
 **The cost.** A folder that was only moved gets a new URL and a new administrator's token too, because nothing tells it from a second copy of an original that is gone.
+
+**A copy of hard links.** After `cp -al pool copy`, the copy had its original's locks, so it seemed to be running, and `delete --dir copy` deleted a job of the original. The two also had one store.
+Every command now refuses a folder whose lock is the very file that its original has. The test is `a_copy_that_is_made_of_hard_links_commands_nothing_of_its_original`.

@@ -255,3 +255,18 @@ fn the_job_of_an_earlier_versions_run_can_be_forked_after_the_data_has_moved() {
     let fork = format!("fork small --set steps=14 --set data.path={} --dir run", moved.display());
     assert_eq!(workspace.run(&fork).len(), 14);
 }
+
+#[test]
+fn a_copy_that_is_made_of_hard_links_commands_nothing_of_its_original() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("cluster down --dir pool");
+    copy(&workspace, "-l pool", "copy");
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("submit job.toml --set steps=1 --dir pool");
+    for command in ["delete small", "cluster down"] {
+        let ended = workspace.try_run(&format!("{command} --dir copy"));
+        assert!(ended.status == Some(2) && ended.stderr.contains("hard links"), "{ended:?}");
+    }
+    assert_eq!(workspace.run("queue --dir pool").len(), 1);
+}

@@ -38,6 +38,7 @@ impl ClusterLock {
     /// Waits for the lock, making the folder if need be.
     pub fn open(folder: &Folder) -> Outcome<Self> {
         folder.create()?;
+        Home::read(folder).check_has_own_files(folder)?;
         let deadline = Instant::now() + LOCK_TIMEOUT;
         while Instant::now() < deadline {
             if let Some(lock) = Self::try_open(folder)? {
@@ -52,7 +53,7 @@ impl ClusterLock {
     }
 
     pub(super) fn try_open(folder: &Folder) -> std::io::Result<Option<Self>> {
-        let lock = File::create(folder.control("door"))?;
+        let lock = File::create(folder.door())?;
         match lock.try_lock() {
             Ok(()) => Ok(Some(Self { folder: folder.clone(), lock })),
             Err(TryLockError::WouldBlock) => Ok(None),

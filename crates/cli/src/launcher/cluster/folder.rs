@@ -87,6 +87,11 @@ impl Folder {
         self.control("layout.json")
     }
 
+    /// See [`super::ClusterLock`].
+    pub fn door(&self) -> PathBuf {
+        self.control("door")
+    }
+
     /// See [`super::home::Home`].
     pub fn identity(&self) -> PathBuf {
         self.control("identity.json")

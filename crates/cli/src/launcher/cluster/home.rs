@@ -9,6 +9,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -68,6 +69,22 @@ impl Home {
                 original.display()
             ))),
         }
+    }
+
+    /// Fails if the folder is a copy that was made of hard links, as by `cp -al`. Its locks and its store are its original's.
+    pub fn check_has_own_files(&self, folder: &Folder) -> Outcome {
+        let Some(path) = self.path.as_deref().filter(|path| !folder.is_at(path)) else { return Ok(()) };
+        let inode = |folder: &Folder| fs::metadata(folder.door()).ok().map(|it| (it.dev(), it.ino()));
+        if inode(folder)
+            .is_some_and(|own| Folder::at(path).is_ok_and(|original| inode(&original) == Some(own)))
+        {
+            return Err(Failure::bad_input(format!(
+                "{} is a copy of {} that shares its files through hard links; copy it with `cp -a`",
+                folder.path().display(),
+                path.display()
+            )));
+        }
+        Ok(())
     }
 
     /// Makes the stopped folder its cluster's home, with a secret and a token.
