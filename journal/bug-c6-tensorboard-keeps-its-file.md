@@ -9,3 +9,6 @@
 **Test.** `an_event_file_keeps_the_steps_whose_records_are_lost_and_goes_on_after_them`.
 
 **Cost.** A gap that was left out is not filled if its records come back; delete the file to write it anew. Two gaps that are close together may be taken for one.
+
+**A damaged file.** One flipped bit made the first fix cut off every later event, though the pool had lost those records: a file of 19,980 bytes was left with 1,346.
+A file that has a whole event after the damage is now copied aside first. The test is `a_damaged_event_file_is_kept`.

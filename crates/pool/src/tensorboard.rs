@@ -111,6 +111,11 @@ pub fn written(mut file: impl Read) -> io::Result<Written> {
     }
 }
 
+/// Whether a whole event begins anywhere in `bytes`.
+pub fn has_event(bytes: &[u8]) -> bool {
+    (0..bytes.len()).any(|start| written(&bytes[start..]).is_ok_and(|written| written.bytes > 0))
+}
+
 fn masked_crc(bytes: &[u8]) -> [u8; CRC_BYTES] {
     crc32c::crc32c(bytes).rotate_right(15).wrapping_add(0xa282_ead8).to_le_bytes()
 }

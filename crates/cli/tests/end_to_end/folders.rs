@@ -270,3 +270,20 @@ fn a_copy_that_is_made_of_hard_links_commands_nothing_of_its_original() {
     }
     assert_eq!(workspace.run("queue --dir pool").len(), 1);
 }
+
+#[test]
+fn a_damaged_event_file_is_kept() {
+    let workspace = Workspace::new();
+    workspace.run("run job.toml --dir run --hosts 2");
+    let path = workspace.path(workspace.run("tensorboard small logs --dir run")[0]["path"].as_str().unwrap());
+    let whole = fs::read(&path).unwrap();
+    let mut damaged = whole.clone();
+    damaged[whole.len() / 4] ^= 1;
+    for (before, kept) in [(&whole[..whole.len() - 1], vec![]), (&damaged, vec![damaged.clone()])] {
+        fs::write(&path, before).unwrap();
+        workspace.run("tensorboard small logs --dir run");
+        let files = fs::read_dir(path.parent().unwrap()).unwrap().map(|it| it.unwrap().path());
+        assert!(Vec::from_iter(files.filter(|it| *it != path).map(|it| fs::read(it).unwrap())) == kept);
+        assert!(fs::read(&path).unwrap() == whole);
+    }
+}

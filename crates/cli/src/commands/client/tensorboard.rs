@@ -4,7 +4,7 @@
 //! never shows a step twice. No whole event is ever removed, since the pool may have lost its record.
 
 use std::fs::{self, File};
-use std::io::{BufReader, Seek, SeekFrom, Write};
+use std::io::{BufReader, Read, Seek, SeekFrom, Write};
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -36,6 +36,20 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
         let mut file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         let written = tensorboard::written(BufReader::new(&file))?;
+        let mut rest = Vec::new();
+        file.seek(SeekFrom::Start(written.bytes))?;
+        file.read_to_end(&mut rest)?;
+        if tensorboard::has_event(&rest) {
+            // The name is one that TensorBoard does not read.
+            let aside = path.with_file_name(format!("damaged-{}-{}", written.bytes, rest.len()));
+            fs::copy(&path, &aside)?;
+            File::open(&aside)?.sync_all()?;
+            output.note(format_args!(
+                "warning: {} is damaged, and is kept as {}",
+                path.display(),
+                aside.display()
+            ));
+        }
         file.set_len(written.bytes)?;
         file.seek(SeekFrom::Start(written.bytes))?;
         if written.bytes == 0 {
