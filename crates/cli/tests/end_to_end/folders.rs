@@ -287,3 +287,29 @@ fn a_damaged_event_file_is_kept() {
         assert!(fs::read(&path).unwrap() == whole);
     }
 }
+
+/// N110.
+#[test]
+#[should_panic(expected = "another pool's administrator")]
+fn a_folder_that_an_earlier_version_wrote_for_another_pool_brings_no_user_along() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir old --hosts 2");
+    workspace.run("user add eve --admin --dir old");
+    // Each is a revision of the register, so that this pool's has the higher number.
+    (0..30).for_each(|user| drop(workspace.run(&format!("user add user{user} --dir old"))));
+    workspace.run("cluster down --dir old");
+    // As 4fcd48e left it.
+    ["_identity", "_seal"]
+        .iter()
+        .for_each(|it| drop(fs::remove_file(workspace.path("old/hosts/h1").join(it))));
+
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    let changes = [("--id", "moved"), ("--dir", "old/hosts/h1")];
+    let _host = start_changed(&workspace, &workspace.process("pool", "h1"), &changes);
+    let has_eve = || workspace.run("user list --dir pool").iter().any(|user| user["user"] == "eve");
+    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(120);
+    while std::time::Instant::now() < deadline {
+        assert!(!has_eve(), "another pool's administrator is one here");
+        std::thread::sleep(std::time::Duration::from_millis(200));
+    }
+}
