@@ -282,3 +282,15 @@ Somebody who did not write it has checked each of these changes.
 | `8bf0096` has `hang_follows_a_job` allow no try at all, for 55 s. | Stricter than both earlier versions. |
 | The refactor of the simulator's `slow.rs` | It changes nothing. The old case keeps its six hosts and its wait of 0. |
 | `b61886d`, the audit's `enough_copies` | Unchanged where every step is saved. Otherwise an uncommitted save no longer stands in for the shown step, which is stricter, and the allowance for merged history now names the next saved step. |
+
+## Tests that changed with the fixes of the commands
+
+Somebody who did not write these changes compared each with its form at `4fcd48e`, by reading.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| Two cases of `test_s3_data.py`, a refused connection and a server that never answers, demand a failure that is not `BadInput`. | Yes. They demanded status 2 for an outage, which [C19](bug-c19-resume-while-s3-is-down.md) is, and commands.md gives 1. | As strict. The words of each error, and that no folder is left, are checked as before. |
+| `beyond_loopback_there_is_only_tls` starts a host and gives `--expect-hosts 1`. | It had become wrong. A server needs that flag, and lists no users before its hosts have reported. | As strict. Its four assertions are unchanged. |
+| `machines.rs`, `kubelet.py`, `test_s3_data.py` and the audit's launchers give the number of hosts. | They had become wrong, since a server no longer starts without it. | As strict. Each gives the true number, and no fault, limit or assertion changed. |
+| The test in `recent.rs` passes a fork's step of 0. | No. The function has a new argument. | As strict. The inputs and the expected values are the same. |
+| The fixture of `test_tracking.py` passes an id on, and trains on fixed text. | No. | As strict. The id is `None` in the old tests, whose assertions are unchanged. |
