@@ -1,7 +1,11 @@
-# N80: `export` of a job whose weights are lost blames the connection
+# N80: an export of lost shards waited for a minute, and blamed the connection
 
-**How it showed.** The scenario `every_copy_of_a_job_is_lost` removed every copy of a job's shards. `status` said "data was lost", but `export` tried for a minute, and ended with "the pool gave no answer for 60 s". `4fcd48e` does the same.
+**How it showed.** `status` said "data was lost", but `export` ended with "the pool gave no answer for 60 s: connection closed before message completed".
 
-**Cause.** The server answers 200 once it has read the manifest. A missing shard can then only break the stream, which the client takes for a lost connection.
+**Cause.** The server answered 200 once it had read the manifest. A missing shard could then only break the stream, which the client takes for a lost connection.
 
-**Test.** The case `N80` in `audit/known_issues/`.
+**Fix.** Before it answers, the server reads each chunk of which no host lists an intact copy, and refuses with that error (`SavedStep::check_readable`).
+
+**Test.** `an_export_of_lost_shards_says_so`.
+
+**Cost.** None for a sound job. A chunk whose only copies are known to be damaged is read twice.
