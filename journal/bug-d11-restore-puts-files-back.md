@@ -10,3 +10,7 @@ If any file is still missing it fails, and names `--id`. The archive has no grad
 **Test.** `restoring_a_job_that_is_in_the_pool_puts_back_its_lost_files_or_fails`.
 
 **Cost.** Repeating a restore takes an inventory, and reads the job's manifests.
+
+**Damage that no host has noticed.** The first fix believed the hosts' listings. With every copy of a shard overwritten, and not read since, `restore` again exited with 0 and put nothing back.
+Hosts now reread each file until one copy is good. So restoring a job that is in the pool reads one copy of it, and once more after each round that puts files back.
+The test is `restoring_a_job_replaces_files_whose_damage_no_host_has_noticed`.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -394,4 +394,18 @@ fn an_export_of_lost_shards_says_so() {
     let ended = workspace.try_run("export done weights --dir pool");
     assert!(ended.status != Some(0) && ended.stderr.contains("data was lost"), "{ended:?}");
     assert!(!ended.stderr.contains("no answer"), "{ended:?}");
+}
+
+#[test]
+fn restoring_a_job_replaces_files_whose_damage_no_host_has_noticed() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id done --set steps=3 --dir pool");
+    workspace.ask("archive done");
+    for shard in on_hosts(&workspace, "done.000000003.", ".shard") {
+        let length = fs::metadata(&shard).unwrap().len() as usize;
+        fs::File::options().write(true).open(shard).unwrap().write_all(&vec![0; length]).unwrap();
+    }
+    workspace.ask("restore done");
+    workspace.ask("export done weights");
 }

@@ -1,14 +1,18 @@
 //! Which of a job's files the disks lack: those to be put back from elsewhere, and those of a deleted job.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_checkpoint::files::{BlobStoreError, File, FileError, FileId, Kind};
 
 use crate::api::leader::{Leader, LeaderError, no_such_job};
+use crate::inventory::Inventory;
 use crate::jobs::restore::read_manifest;
 use crate::term::{Event, Pin};
 
+const CHECKS_AT_ONCE: usize = 4;
 const REMOVAL_POLL: Duration = Duration::from_millis(200);
 
 /// While this lives, the job's saved step stays on the disks.
@@ -21,7 +25,7 @@ pub struct Missing {
 }
 
 impl Leader {
-    /// Asks the hosts for every file that the job's manifests name.
+    /// Asks the hosts for every file that the job's manifests name, and has them reread it until one copy is good.
     pub async fn missing_files(&self, id: &JobId) -> Result<Missing, LeaderError> {
         let (saved, _pin) = {
             let state = self.term.state();
@@ -29,25 +33,45 @@ impl Leader {
             (entry.record.saved.clone(), entry.pin())
         };
         let inventory = self.term.inventory(Some(id)).await;
-        let is_missing = |file: &&FileId| inventory.holders(file).intact.is_empty();
-        let mut files = Vec::new();
+        let (mut files, mut named) = (Vec::new(), BTreeSet::new());
         if let Some(saved) = saved {
             match read_manifest(&inventory, &saved.manifest).await {
                 Err(_) => files.push(saved.manifest),
                 Ok(newest) => {
-                    files.extend(newest.files().filter(is_missing).cloned());
+                    named.extend(newest.files().cloned());
                     for earlier in Vec::from_iter(newest.earlier()) {
                         match read_manifest(&inventory, earlier).await {
                             Err(_) => files.push(earlier.clone()),
-                            Ok(manifest) => files.extend(manifest.shard_files().filter(is_missing).cloned()),
+                            Ok(manifest) => named.extend(manifest.shard_files().cloned()),
                         }
                     }
                 }
             }
         }
+        let checks = Vec::from_iter(named.into_iter().map(|file| self.if_missing(&inventory, file)));
+        files.extend(
+            stream::iter(checks)
+                .buffer_unordered(CHECKS_AT_ONCE)
+                .collect::<Vec<_>>()
+                .await
+                .into_iter()
+                .flatten(),
+        );
         files.sort();
         files.dedup();
         Ok(Missing { files, are_lost: inventory.hosts.len() >= inventory.pool_size, _pin })
+    }
+
+    /// A host lists a copy as intact until it has read it. One that the repairer has just moved, or whose host does not
+    /// answer, is not known to be bad.
+    async fn if_missing(&self, inventory: &Inventory, file: FileId) -> Option<FileId> {
+        for host in inventory.holders(&file).intact {
+            match self.term.files.check(&inventory.hosts[host].peer, &file).await {
+                Err(FileError::Refused(_, error)) if !matches!(error, BlobStoreError::Absent) => {}
+                _ => return None,
+            }
+        }
+        Some(file)
     }
 
     /// Returns once no present host has any file of a deleted job but its submission.
