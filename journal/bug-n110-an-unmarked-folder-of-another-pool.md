@@ -8,6 +8,7 @@ of the register, if that has a higher number, for a sign that the store has gone
 
 **Why it is open.** Nothing in such a folder is derived from its pool's secret. Three rules were considered, and none was built. Refusing every folder with no identity stops an upgrade. Refusing that of a drained host
 stops an upgrade in which each host is drained first. Ignoring a revision from a host that the store does not know undoes [N20](bug-n20-hosts-that-joined-after-a-backup.md).
+What is left to try is to mark this version's revisions, and to let no unmarked one change a register whose head is marked. That changes how a lost store is recognised, and would not keep the other pool's jobs out.
 
 **Meanwhile.** Empty the folder of a host that moves to another pool. Once this version has run on a folder in its own pool, any other pool refuses it.
 
