@@ -15,3 +15,6 @@ or is refused if its state lies outside the folder. The last path of an earlier 
 
 **A copy of hard links.** After `cp -al pool copy`, the copy had its original's locks, so it seemed to be running, and `delete --dir copy` deleted a job of the original. The two also had one store.
 Every command now refuses a folder whose lock is the very file that its original has. The test is `a_copy_that_is_made_of_hard_links_commands_nothing_of_its_original`.
+
+**The loss of all of `control/`.** With the secret gone too, the folder passed for a new one, and again drew a new name for its disks under `--host-disks`. A folder now counts as having run if it has
+a store or a `cluster.json`, and once its name is given back, its disks are taken over under the new secret. The test is `disks_outside_the_folder_outlast_the_loss_of_its_control_folder`.

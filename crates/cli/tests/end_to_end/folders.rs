@@ -313,3 +313,20 @@ fn a_folder_that_an_earlier_version_wrote_for_another_pool_brings_no_user_along(
         std::thread::sleep(std::time::Duration::from_millis(200));
     }
 }
+
+#[test]
+fn disks_outside_the_folder_outlast_the_loss_of_its_control_folder() {
+    let workspace = Workspace::new();
+    let up = "cluster up --dir pool --hosts 2 --host-disks disks";
+    workspace.run(up);
+    let expected = digests(&workspace.run("submit job.toml --dir pool"));
+    workspace.run("cluster down --dir pool");
+    fs::remove_dir_all(workspace.path("pool/control")).unwrap();
+
+    let name = fs::read_dir(workspace.path("disks")).unwrap().next().unwrap().unwrap().file_name();
+    let refused = workspace.try_run(up);
+    assert!(refused.status == Some(2) && refused.stderr.contains(name.to_str().unwrap()), "{refused:?}");
+    fs::write(workspace.path("pool/control/identity.json"), format!(r#"{{"name": {name:?}}}"#)).unwrap();
+    workspace.run(up);
+    assert_eq!(digests(&workspace.run("steps small --dir pool")), expected);
+}

@@ -45,7 +45,7 @@ impl Home {
             let processes = Listing::read(folder).map(|listing| listing.processes).unwrap_or_default();
             let server = processes.iter().find(|process| process.role == Role::Server);
             let path = server.and_then(|server| server.dir.ancestors().nth(2)).map(Path::to_owned);
-            Self { name: String::new(), path, pools: pools_named_in(folder) }
+            Self { name: String::new(), path, pools: pools_named_in(folder, &folder.hosts()) }
         })
     }
 
@@ -92,6 +92,11 @@ impl Home {
         let is_elsewhere = !self.path.as_deref().is_some_and(|path| folder.is_at(path));
         let is_copy = self.original(folder, &layout.name).is_some();
         self.pools.extend(secret(folder).as_ref().map(pool_id));
+        if self.pools.is_empty() {
+            // The name was written by hand, after `control/` was lost.
+            let outside = layout.settings.host_disks.as_ref().map(|root| root.join(&layout.name));
+            self.pools = pools_named_in(folder, &outside.unwrap_or_else(|| folder.hosts()));
+        }
         if is_elsewhere {
             // A member at another address cannot vote, so a folder that was only moved keeps etcd's ports.
             let members = Vec::from_iter((0..layout.count(Role::Etcd)).map(|index| Role::Etcd.id(index)));
@@ -137,12 +142,12 @@ fn secret(folder: &Folder) -> Option<Secret> {
     fs::read_to_string(folder.secret()).ok()?.parse().ok()
 }
 
-/// The pool of the disks in a folder that has lost `control/`, unless they are of several.
-fn pools_named_in(folder: &Folder) -> BTreeSet<String> {
+/// The pool of the store and the hosts' `disks` of a folder that has lost `control/`, unless they are of several.
+fn pools_named_in(folder: &Folder, disks: &Path) -> BTreeSet<String> {
     let of_host = |disk: fs::DirEntry| {
         Identity::pool_of(&disk.path(), &Owner::Host(disk.file_name().to_str()?.parse().ok()?))
     };
-    let hosts = fs::read_dir(folder.hosts()).into_iter().flatten().flatten().filter_map(of_host);
+    let hosts = fs::read_dir(disks).into_iter().flatten().flatten().filter_map(of_host);
     let store = Identity::pool_of(&folder.join("servers").join(Role::Server.id(0)), &Owner::Store);
     Some(BTreeSet::from_iter(hosts.chain(store))).filter(|pools| pools.len() == 1).unwrap_or_default()
 }

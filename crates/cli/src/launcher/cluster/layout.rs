@@ -80,8 +80,9 @@ impl Layout {
 
     /// Fails if the cluster has run before under a name that is lost, and would not find its saved steps or records.
     pub(super) fn check_name_is_known(&self, folder: &Folder) -> Outcome {
-        let is_lost =
-            folder.secret().exists() && !folder.layout().exists() && Home::read(folder).name.is_empty();
+        let traces = [folder.secret(), folder.listing(), folder.join("servers/s0"), folder.join("etcd")];
+        let has_run = traces.iter().any(|it| it.exists());
+        let is_lost = has_run && !folder.layout().exists() && Home::read(folder).name.is_empty();
         let Some(what) = self.outside_state().filter(|_| is_lost) else { return Ok(()) };
         let disks = self.settings.host_disks.iter().flat_map(fs::read_dir).flatten().flatten();
         let names = BTreeSet::from_iter(disks.filter_map(|entry| entry.file_name().into_string().ok()));
