@@ -81,7 +81,8 @@ when the code moves on, so their figures belong to the commits that they name, a
 | [silent-data-corruption](silent-data-corruption.md) | State in memory has checksums, and a sample of the arithmetic is done twice. |
 | [store](store.md) | The metadata store is SQLite on one machine and etcd on many. **Partly gone:** recovery from etcd's log. |
 | [etcd-public-interfaces](etcd-public-interfaces.md) | etcd is managed only through its public interfaces, and a lost majority needs an operator. |
-| [an-old-store](an-old-store.md) | A register on all hosts shows that the metadata store has gone back. |
+| [an-old-store](an-old-store.md) | A register on all hosts shows that the metadata store has gone back. **Partly gone:** the rules for running jobs. |
+| [witnessed-records](witnessed-records.md) | Nobody learns of a change until it is on disks that every later leader must hear. |
 | [what-a-pool-confirms](what-a-pool-confirms.md) | Five ways in which a confirmed job could be lost or misreported, and their fixes. |
 
 ## Hosts that fail
@@ -127,3 +128,143 @@ when the code moves on, so their figures belong to the commits that they name, a
 | [coordinator-state](coordinator-state.md) | The leader's state has one owner, with events going in and orders coming out. |
 | [crates-and-names](crates-and-names.md) | Names are the field's own. **Partly gone:** that split into crates, and the coordinator's one lock. |
 | [how-much-code](how-much-code.md) | How lines are counted, and why there came to be more. |
+
+## Bugs
+
+Each entry says how a bug showed, its cause, its fix, its test and what the fix cost. Those that are open are among [the known issues](../README.md#known-issues).
+
+| Ids | What went wrong |
+|---|---|
+| [A2](bug-a2-expected-hosts.md) | Most ways to start a pool did not say how many hosts to expect. |
+| [A4](bug-a4-restored-folders-vote.md) | Hosts with restored folders voted. |
+| [A7](bug-a7-a-leader-without-hosts.md) | A leader that was cut off from the hosts, but not from the store, led for ever. |
+| [A8](bug-a8-store-and-one-host.md) | Losing the store and one host stopped a job on two hosts until an operator came. |
+| [A9](bug-a9-restore-while-archiving.md) | `restore` failed when the job was archived again meanwhile. |
+| [A10](bug-a10-unsaved-revocation-shown.md) | The list of users showed a revocation that was not stored. |
+| [A11](bug-a11-lost-while-catching-up.md) | A whole job was reported as lost for a moment after the store had gone back. |
+| [C1, C5](bug-c1-c5-copied-clusters.md) | A copy of a cluster's folder was that cluster, and a folder without its layout was not. |
+| [C2](bug-c2-token-to-a-squatter.md) | A command sent the administrator's token to whoever listened on the cluster's port. |
+| [C3](bug-c3-prepare-overwrites-on-s3.md) | `data prepare` to S3 overwrote the user's objects, and could ruin a finished data set. |
+| [C4](bug-c4-data-that-has-moved.md) | No command could read a folder whose data had moved. |
+| [C6](bug-c6-tensorboard-keeps-its-file.md) | A `tensorboard` that failed destroyed the event file of the run before. |
+| [C7](bug-c7-pids-of-another-namespace.md) | `cluster down` signalled the pids of another namespace. |
+| [C8](bug-c8-not-utf8.md) | Text that was not UTF-8 was silently replaced with U+FFFD. |
+| [C9](bug-c9-parquet-key-order.md) | Conversations from Parquet had their keys sorted. |
+| [C10](bug-c10-space-at-each-cut.md) | A tokenizer in the style of Llama 2 got a space every 64 KiB. |
+| [C11](bug-c11-bos-in-exports.md) | An export's tokenizer began every prompt with a token that training never saw. |
+| [C12](bug-c12-end-of-turn.md) | With OLMo 3's chat template, the end of every answer but the last had no loss. |
+| [C13](bug-c13-templates-as-in-python.md) | Chat templates were rendered otherwise than by transformers. |
+| [C14](bug-c14-followers-of-a-run.md) | A follower that was behind when a `run` ended never got the rest. |
+| [C15](bug-c15-repeating-a-fork.md) | Once its parent had trained on, a fork's own command made a second fork. |
+| [C16](bug-c16-mlflow-and-changed-keys.md) | The MLflow tracker could never be started again once a key such as `hosts` had changed. |
+| [C17](bug-c17-fork-on-one-host.md) | `fork --hosts 1` in the folder of a `run` waited for ever. |
+| [C18](bug-c18-damaged-input.md) | Damaged input files were passed over or taken in without a word. |
+| [C19](bug-c19-resume-while-s3-is-down.md) | `run` could not resume while the S3 server was down, although the cache was full. |
+| [C20](bug-c20-the-speed-of-a-fork.md) | `status` and the dashboard overstated the speed of a fork with a larger batch. |
+| [D1, G1, G5](bug-d1-g1-g5-equal-files.md) | A host removed both copies of a file that the saved step still needed. |
+| [D2, D2b](bug-d2-copies-in-one-rack.md) | After a rack had been away, a running job kept both copies in the other rack for good. |
+| [D3, D7, K2](bug-d3-d7-k2-whose-a-folder-is.md) | Nothing said whose a folder was. |
+| [D4, X5](bug-d4-x5-delete-by-id.md) | `delete` deleted another job when one job's id was another's name. |
+| [D5](bug-d5-delete-before-the-archive.md) | A job that was deleted soon after it ended was in neither the pool nor the archive. |
+| [D6](bug-d6-a-pool-behind-the-archive.md) | A pool that was behind destroyed the newer archive of the same job. |
+| [D8](bug-d8-drain-during-an-import.md) | `drain` let hosts go that had every copy of a restore in progress. |
+| [D9](bug-d9-kept-step-with-a-log.md) | A kept step with a gradient log was garbage collected while two hosts were late. |
+| [D10](bug-d10-keep-every-raised.md) | Raising `save.keep_every` removed the newest step that the old value had kept. |
+| [D11](bug-d11-restore-puts-files-back.md) | `trimtab restore` of a job with lost files reported success and restored nothing. |
+| [D12](bug-d12-page-cache.md) | `verify` and the scrubber read the page cache, and passed a copy that was damaged on the disk. |
+| [D13](bug-d13-a-gap-in-the-history.md) | A job that had lost one file of its history could be neither archived nor forked. |
+| [D14](bug-d14-disk-that-cannot-sync.md) | Manifests and history were never copied off a disk that could be read but not synced. |
+| [D15](bug-d15-surplus-copies.md) | A rolling restart filled the disks with surplus copies for good. |
+| [D16](bug-d16-the-id-of-a-failed-restore.md) | A job that took the id of a failed restore was stuck. |
+| [D17](bug-d17-submitting-a-fork-again.md) | No fork could be submitted again, so a restored one could not be pointed at its data. |
+| [D18](bug-d18-delete-in-a-stopped-folder.md) | `delete` in a stopped folder freed nothing. |
+| [G2](bug-g2-lull-without-a-microbatch.md) | A job with a gradient log deadlocked when a slow group of hosts got no microbatch. |
+| [G3, G4](bug-g3-g4-long-entries.md) | With a gradient log and a high `save.every`, a large job never saved a step. |
+| [K1](bug-k1-late-removal.md) | A late removal took the files of a fork that was confirmed. |
+| [K3](bug-k3-recent-backup-of-a-member.md) | A backup of an etcd member's last two seconds can vote. |
+| [K4](bug-k4-only-256-jobs.md) | Only the 256 newest jobs were remembered when the store was lost. |
+| [K5](bug-k5-lines-of-an-unsaved-step.md) | A job's log showed what an unsaved step had printed. |
+| [K7](bug-k7-checks-that-excused-too-much.md) | Two checks of the audit excused what they should find. |
+| [K8](bug-k8-fault-tests-in-one-group.md) | Some fault tests no longer exercised what they were written for. |
+| [K9](bug-k9-memory-of-a-killed-process.md) | A killed job's memory was not counted while a hung mount kept it. |
+| [K10](bug-k10-loss-above-an-auxiliary-loss.md) | Held-out loss is up to 3% above that of an auxiliary loss. |
+| [K11](bug-k11-one-wrong-result.md) | A processor that computes wrongly can get a wrong step saved. |
+| [K12](bug-k12-tests-train-on-the-journal.md) | Nine Python tests trained on the journal, so each new entry changed their workload. |
+| [L1, L5, L9](bug-l1-l5-l9-which-hosts-suit-a-job.md) | Which hosts suit a job was decided in several places, and partly for the whole pool. |
+| [L2](bug-l2-a-dropped-report.md) | A job that printed hung for good after a short pause of the server. |
+| [L3](bug-l3-a-large-job-starves.md) | A large job starved among smaller jobs with slow steps. |
+| [L4](bug-l4-preempted-before-a-saved-step.md) | Jobs that needed over 30 minutes to save a step preempted each other for ever. |
+| [L6](bug-l6-a-python-that-does-not-start.md) | A host whose Python did not start stalled a PyTorch job for good. |
+| [L7](bug-l7-wiped-host-has-no-vote.md) | After a wipe, losing the store and one host stopped the job until an operator came. |
+| [L8](bug-l8-data-on-a-few-hosts.md) | A job whose data was on a few hosts of many never found them. |
+| [L10](bug-l10-one-host-keeps-killing.md) | A PyTorch job failed because one machine kept killing its process. |
+| [L11](bug-l11-a-lost-host-waits-for-another-job.md) | A job that could not shrink waited minutes for a lost host. |
+| [L12](bug-l12-a-bystander-is-set-aside.md) | A healthy host was set aside in place of the sick one, which the job then had to use. |
+| [L15](bug-l15-founding-member-killed.md) | Killing the member that began a new store wedged the pool. |
+| [L16](bug-l16-clock-set-back.md) | After the clock was set back, etcd's members took their own disks for copies. |
+| [L18](bug-l18-the-time-without-experts.md) | `status` understated how long experts were out of service. |
+| [N1, N2, N3](bug-n1-n2-n3-outside-the-fault-model.md) | Histories in which no leader can see that the store went back. |
+| [N4](bug-n4-drain-without-a-quorum.md) | A drain that is given without a quorum is in the store alone. |
+| [N5](bug-n5-late-commit.md) | A late commit can add a step to a paused job. |
+| [N11](bug-n11-changing-places-with-a-full-disk.md) | A job that had filled its disks took another job's hosts, and that job was moved onto the full disks. |
+| [N12](bug-n12-disks-slow-alike.md) | When all disks were slow alike, the host with the most to write was set aside. |
+| [N20](bug-n20-hosts-that-joined-after-a-backup.md) | Restored hosts answered for those that had joined after the backup. |
+| [N40](bug-n40-json-of-a-model-folder.md) | A model folder's JSON could take gigabytes of a server's memory. |
+| [N42](bug-n42-orders-fill-the-store.md) | A stream of orders could fill etcd with revisions of the register. |
+| [N60, N61, N62](bug-n60-n61-n62-more-that-happens-late.md) | Three more things that a model does late were trained wrongly. |
+| [N70](bug-n70-the-disk-estimate-after-a-loss.md) | The disk estimate after the loss of a host took all shares to be equal. |
+| [N71](bug-n71-unwitnessed-commit-hides-the-job.md) | A job had no status if the disks filled during its commit. |
+| [N80](bug-n80-export-of-lost-weights.md) | An export of lost shards waited for a minute, and blamed the connection. |
+| [N81](bug-n81-a-step-after-a-second-pause.md) | A step was adopted after `pause` had answered. |
+| [N82](bug-n82-a-late-attempt.md) | An attempt that its client had given up undid a later pause. |
+| [N110](bug-n110-an-unmarked-folder-of-another-pool.md) | A folder that an earlier version wrote for another pool is still taken for this pool's (open). |
+| [N111](bug-n111-delete-while-hosts-are-away.md) | In a pool with an archive, a job could not be deleted while its hosts were away. |
+| [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
+| [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
+| [S3, A3](bug-s3-a3-drain-forgotten.md) | A confirmed drain was undone when the store was lost. |
+| [S4, A2](bug-s4-a2-empty-store.md) | An empty store denied every job, and let another job take an id. |
+| [S5](bug-s5-unconfirmed-order-wins.md) | An order that was never confirmed undid a later cancel. |
+| [S6](bug-s6-late-swap.md) | A swap that arrived after the store went back took a shown step away. |
+| [S7](bug-s7-leftover-generation.md) | A leftover file of a higher generation took the newest step away. |
+| [S8, A6](bug-s8-a6-step-after-a-pause.md) | A step was added after `pause` had answered, and later taken back. |
+| [S9, A5](bug-s9-a5-one-old-disk.md) | One old disk and one absent host showed an earlier step. |
+| [S10](bug-s10-another-saved-at.md) | A shown step was computed again and got another record. |
+| [S11](bug-s11-older-step-without-notice.md) | A job went on from an older step with no notice. |
+| [S12](bug-s12-cancel-while-in-doubt.md) | A job that was cancelled while it waited for a holder had no status for good. |
+| [S13](bug-s13-sweep-of-a-fork.md) | The sweep removed the files of a fork whose record was just being written. |
+| [S14, L19](bug-s14-l19-short-lived-in-one-rack.md) | The step before the newest was lost with a rack, seconds after the other rack had returned. |
+| [T1](bug-t1-few-targets.md) | On chat data with short answers, rounding swamped the gradient. |
+| [T2](bug-t2-level-hosts.md) | Over 100 steps, the busiest host passed 1.3 times the mean. |
+| [T3](bug-t3-muon-rounding.md) | Muon's updates were largely made of rounding noise. |
+| [T4](bug-t4-numerics-version.md) | Bits changed under one version of the arithmetic. |
+| [T6](bug-t6-aux-weight.md) | A loss mask multiplied the weight of the auxiliary loss. |
+| [T7](bug-t7-one-expert.md) | The export of a job with sigmoid gates and one expert crashed in transformers. |
+| [T8](bug-t8-stale-scales.md) | After the gradient had fallen, old scales inflated its norm. |
+| [X1, X2, X3](bug-x1-x2-x3-small-records.md) | Long errors and long job files stopped a pool on etcd for good. |
+| [X4](bug-x4-deep-job-file.md) | A job file of 3 kB aborted the server. |
+| [X6, X14](bug-x6-x14-check-the-open-file.md) | A user read data and weights outside the data roots, and learnt which folders exist there. |
+| [X7](bug-x7-restored-code.md) | `restore` let a user's code run without a sandbox, as an administrator's. |
+| [X8](bug-x8-open-folders.md) | Every account could read the jobs under `--host-disks` and in an archive folder. |
+| [X9](bug-x9-token-file-cut-short.md) | A token file that was cut short during a submission killed the server. |
+| [X10](bug-x10-huge-tokenizer.md) | The server read a `tokenizer.json` of any size into memory. |
+| [X11, N41](bug-x11-n41-bodies-within-the-budget.md) | Uploaded code was unpacked outside every budget, and a user's bodies were not counted. |
+| [X12](bug-x12-traceback-of-an-unconfirmed-job.md) | While a job was unconfirmed, every user saw its code's traceback. |
+| [X13](bug-x13-revoked-during-a-request.md) | A revoked token still acted for up to a minute. |
+| [X15](bug-x15-standby-holds-bodies.md) | A stranger could make a standby hold 4 GiB. |
+| [Y1](bug-y1-masked-groups.md) | With DeepSeek-V2's published routing, assignments got a gate of zero and no drop was published. |
+| [Y2](bug-y2-rounded-buffers.md) | The default precision rounded a model's buffers, which could turn RoPE off. |
+| [Y3](bug-y3-unsaved-buffers.md) | Loading an export silently built other values in the buffers that it lacks. |
+| [Y4, Y10, Y15](bug-y4-y10-y15-guard-on-every-pass.md) | What a pass changed stayed in one worker, or was lost. |
+| [Y5](bug-y5-code-of-another-export.md) | A second export got the first one's code. |
+| [Y6](bug-y6-rates-that-the-optimizer-sets.md) | A rate that the optimizer changed was ignored. |
+| [Y7](bug-y7-muon-for-routers.md) | With Muon, an own model's routers got AdamW. |
+| [Y8](bug-y8-batch-passed-twice.md) | Under `steer`, a batch that was passed twice was recomputed with the wrong routes. |
+| [Y9](bug-y9-state-that-moves.md) | An optimizer that moved a tensor within its state had that state corrupted. |
+| [Y11, Y13](bug-y11-y13-what-the-trial-tries.md) | The trial did not try what the job does. |
+| [Y12](bug-y12-head-in-hooks.md) | In a stock class, `lm_head` returned zeros to the user's hooks. |
+| [Y14](bug-y14-number-of-threads.md) | `torch.set_num_threads(2)` in model.py hung every host. |
+| [Y16](bug-y16-steer-after-saving.md) | `steer` did not go on exactly after saving. |
+| [Y17](bug-y17-projected-vector.md) | `project_routers` projected the wrong vector. |
+| [Y18](bug-y18-values-in-the-client.md) | The Python client dropped values. |
+| [Y19](bug-y19-writes-that-are-not-recorded.md) | In a large model, `torch._foreach_mul_` on the experts was lost. |
+| [Y20](bug-y20-terms-under-a-mask.md) | On chat data, a term of `add_loss` was trained with other weights than it was reported with. |
