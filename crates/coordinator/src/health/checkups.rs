@@ -120,9 +120,10 @@ pub(crate) async fn follow(term: &Arc<Term>, case: &Case) {
         earlier.filter(|(at, _)| left_at - *at < RELAPSE_WITHIN).map_or(WELL_FOR, |(_, well_for)| well_for)
     };
     let (mut results, mut unwell_at) = (<[Results; 3]>::default(), None);
+    let mut starved_controls = VecDeque::new();
     for round in 0.. {
         sleep(PAUSE).await;
-        if !passes_tests(term, case, round, &mut results).await {
+        if !passes_tests(term, case, round, &mut results, &mut starved_controls).await {
             unwell_at = Some(Instant::now());
         }
         let (state, now) = (term.state(), Instant::now());
@@ -205,7 +206,20 @@ impl Cast {
     }
 }
 
-async fn passes_tests(term: &Term, case: &Case, round: usize, results: &mut [Results; 3]) -> bool {
+/// The most seconds that a healed host may need for one of processor time. All hosts may have become slower since it was left
+/// out. The job's own threads add up to one second to the test of a healthy host.
+fn starvation_max(usual_then: f64, controls: &VecDeque<f64>) -> f64 {
+    let usual_now = median(controls.iter().copied().filter(|it| it.is_finite())).map_or(0.0, |it| it - 1.0);
+    STARVED_MORE_MAX * usual_then.max(usual_now)
+}
+
+async fn passes_tests(
+    term: &Term,
+    case: &Case,
+    round: usize,
+    results: &mut [Results; 3],
+    starved_controls: &mut VecDeque<f64>,
+) -> bool {
     let Some(Cast { patient, threads, healthy }) = Cast::choose(&term.state(), case, round) else {
         return false;
     };
@@ -215,9 +229,16 @@ async fn passes_tests(term: &Term, case: &Case, round: usize, results: &mut [Res
     };
     // Each test gets a second try, since one hiccup says little.
     if case.parts.contains(&Part::Processor) {
-        let (test, most) = (Test::Processor { threads }, STARVED_MORE_MAX * case.usual_starvation);
-        if seconds(&patient, &test).await > most && seconds(&patient, &test).await > most {
-            return false;
+        let test = Test::Processor { threads };
+        let most = |controls: &VecDeque<f64>| starvation_max(case.usual_starvation, controls);
+        if seconds(&patient, &test).await > most(starved_controls) {
+            let is_due = starved_controls.is_empty() || round.is_multiple_of(RESULTS_KEPT);
+            if let Some([control, _]) = healthy.as_ref().filter(|_| is_due) {
+                keep(starved_controls, seconds(control, &test).await, RESULTS_KEPT);
+            }
+            if seconds(&patient, &test).await > most(starved_controls) {
+                return false;
+            }
         }
     }
     let Some([control, peer]) = healthy else { return true };
@@ -245,4 +266,16 @@ async fn passes_tests(term: &Term, case: &Case, round: usize, results: &mut [Res
         }
     }
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_processor_is_compared_with_the_healthy_ones_as_they_are_now() {
+        let most = |controls: &[f64]| starvation_max(1.0, &controls.iter().copied().collect());
+        assert!(most(&[6.0, 7.0]) >= 6.0, "every machine has become six times slower");
+        assert_eq!([most(&[]), most(&[2.0]), most(&[f64::INFINITY])], [STARVED_MORE_MAX; 3]);
+    }
 }
