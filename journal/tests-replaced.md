@@ -294,3 +294,12 @@ Somebody who did not write these changes compared each with its form at `4fcd48e
 | `machines.rs`, `kubelet.py`, `test_s3_data.py` and the audit's launchers give the number of hosts. | They had become wrong, since a server no longer starts without it. | As strict. Each gives the true number, and no fault, limit or assertion changed. |
 | The test in `recent.rs` passes a fork's step of 0. | No. The function has a new argument. | As strict. The inputs and the expected values are the same. |
 | The fixture of `test_tracking.py` passes an id on, and trains on fixed text. | No. | As strict. The id is `None` in the old tests, whose assertions are unchanged. |
+
+## The nemesis's demand for racks, and the test of retention
+
+Somebody who did not write them has compared both with their forms at `4fcd48e`.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| `demand_health` also demands that the newest two steps lie in as many racks as they can. | In part. It went on to destroy a whole rack while a step that was saved during the other's absence still lay there alone, which no system survives at every moment. But the system also left such steps alone for good, and that was fixed. | It checks more, and no old limit, assertion or seed has changed. It delayed the next fault in 3 of 690 demands that we timed, by at most 9.75 s. With the demand taken out, the fixed system passes seeds 0 to 119, 1009062, and 1210835 with `--dead-links --gradient-log`, so it hides no failure of those. Its limit of 300 s is loose, but `copies.rs` allows 2 s for the repairer and 8 s for new saves. The seconds that it now spares are [N124](bug-n124-rack-lost-as-another-returns.md), which has a test of its own. |
+| `a_file_outlives_its_last_step_and_its_readers` in `retention.rs` | No, but the function that it called is gone. | As strict. The file's last step is still 5, now worked out by the code under test, and the three assertions have the same steps and pins. |
