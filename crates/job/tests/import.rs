@@ -70,3 +70,13 @@ fn a_config_that_would_take_far_more_memory_than_its_text_is_refused() {
     fs::write(folder.path().join(ExportFile::Config.name()), config).unwrap();
     assert!(ModelFolder::read_config(folder.path()).unwrap_err().to_string().contains("too many values"));
 }
+
+#[test]
+fn a_header_that_would_take_far_more_memory_than_its_text_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let shape = "0,".repeat(1 << 20);
+    let header = format!(r#"{{"a":{{"dtype":"F32","shape":[{shape}0],"data_offsets":[0,0]}}}}"#);
+    let file = [&(header.len() as u64).to_le_bytes(), header.as_bytes()].concat();
+    fs::write(folder.path().join(ExportFile::Weights.name()), file).unwrap();
+    assert!(ModelFolder::open(folder.path()).unwrap_err().to_string().contains("too many values"));
+}

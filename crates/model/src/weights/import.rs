@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -27,6 +27,10 @@ const INDEX_FILE: &str = "model.safetensors.index.json";
 const JSON_BYTES_MAX: u64 = 100_000_000;
 /// What JSON may take once it is parsed. It is enough for a vocabulary of a million tokens.
 const PARSED_BYTES_MAX: usize = 256 << 20;
+/// A tensor's entry has eight or nine commas and colons, so all headers of a folder may list about a million tensors.
+const HEADER_VALUES_MAX: usize = 8 << 20;
+/// For a tensor's type, shape and offsets.
+const ENTRY_BYTES_MAX: usize = 1 << 10;
 /// Bounds the memory that taking a digest needs.
 const READ_VALUES: usize = 1 << 18;
 
@@ -63,10 +67,11 @@ impl ModelFolder {
     /// The same, with every file opened by `open`.
     pub fn open_with(path: &Path, open: OpenFile) -> Result<Self, FolderError> {
         let (mut shards, mut tensors) = (Vec::new(), BTreeMap::new());
+        let mut room = HeaderRoom { bytes: JSON_BYTES_MAX, values: HEADER_VALUES_MAX };
         for name in shard_names(path, &open)? {
             let path = path.join(name);
             let (file, data_offset, metadata) =
-                open(&path).and_then(read_header).map_err(unreadable(&path))?;
+                open(&path).and_then(|file| read_header(file, &mut room)).map_err(unreadable(&path))?;
             tensors
                 .extend(metadata.tensors().into_iter().map(|(name, it)| (name, (shards.len(), it.clone()))));
             shards.push(Shard { path, file, data_offset });
@@ -242,12 +247,35 @@ fn shard_names(folder: &Path, open: &OpenFile) -> Result<BTreeSet<String>, Folde
     names.collect()
 }
 
+/// What the remaining headers of a folder may have.
+struct HeaderRoom {
+    bytes: u64,
+    values: usize,
+}
+
 /// The file, where its data starts, and what lies there.
-fn read_header(mut file: File) -> io::Result<(File, u64, Metadata)> {
+fn read_header(mut file: File, room: &mut HeaderRoom) -> io::Result<(File, u64, Metadata)> {
     let mut length = [0; 8];
     file.read_exact(&mut length)?;
-    let json_bytes = u64::from_le_bytes(length).min(JSON_BYTES_MAX);
-    let metadata: Metadata = serde_json::from_reader(BufReader::new((&file).take(json_bytes)))?;
+    let (json_bytes, mut text) = (u64::from_le_bytes(length), Vec::new());
+    let too_large =
+        || io::Error::other("its header is damaged, or the folder's headers have too many values");
+    room.bytes = room.bytes.checked_sub(json_bytes).ok_or_else(too_large)?;
+    (&file).take(json_bytes).read_to_end(&mut text)?;
+    let values = text.iter().filter(|byte| b",:".contains(byte)).count();
+    room.values = room.values.checked_sub(values).ok_or_else(too_large)?;
+    // The library's own parser first builds a tree of the whole header, which can take dozens of times its length.
+    let mut tensors = Vec::new();
+    for (name, entry) in serde_json::from_slice::<BTreeMap<String, &RawValue>>(&text)? {
+        match name.as_str() {
+            "__metadata__" => {}
+            _ if entry.get().len() > ENTRY_BYTES_MAX => return Err(too_large()),
+            _ => tensors.push((name, serde_json::from_str::<TensorInfo>(entry.get())?)),
+        }
+    }
+    drop(text);
+    tensors.sort_by_key(|(_, info)| info.data_offsets);
+    let metadata = Metadata::new(None, tensors).map_err(io::Error::other)?;
     let data_offset = length.len() as u64 + json_bytes;
     if file.metadata()?.len().checked_sub(data_offset) != Some(metadata.data_len() as u64) {
         return Err(io::Error::other("its size is not what its header says"));
