@@ -10,11 +10,12 @@
 //! The hosts that hold the parent's files link them under the fork's id, or replay its gradient log, so no
 //! state passes through the server.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::saved::fork::{Names, Share, inherit};
@@ -33,6 +34,13 @@ use crate::record::Submission;
 use crate::repair::whole_forms::replay_on_holders;
 
 const FILES_AT_ONCE: usize = 64;
+/// The register lists the id of every fork until its files are known to be a job's or gone, and the store must take the register.
+const IMPORTS_MAX: usize = 1024;
+/// So that one user's failed forks leave room for those of others.
+const UNFINISHED_PER_USER_MAX: usize = 32;
+
+/// Who has begun each fork that the register lists, if that was in this term.
+pub(super) type Forkers = Mutex<BTreeMap<JobId, String>>;
 
 /// A fork whose step is chosen, and stays on the disks while this lives.
 pub struct Fork {
@@ -71,6 +79,23 @@ impl Leader {
             }
         }
     }
+
+    /// Fails if the register has no room for one more fork of this user.
+    fn check_may_fork(&self, id: &JobId, user: &str) -> Result<(), LeaderError> {
+        let (mut forkers, state) = (self.forkers.lock(), self.term.state());
+        let imports = state.register.imports();
+        forkers.retain(|id, _| imports.contains(id) && !state.jobs.contains_key(id));
+        let unfinished = forkers.values().filter(|forker| *forker == user).count();
+        if imports.contains(id) || imports.len() < IMPORTS_MAX && unfinished < UNFINISHED_PER_USER_MAX {
+            return Ok(());
+        }
+        self.term.repair.notify_one();
+        Err(LeaderError::Unavailable(
+            "too many earlier forks have yet to be cleared up, which needs every host; start the hosts that `trimtab hosts` \
+             shows as down, or `trimtab drain HOST... --forget` those that are gone for good"
+                .into(),
+        ))
+    }
 }
 
 impl Fork {
@@ -85,7 +110,9 @@ impl Fork {
         let job = Arc::new(job);
         records::check_room(&leader.term, &id, &Submission::new(user, job.clone(), 0.0))?;
         leader.check_no_leftovers_after(&id, point.step).await?;
+        leader.check_may_fork(&id, user)?;
         let _importing = leader.begin_import(&id).await?;
+        leader.forkers.lock().insert(id.clone(), user.into());
         // The repairer adds any further copies that the fork asks for.
         let copies = job.spec.save.copies.min(parent.spec.save.copies);
         let copier = Copier { saved: &saved, names: Names { job: &id, step: saved.manifest().step }, copies };

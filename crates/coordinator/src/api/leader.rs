@@ -60,11 +60,18 @@ pub struct Leader {
     pub(super) segments: Arc<SegmentCache>,
     pub(super) opened: Arc<OpenedSteps>,
     pub(super) recomputing: Arc<super::recompute::Turns>,
+    pub(super) forkers: Arc<super::fork::Forkers>,
 }
 
 impl Leader {
     pub(crate) fn new(term: Arc<Term>) -> Self {
-        Self { term, segments: Arc::default(), opened: Arc::default(), recomputing: Arc::default() }
+        Self {
+            term,
+            segments: Arc::default(),
+            opened: Arc::default(),
+            recomputing: Arc::default(),
+            forkers: Arc::default(),
+        }
     }
 
     /// Succeeds only if no other server had taken over before this call.

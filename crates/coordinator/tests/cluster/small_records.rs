@@ -168,3 +168,28 @@ async fn a_user_keeps_only_so_much_in_the_store_under_any_leader() {
     leader.set_desired_state(&"job0".parse().unwrap(), DesiredState::Delete).await.unwrap();
     submit(&leader, "ada", count).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forks_that_fail_while_a_host_is_away_do_not_pile_up_in_the_register() {
+    let mut cluster = Cluster::new();
+    let (mut job, store) = (cluster.job(0), Limited::new(&cluster, ETCD_REQUEST_BYTES));
+    job.spec.save.copies = 3;
+    let leader = cluster.start_on(store.clone(), &[0, 1, 2]).await;
+    leader.submit(&id(), "ada", job).await.unwrap();
+    job_when(&leader, |view| view.state == JobState::Done).await;
+    drop(cluster.processes.pop());
+    until(async || leader.hosts()[2].state == HostState::Down).await;
+
+    let fork = async |user, name: String, copies| {
+        let fork = leader.begin_fork(&id(), None, &name.parse().unwrap()).await?;
+        let open = |path: &_| trimtab_data::Dataset::open(path).map_err(trimtab_job::JobError::from);
+        let job = fork.parent.fork(fork.point.clone(), &[format!("save.copies={copies}")], open).unwrap();
+        fork.finish(user, job).await.map(drop)
+    };
+    for number in 0..40 {
+        fork("ada", format!("failed{number}"), 3).await.unwrap_err();
+    }
+    let register = String::from_utf8(store.get("register").await.unwrap().unwrap()).unwrap();
+    assert!((1..=32).contains(&register.matches("\"failed").count()), "{register}");
+    until(async || fork("bo", "fork".into(), 2).await.is_ok()).await;
+}
