@@ -9,12 +9,16 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
+use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
+use axum::http::request::Parts;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use trimtab_net::Platform;
 
+use super::Server;
 use super::error::ApiError;
+use super::users::authenticate;
 use crate::api::User;
 
 const NICE: u8 = 5;
@@ -34,6 +38,10 @@ pub(super) enum Work {
     Export,
     /// `verify`, `fork` and the archive.
     LongTask,
+    /// Changing a job. Each waits in one queue with the revisions that other jobs need to start and to commit.
+    Order,
+    /// Reading a job's log, which first writes what is new.
+    Log,
 }
 
 impl Work {
@@ -45,6 +53,8 @@ impl Work {
             Self::History => (4, "reads of history"),
             Self::Export => (4, "exports"),
             Self::LongTask => (2, "long tasks"),
+            Self::Order => (8, "orders"),
+            Self::Log => (4, "reads of logs"),
         }
     }
 }
@@ -59,6 +69,17 @@ pub(super) struct Budgets {
 pub(super) struct Turn(
     #[expect(dead_code, reason = "only their lifetime matters")] Vec<OwnedSemaphorePermit>,
 );
+
+/// The caller's turn to give an order. Extract it before the job, whose state may change during the wait.
+pub(super) struct OrderTurn(pub Turn);
+
+impl FromRequestParts<Server> for OrderTurn {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, server: &Server) -> Result<Self, ApiError> {
+        server.budgets.wait_for_turn(&authenticate(&parts.headers, server)?, Work::Order).await.map(Self)
+    }
+}
 
 impl Default for Budgets {
     fn default() -> Self {
@@ -110,6 +131,18 @@ impl Budgets {
 }
 
 impl Turn {
+    /// Runs `work` to its end, and keeps the turn until then, even if the request times out or its client hangs up.
+    pub async fn detach<T: Send + 'static>(
+        self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let work = async move {
+            let _until_it_ends = self;
+            work.await
+        };
+        tokio::spawn(work).await.map_err(ApiError::internal)
+    }
+
     /// Runs `work`, which may block, on a thread of its own. Dropping the future ends it at its next await.
     pub async fn run<T: Send + 'static>(
         self,
@@ -120,5 +153,27 @@ impl Turn {
             work.await
         };
         Platform { compute_nice: NICE, ..Platform::REAL }.compute(work).await.map_err(ApiError::internal)?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+    use crate::api::Role;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_order_keeps_its_turn_after_its_client_has_hung_up() {
+        let (budgets, second) = (Budgets::default(), Duration::from_secs(1));
+        let [ada, bo] = ["ada", "bo"].map(|user| User { user: user.into(), role: Role::Owner });
+        for _ in 0..8 {
+            let turn = budgets.take_turn(&ada, Work::Order).unwrap();
+            assert!(timeout(second, turn.detach(sleep(60 * second))).await.is_err());
+        }
+        assert!(budgets.take_turn(&ada, Work::Order).is_err() && budgets.take_turn(&bo, Work::Order).is_ok());
+        budgets.wait_for_turn(&ada, Work::Order).await.unwrap();
     }
 }

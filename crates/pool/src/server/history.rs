@@ -125,9 +125,10 @@ async fn first_repair_pass(leader: &Leader) {
 )]
 pub(super) async fn logs(
     State(server): State<Server>,
-    OwnJob { leader, view, .. }: OwnJob,
+    OwnJob { leader, caller, view }: OwnJob,
     Query(LogsQuery { after }): Query<LogsQuery>,
 ) -> Reply<LogsPage> {
+    let _turn = server.budgets.wait_for_turn(&caller, Work::Log).await?;
     // First, so that the lines cover all that the status shows.
     let view = leader.status(&view.id)?;
     let mut lines = server.logs.update(&leader, &view.id).await.map_err(ApiError::unavailable)?;

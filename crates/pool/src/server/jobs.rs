@@ -12,7 +12,7 @@ use trimtab_job::placement::MachineSpeeds;
 use super::Server;
 use super::admission::admit;
 use super::archive::is_archived;
-use super::budget::Work;
+use super::budget::{OrderTurn, Turn, Work};
 use super::error::{ApiError, Body, Path, Query, Reply};
 use super::lookup::{OwnJob, check_unambiguous, find};
 use super::users::authenticate;
@@ -100,15 +100,16 @@ pub(super) async fn submit(
         async move { admit(&server, &leader, &caller, submission, MachineSpeeds::ORDINARY) }
     };
     let (job, _) = server.budgets.run(&caller, Work::Admission, admission).await?;
+    let turn = server.budgets.wait_for_turn(&caller, Work::Order).await?;
     // The caller can make the checks take long, and may have been revoked since.
     authenticate(&headers, &server)?;
     check_quota(&leader, &caller, &id)?;
     // The task is detached, so that a request which times out does not stop halfway.
     let queueing = {
         let (leader, id, user) = (leader.clone(), id.clone(), caller.user.clone());
-        tokio::spawn(async move { leader.submit(&id, &user, job).await })
+        turn.detach(async move { leader.submit(&id, &user, job).await })
     };
-    let view = queueing.await.map_err(ApiError::internal)??;
+    let view = queueing.await??;
     tracing::info!(by = caller.user, job = %id, "submitted");
     leader.check_current(&view)?;
     Ok(Json((&view).into()))
@@ -156,30 +157,39 @@ pub(super) async fn status(
 
 /// Hold a job at its saved step, and free its hosts
 #[utoipa::path(post, path = "/v1/jobs/{job}/pause", params(("job" = String, Path)), responses((status = OK, body = JobStatus)))]
-pub(super) async fn pause(job: OwnJob) -> Reply<JobStatus> {
-    change(job, DesiredState::Pause).await
+pub(super) async fn pause(OrderTurn(turn): OrderTurn, job: OwnJob) -> Reply<JobStatus> {
+    change(turn, job, DesiredState::Pause).await
 }
 
 /// Queue a paused or failed job again
 #[utoipa::path(post, path = "/v1/jobs/{job}/resume", params(("job" = String, Path)), responses((status = OK, body = JobStatus)))]
-pub(super) async fn resume(job: OwnJob) -> Reply<JobStatus> {
-    change(job, DesiredState::Run).await
+pub(super) async fn resume(OrderTurn(turn): OrderTurn, job: OwnJob) -> Reply<JobStatus> {
+    change(turn, job, DesiredState::Run).await
 }
 
 /// Stop a job for good; no step is saved after this has answered
 #[utoipa::path(post, path = "/v1/jobs/{job}/cancel", params(("job" = String, Path)), responses((status = OK, body = JobStatus)))]
-pub(super) async fn cancel(job: OwnJob) -> Reply<JobStatus> {
-    change(job, DesiredState::Cancel).await
+pub(super) async fn cancel(OrderTurn(turn): OrderTurn, job: OwnJob) -> Reply<JobStatus> {
+    change(turn, job, DesiredState::Cancel).await
 }
 
-async fn change(OwnJob { leader, caller, view }: OwnJob, desired_state: DesiredState) -> Reply<JobStatus> {
+async fn change(
+    turn: Turn,
+    OwnJob { leader, caller, view }: OwnJob,
+    desired_state: DesiredState,
+) -> Reply<JobStatus> {
     let JobView { id, state, .. } = view;
     if state == JobState::Failed && desired_state != DesiredState::Run {
         return Err(ApiError::conflict(format!("job {id} has failed; it can only be resumed or deleted")));
     }
-    leader.set_desired_state(&id, desired_state.clone()).await?;
+    order(turn, &leader, &id, desired_state.clone()).await?;
     tracing::info!(by = caller.user, job = %id, "asked to {}", format!("{desired_state:?}").to_lowercase());
     Ok(Json((&leader.status(&id)?).into()))
+}
+
+async fn order(turn: Turn, leader: &Leader, id: &JobId, desired_state: DesiredState) -> Result<(), ApiError> {
+    let (leader, id) = (leader.clone(), id.clone());
+    Ok(turn.detach(async move { leader.set_desired_state(&id, desired_state).await }).await??)
 }
 
 /// Forget a job that has ended, and free its space; a pool with an archive first brings that up to date
@@ -192,6 +202,7 @@ async fn change(OwnJob { leader, caller, view }: OwnJob, desired_state: DesiredS
 )]
 pub(super) async fn delete(
     State(server): State<Server>,
+    OrderTurn(turn): OrderTurn,
     OwnJob { leader, caller, view }: OwnJob,
     Path(job): Path<String>,
     Query(query): Query<DeleteQuery>,
@@ -208,7 +219,7 @@ pub(super) async fn delete(
             || ApiError::unavailable(format!("job {id} is being archived before it is deleted; ask again"));
         return query.ticket.map(|_| StatusCode::ACCEPTED).ok_or_else(busy);
     }
-    leader.set_desired_state(&id, DesiredState::Delete).await?;
+    order(turn, &leader, &id, DesiredState::Delete).await?;
     tracing::info!(by = caller.user, job = %id, "deleted");
     if query.wait {
         let _ = tokio::time::timeout(REMOVAL_TIMEOUT, leader.await_removal(&id)).await;
