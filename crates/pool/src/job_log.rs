@@ -4,6 +4,8 @@
 //! them. Invariants:
 //! - Nothing that trains or commits waits for the log, and no decision reads it. Lines may be lost with a server or
 //!   with the store.
+//! - All logs together are written no faster than etcd's quota allows between two compactions, and the more jobs a user has,
+//!   the less room each of their logs gets.
 //! - A job's lines have rising numbers, so a follower sees each once.
 //! - The coordinator logs while it holds its own lock, so nothing may call it while `PENDING` is locked. Only the four
 //!   short functions that are named after it lock that.
@@ -16,6 +18,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
 use tracing::field::{Field, Visit};
 use tracing::{Level, Subscriber};
 use tracing_subscriber::filter::filter_fn;
@@ -35,6 +38,14 @@ const MODEL_LEVEL: &str = "model";
 const REPEAT_SECONDS: f64 = 5.0;
 const PENDING_JOBS_MAX: usize = 4096;
 const WRITE_INTERVAL: Duration = Duration::from_millis(500);
+/// Each new line writes its whole log again, and etcd keeps every value for up to two minutes.
+const BYTES_PER_SECOND: f64 = (2 << 20) as f64;
+/// Logs may be written so far ahead of that rate.
+const BURST: Duration = Duration::from_secs(8);
+/// A log that is written may take this, divided by the number of its owner's jobs.
+const USER_BYTES: usize = 64 << 20;
+/// A longer state is compared by its hash.
+const STATE_BYTES_MAX: usize = 400;
 
 /// Lines that are not in the store yet. It is global because the process's log subscriber is.
 static PENDING: Mutex<BTreeMap<JobId, VecDeque<LogLine>>> = Mutex::new(BTreeMap::new());
@@ -140,6 +151,51 @@ impl Log {
         self.lines.push_back(line);
         keep_newest(&mut self.lines, LOG_BYTES_MAX);
     }
+
+    /// Drops the oldest lines, the model's first, and then cuts the last one short, until the store gets at most `bytes_max`.
+    fn fit(&mut self, bytes_max: usize) {
+        let mut bytes = encode(self).len();
+        while bytes > bytes_max && self.lines.len() > 1 {
+            // The newest line stays, since the next number follows from it.
+            let of_model =
+                self.lines.iter().take(self.lines.len() - 1).position(|it| it.level == MODEL_LEVEL);
+            bytes -= encode(&self.lines.remove(of_model.unwrap_or(0))).len() + 1;
+        }
+        if let Some(LogLine { message, .. }) = self.lines.back_mut() {
+            while bytes > bytes_max
+                && let Some(last) = message.pop()
+            {
+                bytes -= encode(&last).len() - encode(&"").len();
+            }
+        }
+    }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("plain data always encodes")
+}
+
+/// What decides when a log may be written, and how long it may be.
+#[derive(Default)]
+struct Limits {
+    /// When the writes so far would have ended at the highest rate.
+    busy_until: Option<Instant>,
+    jobs_by_user: BTreeMap<String, usize>,
+}
+
+impl Limits {
+    /// Waits until so many more bytes may be written.
+    async fn pace(&mut self, bytes: usize) {
+        let start = self.busy_until.map_or(Instant::now(), |until| until.max(Instant::now()));
+        if start > Instant::now() + BURST {
+            sleep_until(start - BURST).await;
+        }
+        self.busy_until = Some(start + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND));
+    }
+
+    fn log_bytes_max(&self, user: &str) -> usize {
+        USER_BYTES / self.jobs_by_user.get(user).unwrap_or(&1)
+    }
 }
 
 /// What a model prints is bounded by itself, so that it cannot push out what has happened to the job.
@@ -157,7 +213,8 @@ fn keep_newest(lines: &mut VecDeque<LogLine>, bytes_max: usize) {
 /// Without digits, so that a reason that counts down is logged once.
 fn state_key(view: &JobView) -> String {
     let reason = view.reason.as_deref().unwrap_or_default().chars().filter(|c| !c.is_ascii_digit());
-    format!("{} {}", view.state, String::from_iter(reason.take(MESSAGE_CHARS_MAX)))
+    let key = format!("{} {}", view.state, String::from_iter(reason.take(MESSAGE_CHARS_MAX)));
+    if key.len() <= STATE_BYTES_MAX { key } else { blake3::hash(key.as_bytes()).to_string() }
 }
 
 fn state_line(view: &JobView) -> LogLine {
@@ -174,7 +231,7 @@ fn state_line(view: &JobView) -> LogLine {
 pub(crate) struct JobLogs {
     store: Arc<dyn MetaStore>,
     /// Held from reading a record to writing it back.
-    writing: tokio::sync::Mutex<()>,
+    writing: tokio::sync::Mutex<Limits>,
 }
 
 impl JobLogs {
@@ -184,18 +241,27 @@ impl JobLogs {
 
     /// Writes what is new about a job, and returns its whole log. Removes the log of a job that is deleted.
     pub async fn update(&self, leader: &Leader, id: &JobId) -> Result<Vec<LogLine>, MetaStoreError> {
-        let _writing = self.writing.lock().await;
+        let mut limits = self.writing.lock().await;
         let (pending, view) = (pending_lines(id), leader.job(id));
         let key = format!("{KEY_PREFIX}{id}");
         let old = self.store.get(&key).await?;
         let log = match view {
-            Ok(view) => Some(updated(old.as_deref(), &view, pending.iter().cloned())),
+            Ok(view) => {
+                let mut log = updated(old.as_deref(), &view, pending.iter().cloned());
+                if Some(encode(&log)) != old {
+                    log.fit(limits.log_bytes_max(&view.submission.user));
+                }
+                Some(log)
+            }
             Err(LeaderError::NotFound(_)) => None,
             Err(error) => return Err(MetaStoreError(error.to_string())),
         };
-        let new = log.as_ref().map(|log| serde_json::to_vec(log).expect("plain data always encodes"));
-        if new != old && !self.store.swap(&key, old.as_deref(), new.as_deref()).await? {
-            return Err(MetaStoreError("another server wrote to the job's log meanwhile".into()));
+        let new = log.as_ref().map(encode);
+        if new != old {
+            limits.pace(new.as_ref().map_or(0, Vec::len)).await;
+            if !self.store.swap(&key, old.as_deref(), new.as_deref()).await? {
+                return Err(MetaStoreError("another server wrote to the job's log meanwhile".into()));
+            }
         }
         forget_pending(id, &pending);
         Ok(log.map(|log| log.lines.into()).unwrap_or_default())
@@ -213,7 +279,10 @@ impl JobLogs {
             };
             let mut due: BTreeMap<JobId, Option<String>> =
                 pending_jobs().into_iter().map(|id| (id, None)).collect();
-            for view in leader.jobs().into_iter().filter(|view| view.is_current) {
+            let (views, mut jobs_by_user) = (leader.jobs(), BTreeMap::new());
+            views.iter().for_each(|view| *jobs_by_user.entry(view.submission.user.clone()).or_default() += 1);
+            self.writing.lock().await.jobs_by_user = jobs_by_user;
+            for view in views.into_iter().filter(|view| view.is_current) {
                 let state = (!view.state.has_ended()).then(|| state_key(&view));
                 if written.get(&view.id) != state.as_ref() || due.contains_key(&view.id) {
                     due.insert(view.id, state);
@@ -263,5 +332,28 @@ mod tests {
         }
         assert_eq!(log.lines.len(), kept.len() + LINES_MAX);
         assert_eq!(log.lines[kept.len()].message, (500 - LINES_MAX).to_string());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn logs_cannot_fill_etcd_between_two_compactions() {
+        let (mut limits, began) = (Limits::default(), Instant::now());
+        for _ in 0..10_000 {
+            limits.pace(30_000).await;
+        }
+        assert!(began.elapsed() > Duration::from_secs(120));
+    }
+
+    #[test]
+    fn the_logs_of_a_user_with_many_jobs_are_short_however_they_are_escaped() {
+        let limits = Limits { jobs_by_user: [("ada".into(), 16_384)].into(), ..Limits::default() };
+        let mut log = Log::default();
+        for letter in ["a", "b", "c", "d"] {
+            log.append(line(Level::INFO, &format!("{letter}{}", "\u{1}".repeat(5000))));
+        }
+        log.fit(limits.log_bytes_max("bo"));
+        assert!(encode(&log).len() > 90_000);
+        log.fit(limits.log_bytes_max("ada"));
+        assert!((4000..=4096).contains(&encode(&log).len()));
+        assert!(log.lines[0].message.starts_with('d'));
     }
 }
