@@ -67,6 +67,10 @@ impl Manifest {
 
     /// `path` is where `json` came from, for messages.
     pub fn parse(json: &[u8], path: &Path) -> Result<Self, DataError> {
+        // serde would quote the start of any other file, and a link may lead a host to one that the job's owner must not read.
+        if !json.trim_ascii_start().starts_with(b"{") {
+            return Err(DataError::damaged(path, "is not a data set's manifest"));
+        }
         let manifest: Self = serde_json::from_slice(json)
             .map_err(|error| DataError::damaged(path, format!("is not a data set's manifest ({error})")))?;
         if manifest.format > FORMAT_MAX {

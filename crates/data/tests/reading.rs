@@ -181,3 +181,13 @@ fn a_huge_tokenizer_is_refused_without_being_read() {
     tokenizer.set_len(100_000_001).unwrap();
     assert!(data.tokenizer_json().unwrap_err().to_string().contains("use a smaller tokenizer"));
 }
+
+#[test]
+fn the_refusal_of_a_file_that_is_no_manifest_does_not_quote_it() {
+    let folder = tempfile::tempdir().unwrap();
+    for secret in ["\"7654321\"", "7654321abc"] {
+        std::fs::write(folder.path().join("dataset.json"), secret).unwrap();
+        let refusal = Dataset::open(folder.path()).unwrap_err().to_string();
+        assert!(refusal.contains("manifest") && !refusal.contains("7654321"), "{refusal}");
+    }
+}
