@@ -60,13 +60,14 @@ pub struct Leader {
     pub(super) segments: Arc<SegmentCache>,
     pub(super) opened: Arc<OpenedSteps>,
     pub(super) recomputing: Arc<super::recompute::Turns>,
+    pub(super) forkers: Arc<super::fork::Forkers>,
     shows_deleted_jobs: bool,
 }
 
 impl Leader {
     pub(crate) fn new(term: Arc<Term>) -> Self {
-        let (segments, opened, recomputing) = Default::default();
-        Self { term, segments, opened, recomputing, shows_deleted_jobs: false }
+        let (segments, opened, recomputing, forkers) = Default::default();
+        Self { term, segments, opened, recomputing, forkers, shows_deleted_jobs: false }
     }
 
     /// The same leader, for which a job that is to be [deleted once archived](DesiredState::DeleteOnceArchived) still exists.
