@@ -2,6 +2,8 @@
 //!
 //! The nemesis meets these cases too rarely, because they need three faults within one step.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use trimtab_chaos::history::Step;
@@ -43,12 +45,19 @@ fn run_with_copies(
     scenario.layout = Layout { host_count: HOSTS, racks: HOSTS, copies, ..scenario.layout };
     scenario.weather.phase_ms_max = 150;
     SIMULATOR.run_script(0, &scenario, &[settings, &["save.keep_every=0"]].concat(), |cluster| {
-        let (layout, step) = (cluster.layout(), 6 + steps_back);
+        let layout = cluster.layout();
         cluster.poll_until("step 6 is saved", 1, |it| it.committed_step() == Some(6));
         let holders = Vec::from_iter(layout.hosts().filter(|&host| has_manifest(cluster, host, 6)));
         let [old, knowing, ..] = holders[..] else { panic!("the manifest is on {holders:?}") };
-        let (old_disk, old_store) = (cluster.files(old), cluster.files(layout.store().start));
-        cluster.poll_until("a client sees more", 1, |it| it.recorder().newest().unwrap().step == step);
+        // A busy client skips steps, so both are copied at every commit until it is known which step it sees.
+        let backups = RefCell::new(BTreeMap::new());
+        cluster.poll_until("a client sees more", 1, |it| {
+            let back_up = || (it.files(old), it.files(layout.store().start));
+            backups.borrow_mut().entry(it.committed_step().unwrap()).or_insert_with(back_up);
+            it.recorder().newest().is_some_and(|shown| shown.step >= 6 + steps_back)
+        });
+        let step = cluster.recorder().newest().unwrap().step;
+        let (old_disk, old_store) = backups.into_inner().remove(&(step - steps_back)).unwrap();
         cluster.disrupt(&Vec::from_iter(layout.all()), Disruption::Kill);
         cluster.replace_files(old, old_disk);
         cluster.replace_files(layout.store().start, Files::new());
@@ -198,7 +207,8 @@ fn a_store_that_goes_back_within_a_generation_is_doubted_too() {
         // The other holder goes back by one step only, so that the job can be loaded.
         let mut known = cluster.files(crash.knowing);
         known.retain(|name, _| FileId::parse(name).is_some_and(|id| id.step < crash.shown.step));
-        let old = cluster.layout().hosts().find(|&it| it != crash.knowing && has_manifest(cluster, it, 6));
+        let is_old = |&it: &Node| it != crash.knowing && has_manifest(cluster, it, crash.shown.step - 3);
+        let old = cluster.layout().hosts().find(is_old);
         known.extend(cluster.files(old.unwrap()));
         cluster.replace_files(old.unwrap(), known);
         let store = cluster.layout().store().start;
