@@ -1,5 +1,8 @@
 //! A step that was shown outlives the store, with its record and its files.
 
+use trimtab_checkpoint::files::File;
+use trimtab_checkpoint::saved::Manifest;
+
 use super::*;
 
 /// Has the leader send the swap of a pause, and holds that back until the step after the committed one is durable.
@@ -359,5 +362,38 @@ fn a_step_that_a_pause_cut_off_is_not_adopted_after_the_store_is_lost() {
         start_all_but(cluster, &[]);
         cluster.wait(WATCH_MS);
         assert_eq!([first, status(cluster, "job").unwrap().unwrap().saved_step], [paused.saved_step; 2]);
+    });
+}
+
+/// The older version wrote no commit files, and its hosts had begun to save the next step.
+#[test]
+fn a_step_with_older_arithmetic_outlives_the_store() {
+    run(HOSTS, &[], |cluster| {
+        let step = cluster.committed_step().unwrap() + 1;
+        let is_next = |file: &FileId| file.kind == Kind::Shard && file.step > step;
+        cluster.poll_until("the next step is being saved", 1, |it| !holders(it, is_next).is_empty());
+        crash(cluster, Files::new());
+        for host in 0..HOSTS {
+            let mut files = cluster.files(host);
+            for file in Vec::from_iter(files.keys().filter_map(|name| FileId::parse(name))) {
+                if [Kind::Register, Kind::Commit].contains(&file.kind) {
+                    files.remove(&file.to_string());
+                } else if file.kind == Kind::Manifest && file.step == step {
+                    let bytes = files.remove(&file.to_string()).unwrap();
+                    let mut manifest = Manifest::from_file(&File::checked(&file, bytes).unwrap()).unwrap();
+                    manifest.numerics -= 1;
+                    let older = manifest.to_file(file.job, file.generation);
+                    files.insert(older.id().to_string(), older.bytes().clone());
+                }
+            }
+            cluster.replace_files(host, files);
+        }
+        start_all_but(cluster, &[]);
+        cluster.wait(15_000);
+        let view = status(cluster, "job").expect("every host is here, so there is a status").unwrap();
+        assert_eq!((view.state, view.saved_step), (JobState::Stalled, step));
+        assert!(view.reason.unwrap().contains("arithmetic version"));
+        cluster.fork(("job", None), "fork", &[], |_| ());
+        cluster.wait_until("the fork trains", |it| it.job("fork").is_some_and(|fork| fork.saved_step > step));
     });
 }

@@ -298,7 +298,11 @@ async fn newest_step<'a>(
         let is_ready = match adoption::decide(record, candidate, manifest.as_ref(), inventory, known_hosts) {
             Adoption::Skip => continue,
             Adoption::Wait => false,
-            Adoption::IfLoadable => loadable(term, job, candidate, inventory).await.is_ok(),
+            // A step with other arithmetic cannot be trained on, but it can be exported and forked.
+            Adoption::IfLoadable => match manifest.clone() {
+                Some(manifest) => with_every_chunk(term, job, manifest, candidate, inventory).await.is_ok(),
+                None => false,
+            },
             Adoption::OnceReplicated(files) => replicate_all(inventory, &files, copies).await,
         };
         return match manifest {
@@ -339,6 +343,17 @@ async fn loadable(term: &Term, job: &Job, id: &FileId, inventory: &Inventory) ->
             id.step, manifest.numerics, id.job
         ));
     }
+    with_every_chunk(term, job, manifest, id, inventory).await
+}
+
+/// The `manifest` with this `id`, if all of its chunks can be read.
+async fn with_every_chunk(
+    term: &Term,
+    job: &Job,
+    manifest: Manifest,
+    id: &FileId,
+    inventory: &Inventory,
+) -> Result<Manifest, String> {
     let manifest = prefer_whole_forms(manifest, id, inventory);
     let (mut lost, mut lost_file) = (Vec::new(), None);
     for source in inventory.chunk_sources(&manifest) {
