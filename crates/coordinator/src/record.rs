@@ -247,6 +247,12 @@ impl JobRecord {
         Self { submission, generation, ..self.clone() }
     }
 
+    /// The same under a new version, which leaves a running generation alone. Nothing can follow a deletion.
+    pub fn with_order_repeated(&self) -> Option<Self> {
+        let submission = Submission { version: self.submission.version + 1, ..self.submission.clone() };
+        (submission.desired_state != DesiredState::Delete).then(|| Self { submission, ..self.clone() })
+    }
+
     /// Cuts short every text that a job can choose, whether it is new or an earlier version stored it whole.
     pub fn bounded(mut self) -> Self {
         match &mut self.submission.desired_state {

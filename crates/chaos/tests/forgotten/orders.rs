@@ -345,3 +345,65 @@ fn the_oldest_of_many_jobs_is_reported_lost_and_not_denied() {
         }
     });
 }
+
+/// The order `unanswered` reaches one disk before everything stops. The store goes back, and that host stays away.
+fn leave_on_an_absent_host(cluster: &mut Scripted<'_>, unanswered: DesiredState) {
+    let backup = store(cluster);
+    let version = status(cluster, "job").unwrap().unwrap().submission.version + 1;
+    let answer = cluster.begin_request(move |leader| {
+        let unanswered = unanswered.clone();
+        async move { leader.set_desired_state(&id("job"), unanswered).await }
+    });
+    let has_it =
+        |it: &Scripted<'_>| holders(it, |file| file.kind == Kind::Submission && file.step == version);
+    cluster.poll_until("one disk has it", 1, |it| !has_it(it).is_empty());
+    crash(cluster, backup);
+    cluster.give_up_request();
+    assert!(answer.lock().is_none());
+    let away = has_it(cluster);
+    start_all_but(cluster, &away);
+}
+
+#[test]
+fn an_order_that_seems_to_change_nothing_is_not_undone_by_an_earlier_one_without_an_answer() {
+    for (wish, unanswered, expected) in [
+        (DesiredState::Pause, DesiredState::Run, JobState::Paused),
+        (DesiredState::Run, DesiredState::Cancel, JobState::Running),
+    ] {
+        run(HOSTS, &[], |cluster| {
+            assert!(order(cluster, "job", wish.clone()));
+            cluster.wait(15_000);
+            leave_on_an_absent_host(cluster, unanswered);
+            assert!(order(cluster, "job", wish));
+            let kept = store(cluster);
+            for store in [kept, Files::new()] {
+                crash(cluster, store);
+                start_all_but(cluster, &[]);
+                cluster.wait(15_000);
+                assert_eq!(state(cluster, "job"), Ok(expected));
+            }
+        });
+    }
+}
+
+/// The other job is accepted, since the hosts with those steps are away and forgotten.
+#[test]
+fn another_job_never_takes_up_steps_that_return_without_their_record() {
+    run(2, &[], |cluster| {
+        let away = holders(cluster, |file| file.kind == Kind::Manifest || file.kind.is_state());
+        crash(cluster, Files::new());
+        (0..HOSTS).for_each(|host| unwrite(cluster, host, |file| file.kind == Kind::Submission));
+        start_all_but(cluster, &away);
+        cluster.wait(15_000);
+        for host in away {
+            let forget = move |leader: Leader| async move { leader.forget(&host_id(host)).await };
+            assert!(cluster.ask(LIMIT_MS, forget).is_some());
+        }
+        assert!(submit(cluster, "job", &["seed=99", "min_hosts=9", "hosts=9"]));
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        let view = cluster.job("job").unwrap();
+        assert_eq!(view.digest, None);
+        assert!(view.reason.as_ref().unwrap().contains("another job"), "{:?}", view.reason);
+    });
+}

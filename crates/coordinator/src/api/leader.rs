@@ -357,8 +357,11 @@ impl Leader {
         let is_writable = register::publish_surely(&self.term).await?;
         let (mut refusal, revision) = (None, self.term.state().register.number());
         let change = |record: Option<&JobRecord>| {
-            let mut next = decide(record).map_err(|error| refusal = Some(error)).ok()??;
+            let next = decide(record).map_err(|error| refusal = Some(error)).ok()?;
             let is_waiting = self.term.state().jobs.get(id).is_some_and(|entry| !entry.live.is_witnessed());
+            // An order that changes nothing must still outrank any earlier one that turns up later.
+            let may_be_outranked = !is_waiting && self.term.state().register.may_lack_an_unconfirmed_order();
+            let mut next = next.or_else(|| record.filter(|_| may_be_outranked)?.with_order_repeated())?;
             if (is_waiting || !is_writable) && next.submission.desired_state != DesiredState::Delete {
                 refusal = Some(too_few_disks());
                 return None;

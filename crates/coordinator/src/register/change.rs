@@ -238,6 +238,7 @@ impl State {
         }
         let pool = snapshot(&self.hosts, &self.jobs, inventory, expected_hosts);
         self.register.review(&pool);
+        self.register.has_heard_every_host |= self.register.has_quorum && pool.absent.is_empty();
         let mut current = Vec::new();
         for (id, JobEntry { live, .. }) in self.jobs.iter().filter(|(_, entry)| !entry.live.is_current) {
             self.register.find_old_witnesses(id, &pool);

@@ -79,6 +79,8 @@ pub(crate) struct Register {
     has_quorum: bool,
     /// Whether the store has lost changes, and the records of the jobs at rest may not be rebuilt yet.
     is_rewound: bool,
+    /// Whether this term has caught up with every known host at once.
+    has_heard_every_host: bool,
     /// The number of lapses of the lease after which the hosts have confirmed that no other server led.
     cleared_lapses: u64,
     /// Whether `head` is known to be on the hosts' disks.
@@ -159,6 +161,11 @@ impl Register {
     /// Whether the store is known to have every job.
     pub fn is_settled(&self) -> bool {
         self.has_quorum && !self.is_rewound
+    }
+
+    /// Whether an absent host may have an order that an earlier leader never confirmed, and that the store has lost.
+    pub fn may_lack_an_unconfirmed_order(&self) -> bool {
+        !self.has_heard_every_host
     }
 
     /// Whether the newest revision may name this host.
