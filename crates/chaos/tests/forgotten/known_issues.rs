@@ -95,3 +95,49 @@ fn a_commit_that_arrives_after_the_store_went_back_adds_no_step_to_a_paused_job(
         assert!(now == step, "a step was added after the pause");
     });
 }
+
+/// N100. It looks as if three hosts had never returned, and the leader had died with one of the other two.
+#[test]
+#[should_panic(expected = "it is Some(Paused)")]
+fn one_old_disk_does_not_answer_for_a_pool_that_was_mostly_down_at_the_time_of_its_snapshot() {
+    run(HOSTS, &[], |cluster| {
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.disrupt(&[2, 3, 4], Disruption::Kill);
+        cluster.wait(10_000);
+        let (old_disk, backup) = (cluster.files(0), store(cluster));
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert!(order(cluster, "job", DesiredState::Cancel));
+        crash(cluster, backup);
+        cluster.replace_files(0, old_disk);
+        start_all_but(cluster, &[1, 2, 3, 4]);
+        let state = status(cluster, "job").map(|it| it.unwrap().state);
+        assert!(state.is_none_or(|it| it == JobState::Cancelled), "it is {state:?}");
+    });
+}
+
+/// N103. Each refused change of the users makes a revision, so those of the lone host get the highest numbers.
+#[test]
+#[should_panic(expected = "the drain was lost")]
+fn revisions_that_only_one_disk_took_do_not_undo_a_later_drain() {
+    run(HOSTS, &[], |cluster| {
+        assert!(order(cluster, "job", DesiredState::Pause));
+        let backup = store(cluster);
+        cluster.disrupt(&[1, 2, 3, 4], Disruption::Kill);
+        for number in 0..20 {
+            let add = move |leader: Leader| async move {
+                let account = Account { user: format!("u{number}"), is_admin: false };
+                leader.add_account(blake3::hash(&[number]), &account).await
+            };
+            assert_eq!(cluster.ask(1500, add), None);
+        }
+        crash(cluster, backup);
+        start_all_but(cluster, &[0]);
+        assert!(cluster.order(Order::Drain(4), WATCH_MS));
+        let kept = store(cluster);
+        crash(cluster, kept);
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert!(host_state(cluster, 4) == HostState::Drained, "the drain was lost");
+    });
+}
