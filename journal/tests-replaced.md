@@ -282,3 +282,16 @@ Somebody who did not write it has checked each of these changes.
 | `8bf0096` has `hang_follows_a_job` allow no try at all, for 55 s. | Stricter than both earlier versions. |
 | The refactor of the simulator's `slow.rs` | It changes nothing. The old case keeps its six hosts and its wait of 0. |
 | `b61886d`, the audit's `enough_copies` | Unchanged where every step is saved. Otherwise an uncommitted save no longer stands in for the shown step, which is stricter, and the allowance for merged history now names the next saved step. |
+
+## Tests that changed with the witnessed records
+
+Somebody who did not write the first five changes has compared each with its form at `4fcd48e`.
+
+| Change | Verdict |
+|---|---|
+| Five unit tests of `register/staleness` were replaced. | They were not wrong, but tested guesses that are gone. The new ones ask for two witnesses with or without a known loss, and for both holders in a run of an older version, which is stricter. A step that was only begun is no longer doubted. The simulator's `old_store.rs` still demands that no shown step goes back in those histories. |
+| `after_a_loss_a_job_on_two_hosts_goes_on_with_one_only_if_the_other_is_forgotten` gives its third host an old disk. | The old form demanded the stall that is A8. Its assertions are unchanged, and now hold for a disk that cannot be trusted. |
+| `a_job_never_takes_up_the_steps_of_another_that_had_its_id` expects the submission to be refused. | That is stricter, but no longer reached the check of a job that was accepted. `another_job_never_takes_up_steps_that_return_without_their_record` now makes the old assertions. |
+| The planted bug `SweepsWithALapsedLease` also switches the hosts' fencing off. | Either guard now stops the sweep, so a bug must remove both to show. The test's script, seeds and demands on the system are unchanged. |
+| The 45 tests that came with the reports of S1 to S13 and W1 to W7 were renamed. | Each is there with the same body. Three helpers gained a parameter or were split. |
+| The helper of the simulator's `old_store.rs` crashes at the first step from 7 on that a client sees. | It waited for one exact step, which a busy client skips. The disk and the store still go back by exactly as many steps, and the seed and assertions are unchanged. On 12 other streams the fragile test passed, and in one of them the client skipped five steps. This change has yet to be checked. |

@@ -3,6 +3,7 @@
 mod known_issues;
 mod orders;
 mod random;
+mod random_orders;
 mod steps;
 
 use std::sync::LazyLock;
