@@ -303,3 +303,15 @@ Somebody who did not write them has compared both with their forms at `4fcd48e`.
 |---|---|---|
 | `demand_health` also demands that the newest two steps lie in as many racks as they can. | In part. It went on to destroy a whole rack while a step that was saved during the other's absence still lay there alone, which no system survives at every moment. But the system also left such steps alone for good, and that was fixed. | It checks more, and no old limit, assertion or seed has changed. It delayed the next fault in 3 of 690 demands that we timed, by at most 9.75 s. With the demand taken out, the fixed system passes seeds 0 to 119, 1009062, and 1210835 with `--dead-links --gradient-log`, so it hides no failure of those. Its limit of 300 s is loose, but `copies.rs` allows 2 s for the repairer and 8 s for new saves. The seconds that it now spares are [N124](bug-n124-rack-lost-as-another-returns.md), which has a test of its own. |
 | `a_file_outlives_its_last_step_and_its_readers` in `retention.rs` | No, but the function that it called is gone. | As strict. The file's last step is still 5, now worked out by the code under test, and the three assertions have the same steps and pins. |
+## Tests that changed with the witnessed records
+
+Somebody who did not write the first five changes has compared each with its form at `4fcd48e`.
+
+| Change | Verdict |
+|---|---|
+| Five unit tests of `register/staleness` were replaced. | They were not wrong, but tested guesses that are gone. The new ones ask for two witnesses with or without a known loss, and for both holders in a run of an older version, which is stricter. A step that was only begun is no longer doubted. The simulator's `old_store.rs` still demands that no shown step goes back in those histories. |
+| `after_a_loss_a_job_on_two_hosts_goes_on_with_one_only_if_the_other_is_forgotten` gives its third host an old disk. | The old form demanded the stall that is A8. Its assertions are unchanged, and now hold for a disk that cannot be trusted. |
+| `a_job_never_takes_up_the_steps_of_another_that_had_its_id` expects the submission to be refused. | That is stricter, but no longer reached the check of a job that was accepted. `another_job_never_takes_up_steps_that_return_without_their_record` now makes the old assertions. |
+| The planted bug `SweepsWithALapsedLease` also switches the hosts' fencing off. | Either guard now stops the sweep, so a bug must remove both to show. The test's script, seeds and demands on the system are unchanged. |
+| The 45 tests that came with the reports of S1 to S13 and W1 to W7 were renamed. | Each is there with the same body. Three helpers gained a parameter or were split. |
+| The helper of the simulator's `old_store.rs` crashes at the first step from 7 on that a client sees. | It waited for one exact step, which a busy client skips. The disk and the store still go back by exactly as many steps, and the seed and assertions are unchanged. On 12 other streams the fragile test passed, and in one of them the client skipped five steps. This change has yet to be checked. |
