@@ -31,6 +31,8 @@ const LINK_EXCESS_WITHIN_A_MACHINE_S: f64 = 0.2;
 /// With fewer, there is no link that the suspect has no part in.
 const MACHINES_COMPARED_MIN: usize = 3;
 const SLOW_ROUND_TRIPS_MIN: usize = 3;
+/// TCP waits at least this long before it sends a lost packet again.
+const RETRANSMISSION_MIN_S: f64 = 0.2;
 
 /// The part of a host that is slow. An earlier one can make the later ones look slow too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::IntoStaticStr)]
@@ -231,9 +233,15 @@ fn slow_links(hosts: &[Reading], stopped: &ByRank, compares_machines: bool) -> B
         if mean_s < slow_from_s || slow.len() < SLOW_ROUND_TRIPS_MIN || ends.len() <= 2 {
             break;
         }
+        let is_severe = mean_s >= (LINK_SLOWER_SEVERE * usual_s).max(usual_s + LINK_EXCESS_SEVERE_S);
+        // A slow link delays most round trips, and a lossy one delays some for long. A few short delays are a busy host's.
+        let may_be_lossy = slow.iter().any(|(_, seconds)| *seconds >= RETRANSMISSION_MIN_S);
+        if !is_severe && !may_be_lossy && 2 * slow.len() <= own.len() {
+            break;
+        }
         let symptom = Symptom {
             part: Part::Link,
-            is_severe: mean_s >= (LINK_SLOWER_SEVERE * usual_s).max(usual_s + LINK_EXCESS_SEVERE_S),
+            is_severe,
             why: format!(
                 "a round trip to it took {:.0} ms, and {:.0} ms between the others",
                 1e3 * mean_s,

@@ -93,6 +93,20 @@ fn slow_links_are_blamed_on_the_machines_that_they_have_in_common() {
 }
 
 #[test]
+fn a_few_short_delays_are_no_symptom_of_a_link() {
+    // Machine 4 has 56 round trips, and the first `senders` hosts each time two of them.
+    let delayed = |senders: usize, delay_s: f64| {
+        found(|rank, host| {
+            let is_slow = |peer: usize| rank < senders && (rank / 2 == 4) != (peer / 2 == 4);
+            host.round_trips.iter_mut().filter(|(peer, _)| is_slow(*peer)).for_each(|it| it.1 += delay_s);
+        })
+    };
+    assert_eq!(delayed(6, 0.08), []);
+    assert_eq!(delayed(6, 0.2), [(8, Part::Link), (9, Part::Link)], "it may lose packets");
+    assert_eq!(delayed(HOSTS, 0.02), [(8, Part::Link), (9, Part::Link)], "it delays them all");
+}
+
+#[test]
 fn a_stopped_host_does_not_take_its_machine_with_it() {
     let change = |rank, host: &mut Reading| {
         host.disk.stopped_share = if rank == 9 { 0.8 } else { 0.0 };
