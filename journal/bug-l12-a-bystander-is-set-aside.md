@@ -12,3 +12,5 @@ hosts that were lost lately, until it has saved a step or is overdue.
 **Test.** `the_sick_host_is_left_out_before_a_bystander` in `chaos/tests/liveness.rs`.
 
 **Cost.** A host that has come back may wait for one slow step. A healthy host can still be set aside for a passing symptom, until it has passed its tests.
+
+**On other streams.** On 24 further streams the longest wait was 19 s. With `save.every = 4`, two of 24 waited for 31 s and 56 s. Their cause was not traced.

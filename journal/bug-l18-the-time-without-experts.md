@@ -10,3 +10,6 @@ That covers dead links, stuck hosts and deadlocks alike, and needs nothing new f
 **Test.** `the_time_without_experts_includes_the_time_to_notice_a_dead_link` in `chaos/tests/liveness.rs`.
 
 **Cost.** Hosts report once a second, so `serving_seconds` may now be up to two seconds too long, or more if a host was waiting for the others when the fault struck.
+
+**Two more routes.** A host that was left out as slow was still dated from that decision, so a hung disk that stopped a job for 7.9 s was reported as 2.3 s. It is now dated like the other faults,
+which `the_time_without_experts_includes_the_time_to_notice_a_hung_disk` checks. [A change of leader](bug-n171-a-new-leader-dates-the-fault.md) is still dated too late.

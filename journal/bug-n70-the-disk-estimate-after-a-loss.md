@@ -11,7 +11,7 @@
 **Fix.** `disk_after_loss_bytes` counts the largest chunks that the fullest host's copysets can own. For the second cause, a simulated host can now answer while only its trainer
 is held up, and the test's slow cases use that. Its sizes, seed, phases and limits are as they were.
 With the new estimate alone, the old form of the test passed on its own stream, and still failed on 5 of 20 streams. In the new form the repairer is prompt, so the slow cases
-reach only about 0.7 of the estimate. The unit test below covers the fullest case instead.
+reach only about 0.8 of the estimate. The unit test below covers the fullest case instead.
 
 **Tests.** `the_disk_estimate_covers_a_copyset_that_owns_the_largest_chunks` in `job/tests/at_scale.rs`, and the test above, which passed on all 12 streams that were tried.
 

@@ -294,7 +294,8 @@ fn leave_out_suspects(state: &mut State, job: &JobId, now: Instant) -> bool {
         case.open(state);
         let cause = format!("host {} was left out, because {}", case.hosts[0], case.why);
         let live = &mut state.job(job).live;
-        live.interruption.get_or_insert(Interruption::now(cause));
+        let began_at = live.health.served_until().unwrap_or(now);
+        live.interruption.get_or_insert(Interruption { began_at, ..Interruption::now(cause) });
         live.health.suspects.retain(|id, _| !case.hosts.contains(id));
         state.order([Order::Announce, Order::Start(Task::Checkups(case))]);
     }
