@@ -222,3 +222,111 @@ fn a_follower_gets_every_saved_step_and_ends_after_its_run_has() {
     }
     assert_eq!(digests(&seen), digests(&workspace.run("steps small --dir run")));
 }
+
+#[test]
+fn a_command_that_waits_for_a_job_in_the_folder_of_a_run_ends_after_that_run_has() {
+    let workspace = Workspace::new();
+    let (mut run, mut records) = workspace.start("run job.toml --dir run --hosts 2 --set steps=1000000");
+    records.next().unwrap();
+    // It prints the steps that it has from its parent.
+    let (mut fork, mut records) = workspace.start("fork small --dir run --set steps=1000001");
+    records.next().unwrap();
+    crate::support::signal(run.0.id(), rustix::process::Signal::INT);
+    run.0.wait().unwrap();
+    assert_eq!(wait_for("the command to end", || fork.0.try_wait().unwrap()).code(), Some(1));
+    let log = fs::read_to_string(workspace.path("commands/logs/stderr.log")).unwrap();
+    assert!(log.contains("that had this folder has ended"), "{log}");
+}
+
+#[test]
+fn the_job_of_an_earlier_versions_run_can_be_forked_after_the_data_has_moved() {
+    let workspace = Workspace::new();
+    workspace.run("run job.toml --dir run --hosts 2");
+    // As 4fcd48e left it.
+    let file = workspace.path("run/control/layout.json");
+    let mut layout: serde_json::Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    let roots = layout.pointer_mut("/settings/data_roots").unwrap();
+    *roots = serde_json::json!([workspace.path("data").canonicalize().unwrap()]);
+    fs::write(file, layout.to_string()).unwrap();
+    fs::remove_file(workspace.path("run/control/identity.json")).unwrap();
+
+    fs::rename(workspace.path("data"), workspace.path("moved")).unwrap();
+    let moved = workspace.path("moved");
+    let fork = format!("fork small --set steps=14 --set data.path={} --dir run", moved.display());
+    assert_eq!(workspace.run(&fork).len(), 14);
+}
+
+#[test]
+fn a_copy_that_is_made_of_hard_links_commands_nothing_of_its_original() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("cluster down --dir pool");
+    copy(&workspace, "-l pool", "copy");
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("submit job.toml --set steps=1 --dir pool");
+    for command in ["delete small", "cluster down"] {
+        let ended = workspace.try_run(&format!("{command} --dir copy"));
+        assert!(ended.status == Some(2) && ended.stderr.contains("hard links"), "{ended:?}");
+    }
+    assert_eq!(workspace.run("queue --dir pool").len(), 1);
+}
+
+#[test]
+fn a_damaged_event_file_is_kept() {
+    let workspace = Workspace::new();
+    workspace.run("run job.toml --dir run --hosts 2");
+    let path = workspace.path(workspace.run("tensorboard small logs --dir run")[0]["path"].as_str().unwrap());
+    let whole = fs::read(&path).unwrap();
+    let mut damaged = whole.clone();
+    damaged[whole.len() / 4] ^= 1;
+    for (before, kept) in [(&whole[..whole.len() - 1], vec![]), (&damaged, vec![damaged.clone()])] {
+        fs::write(&path, before).unwrap();
+        workspace.run("tensorboard small logs --dir run");
+        let files = fs::read_dir(path.parent().unwrap()).unwrap().map(|it| it.unwrap().path());
+        assert!(Vec::from_iter(files.filter(|it| *it != path).map(|it| fs::read(it).unwrap())) == kept);
+        assert!(fs::read(&path).unwrap() == whole);
+    }
+}
+
+/// N110.
+#[test]
+#[should_panic(expected = "another pool's administrator")]
+fn a_folder_that_an_earlier_version_wrote_for_another_pool_brings_no_user_along() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir old --hosts 2");
+    workspace.run("user add eve --admin --dir old");
+    // Each is a revision of the register, so that this pool's has the higher number.
+    (0..30).for_each(|user| drop(workspace.run(&format!("user add user{user} --dir old"))));
+    workspace.run("cluster down --dir old");
+    // As 4fcd48e left it.
+    ["_identity", "_seal"]
+        .iter()
+        .for_each(|it| drop(fs::remove_file(workspace.path("old/hosts/h1").join(it))));
+
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    let changes = [("--id", "moved"), ("--dir", "old/hosts/h1")];
+    let _host = start_changed(&workspace, &workspace.process("pool", "h1"), &changes);
+    let has_eve = || workspace.run("user list --dir pool").iter().any(|user| user["user"] == "eve");
+    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(120);
+    while std::time::Instant::now() < deadline {
+        assert!(!has_eve(), "another pool's administrator is one here");
+        std::thread::sleep(std::time::Duration::from_millis(200));
+    }
+}
+
+#[test]
+fn disks_outside_the_folder_outlast_the_loss_of_its_control_folder() {
+    let workspace = Workspace::new();
+    let up = "cluster up --dir pool --hosts 2 --host-disks disks";
+    workspace.run(up);
+    let expected = digests(&workspace.run("submit job.toml --dir pool"));
+    workspace.run("cluster down --dir pool");
+    fs::remove_dir_all(workspace.path("pool/control")).unwrap();
+
+    let name = fs::read_dir(workspace.path("disks")).unwrap().next().unwrap().unwrap().file_name();
+    let refused = workspace.try_run(up);
+    assert!(refused.status == Some(2) && refused.stderr.contains(name.to_str().unwrap()), "{refused:?}");
+    fs::write(workspace.path("pool/control/identity.json"), format!(r#"{{"name": {name:?}}}"#)).unwrap();
+    workspace.run(up);
+    assert_eq!(digests(&workspace.run("steps small --dir pool")), expected);
+}
