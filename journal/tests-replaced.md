@@ -294,3 +294,16 @@ Somebody who did not write these changes compared each with its form at `4fcd48e
 | `machines.rs`, `kubelet.py`, `test_s3_data.py` and the audit's launchers give the number of hosts. | They had become wrong, since a server no longer starts without it. | As strict. Each gives the true number, and no fault, limit or assertion changed. |
 | The test in `recent.rs` passes a fork's step of 0. | No. The function has a new argument. | As strict. The inputs and the expected values are the same. |
 | The fixture of `test_tracking.py` passes an id on, and trains on fixed text. | No. | As strict. The id is `None` in the old tests, whose assertions are unchanged. |
+
+## Tests that changed with the fixes of hangs and stalls
+
+Somebody who wrote none of these changes compared each with its form at `4fcd48e`, or with its first form if it is newer.
+
+| Test | Was the old test wrong? | Verdict |
+|---|---|---|
+| `the_disk_estimate_covers_the_loss_of_any_host`: in its slow cases, hosts answer while they compute. | In part. Its stops of 3 s were further faults, and [it failed on other streams](bug-n70-the-disk-estimate-after-a-loss.md). It passes on its own. | **Weaker in one respect.** Both forms were run: the old slow cases reach 0.9999 of the estimate, and the new ones 0.80. The new unit test adds up the fullest case, so it guards the estimate. Nothing now runs that case, so hosts that kept more files while the repairer is late would pass. |
+| `kills_and_the_faults_of_hosts_are_not_errors_of_the_code` | Yes. It demanded L10, that eight kills on one host fail a job. | As strict. Kills on two hosts still fail it at the eighth, and twenty on one host must not. |
+| L17's `a_slightly_slow_link_is_not_blamed_when_all_hosts_slow_down_alike` became a unit test of `cost.rs`. | It was not in `4fcd48e`. It is expected to fail, and did so only on some streams. | It shows the same cause without chance. It no longer covers how the symptom is found, so a fix of L17 should bring the simulated form back. |
+| `a_removal_that_the_network_holds_up_does_not_take_the_files_of_the_next_attempt` counts no partial files. | It was not in `4fcd48e`. Its first form took a partial file that went away for a loss. | As strict about whole files. It still ends with `verify`, and must still catch its planted bug. |
+| The audit's `recovers` | Yes. Any pause began the 30 s anew. | Stricter, since only the paused time is taken off. It has one new excuse, for the 33 s of `seventh` in which one holder is destroyed and the other's reads hang, and only if the job was on both and said so. |
+| The audit's `step_in_doubt_for_long` | Yes. It allowed a second `saved_at`. | Stricter. Its timing is unchanged. |
