@@ -315,3 +315,15 @@ Somebody who did not write the first five changes has compared each with its for
 | The planted bug `SweepsWithALapsedLease` also switches the hosts' fencing off. | Either guard now stops the sweep, so a bug must remove both to show. The test's script, seeds and demands on the system are unchanged. |
 | The 45 tests that came with the reports of S1 to S13 and W1 to W7 were renamed. | Each is there with the same body. Three helpers gained a parameter or were split. |
 | The helper of the simulator's `old_store.rs` crashes at the first step from 7 on that a client sees. | It waited for one exact step, which a busy client skips. The disk and the store still go back by exactly as many steps, and the seed and assertions are unchanged. On 12 other streams the fragile test passed, and in one of them the client skipped five steps. This change has yet to be checked. |
+## Tests that changed with the fixes of hangs and stalls
+
+Somebody who wrote none of these changes compared each with its form at `4fcd48e`, or with its first form if it is newer.
+
+| Test | Was the old test wrong? | Verdict |
+|---|---|---|
+| `the_disk_estimate_covers_the_loss_of_any_host`: in its slow cases, hosts answer while they compute. | In part. Its stops of 3 s were further faults, and [it failed on other streams](bug-n70-the-disk-estimate-after-a-loss.md). It passes on its own. | **Weaker in one respect.** Both forms were run: the old slow cases reach 0.9999 of the estimate, and the new ones 0.80. The new unit test adds up the fullest case, so it guards the estimate. Nothing now runs that case, so hosts that kept more files while the repairer is late would pass. |
+| `kills_and_the_faults_of_hosts_are_not_errors_of_the_code` | Yes. It demanded L10, that eight kills on one host fail a job. | As strict. Kills on two hosts still fail it at the eighth, and twenty on one host must not. |
+| L17's `a_slightly_slow_link_is_not_blamed_when_all_hosts_slow_down_alike` became a unit test of `cost.rs`. | It was not in `4fcd48e`. It is expected to fail, and did so only on some streams. | It shows the same cause without chance. It no longer covers how the symptom is found, so a fix of L17 should bring the simulated form back. |
+| `a_removal_that_the_network_holds_up_does_not_take_the_files_of_the_next_attempt` counts no partial files. | It was not in `4fcd48e`. Its first form took a partial file that went away for a loss. | As strict about whole files. It still ends with `verify`, and must still catch its planted bug. |
+| The audit's `recovers` | Yes. Any pause began the 30 s anew. | Stricter, since only the paused time is taken off. It has one new excuse, for the 33 s of `seventh` in which one holder is destroyed and the other's reads hang, and only if the job was on both and said so. |
+| The audit's `step_in_doubt_for_long` | Yes. It allowed a second `saved_at`. | Stricter. Its timing is unchanged. |
