@@ -12,3 +12,6 @@ The estimates of logged and sent bytes count one more byte for each parameter.
 
 **Cost.** Jobs with Muon get other bits ([T4](bug-t4-numerics-version.md)), and their gradients are a byte longer. In a small job with four partitions, on two hosts
 in two groups, a step's gradient log grew from 316 to 603 kB, and the bytes that it sent from 526 to 953 kB.
+
+An attack on this fix found two more ways to the same harm: [very small gradients](bug-n130-muon-small-gradients.md), and [a model's own optimizer](bug-n131-own-optimizer-rounding.md).
+`python/tests/test_default_precision.py` now compares fixed and random jobs at the default precision with PyTorch. With the program of `4fcd48e`, its cases for T1, T3, T6 and T8 all fail.

@@ -122,6 +122,12 @@ impl JobSpec {
         self.rounds_nothing() || self.model.code.is_some()
     }
 
+    /// Whether the optimizer may make a gradient's weakest directions as strong as any. Muon does, and a user's own may.
+    pub fn may_magnify_rounding(&self) -> bool {
+        self.optimizer.kind == trimtab_model::OptimizerKind::Muon
+            || self.probe().is_some_and(|probe| probe.has_own_optimizer)
+    }
+
     /// The folders that the job reads, each with its key.
     pub fn paths_mut(&mut self) -> impl Iterator<Item = (&'static str, &mut PathBuf)> {
         let init = self.init.as_mut().map(|init| &mut init.path);

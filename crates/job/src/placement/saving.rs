@@ -21,7 +21,7 @@ const LOGGED_BYTES_PER_PARAMETER_EXACT: f64 = 3.25;
 
 /// What a packed gradient sum takes beyond AdamW's. Muon's are 8 bits finer.
 pub(super) fn finer_gradient_bytes(spec: &JobSpec) -> f64 {
-    if spec.optimizer.kind == OptimizerKind::Muon { 1.0 } else { 0.0 }
+    if spec.may_magnify_rounding() { 1.0 } else { 0.0 }
 }
 
 /// How the hosts of one generation save their chunks.

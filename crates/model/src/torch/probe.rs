@@ -43,6 +43,9 @@ pub struct Probe {
     pub chunks: Vec<[usize; 2]>,
     /// The `f32` values of one expert's optimizer's state.
     pub expert_optimizer_values: usize,
+    /// Whether the model's code has an `optimizer`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_own_optimizer: bool,
     /// JSON that tells import and export the model's tensors.
     pub checkpoint: String,
     /// Estimates for planning.

@@ -93,8 +93,7 @@ impl State {
 
     /// The chunks whose gradient scales do not suit this step, each with the bits by which they must grow.
     pub fn rescalings(&self, gradients: &Gradients, attempt: u32) -> Vec<(u32, i16)> {
-        // Before the first step the optimizer knows nothing of the gradients' size.
-        let refine = self.scales.is_exact && self.step == 0 && attempt == 0;
+        let refine = self.scales.refines_first_step && self.step == 0 && attempt == 0;
         gradients
             .iter()
             .filter_map(|(&chunk, sums)| Some((chunk, scales::rescaling(sums, refine)?)))

@@ -8,7 +8,7 @@
 //! Invariant: scales follow from the saved state, the step's targets and the units' gradients, never from the hosts.
 
 use trimtab_job::Job;
-use trimtab_model::{ChunkGradient, ChunkId, OptimizerKind, SCALE_BLOCK};
+use trimtab_model::{ChunkGradient, ChunkId, SCALE_BLOCK};
 use trimtab_numerics::power_of_two;
 
 /// One step of the integers, times the square root of the number of units, is at most this part of the gradient's root
@@ -17,6 +17,7 @@ const RESOLUTION: f64 = 1.0 / 4.0;
 /// The same for a batch of one partition. It runs on few replicas, so short gradients would save it little.
 const RESOLUTION_SMALL_BATCH: f64 = 1.0 / 32.0;
 /// The same for Muon, which makes a gradient's weakest directions as strong as any, and so magnifies their rounding.
+/// A user's own optimizer may do that too.
 const RESOLUTION_MUON: f64 = 1.0 / 1024.0;
 /// The same for a job that rounds nothing else.
 const RESOLUTION_EXACT: f64 = 1.0 / (1u64 << 19) as f64;
@@ -26,6 +27,9 @@ const RMS_SHARE_MIN_EXACT: f32 = 1.0 / 16.0;
 /// The finest step, as a mean over the batch. It is a tenth of AdamW's usual epsilon, and leaves a range of 2.
 const STEP_MIN: f64 = 1.0 / (1u64 << 30) as f64;
 const STEP_MIN_EXACT: f64 = STEP_MIN / 64.0;
+/// Muon has no epsilon below which a gradient stops counting. A block without history keeps [`STEP_MIN`], since every
+/// new row of the embedding could otherwise overflow.
+const STEP_MIN_MUON: f64 = STEP_MIN / 256.0;
 /// A step is redone if the resolution that its whole gradient really got is coarser than this. Rounding therefore adds
 /// at most 4% to the variance, and 2% to the norm, even if the gradient is far smaller than the recent ones.
 const RESOLUTION_TOLERATED: f64 = 1.0 / 2.0;
@@ -36,7 +40,9 @@ const SUM_BITS_AIMED: u32 = 29;
 
 #[derive(Clone, Copy)]
 pub(crate) struct GradientScales {
-    pub is_exact: bool,
+    is_exact: bool,
+    /// Whether the first step, for which the optimizer knows nothing of the gradients' size, is redone to use all bits.
+    pub refines_first_step: bool,
     /// Whether the working copies that carry these scales leave the weights as they are.
     pub has_exact_weights: bool,
     resolution: f64,
@@ -46,15 +52,16 @@ pub(crate) struct GradientScales {
     dense_units: f64,
     expert_units: f64,
     step_min: f64,
+    step_without_history: f64,
 }
 
 impl GradientScales {
     pub fn new(job: &Job) -> Self {
         let (layout, model, is_exact) = (job.batch_layout(), &job.spec.model, job.spec.rounds_nothing());
-        let is_muon = job.spec.optimizer.kind == OptimizerKind::Muon;
+        let is_muon = job.spec.may_magnify_rounding();
         let (resolution, step_min) = match layout.partitions {
             _ if is_exact => (RESOLUTION_EXACT, STEP_MIN_EXACT),
-            _ if is_muon => (RESOLUTION_MUON, STEP_MIN),
+            _ if is_muon => (RESOLUTION_MUON, STEP_MIN_MUON),
             1 => (RESOLUTION_SMALL_BATCH, STEP_MIN),
             _ => (RESOLUTION, STEP_MIN),
         };
@@ -62,6 +69,7 @@ impl GradientScales {
         let expert_units = layout.microbatches * expert_rows.div_ceil(layout.expert_chunk_rows).max(1);
         Self {
             is_exact,
+            refines_first_step: is_exact || is_muon,
             has_exact_weights: job.spec.has_exact_weights(),
             resolution,
             resolution_tolerated: if is_muon { RESOLUTION_TOLERATED_MUON } else { RESOLUTION_TOLERATED },
@@ -69,6 +77,7 @@ impl GradientScales {
             dense_units: layout.token_chunks() as f64,
             expert_units: expert_units as f64,
             step_min: step_min * layout.tokens() as f64,
+            step_without_history: if is_exact { STEP_MIN_EXACT } else { STEP_MIN } * layout.tokens() as f64,
         }
     }
 
@@ -83,7 +92,8 @@ impl GradientScales {
         let share_min = if self.is_exact { RMS_SHARE_MIN_EXACT } else { 0.0 };
         let rms_min = share_min * gradient_rms.iter().copied().fold(0.0, f32::max);
         let exponent = |&rms: &f32| {
-            let step = (f64::from(rms.max(rms_min)) * factor).max(self.step_min);
+            let step_min = if rms > 0.0 { self.step_min } else { self.step_without_history };
+            let step = (f64::from(rms.max(rms_min)) * factor).max(step_min);
             floor_log2(step).min(126)
         };
         gradient_rms.iter().map(exponent).collect()

@@ -94,6 +94,7 @@ def describe(worker: Worker) -> dict[str, Any]:
         "costs": costs,
         "notes": notes,
         "observed": observed,
+        "has_own_optimizer": worker.chunks.own is not None,
     }
     sizes = {"layers": layers, "hidden": model.hidden, "experts": model.experts, "top_k": model.top_k}
     return {"ok": sizes | {"probe": probe}}

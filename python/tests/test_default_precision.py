@@ -1,0 +1,250 @@
+"""Random jobs at the default precision, on several partitions and with loss masks, against transformers and torch.optim.
+
+`test_oracle.py` compares jobs that round nothing. Here PyTorch starts each step from the weights that the job exported,
+so Muon has no momentum. Most jobs choose every expert, because rounding could otherwise swap two that are nearly
+tied. `TRIMTAB_JOBS` sets the number of random jobs.
+"""
+
+import inspect
+import json
+import os
+import random
+import re
+import subprocess
+
+import pytest
+import torch
+from safetensors.torch import load_file
+from test_oracle import ROOT, assert_close, newton_schulz_in_f32, their_gradient
+from transformers import AutoModelForCausalLM
+
+import trimtab
+from trimtab._program import find_program
+
+pytestmark = pytest.mark.filterwarnings("ignore:Initializing zero-element tensors")
+
+LOSS_TOLERANCE, NORM_TOLERANCE, MUON_TOLERANCE = 0.005, 0.03, 0.15
+TEMPLATE = """{%- for message in messages %}{%- if message.role == "assistant" %}
+{%- generation %}{{ message.content }}{{ eos_token }}{% endgeneration %}
+{%- else %}{{- message.content + "\\n" }}{%- endif %}{%- endfor %}"""
+# The words of each source's prompts. An answer has two tokens.
+PROMPT_WORDS = {"short": 4, "long": 400}
+
+
+def call(*words):
+    done = subprocess.run([find_program(), *map(str, words)], check=False, capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+    return [json.loads(line) for line in done.stdout.splitlines() if line.startswith("{")]
+
+
+def prose(seed):
+    """A function that gives so many made-up words, by Zipf's law."""
+    draw = random.Random(seed).random
+    words = [
+        "".join("etaoinshrdlucmfw"[int(16 * draw() ** 2)] for _ in range(2 + int(6 * draw())))
+        for _ in range(2000)
+    ]
+    return lambda count: " ".join(words[int(2000 ** draw()) - 1] for _ in range(count))
+
+
+@pytest.fixture(scope="module")
+def data(tmp_path_factory):
+    folder, languages = tmp_path_factory.mktemp("data"), [prose(seed) for seed in range(3)]
+    (folder / "chat.jinja").write_text(TEMPLATE)
+    (folder / "text.txt").write_text(languages[0](100_000))
+    for name, words in PROMPT_WORDS.items():
+        with open(folder / f"{name}.jsonl", "w") as out:
+            for number in range(150_000 // words):
+                turns = [("user", languages[number % 3](words)), ("assistant", "abc"[number % 3])]
+                print(
+                    json.dumps({"messages": [{"role": role, "content": it} for role, it in turns]}), file=out
+                )
+    files = [f"--source={it.stem}={it}" for it in sorted(folder.iterdir()) if it.suffix != ".jinja"]
+    call("data", "prepare", folder / "set", *files, "--vocab=257", "--chat-template", folder / "chat.jinja")
+    return folder / "set"
+
+
+def toml(value):
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{key} = {toml(it)}" for key, it in value.items()) + "}"
+    return f"[{', '.join(map(toml, value))}]" if isinstance(value, list) else json.dumps(value)
+
+
+def mixture(**first_steps):
+    return [{"from_step": step, "weights": {source: 1}} for source, step in first_steps.items()]
+
+
+BASE = {
+    "name": "job",
+    "steps": 4,
+    "tokens_per_step": 8192,
+    "parallelism.partition_tokens": 2048,
+    "model.layers": 1,
+    "model.seq_len": 64,
+    "model.experts": 2,
+    "model.expert_width": 32,
+    "model.router_projection": False,
+    "balance.controller": "none",
+    "optimizer.lr": 1e-4,
+    "optimizer.warmup_steps": 1,
+    "optimizer.schedule": "constant",
+    "optimizer.weight_decay": 0.0,
+    "optimizer.muon_momentum": 0.0,
+    "eval.tokens": 256,
+    "save.keep_every": 1,
+}
+MUON = {"tokens_per_step": 32_768, "optimizer.kind": "muon", "data.mixture": mixture(text=1), "steps": 3}
+# The balance term has a gradient only if the demand is uneven.
+AUX = {
+    "model.experts": 4,
+    "model.top_k": 2,
+    "balance.controller": "aux",
+    "balance.aux.weight": 5.0,
+    "balance.capacity_factor": 2.0,
+}
+JOBS = {
+    "few-targets": {"tokens_per_step": 32_768, "data.mixture": mixture(long=1), "steps": 6},
+    "muon": MUON,
+    # The gradients of its queries and keys are far below AdamW's epsilon.
+    "muon-from-small-weights": MUON | {"model.init_std": 0.003},
+    # The balance term is that of the whole batch only if that is one microbatch.
+    "aux-with-a-mask": AUX | {"tokens_per_step": 2048, "data.mixture": mixture(short=1)},
+}
+
+
+def random_job(seed):
+    draw = random.Random(seed)
+    first, second = draw.sample(["text", "short", "long"], 2)
+    return {
+        "seed": seed,
+        "steps": 5,
+        "tokens_per_step": draw.choice([4096, 8192, 32_768]),
+        "parallelism.partition_tokens": draw.choice([1024, 2048]),
+        "model.layers": draw.choice([1, 2]),
+        "model.hidden": draw.choice([32, 64, 96]),
+        "model.seq_len": draw.choice([32, 128]),
+        "model.experts": draw.choice([2, 3, 4]),
+        "model.shared_experts": draw.choice([0, 1]),
+        "model.gate": draw.choice(["softmax", "sigmoid"]),
+        "model.tie_embeddings": draw.random() < 0.3,
+        "optimizer.kind": draw.choice(["adamw", "muon"]),
+        "optimizer.lr": draw.choice([1e-4, 3e-3]),
+        "optimizer.clip_norm": draw.choice([0.1, 1.0, 100.0]),
+        "optimizer.z_loss": draw.choice([0.0, 0.01]),
+        "data.mixture": mixture(**{first: 1, second: draw.choice([3, 100])}),
+    }
+
+
+JOBS |= {f"random-{seed}": random_job(seed) for seed in range(int(os.environ.get("TRIMTAB_JOBS", "2")))}
+
+
+def train(folder, keys, exported_steps):
+    """The job's records. Each export is in a folder that is named after its step."""
+    job, run = folder / "job.toml", ["--dir", folder / "run"]
+    job.write_text("".join(f"{key} = {toml(value)}\n" for key, value in keys.items()))
+    records = call("run", job, *run, "--json", "--hosts=2", "--threads=1")
+    for step in exported_steps:
+        call("export", "job", folder / str(step), *run, "--step", step)
+    return records
+
+
+def loss_and_gradients(export, keys, batches, record):
+    model = AutoModelForCausalLM.from_pretrained(export, experts_implementation="eager")
+    routed = []
+    for layer in model.model.layers:
+        layer.mlp.gate.register_forward_hook(lambda _module, _inputs, outputs: routed.append(outputs[0]))
+    inputs = torch.as_tensor(batches.train(record["step"]).tokens[:, :-1].astype("int64"))
+    targets = torch.as_tensor(batches.targets(record["step"]))
+    logits = model(inputs).logits[targets >= 0]
+    loss = torch.nn.functional.cross_entropy(logits, targets[targets >= 0])
+    objective = loss + keys.get("optimizer.z_loss", 0) * logits.logsumexp(-1).square().mean()
+    for logits, layer in zip(routed, record["layers"], strict=True):
+        scores = logits.sigmoid() if keys.get("model.gate") == "sigmoid" else logits.softmax(-1)
+        demand = torch.tensor(layer["demand"])
+        term = len(demand) * (demand / demand.sum() * (scores / scores.sum(-1, True)).mean(0)).sum()
+        objective = objective + keys.get("balance.aux.weight", 0) * term
+    objective.backward()
+    weights = load_file(export / "model.safetensors")
+    trained = [name for name, weight in weights.items() if weight.numel() and "e_score" not in name]
+    return loss.item(), weights, {name: their_gradient(model, name) for name in trained}
+
+
+def norm_of(gradients):
+    return torch.cat([gradient.flatten() for gradient in gradients.values()]).double().norm().item()
+
+
+@pytest.mark.parametrize("name", JOBS)
+def test_a_job_at_the_default_precision_agrees_with_pytorch(data, tmp_path, monkeypatch, name):
+    keys = BASE | JOBS[name] | {"data.path": str(data)}
+    keys.setdefault("model.top_k", keys["model.experts"])
+    kept = range(1, keys["steps"])
+    records, batches = train(tmp_path, keys, kept), trimtab.Batches(tmp_path / "job.toml")
+    monkeypatch.setattr("torch.optim._muon._zeropower_via_newtonschulz", newton_schulz_in_f32)
+    for step in kept:
+        record = records[step]
+        loss, weights, gradients = loss_and_gradients(tmp_path / str(step), keys, batches, record)
+        norm = norm_of(gradients)
+        assert record["loss"] == pytest.approx(loss, rel=LOSS_TOLERANCE)
+        assert record["gradient_norm"] == pytest.approx(norm, rel=NORM_TOLERANCE)
+        if keys.get("optimizer.kind") != "muon" or step + 1 not in kept:
+            continue
+        after = load_file(tmp_path / str(step + 1) / "model.safetensors")
+        # A router of so few experts has a direction in which its true gradient is zero, or nearly.
+        for tensor in filter(re.compile(r"_proj\.weight").search, gradients):
+            start, weight = weights[tensor], weights[tensor].clone()
+            weight.grad = gradients[tensor] * min(1, keys.get("optimizer.clip_norm", 1) / norm)
+            torch.optim.Muon([weight], keys["optimizer.lr"], 0, 0, adjust_lr_fn="match_rms_adamw").step()
+            assert_close(f"update of {tensor}", after[tensor] - start, weight - start, MUON_TOLERANCE)
+
+
+def test_the_norm_agrees_with_pytorch_after_the_gradient_has_fallen(data, tmp_path):
+    """The parent's gradient is nearly all balance term, which its fork drops."""
+    call("data", "prepare", tmp_path / "unmasked", f"--source=text={data.parent / 'text.txt'}")
+    keys = BASE | AUX | {"steps": 2, "data.path": str(tmp_path / "unmasked"), "optimizer.clip_norm": 1e6}
+    parent = train(tmp_path, keys | {"balance.aux.weight": 100.0}, [2])
+    [record] = call(
+        "fork", "job", "--dir", tmp_path / "run", "--set=steps=3", "--set=balance.aux.weight=0", "--json"
+    )[-1:]
+    batches = trimtab.Batches(tmp_path / "job.toml", {"steps": 3})
+    _, _, gradients = loss_and_gradients(tmp_path / "2", keys | {"balance.aux.weight": 0}, batches, record)
+    assert parent[-1]["gradient_norm"] > 30 * norm_of(gradients)
+    assert record["gradient_norm"] == pytest.approx(norm_of(gradients), rel=NORM_TOLERANCE)
+
+
+# PyTorch's Muon rounds to bfloat16, which alone makes two nearly equal gradients give updates that are a quarter apart.
+OWN_MUON = f"""
+import torch
+
+{inspect.getsource(newton_schulz_in_f32)}
+
+class Muon(torch.optim.Optimizer):
+    @torch.no_grad()
+    def step(self):
+        for group in self.param_groups:
+            for weight in (it for it in group["params"] if it.dim() == 2 and it.grad is not None):
+                weight -= group["lr"] * newton_schulz_in_f32(weight.grad, (3.4445, -4.775, 2.0315), 5, 1e-7)
+
+
+def optimizer(named_parameters):
+    return Muon([it for _, it in named_parameters], dict(lr=2e-5))
+"""
+
+
+def test_muon_as_a_models_own_optimizer_is_not_fed_rounding(data, tmp_path):
+    """The reference is the job that rounds nothing, which `test_plain_pytorch.py` compares with PyTorch."""
+    (tmp_path / "code").mkdir()
+    (tmp_path / "code" / "model.py").write_text(
+        (ROOT / "examples/models/handwritten/model.py").read_text() + OWN_MUON
+    )
+    keys = {key: value for key, value in BASE.items() if not key.startswith("model.")}
+    keys |= {"steps": 2, "data.path": str(data), "data.mixture": mixture(text=1)}
+    keys |= {"model.code": str(tmp_path / "code"), "model.args": {"layers": 1, "experts": 2, "width": 32}}
+    updates = []
+    for precision in ("int8", "f32"):
+        folder = tmp_path / precision
+        folder.mkdir()
+        train(folder, keys | {"exchange.precision": precision}, [1, 2])
+        before, after = (load_file(folder / step / "model.safetensors") for step in "12")
+        updates.append({name: after[name] - before[name] for name in before if before[name].dim() == 2})
+    for name, exact in updates[1].items():
+        assert_close(f"update of {name}", updates[0][name], exact, MUON_TOLERANCE)
