@@ -383,6 +383,23 @@ def test_a_template_gives_the_same_text_as_in_transformers(tmp_path, chat_tokeni
         assert exported.apply_chat_template(messages, tokenize=False) == wanted
 
 
+def test_null_keys_and_reasoning_reach_a_template_as_in_transformers(tmp_path, chat_tokenizer):
+    messages = [
+        {"role": "user", "content": "Why?", "tool_calls": None, "thinking": None},
+        {"role": "assistant", "content": None, "reasoning": "Hm."},
+        {"role": "assistant", "reasoning_content": "One.", "content": "So.", "thinking": "Two."},
+    ]
+    source, template = (
+        tmp_path / "chat.jsonl",
+        "{% for m in messages %}{{ m | tojson }}{{ m.content }}{% endfor %}",
+    )
+    source.write_text(json.dumps({"messages": messages}) + "\n")
+    text, _ = prepared_chat(tmp_path, chat_tokenizer, template, source)
+    assert text.startswith(
+        chat_tokenizer.apply_chat_template(messages, chat_template=template, tokenize=False)
+    )
+
+
 def test_the_export_of_one_expert_with_sigmoid_gates_runs_in_transformers_and_starts_a_job(tmp_path):
     (tmp_path / "text.txt").write_text(LINES)
     data = trimtab.prepare(tmp_path / "data", {"text": tmp_path / "text.txt"})["path"]

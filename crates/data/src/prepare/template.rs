@@ -83,7 +83,7 @@ impl ChatTemplate {
         let record = python_json::parse(&conversation.json).map_err(|error| error.to_string())?;
         let field = |name: &str| record.get_attr(name).ok().filter(|value| !value.is_undefined());
         let messages: Vec<Value> = field(&conversation.field)
-            .and_then(|list| Some(list.try_iter().ok()?.collect()))
+            .and_then(|list| Some(list.try_iter().ok()?.map(normalized).collect()))
             .unwrap_or_default();
         if messages.iter().any(|message| role(message).is_none()) {
             return Err(
@@ -105,6 +105,21 @@ impl ChatTemplate {
         let assistant = turns.map(|turn| find_turn(&text, &messages[..=turn], &self.tokens, &render));
         Ok(Rendered { assistant: assistant.collect::<Result<_, _>>()?, text })
     }
+}
+
+/// A message as transformers hands it to a template: without the keys that are null, as Parquet's absent ones are, and
+/// with its reasoning under the names that templates read.
+fn normalized(message: Value) -> Value {
+    let present = |key: Value| {
+        let value = message.get_item(&key).ok()?;
+        (!value.is_none() && !value.is_undefined()).then_some((key, value))
+    };
+    let reasoning =
+        ["reasoning_content", "thinking", "reasoning"].into_iter().find_map(|key| present(key.into()));
+    let alias = |key: &str| reasoning.as_ref().map(|(_, text)| (Value::from(key), text.clone()));
+    let own = message.try_iter().into_iter().flatten().filter_map(present);
+    // As in Python, a key that comes twice has its first place and its last value.
+    Value::from_pairs(alias("thinking").into_iter().chain(own).chain(alias("reasoning_content")))
 }
 
 fn role(message: &Value) -> Option<String> {
