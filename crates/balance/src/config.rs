@@ -196,6 +196,13 @@ impl BalanceConfig {
         self.controller == ControllerKind::Steer
     }
 
+    /// Whether it is, with prompt counts and with the default rounds, groups and dither.
+    pub fn steers_unhindered(&self) -> bool {
+        let has_defaults =
+            self.slices.is_none() && self.group_tokens.is_none() && self.steer == SteerConfig::default();
+        self.steers() && has_defaults && self.count_lag.longest() == 0
+    }
+
     /// The most tokens that steer together, in a step of `tokens`, or `None` for a whole batch partition.
     ///
     /// While global counts are late, a group stands for what one host knows by itself. So even in a small job it is

@@ -19,8 +19,9 @@ fn busiest(job: &Job, hosts: usize) -> f64 {
     let placement = Placement::fresh(job, HostShape::uniform(hosts, 8, 1));
     let (groups, holders) = (&placement.parallelism.groups, Holders::new(&placement, &Chunks::of(job)));
     let (speeds, mut loads) = (Speeds::new(&vec![1; hosts]), vec![0; hosts]);
-    // Without steering, the same experts are always popular.
-    let popularity = |expert: usize| if spec.balance.steers() { 1.0 } else { 1.0 / (expert + top_k) as f64 };
+    // Without steering, or if it is hindered, the same experts may always be popular.
+    let popularity =
+        |expert: usize| if spec.balance.steers_unhindered() { 1.0 } else { 1.0 / (expert + top_k) as f64 };
     let all: f64 = (0..experts).map(popularity).sum();
     for step in 1..=100 {
         let schedule = Schedule::new(&layout, LoadModel::of(spec), groups, &speeds, step);
@@ -66,6 +67,9 @@ fn jobs_that_once_were_not_level() {
     assert_level("tokens_per_step=131072 model.experts=16");
     assert_level("tokens_per_step=80 model.experts=4 model.top_k=1 parallelism.microbatch_tokens=16");
     assert_level("tokens_per_step=4096 model.experts=4 balance.spill=false");
+    assert_level(
+        "tokens_per_step=512 model.experts=5 model.top_k=1 balance.spill=false balance.slices=1 balance.count_lag=30",
+    );
     assert_level("tokens_per_step=16384 balance.controller=none balance.capacity_factor=0.5");
     assert_level(
         "tokens_per_step=224 model.experts=2 model.top_k=1 parallelism.microbatch_tokens=17 parallelism.expert_parallel_size=1",

@@ -250,6 +250,9 @@ pub struct ParallelPlan {
     pub microbatches_in_flight: usize,
     /// Whether activations are recomputed in the backward pass.
     pub recompute: bool,
+    /// Whether hosts would spill although `balance.spill` is false, since they could otherwise not be kept level.
+    #[serde(default)]
+    pub forced_spill: bool,
     /// The memory that the fullest host would use under this plan, with the host's own process.
     pub memory_bytes: u64,
     /// The bytes of activations that a host sends in a step.

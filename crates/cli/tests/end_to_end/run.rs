@@ -205,3 +205,14 @@ fn deleting_a_job_in_a_stopped_folder_frees_its_space() {
     let files = walkdir::WalkDir::new(workspace.path("run/hosts")).into_iter().flatten();
     assert_eq!(files.filter(|file| file.path().extension().is_some_and(|it| it == "shard")).count(), 0);
 }
+
+#[test]
+fn a_dry_run_says_if_hosts_would_spill_although_the_job_turns_that_off() {
+    let workspace = Workspace::new();
+    for (keys, is_forced) in
+        [("--hosts 4", false), ("--hosts 5", true), ("--hosts 4 --set balance.slices=1", true)]
+    {
+        let ended = workspace.try_run(&format!("run job.toml --dry-run --set balance.spill=false {keys}"));
+        assert_eq!(ended.stdout.contains("would spill although"), is_forced, "{keys}: {ended:?}");
+    }
+}

@@ -153,9 +153,9 @@ fn hosts_taking_turns_max(spec: &JobSpec) -> usize {
 }
 
 /// Whether a job's hosts take over expert chunks from each other. Without `balance.spill`, they do so only where the load
-/// promise needs it: if nothing keeps the experts level, or if so many hosts cannot hold about equally many.
+/// promise needs it: if nothing is sure to keep the experts level, or if so many hosts cannot hold about equally many.
 pub fn spills(spec: &JobSpec, hosts: usize) -> bool {
     let experts = spec.model.experts;
     let busiest = (experts.div_ceil(hosts) * hosts) as f64 / experts as f64;
-    spec.balance.spill || !spec.balance.steers() || busiest > cost::PLANNED_LOAD_MAX
+    spec.balance.spill || !spec.balance.steers_unhindered() || busiest > cost::PLANNED_LOAD_MAX
 }

@@ -188,6 +188,8 @@ fn plan(job: &Job, parallelism: Parallelism, memory_bytes: u64) -> ParallelPlan 
         expert_parallel_size: groups.iter().map(Vec::len).max().unwrap_or(0),
         microbatches_in_flight: memory.microbatches_in_flight.min(layout.microbatches.div_ceil(groups.len())),
         recompute: memory.recompute,
+        forced_spill: !job.spec.balance.spill
+            && trimtab_job::placement::spills(&job.spec, groups.iter().map(Vec::len).sum()),
         memory_bytes,
         token_bytes,
         weight_bytes,

@@ -185,6 +185,9 @@ pub fn describe_estimate(estimate: &Estimate) -> String {
             plan.microbatches_in_flight,
         ),
     ];
+    lines.extend(plan.forced_spill.then(|| {
+        "hosts would spill although `balance.spill` is false, since their loads could otherwise not be kept level".to_owned()
+    }));
     lines.extend(estimate.saving.advised_every.map(|every| {
         format!(
             "saving would take about {:.0}% of the time; `save.every = {every}` brings that to 5%, and a fault then \
