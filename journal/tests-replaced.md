@@ -294,3 +294,13 @@ Somebody who did not write these changes compared each with its form at `4fcd48e
 | `machines.rs`, `kubelet.py`, `test_s3_data.py` and the audit's launchers give the number of hosts. | They had become wrong, since a server no longer starts without it. | As strict. Each gives the true number, and no fault, limit or assertion changed. |
 | The test in `recent.rs` passes a fork's step of 0. | No. The function has a new argument. | As strict. The inputs and the expected values are the same. |
 | The fixture of `test_tracking.py` passes an id on, and trains on fixed text. | No. | As strict. The id is `None` in the old tests, whose assertions are unchanged. |
+
+## Tests that changed with the fixes of rounding and of the hosts' loads
+
+Somebody who did not write these changes has compared each with its form at `4fcd48e`.
+
+| Test | Was the old one wrong? | Verdict |
+|---|---|---|
+| `without_spill_and_with_threads` | Yes. It demanded no spill of seven experts on five hosts, which is a load of 1.43 and breaks the promise of 1.3. | As strict. It demands no spill on four hosts, where the same job with spill does spill, and compares the digests on both four and five. |
+| `golden_digest`, now `golden::digests` | It was too weak, since it missed changes of bits. | Stricter. The three old jobs and their digests are unchanged, six jobs are new, and all run on every vector path. The digest of the new job with Muon was replaced once more before version 6 was released ([N130](bug-n130-muon-small-gradients.md)). |
+| `units.rs` | No, but it named version 5. | As strict. The digest is the same, and it still fails if the version or the units change alone. |
