@@ -327,3 +327,12 @@ Somebody who wrote none of these changes compared each with its form at `4fcd48e
 | `a_removal_that_the_network_holds_up_does_not_take_the_files_of_the_next_attempt` counts no partial files. | It was not in `4fcd48e`. Its first form took a partial file that went away for a loss. | As strict about whole files. It still ends with `verify`, and must still catch its planted bug. |
 | The audit's `recovers` | Yes. Any pause began the 30 s anew. | Stricter, since only the paused time is taken off. It has one new excuse, for the 33 s of `seventh` in which one holder is destroyed and the other's reads hang, and only if the job was on both and said so. |
 | The audit's `step_in_doubt_for_long` | Yes. It allowed a second `saved_at`. | Stricter. Its timing is unchanged. |
+## Tests that changed with the fixes of rounding and of the hosts' loads
+
+Somebody who did not write these changes has compared each with its form at `4fcd48e`.
+
+| Test | Was the old one wrong? | Verdict |
+|---|---|---|
+| `without_spill_and_with_threads` | Yes. It demanded no spill of seven experts on five hosts, which is a load of 1.43 and breaks the promise of 1.3. | As strict. It demands no spill on four hosts, where the same job with spill does spill, and compares the digests on both four and five. |
+| `golden_digest`, now `golden::digests` | It was too weak, since it missed changes of bits. | Stricter. The three old jobs and their digests are unchanged, six jobs are new, and all run on every vector path. The digest of the new job with Muon was replaced once more before version 6 was released ([N130](bug-n130-muon-small-gradients.md)). |
+| `units.rs` | No, but it named version 5. | As strict. The digest is the same, and it still fails if the version or the units change alone. |
