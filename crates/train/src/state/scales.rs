@@ -2,8 +2,9 @@
 //!
 //! Each block of a chunk gets a scale that is a small fraction of the gradients that the optimizer has recently seen
 //! there. The rounding then adds a fixed, tiny part to the noise that the optimizer divides by anyway, and the
-//! integers are about a byte long, or two for Muon. If a gradient is too large for its scale, the step is redone with a
-//! larger one, as with dynamic loss scaling. If the whole gradient is too small for its scales, it is redone with finer ones.
+//! integers are about a byte long, or two for Muon and three for a user's own model. If a gradient is too large for its scale,
+//! the step is redone with a larger one, as with dynamic loss scaling. If the whole gradient is too small for its scales, it is
+//! redone with finer ones.
 //!
 //! Invariant: scales follow from the saved state, the step's targets and the units' gradients, never from the hosts.
 
@@ -18,7 +19,7 @@ const RESOLUTION: f64 = 1.0 / 4.0;
 const RESOLUTION_SMALL_BATCH: f64 = 1.0 / 32.0;
 /// The same for Muon, which makes a gradient's weakest directions as strong as any, and so magnifies their rounding.
 const RESOLUTION_MUON: f64 = 1.0 / 1024.0;
-/// The same for a job that rounds nothing else.
+/// The same for a job that rounds nothing else, and for a user's own model.
 const RESOLUTION_EXACT: f64 = 1.0 / (1u64 << 19) as f64;
 /// In such a job no block's root mean square counts as less than this part of its chunk's largest. A block without
 /// history, such as a new row of the embedding, would otherwise overflow, and the whole chunk would be coarsened with it.
@@ -54,6 +55,8 @@ impl GradientScales {
         let is_muon = job.spec.optimizer.kind == OptimizerKind::Muon;
         let (resolution, step_min) = match layout.partitions {
             _ if is_exact => (RESOLUTION_EXACT, STEP_MIN_EXACT),
+            // A block may hold small tensors whose gradients differ by any factor, and the optimizer may be any.
+            _ if job.spec.has_exact_weights() => (RESOLUTION_EXACT, STEP_MIN),
             _ if is_muon => (RESOLUTION_MUON, STEP_MIN),
             1 => (RESOLUTION_SMALL_BATCH, STEP_MIN),
             _ => (RESOLUTION, STEP_MIN),
