@@ -282,3 +282,14 @@ Somebody who did not write it has checked each of these changes.
 | `8bf0096` has `hang_follows_a_job` allow no try at all, for 55 s. | Stricter than both earlier versions. |
 | The refactor of the simulator's `slow.rs` | It changes nothing. The old case keeps its six hosts and its wait of 0. |
 | `b61886d`, the audit's `enough_copies` | Unchanged where every step is saved. Otherwise an uncommitted save no longer stands in for the shown step, which is stricter, and the allowance for merged history now names the next saved step. |
+
+## Tests that changed with the fixes of Y1 and Y19
+
+Somebody who wrote none of these changes has compared each with its form at `4fcd48e`.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| `choices_match_masking_and_a_stable_sort` draws the rule for ranking groups. | No. It knew one rule. | It gave the old rule half of its cases. Each case now tries both rules, so it is as strict for the old one. |
+| `LISTED_WRITES` ends with `torch._foreach_mul_`. | No. | Stricter. Halving is exact, so it hides no earlier write, and the values must still equal the eager ones bit for bit. |
+| `class_table.py` also tries a family's published routing. | No. It was incomplete. | Stricter. The first try is unchanged, and a failure of the second fails the row. |
+| The outside review's case for Y19 still fails, with 3.07 against 3.10. | Yes. It fills the experts from `torch.randn`, whose draws differ in a large model, as documented. Without the multiplication the norms are 6.14 and 6.21. | The deferred values are exactly half of those without it. With values that are not random, eight `_foreach` writes equal the eager ones bit for bit, and two are refused. `LISTED_WRITES` is stricter than a comparison of norms. |

@@ -172,30 +172,31 @@ mod tests {
         #[test]
         fn choices_match_masking_and_a_stable_sort(
             groups in 2..9usize, size in 2..9usize, k in 1..9usize, rows in 1..150usize, seed: u64,
-            ranks_by_best: bool,
         ) {
-            let limit = GroupLimit { groups, top_groups: 1 + seed as usize % (groups - 1), ranks_by_best };
-            let counted = if ranks_by_best { 1 } else { 2 };
-            let (experts, top_k) = (groups * size, k.min(size * limit.top_groups));
-            // A coarse grid, so that ties are common.
-            let grid = |purpose, len| -> Vec<f32> {
-                (0..len as u64).map(|index| Random::new(seed, purpose).below(index, 16) as f32 / 16.0).collect()
-            };
-            let (scores, bias) = (grid("scores", rows * experts), grid("bias", experts));
-            let mut expected = Vec::new();
-            for row in scores.chunks(experts) {
-                let mut biased: Vec<f32> = row.iter().zip(&bias).map(|(score, bias)| score + bias).collect();
-                let merit = |group: &[f32]| best_first(group)[..counted].iter().map(|&it| group[it]).sum();
-                let merits: Vec<f32> = biased.chunks(size).map(merit).collect();
-                for group in &best_first(&merits)[limit.top_groups..] {
-                    biased[group * size..][..size].fill(f32::NEG_INFINITY);
+            for ranks_by_best in [false, true] {
+                let limit = GroupLimit { groups, top_groups: 1 + seed as usize % (groups - 1), ranks_by_best };
+                let counted = if ranks_by_best { 1 } else { 2 };
+                let (experts, top_k) = (groups * size, k.min(size * limit.top_groups));
+                // A coarse grid, so that ties are common.
+                let grid = |purpose, len| -> Vec<f32> {
+                    (0..len as u64).map(|index| Random::new(seed, purpose).below(index, 16) as f32 / 16.0).collect()
+                };
+                let (scores, bias) = (grid("scores", rows * experts), grid("bias", experts));
+                let mut expected = Vec::new();
+                for row in scores.chunks(experts) {
+                    let mut biased: Vec<f32> = row.iter().zip(&bias).map(|(score, bias)| score + bias).collect();
+                    let merit = |group: &[f32]| best_first(group)[..counted].iter().map(|&it| group[it]).sum();
+                    let merits: Vec<f32> = biased.chunks(size).map(merit).collect();
+                    for group in &best_first(&merits)[limit.top_groups..] {
+                        biased[group * size..][..size].fill(f32::NEG_INFINITY);
+                    }
+                    expected.extend(best_first(&biased)[..top_k].iter().map(|&expert| expert as u32));
                 }
-                expected.extend(best_first(&biased)[..top_k].iter().map(|&expert| expert as u32));
+                let (mut chosen, mut histogram) = (vec![0; rows * top_k], vec![0; experts * BINS]);
+                limit.select(&Selector::new(&bias, top_k), &scores, 0, &mut chosen, &mut histogram);
+                prop_assert_eq!(chosen, expected);
+                prop_assert_eq!(histogram.iter().sum::<i64>(), (rows * experts) as i64);
             }
-            let (mut chosen, mut histogram) = (vec![0; rows * top_k], vec![0; experts * BINS]);
-            limit.select(&Selector::new(&bias, top_k), &scores, 0, &mut chosen, &mut histogram);
-            prop_assert_eq!(chosen, expected);
-            prop_assert_eq!(histogram.iter().sum::<i64>(), (rows * experts) as i64);
         }
     }
 
