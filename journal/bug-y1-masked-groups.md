@@ -12,8 +12,8 @@ each family's published routing.
 **Tests.** `test_groups_that_are_ranked_by_their_best_expert_give_no_gate_of_zero` and `test_a_mask_that_a_bias_would_lift_is_refused` in
 `python/tests/test_own_models_at_length.py`, and `choices_match_masking_and_a_stable_sort`.
 
-**Cost.** Two more short forward passes in the trial, and a field in the probe. A job with this routing that an earlier version saved can be read and exported, but
-a fork of it fails with the advice to start from its export, because its probe has no groups and it would go on with zero gates. `steer` still refuses this routing.
+**Cost.** Two more short forward passes in the trial, and a field in the probe. For a job with this routing that an earlier version saved, see
+[N150](bug-n150-old-job-with-groups-could-not-be-forked.md). `steer` still refuses this routing.
 
 **The table.** All 63 classes were run again. Qwen4Moe keeps its earlier row: this time its third loss differed from the plain loop's by 4e-4, with the same digits under `4fcd48e`, so its other
 two tests did not run. In that step two of a token's scores lie 3e-8 apart, which rounding can reorder. It passes the trial.

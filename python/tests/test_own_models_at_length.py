@@ -392,3 +392,13 @@ def test_a_loss_where_there_is_no_target_fails_the_job(pool, keys_of, chat):
         """)
     with pytest.raises(trimtab.JobFailed, match="not zero where the target is -100"):
         pool.submit(keys | chat[0]).wait()
+
+
+def test_a_loss_that_is_divided_by_its_batchs_targets_fails_the_job_on_chat_data(pool, keys_of, chat):
+    keys = keys_of("""
+        def loss(model, inputs, targets):
+            return token_losses(model(inputs), targets) * targets.numel() / (targets != -100).sum().clamp(min=1)
+        """)
+    with pytest.raises(trimtab.JobFailed, match="depends on which targets of the others are -100"):
+        pool.submit(keys | chat[0]).wait()
+    pool.submit(keys | {"steps": 1}).wait()

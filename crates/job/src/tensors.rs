@@ -5,6 +5,9 @@ use trimtab_model::{ChunkId, ModelConfig, ModelDescription, ModelLayout, Role, h
 
 use crate::{InitConfig, Job, JobError, JobSpec};
 
+/// See `route_as_before_the_guard` in `python/trimtab/torch/_model.py`.
+const FIRST_NUMERICS_THAT_UNMASKS_GATES: u32 = 6;
+
 /// A share of the digest of imported weights. Shares add word by word, with wrapping.
 pub type ImportSum = [i64; 2];
 
@@ -18,14 +21,19 @@ impl JobSpec {
 }
 
 impl Job {
-    /// The contents of an export's `config.json`.
-    pub fn config_json(&self, end_of_text: Option<u32>) -> Result<Vec<u8>, JobError> {
+    /// The contents of `config.json`, in the export of a step that version `numerics` of the arithmetic computed.
+    pub fn config_json(&self, end_of_text: Option<u32>, numerics: u32) -> Result<Vec<u8>, JobError> {
         let twin = with_twin_experts(&self.spec.model);
         let native = || hugging_face::config_json(twin.as_ref().unwrap_or(&self.spec.model), self.vocab);
-        Ok(trimtab_model::weights::config_json(
-            self.spec.own_model()?.map_or_else(native, |it| it.config()),
-            end_of_text,
-        ))
+        let mut config = self.spec.own_model()?.map_or_else(native, |it| it.config());
+        let predates_guard = self.spec.probe().is_some_and(|probe| probe.observed.is_none());
+        if let Some(keys) = config.get_mut("trimtab").and_then(|it| it.as_object_mut())
+            && predates_guard
+            && numerics >= FIRST_NUMERICS_THAT_UNMASKS_GATES
+        {
+            keys.insert("unmasks_gates".into(), true.into());
+        }
+        Ok(trimtab_model::weights::config_json(config, end_of_text))
     }
 
     /// Opens the folder of `[init]`, if the job has one. No weights are read yet.

@@ -47,7 +47,7 @@ fn the_chunks_are_an_exports_body_and_their_sum_shows_any_change() {
     };
     let values: Vec<f32> = (0..(file_bytes as usize - header.len()) / 4).map(|at| at as f32).collect();
     write(&values);
-    fs::write(folder.path().join(ExportFile::Config.name()), job.config_json(None).unwrap()).unwrap();
+    fs::write(folder.path().join(ExportFile::Config.name()), job.config_json(None, 0).unwrap()).unwrap();
     let digest =
         ModelFolder::open(folder.path()).unwrap().digest(job.spec.tensors(job.vocab).unwrap()).unwrap();
     job.spec.init = Some(InitConfig { path: folder.path().into(), digest: Some(digest) });

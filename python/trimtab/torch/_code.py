@@ -6,12 +6,15 @@
 
 from __future__ import annotations
 
+import ast
 import contextlib
 import importlib.util
 import sys
 from collections.abc import Iterator
 from pathlib import Path
 from types import ModuleType
+
+from torch import nn
 
 from ._experts import UnsupportedModel
 
@@ -33,14 +36,7 @@ def importing(folder: Path) -> Iterator[ModuleType]:
     sys.path[:] = [str(folder), *(it for it in sys.path if Path(it) not in _folders)]
     _folders.add(folder)
     importlib.invalidate_caches()
-    names = {it.relative_to(folder).parts[0].removesuffix(".py") for it in folder.rglob("*.py")}
-    names -= {*sys.stdlib_module_names, "__main__", "trimtab"}
-    set_aside = {
-        name: sys.modules.pop(name)
-        for name in list(sys.modules)
-        if name.partition(".")[0] in names
-        and not {"site-packages", "dist-packages"} & set(_path(sys.modules[name]).split("/"))
-    }
+    set_aside = _take_modules(_names_in(folder))
     try:
         spec = importlib.util.spec_from_file_location("model", folder / "model.py")
         assert spec and spec.loader
@@ -53,6 +49,59 @@ def importing(folder: Path) -> Iterator[ModuleType]:
         yield code
     finally:
         sys.modules.update(set_aside)
+
+
+def keep_files_with(model: nn.Module, folder: Path, files: dict[str, ModuleType]) -> None:
+    """Lets an `import` within a forward pass find `files` and the rest of `folder`, whatever has been loaded since."""
+    folder, files = folder.absolute(), dict(files)
+    if not _imports_in_functions(folder, names := _names_in(folder)):
+        return
+    set_aside: list[dict[str, ModuleType]] = []
+
+    def enter(*_: object) -> None:
+        set_aside.append({} if set_aside else _take_modules(names))
+        if len(set_aside) == 1:
+            sys.modules.update(files)
+            sys.path.insert(0, str(folder))
+
+    def leave(*_: object) -> None:
+        if len(set_aside) == 1:
+            files.update(_take_modules(names))
+            sys.path.remove(str(folder))
+        sys.modules.update(set_aside.pop() if set_aside else {})
+
+    for module in model.modules():
+        if module is model or type(module).__module__ in files:
+            module.register_forward_pre_hook(enter, prepend=True)
+            module.register_forward_hook(leave, always_call=True)
+
+
+def _imports_in_functions(folder: Path, names: set[str]) -> bool:
+    def imported(path: Path) -> Iterator[str]:
+        with contextlib.suppress(SyntaxError, ValueError):
+            functions = (it for it in ast.walk(ast.parse(path.read_bytes())) if isinstance(it, ast.FunctionDef))
+            for node in (it for function in functions for it in ast.walk(function)):
+                if isinstance(node, ast.Import):
+                    yield from (it.name for it in node.names)
+                elif isinstance(node, ast.ImportFrom):
+                    yield path.relative_to(folder).parts[0] if node.level else node.module or ""
+
+    return any(it.partition(".")[0] in names for path in folder.rglob("*.py") for it in imported(path))
+
+
+def _names_in(folder: Path) -> set[str]:
+    names = {it.relative_to(folder).parts[0].removesuffix(".py") for it in folder.rglob("*.py")}
+    return names - {*sys.stdlib_module_names, "__main__", "trimtab"}
+
+
+def _take_modules(names: set[str]) -> dict[str, ModuleType]:
+    """Removes those and their submodules from `sys.modules`, unless they are installed packages."""
+    return {
+        name: sys.modules.pop(name)
+        for name in list(sys.modules)
+        if name.partition(".")[0] in names
+        and not {"site-packages", "dist-packages"} & set(_path(sys.modules[name]).split("/"))
+    }
 
 
 def files_of(folder: Path) -> dict[str, ModuleType]:

@@ -11,6 +11,7 @@ import torch
 from torch import Tensor, nn
 
 from ._checkpoint import decode_args, describe_checkpoint
+from ._code import keep_files_with
 from ._layers import Layer, StackedLayer
 from ._model import Model
 from ._unsaved import differing
@@ -37,6 +38,9 @@ def from_pretrained(folder: str | Path) -> nn.Module:
         job["seq_len"],
         saves_buffers=saves_buffers,
     )
+    # Nor this one, and a fork of their jobs keeps their config.json.
+    if "unsaved" not in job:
+        model.route_as_before_the_guard(job.get("unmasks_gates", False))
     for name in differing(model.unsaved, job.get("unsaved", {})):
         raise ValueError(
             f"{folder} was trained with other values in {name} than its model() builds here, and an export does not hold "
@@ -63,6 +67,7 @@ def from_pretrained(folder: str | Path) -> nn.Module:
                     for name in names
                 ]
                 _fill((it.part_of(it.source.detach()) for it in layer.weights(number)), tensors)
+    keep_files_with(model.module, folder / "code", model.files)
     return model.module.eval()
 
 

@@ -274,6 +274,11 @@ class StackedLayer(Layer):
         with _holding(self._places, [it.expand(self.count, *it.shape) for it in self._values.values()]):
             yield self._under_autocast(forward)
 
+    def forget_groups(self, unmasks_gates: bool) -> None:
+        """See `TopK.without_groups`."""
+        self._top_k = self._top_k.without_groups(unmasks_gates)
+        self.groups, self.top_groups, self.ranks_groups_by_best = 1, 1, False
+
     def choose_with(self, choose: Callable[[Tensor], Tensor]) -> None:
         """`choose` maps the router's scores `[T, E]` to experts `[T, K]`."""
         answer(self._router, self._top_k, self.count, choose)

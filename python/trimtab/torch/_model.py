@@ -21,7 +21,7 @@ from torch import Tensor, nn
 from ._code import files_of, import_code as import_code, importing
 from ._deferred import DeferringExperts, Recipe, settle
 from ._experts import Experts, Runtime, UnsupportedModel
-from ._layers import Layer, ListedLayer, Weight, stacks_experts
+from ._layers import Layer, ListedLayer, StackedLayer, Weight, stacks_experts
 from ._reporting import Report, reporting_to
 from ._seeds import all_seeded, seeded
 from ._trace import Attributes, Trace, leaves_of
@@ -114,6 +114,16 @@ class Model:
             for it in self.layers
         ]
         self._initial: dict[Tensor, Tensor | Recipe] = {it: it.detach() for it in of_experts} | self.recipes
+
+    def route_as_before_the_guard(self, unmasks_gates: bool) -> None:
+        """Earlier versions did not see groups that are ranked by their best expert, so their jobs have none.
+
+        A bias or rerouting may then choose an expert that the router has masked. Its gate is zero, unless `unmasks_gates`.
+        """
+        for layer in self.layers:
+            if isinstance(layer, StackedLayer) and layer.ranks_groups_by_best:
+                layer.forget_groups(unmasks_gates)
+                self.groups = self.top_groups = 1
 
     def hand_over(self, runtime: Runtime) -> None:
         """From now on `runtime` chooses and runs the experts, and adds the selection bias."""

@@ -44,6 +44,7 @@ class TopK:
         ranks_groups_by_best: Whether it ranks groups by their best expert, and not by their best two.
         ranks_logits: Whether those are not a softmax or a sigmoid. Their softmax is then steered.
         adds_own_bias: Whether the router adds its own selection bias to such scores.
+        gates_call: The number of the call that is given the gates' values, if that is not `call`.
     """
 
     router: str
@@ -55,6 +56,13 @@ class TopK:
     ranks_groups_by_best: bool
     ranks_logits: bool
     adds_own_bias: bool
+    gates_call: int | None = None
+
+    def without_groups(self, unmasks_gates: bool) -> TopK:
+        """The bias is then added to the scores that the router has masked, and may choose a masked expert."""
+        gates_call = self.scores_call if unmasks_gates else None
+        no_groups: dict[str, Any] = dict(groups=1, top_groups=1, ranks_groups_by_best=False)
+        return dataclasses.replace(self, scores_call=self.call, gates_call=gates_call, **no_groups)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -166,6 +174,7 @@ class _Answer(TorchFunctionMode):
         self.top_k, self.experts, self.choose = top_k, experts, choose
         self.count = 0
         self.scores: Any = None
+        self.gates: Tensor | None = None
         self.chosen_TK: Any = None
 
     def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
@@ -176,6 +185,8 @@ class _Answer(TorchFunctionMode):
         self.count += 1
         if number == self.top_k.scores_call:
             self.scores = ranked
+        if number == self.top_k.gates_call:
+            self.gates = ranked
         if number == self.top_k.call - (self.top_k.groups > 1):
             scores_TE = self.scores.reshape(-1, self.experts).float()
             self.chosen_TK = self.choose(
@@ -196,7 +207,7 @@ class _Answer(TorchFunctionMode):
             return (
                 order if function in _ARGSORT else torch.return_types.sort((ranked.gather(-1, order), order))
             )
-        values = ranked.gather(-1, chosen)
+        values = (ranked if self.gates is None else self.gates.reshape(ranked.shape)).gather(-1, chosen)
         if function in _TOP_K:
             if (k := args[1] if len(args) > 1 else kwargs["k"]) != self.top_k.k:
                 raise UnsupportedModel(

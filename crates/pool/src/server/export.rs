@@ -98,7 +98,7 @@ async fn contents(saved: &Arc<SavedStep>, file: ExportFile) -> Result<(u64, Cont
         ExportFile::Config => {
             // The weights stay usable when the data is gone. The tokenizer's files then report that.
             let end_of_text = from_data(job, |data| Ok(data.end_of_text())).unwrap_or_default();
-            job.config_json(end_of_text).map_err(ApiError::internal)?
+            job.config_json(end_of_text, saved.manifest().numerics).map_err(ApiError::internal)?
         }
         ExportFile::Tokenizer => from_data(job, Dataset::exported_tokenizer_json)?,
         ExportFile::TokenizerConfig => {

@@ -26,7 +26,7 @@ from torch import Tensor
 
 from .._experts import Experts, UnsupportedModel
 from .._layers import StackedLayer
-from .._model import Model
+from .._model import IGNORED_TARGET, Model
 from .._reporting import Report, reporting_to
 from .._seeds import seed, seeded
 from . import experts
@@ -211,7 +211,24 @@ class _Comparison:
         self._compare_passes("an evaluation", is_training=False)
         if self.worker.job["overrides_choices"]:
             self._refuse_masked_experts()
-        return self._what_passes_change()
+        changing = self._what_passes_change()
+        self.worker.guard.mixes_masks = hasattr(self.plain.code, "loss") and self._mixes_masks()
+        return changing
+
+    def _mixes_masks(self) -> bool:
+        """Whether the last sequence's loss changes if most targets of the first are masked, as a prompt's are."""
+        inputs_BS, targets_BS = self._batch()
+        masked_BS = targets_BS.clone()
+        masked_BS[0, : 3 * self.seq_len // 4] = IGNORED_TARGET
+        try:
+            whole_S, beside_masks_S = (
+                self.reference.run(self.step, inputs_BS, it, True, 1).losses_BS[-1]
+                for it in (targets_BS, masked_BS)
+            )
+        except Exception:
+            # A job without masks never meets this error, and one with them fails with it.
+            return False
+        return bool((whole_S - beside_masks_S).norm() > _TOLERANCES["gradient"][0] * whole_S.norm())
 
     def _refuse_masked_experts(self) -> None:
         """A bias may choose any expert. If the router masks it, its gate is zero, and no drop is published."""
@@ -277,10 +294,17 @@ class _Comparison:
         )
         if str(first).startswith("the gradient") and not hint:
             hint = ". If a hook or an autograd function adds a gradient of its own, pass that term to add_loss instead"
-        with _refusing(when, hint):
+        assert isinstance(self.worker.guard, TrialGuard)
+        stale = "".join(
+            f". Passes change {name}, and a job does not carry that to the next; if one reads it, assign it first in "
+            "every pass, in an evaluation too"
+            for name in self.worker.guard.left_behind()[:1]
+        )
+        with _refusing(when, hint + stale):
             if isinstance(first, _ExpertsDiffer):
                 raise first
             self._compare_once(is_training, is_whole=False)
+        with _refusing(when, hint):
             raise _Differs(
                 f"{first}. It agrees if the batch is cut into chunks, so something in the model or its loss mixes "
                 "sequences, or is not linear in the gradient. A host sees only some sequences. For a balance loss, "

@@ -27,7 +27,8 @@ from torch import Tensor, nn
 
 from .._experts import UnsupportedModel
 from .._layers import ListedLayer
-from .._model import Model
+from .._model import IGNORED_TARGET, Model
+from .._trace import Attributes
 from .marks import GLOBAL, OF_EVERY_MODULE, Marks, Marker, changed, touched
 
 # The first steps of the trial. Its later ones are the job's last.
@@ -44,6 +45,14 @@ def changed_weight(name: str) -> UnsupportedModel:
     return UnsupportedModel(
         f"{name} changes in the forward pass, or in train() or eval(). A job carries only the optimizer's changes from "
         "one pass to the next, so compute the value that you need in each pass, or change the weight in the optimizer"
+    )
+
+
+def frozen_weight(name: str, step: int) -> UnsupportedModel:
+    return UnsupportedModel(
+        f"{name} has a gradient in step 1 and none in step {step}. PyTorch's optimizers would then "
+        "skip it, and a job would go on with its momentum and weight decay. To freeze it, give it a group of "
+        "its own in optimizer(), and set that group's `lr` to 0 from current_step()"
     )
 
 
@@ -72,7 +81,11 @@ class Beginning:
 
 
 class Guard:
-    """Watches the passes of a model that has been handed over. A job from before this guard has no `observed`."""
+    """Watches the passes of a model that has been handed over. A job from before this guard has no `observed`.
+
+    Attributes:
+        mixes_masks: Whether the trial saw a sequence's loss change with the others' masks. Only chat data has any.
+    """
 
     def __init__(self, model: Model, observed: str | None) -> None:
         self._model, self._marker = model, Marker(model)
@@ -94,6 +107,15 @@ class Guard:
         }
         self._variables = {GLOBAL + it for it in observed.get("variables", ())}
         self._has_schedule: bool = observed.get("has_schedule", False)
+        self.mixes_masks: bool = observed.get("mixes_masks", False)
+
+    def admit(self, beginning: Beginning, targets_BS: Tensor) -> None:
+        """Comes before all else of a pass."""
+        if self.mixes_masks and (targets_BS == IGNORED_TARGET).any():
+            raise UnsupportedModel(
+                "the loss of one sequence depends on which targets of the others are -100, and a host sees only some "
+                "sequences. Let loss() return each token's own loss; the job divides their sum by the targets that count"
+            )
 
     @contextlib.contextmanager
     def keeping_weights(self) -> Iterator[None]:
@@ -174,18 +196,18 @@ class Guard:
             if _pattern(name) not in self._renewed[beginning.is_training]:
                 raise UnsupportedModel(
                     f"{'' if name.startswith(GLOBAL) else 'the attribute '}{name} changes in step {beginning.step}, and "
-                    "other passes or the experts read it. Every pass of a job begins with the model as it was built, "
-                    "and the experts run apart from it. Assign it in every pass before it is read, from "
-                    "trimtab.torch.current_step(), and apply an expert's schedule to its rows or gates"
+                    "other passes or the experts may read it. Every pass of a job begins with the model as it was built, "
+                    "and the experts run apart from it. Assign a module's attribute in every pass before it is read, from "
+                    "trimtab.torch.current_step(), and apply an expert's schedule to its rows or gates. To report a value, "
+                    "pass it to trimtab.torch.log_metric"
                 )
+
+    def untrained(self, beginning: Beginning) -> dict[Tensor, str]:
+        """The weights that a schedule may have frozen in a pass that has ended, with their names."""
         # Without a schedule it is the tokens that decide, and another token chunk may use the weight.
-        if beginning.is_training and self._has_schedule:
-            for name in (name for it, name in self._trained.items() if it not in beginning.trained):
-                raise UnsupportedModel(
-                    f"{name} has a gradient in step 1 and none in step {beginning.step}. PyTorch's optimizers would then "
-                    "skip it, and a job would go on with its momentum and weight decay. To freeze it, give it a group of "
-                    "its own in optimizer(), and set that group's `lr` to 0 from current_step()"
-                )
+        if not (beginning.is_training and self._has_schedule):
+            return {}
+        return {it: name for it, name in self._trained.items() if it not in beginning.trained}
 
 
 class TrialGuard(Guard):
@@ -203,6 +225,20 @@ class TrialGuard(Guard):
         self._renewed_by_experts: set[str] = set()
         self._ended: list[tuple[Beginning, list[str], set[str]]] = []
         self._names_of_classes: dict[type, set[str]] = {}
+        self._globals_as_built, self._phase = Attributes((), self._marker.global_containers()), (1, True)
+
+    def admit(self, beginning: Beginning, targets_BS: Tensor) -> None:
+        """Any step and any evaluation of a job may be the first of a new worker."""
+        if (phase := (beginning.step, beginning.is_training)) != self._phase:
+            self._globals_as_built.restore()
+            self._phase = phase
+
+    def left_behind(self) -> list[str]:
+        """What passes have changed so far, and others may have read."""
+        read = {prefix + name for prefix, name in self._reads}
+        names = {it for _, changes, _ in self._ended for it in changes}
+        attributes = (f"the attribute {it}" for it in names if _owner(_pattern(it)) in read)
+        return sorted([*attributes, *(it for it in names if it.startswith(GLOBAL))])
 
     def _attributes(self) -> Marks:
         return self._marks_of(self._observed)
@@ -333,6 +369,7 @@ class TrialGuard(Guard):
             "renewed": listed(renewed[True]),
             "renewed_in_evaluation": listed(renewed[False]),
             "has_schedule": self._has_schedule,
+            "mixes_masks": self.mixes_masks,
         }
         self._adopt(observed)
         for beginning, changes, _ in self._ended:

@@ -82,15 +82,18 @@ class Marker:
             it for module in modules for name, it in vars(module).items() if name not in OF_EVERY_MODULE
         )
 
-    def global_counts(self) -> dict[tuple[int, object], tuple[Any, int]]:
-        """Each whole number among the global variables, with the dictionary or the list that holds it."""
+    def global_containers(self) -> list[Any]:
+        """Each file's dictionary of global variables, and the containers within those."""
         tables = [vars(it) for it in self._files.values()]
-        tables += self._containers(
+        return tables + self._containers(
             [it for table in tables for name, it in table.items() if not name.startswith("__")]
         )
+
+    def global_counts(self) -> dict[tuple[int, object], tuple[Any, int]]:
+        """Each whole number among the global variables, with the dictionary or the list that holds it."""
         return {
             (id(table), key): (table, value)
-            for table in tables
+            for table in self.global_containers()
             if isinstance(table, dict | list)
             for key, value in (table.items() if isinstance(table, dict) else enumerate(table))
             if type(value) is int

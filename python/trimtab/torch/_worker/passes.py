@@ -43,13 +43,14 @@ class Pass:
     """`work` begins at the first `resume`.
 
     Attributes:
+        unit: Seeds its random values.
         losses: Each sequence's summed loss, once the forward pass has ended.
     """
 
     def __init__(self, unit: int, work: Callable[[Pass], None]) -> None:
         self.stop = Stop("new", None, ())
         self.losses = torch.zeros(0)
-        self._unit, self._layers = unit, 0
+        self.unit, self._layers = unit, 0
         self._answers: dict[tuple[str, int], tuple[Tensor, ...]] = {}
         self._inbox: queue.SimpleQueue[tuple[Tensor, ...] | None] = queue.SimpleQueue()
         self._outbox: queue.SimpleQueue[Stop | BaseException] = queue.SimpleQueue()
@@ -81,7 +82,7 @@ class Pass:
         _here.current = self
         try:
             self._sleep()
-            seed(self._unit)
+            seed(self.unit)
             # Otherwise all passes would share a GPU's one backward thread.
             with torch.autograd.set_multithreading_enabled(False):
                 work(self)
@@ -108,7 +109,7 @@ class Pass:
             answer = self._sleep()
             if kind != "output_gradient":
                 self._answers[kind, layer] = answer
-        seed(self._unit, kind, layer)
+        seed(self.unit, kind, layer)
         return answer
 
 

@@ -33,15 +33,7 @@ def _rehearse(worker: Worker, seq_len: int) -> int:
 
     inputs, targets = (torch.zeros(shape, dtype=torch.int64) for _ in range(2))
     hooks = torch.autograd.graph.saved_tensors_hooks(note, lambda tensor: tensor)
-    this = worker.start_pass(1, 1, inputs, targets, True, around=hooks)
-    kind, layer, tensors = worker.advance(this)
-    while layer is not None:
-        if kind == "scores":
-            answer = [tensors[0].topk(model.top_k).indices]
-        else:
-            zeros = torch.zeros(tensors[0].shape), torch.zeros(len(tensors[0]), model.top_k)
-            answer = [zeros[0]] if kind == "rows" else [*zeros, torch.zeros(model.experts)]
-        kind, layer, tensors = worker.advance(this, *answer)
+    worker.run_without_host(worker.start_pass(1, 1, inputs, targets, True, around=hooks))
     return sum(kept.values())
 
 

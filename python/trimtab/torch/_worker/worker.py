@@ -29,7 +29,7 @@ from .._seeds import seed
 from .._trace import Attributes
 from . import experts
 from .channel import Channel, GradientWindow, SharedMemory
-from .guard import TRIAL_STEPS, Beginning, Guard, TrialGuard, name_writes
+from .guard import TRIAL_STEPS, Beginning, Guard, TrialGuard, frozen_weight, name_writes
 from .marks import Marker
 from .optimizers import Chunks
 from .own_optimizer import Rate
@@ -73,7 +73,7 @@ class Suspended:
     is_training: bool
     attributes: Attributes
     report: Report
-    sequences: int
+    batch: tuple[Tensor, Tensor]
     beginning: Beginning
     is_silent: bool = False
     weights: int = 0
@@ -90,11 +90,8 @@ class Worker:
 
     def __init__(self, model: Model, job: dict[str, Any]) -> None:
         self.model, self.job = model, job
-        if predates_guard(job) and model.layers[0].ranks_groups_by_best:
-            raise UnsupportedModel(
-                "an earlier version of trimtab did not see that this model limits its routing to groups, and gave some "
-                "assignments a gate of zero. Export the job, and start a new one from that folder with init.path"
-            )
+        if predates_guard(job):
+            model.route_as_before_the_guard(unmasks_gates=True)
         with reporting_to(Report(1)):
             self.chunks = Chunks(model, job, predates_guard(job))
         self._runtime = HostRuntime(model.layers, job["has_aux_loss"])
@@ -139,6 +136,7 @@ class Worker:
         stands_for_compiled = is_training and self.job["compile"] and self.job["is_trial"]
         report = Report(step, is_open=is_training, stands_for_compiled=stands_for_compiled)
         beginning = Beginning(step, is_training, kind=(inputs_BS.shape, step > TRIAL_STEPS))
+        self.guard.admit(beginning, targets_BS)
 
         def work(this: Pass) -> None:
             with (
@@ -163,14 +161,43 @@ class Worker:
                     terms = sum(report.terms.values()) * (targets_BS.numel() * target_share)
                     (loss_scale * (losses_BS.sum() + terms)).backward()  # type: ignore[no-untyped-call]
 
-        return Suspended(
-            Pass(unit, work), is_training, self._attributes_as_built, report, len(inputs_BS), beginning
-        )
+        batch = inputs_BS, targets_BS
+        return Suspended(Pass(unit, work), is_training, self._attributes_as_built, report, batch, beginning)
 
     def advance(self, suspended: Suspended, *answer: Tensor) -> Stop:
         """Runs a pass to its next stop."""
+        stop = self._advance(suspended, *answer)
+        if stop.layer is None and (untrained := self.guard.untrained(suspended.beginning)):
+            # The tokens may be the cause too, or a random draw. Only the step differs between these two passes.
+            if used := untrained.keys() & self._trained_in(1, suspended):
+                frozen = used - self._trained_in(suspended.beginning.step, suspended)
+                for name in (name for it, name in untrained.items() if it in frozen):
+                    raise frozen_weight(name, suspended.beginning.step)
+        return stop
+
+    def run_without_host(self, suspended: Suspended) -> None:
+        """Runs a whole pass, in which the experts answer with zeros."""
+        model, (kind, layer, tensors) = self.model, self._advance(suspended)
+        while layer is not None:
+            if kind == "scores":
+                answer = [tensors[0].topk(model.top_k).indices]
+            else:
+                zeros = torch.zeros(tensors[0].shape), torch.zeros(len(tensors[0]), model.top_k)
+                answer = [zeros[0]] if kind == "rows" else [*zeros, torch.zeros(model.experts)]
+            kind, layer, tensors = self._advance(suspended, *answer)
+
+    def _trained_in(self, step: int, like: Suspended) -> set[Tensor]:
+        """The dense weights that would get a gradient from the tokens of `like` in `step`."""
+        again = self.start_pass(like.this.unit, step, *like.batch, True)
+        again.is_silent = True
+        take, self.take_gradient = self.take_gradient, lambda *_: None
+        self.run_without_host(again)
+        self.take_gradient = take
+        return again.beginning.trained
+
+    def _advance(self, suspended: Suspended, *answer: Tensor) -> Stop:
         suspended.attributes.restore()
-        self._runtime.sequences = suspended.sequences
+        self._runtime.sequences = len(suspended.batch[0])
         if suspended.is_training != self.model.module.training:
             self._set_mode(suspended.is_training)
         if suspended.this.stop.kind == "new":
