@@ -1,0 +1,547 @@
+"""Models as researchers write them. All but the last three schedules and `UNSEEN` were written without sight of the guard."""
+
+import dataclasses
+
+# Every model.py starts with this. `fill` gives values that depend on no seed of the job.
+COMMON = """
+import functools, math, zlib
+import torch, torch.nn.functional as F
+from torch import nn
+from trimtab.torch import Experts, add_loss, current_step, log_metric
+
+@torch.no_grad()
+def fill(net):
+    for name, weight in net.named_parameters():
+        if weight.ndim > 1 and weight.requires_grad:
+            generator = torch.Generator().manual_seed(zlib.crc32(name.encode()))
+            weight.copy_(0.15 * torch.randn(weight.shape, generator=generator))
+    return net
+
+def token_losses(logits, targets):
+    return F.cross_entropy(logits.float().mT, targets, reduction="none")
+
+def rotate(x, cos, sin):
+    first, second = x.chunk(2, -1)
+    return torch.cat([first * cos - second * sin, first * sin + second * cos], -1)
+
+class SwiGlu(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.up, self.down = nn.Linear(32, 64, bias=False), nn.Linear(32, 32, bias=False)
+
+    def forward(self, rows):
+        gate, value = self.up(rows).chunk(2, -1)
+        return self.down(F.silu(gate) * value)
+
+class Moe(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.router, self.experts = nn.Linear(32, 4, bias=False), Experts(MyExpert, count=4, top_k=2)
+
+    def scores(self, rows):
+        return self.router(rows).softmax(-1)
+
+    def forward(self, rows):
+        scores = self.scores(rows)
+        chosen = self.experts.choose(scores)
+        return self.experts(rows, chosen, scores.gather(-1, chosen))
+
+class Attention(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.qkv, self.out = nn.Linear(32, 96, bias=False), nn.Linear(32, 32, bias=False)
+
+    def attend(self, q, k, v):
+        return F.scaled_dot_product_attention(q, k, v, is_causal=True)
+
+    def forward(self, x):
+        q, k, v = self.qkv(x).unflatten(-1, (3, 2, 16)).permute(2, 0, 3, 1, 4)
+        return self.out(self.attend(q, k, v).transpose(1, 2).flatten(2))
+
+class Block(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.mixer_norm, self.mixer, self.moe_norm, self.moe = nn.RMSNorm(32), MyMixer(), nn.RMSNorm(32), MyMoe()
+
+    def forward(self, x):
+        x = x + self.mixer(self.mixer_norm(x))
+        return x + self.moe(self.moe_norm(x))
+
+class Net(nn.Module):
+    def __init__(self, vocab):
+        super().__init__()
+        self.embedding, self.blocks = nn.Embedding(vocab, 32), nn.Sequential(Block(), Block())
+        self.norm, self.head = nn.RMSNorm(32), nn.Linear(32, vocab, bias=False)
+
+    def forward(self, tokens):
+        return self.head(self.norm(self.blocks(self.embedding(tokens))))
+
+MyExpert, MyMoe, MyMixer, MyNet = SwiGlu, Moe, Attention, Net
+
+def model(vocab):
+    return fill(MyNet(vocab))
+"""
+
+
+@dataclasses.dataclass
+class Case:
+    """`code` follows `COMMON` in model.py. A case with a `cause` must be stopped in words that match it."""
+
+    code: str
+    cause: str | None = None
+
+
+ARCHITECTURES = {
+    "nano_gpt": Case("""
+        class MyMixer(Attention):
+            def __init__(self):
+                super().__init__()
+                self.register_buffer("bias", torch.ones(128, 128).tril().view(1, 1, 128, 128))
+
+            def attend(self, q, k, v):
+                length = q.shape[2]
+                return (q @ k.mT / 4).masked_fill(self.bias[:, :, :length, :length] == 0, -math.inf).softmax(-1) @ v
+
+        class MyNet(Net):
+            def __init__(self, vocab):
+                super().__init__(vocab)
+                self.positions, self.norm = nn.Embedding(128, 32), nn.LayerNorm(32)
+                self.head.weight = self.embedding.weight
+
+            def forward(self, tokens):
+                x = self.embedding(tokens) + self.positions(torch.arange(tokens.shape[1]))
+                return self.head(self.norm(self.blocks(x)))
+
+        def optimizer(named):
+            groups = [{"params": [it for _, it in named if it.ndim > 1], "weight_decay": 0.1},
+                      {"params": [it for _, it in named if it.ndim < 2], "weight_decay": 0.0}]
+            return torch.optim.AdamW(groups, 3e-3, (0.9, 0.95), 1e-3, fused=True)
+        """),
+    "rotary_cached_in_attributes": Case("""
+        class MyMixer(Attention):
+            def __init__(self):
+                super().__init__()
+                self.inv_freq = 1e4 ** -(torch.arange(8) / 8)
+                self.seq_len_cached = self.cos_cached = self.sin_cached = None
+
+            def attend(self, q, k, v):
+                if q.shape[2] != self.seq_len_cached:
+                    self.seq_len_cached = q.shape[2]
+                    angles = torch.outer(torch.arange(q.shape[2]), self.inv_freq)
+                    self.cos_cached, self.sin_cached = angles.cos(), angles.sin()
+                q, k = (rotate(F.rms_norm(it, [16]), self.cos_cached, self.sin_cached) for it in (q, k))
+                return super().attend(q, k, v)
+        """),
+    "rotary_cache_that_grows": Case("""
+        class MyMixer(Attention):
+            def __init__(self):
+                super().__init__()
+                self.register_buffer("inv_freq", 1e6 ** -(torch.arange(8) / 8))
+                self._seq_len_cached, self._cos, self._sin = 0, None, None
+
+            def attend(self, q, k, v):
+                length = q.shape[2]
+                if length > self._seq_len_cached:
+                    self._seq_len_cached = length
+                    angles = torch.outer(torch.arange(length), self.inv_freq)
+                    self._cos, self._sin = angles.cos(), angles.sin()
+                return super().attend(*(rotate(it, self._cos[:length], self._sin[:length]) for it in (q, k)), v)
+        """),
+    "alibi_cached_in_a_dictionary": Case("""
+        @functools.lru_cache
+        def distances(length):
+            return torch.arange(length)[None] - torch.arange(length)[:, None]
+
+        class MyMixer(Attention):
+            def __init__(self):
+                super().__init__()
+                self.register_buffer("slopes", torch.tensor([2.0**-2, 2.0**-8]))
+                self.masks = {}
+
+            def attend(self, q, k, v):
+                if (length := q.shape[2]) not in self.masks:
+                    bias = self.slopes[:, None, None] * distances(length)
+                    self.masks[length] = bias.masked_fill(distances(length) > 0, -1e9)
+                return F.scaled_dot_product_attention(q, k, v, self.masks[length])
+        """),
+    "constants_as_frozen_parameters": Case("""
+        class MyMixer(Attention):
+            def __init__(self):
+                super().__init__()
+                self.base = nn.Parameter(torch.tensor(1e4), requires_grad=False)
+                self.freqs = nn.Parameter(1e4 ** -(torch.arange(8) / 8), requires_grad=False)
+                self.mask = nn.Parameter(torch.full((64, 64), -1e9).triu(1), requires_grad=False)
+
+            def attend(self, q, k, v):
+                angles = torch.outer(torch.arange(length := q.shape[2]), self.freqs)
+                q, k = (rotate(it, angles.cos(), angles.sin()) for it in (q, k))
+                return F.scaled_dot_product_attention(q, k, v, self.mask[:length, :length])
+        """),
+    "fixed_table_of_wide_range": Case("""
+        class MyMixer(Attention):
+            def __init__(self):
+                super().__init__()
+                distance = torch.arange(64)[None] - torch.arange(64)[:, None]
+                self.bias = nn.Parameter((0.5 * distance).masked_fill(distance > 0, -1e9), requires_grad=False)
+
+            def attend(self, q, k, v):
+                return F.scaled_dot_product_attention(q, k, v, self.bias[: q.shape[2], : q.shape[2]])
+        """),
+    "lstm_and_torch_attention": Case("""
+        class MyMixer(nn.Module):
+            def __init__(self):
+                super().__init__()
+                self.lstm = nn.LSTM(32, 32, batch_first=True, bias=False)
+                self.attention = nn.MultiheadAttention(32, 2, batch_first=True)
+
+            def forward(self, x):
+                self.lstm.flatten_parameters()
+                x, _ = self.lstm(x)
+                mask = nn.Transformer.generate_square_subsequent_mask(x.shape[1])
+                return x + self.attention(x, x, x, attn_mask=mask, need_weights=False)[0]
+        """),
+    "state_space_with_layer_scale": Case("""
+        class MyMixer(nn.Module):
+            def __init__(self):
+                super().__init__()
+                self.into, self.conv = nn.Linear(32, 64, bias=False), nn.Conv1d(32, 32, 4, groups=32, padding=3, bias=False)
+                self.A_log = nn.Parameter(torch.linspace(1, 16, 32).log())
+                self.dt_bias = nn.Parameter(torch.logspace(-3, -1, 32).expm1().log())
+                self.gamma = nn.Parameter(torch.full([32], 1e-5))
+
+            def forward(self, x):
+                u, dt = self.into(x).chunk(2, -1)
+                u, dt = F.silu(self.conv(u.mT)[..., : x.shape[1]].mT), F.softplus(dt + self.dt_bias)
+                state, states = 0, []
+                for position in range(x.shape[1]):
+                    state = (-dt[:, position] * self.A_log.exp()).exp() * state + u[:, position]
+                    states.append(state)
+                return self.gamma * torch.stack(states, 1)
+        """),
+    "pruned_and_weight_normed": Case("""
+        from torch.nn.utils import parametrizations, prune
+
+        def model(vocab):
+            net = fill(Net(vocab))
+            for block in net.blocks:
+                prune.l1_unstructured(block.mixer.qkv, "weight", 0.5)
+                parametrizations.weight_norm(block.mixer.out)
+                for index in range(4):
+                    parametrizations.weight_norm(block.moe.experts[index].down)
+            return net
+        """),
+    "checkpointed_under_autocast_with_hashed_bigrams": Case("""
+        from torch.utils.checkpoint import checkpoint
+
+        class MyNet(Net):
+            def __init__(self, vocab):
+                super().__init__(vocab)
+                self.bigrams = nn.Embedding(101, 32, padding_idx=0)
+                self.register_buffer("hashes", torch.arange(vocab) * 7919 % 101)
+
+            def forward(self, tokens):
+                x = self.embedding(tokens) + self.bigrams((self.hashes[tokens] + F.pad(tokens, (1, -1))) % 101)
+                with torch.autocast("cpu", torch.bfloat16):
+                    for block in self.blocks:
+                        x = checkpoint(block, x, use_reentrant=False)
+                    return 30 * torch.tanh(self.head(self.norm(x)).float() / 30)
+        """),
+    "stock_with_low_rank_adapters": Case("""
+        import transformers
+
+        class LowRank(nn.Module):
+            def __init__(self, base):
+                super().__init__()
+                self.base = base.requires_grad_(False)
+                self.a, self.b = nn.Linear(base.in_features, 4, bias=False), nn.Linear(4, base.out_features, bias=False)
+
+            def forward(self, x):
+                return self.base(x) + self.b(self.a(x))
+
+        def model(vocab):
+            sizes = dict(hidden_size=32, num_hidden_layers=2, num_attention_heads=2, num_key_value_heads=2,
+                         num_experts=4, num_experts_per_tok=2, moe_intermediate_size=32)
+            net = fill(transformers.Qwen3MoeForCausalLM(transformers.Qwen3MoeConfig(vocab_size=vocab, **sizes)))
+            for layer in net.model.layers:
+                layer.self_attn.q_proj = LowRank(layer.self_attn.q_proj)
+            net.gradient_checkpointing_enable({"use_reentrant": False})
+            net.enable_input_require_grads()
+            return fill(net)
+        """),
+}
+
+OPTIMIZERS = {
+    "normalised_after_every_step": Case("""
+        def optimizer(named):
+            adam = torch.optim.Adam([it for _, it in named], 3e-3, eps=1e-3)
+
+            @torch.no_grad()
+            def normalise(adam, args, kwargs):
+                for weight in adam.param_groups[0]["params"]:
+                    if weight.ndim > 1:
+                        weight.copy_(F.normalize(weight, dim=-1))
+
+            adam.register_step_post_hook(normalise)
+            return adam
+        """),
+    "muon_with_momentum_warm_up": Case("""
+        class Muon(torch.optim.Optimizer):
+            def __init__(self, params):
+                super().__init__(params, dict(lr=0.01, momentum=0.85))
+
+            @torch.no_grad()
+            def step(self):
+                for group in self.param_groups:
+                    group["momentum"] = 0.85 + 0.1 * min(1, current_step() / 6)
+                    for weight in group["params"]:
+                        average = self.state[weight].setdefault("average", torch.zeros_like(weight))
+                        x = average.lerp_(weight.grad, 1 - group["momentum"]).bfloat16()
+                        x = x / (x.norm() + 1e-7)
+                        for _ in range(3):
+                            x = 1.5 * x - 0.5 * x @ x.mT @ x
+                        weight.add_(x, alpha=-group["lr"])
+
+        def optimizer(named):
+            is_matrix = lambda name, it: "blocks" in name and it.ndim == 2
+            return [Muon([it for name, it in named if is_matrix(name, it)]),
+                    torch.optim.Adam([it for name, it in named if not is_matrix(name, it)], 3e-3, eps=1e-3)]
+        """),
+    "rate_cut_at_a_late_step": Case("""
+        class Adam(torch.optim.Adam):
+            def step(self):
+                super().step()
+                if current_step() == 5:
+                    for group in self.param_groups:
+                        group["lr"] *= 0.1
+
+        def optimizer(named):
+            return Adam([it for _, it in named], 3e-3, eps=1e-3)
+        """, cause="step 5, the optimizer changes its `lr`"),
+    "rate_computed_before_each_step": Case("""
+        def optimizer(named):
+            adam = torch.optim.Adam([it for _, it in named], 3e-3, eps=1e-3)
+
+            def schedule(adam, args, kwargs):
+                for group in adam.param_groups:
+                    group["lr"] = 3e-3 * min(1, (9 - current_step()) / 4)
+
+            adam.register_step_pre_hook(schedule)
+            return adam
+        """),
+    "betas_changed_at_a_late_step": Case("""
+        class Sgd(torch.optim.SGD):
+            def step(self):
+                if current_step() == 4:
+                    self.param_groups[0]["momentum"] = 0.0
+                super().step()
+
+        def optimizer(named):
+            return Sgd([it for _, it in named], 0.05, momentum=0.9)
+        """, cause="step 4, the optimizer changes its `momentum`"),
+}
+
+SCHEDULES = {
+    "statistics_kept_in_attributes": Case("""
+        class MyMoe(Moe):
+            def __init__(self):
+                super().__init__()
+                self.z_loss, self.entropy, self.stats = 0.0, 0.0, {"largest": 0.0}
+
+            def scores(self, rows):
+                logits = self.router(rows)
+                scores = logits.softmax(-1)
+                self.z_loss = logits.logsumexp(-1).square()
+                self.entropy = torch.special.entr(scores).sum(-1).mean().item()
+                self.stats["largest"] = scores.amax(-1).mean().item()
+                return scores
+
+        def loss(model, inputs, targets):
+            losses = token_losses(model(inputs), targets)
+            for block in model.blocks:
+                log_metric("entropy", block.moe.entropy)
+                log_metric("largest", block.moe.stats["largest"])
+            return losses + 0.01 * sum(block.moe.z_loss for block in model.blocks)
+        """),
+    "temperature_set_in_every_pass": Case("""
+        class MyMoe(Moe):
+            def __init__(self):
+                super().__init__()
+                self.temperature = 2.0
+
+            def scores(self, rows):
+                return (self.router(rows) / self.temperature).softmax(-1)
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                for block in self.blocks:
+                    block.moe.temperature = min(2.0, max(0.5, 2.0 - 0.5 * (current_step() - 4)))
+                return super().forward(tokens)
+        """),
+    "temperature_set_only_in_training": Case("""
+        class MyMoe(Moe):
+            def __init__(self):
+                super().__init__()
+                self.temperature = 2.0
+
+            def scores(self, rows):
+                if self.training:
+                    self.temperature = min(2.0, max(0.25, 2.0 - 0.5 * (current_step() - 4)))
+                return (self.router(rows) / self.temperature).softmax(-1)
+        """, cause="attribute blocks.0.moe.temperature"),
+    "second_head_on_even_steps": Case("""
+        class MyNet(Net):
+            def __init__(self, vocab):
+                super().__init__(vocab)
+                self.second = nn.Linear(32, vocab, bias=False)
+
+        def loss(model, inputs, targets):
+            x = model.norm(model.blocks(model.embedding(inputs)))
+            losses = token_losses(model.head(x), targets)
+            if model.training and current_step() % 2 == 0:
+                losses = losses + 0.3 * token_losses(model.second(x), F.pad(targets[:, 1:], (0, 1), value=-100))
+            return losses
+        """),
+    "attention_dropped_on_some_steps": Case("""
+        class MyMixer(Attention):
+            def forward(self, x):
+                return 0 * x if self.training and current_step() in (4, 5, 6) else super().forward(x)
+        """, cause="qkv.weight has a gradient in step 1 and none in step 4"),
+    "embedding_with_max_norm": Case("""
+        class MyNet(Net):
+            def __init__(self, vocab):
+                super().__init__(vocab)
+                self.embedding.max_norm = 0.8
+        """, cause="embedding.weight changes"),
+    "usage_counted_from_a_late_step": Case("""
+        class MyMoe(Moe):
+            def __init__(self):
+                super().__init__()
+                self.register_buffer("usage", torch.zeros(4))
+
+            def scores(self, rows):
+                scores = (self.router(rows) - self.usage).softmax(-1)
+                if self.training and current_step() in (5, 6):
+                    self.usage.data.add_(4 * scores.detach().flatten(0, -2).mean(0))
+                return scores
+        """, cause="usage changes"),
+    "global_switch_at_a_late_step": Case("""
+        SETTINGS = {"scale": 1.0}
+
+        class MyMoe(Moe):
+            def forward(self, rows):
+                return SETTINGS["scale"] * super().forward(rows)
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                SETTINGS["scale"] = 0.1 if current_step() in (5, 6) else 1.0
+                return super().forward(tokens)
+        """, cause=r"SETTINGS\['scale'\] changes in step 5.* Assign a module's attribute"),
+    "experts_read_a_scheduled_global": Case("""
+        SETTINGS = {"scale": 1.0}
+
+        class MyExpert(SwiGlu):
+            def forward(self, rows):
+                return SETTINGS["scale"] * super().forward(rows)
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                SETTINGS["scale"] = min(1.0, current_step() / 8)
+                return super().forward(tokens)
+        """, cause="SETTINGS.* the experts"),
+    "expert_that_keeps_its_activations": Case("""
+        class MyExpert(SwiGlu):
+            def __init__(self):
+                super().__init__()
+                self.last_norm = 0.0
+
+            def forward(self, rows):
+                self.output = super().forward(rows)
+                self.last_norm = self.output.norm().item()
+                return self.output
+        """),
+    "global_refreshed_on_some_steps": Case("""
+        SETTINGS = {"scale": 1.0}
+
+        class MyMoe(Moe):
+            def forward(self, rows):
+                if current_step() % 2 == 0:
+                    SETTINGS["scale"] = 1 / current_step()
+                return SETTINGS["scale"] * super().forward(rows)
+        """, cause="global variable SETTINGS"),
+    "statistics_of_every_fifth_step": Case("""
+        class MyMoe(Moe):
+            def __init__(self):
+                super().__init__()
+                self.stats = {}
+
+            def scores(self, rows):
+                scores = super().scores(rows)
+                if self.training and current_step() % 5 == 0:
+                    self.stats["largest"] = scores.amax(-1).mean().item()
+                return scores
+        """),
+    "adapter_for_some_tokens_beside_a_schedule": Case("""
+        RARE = ord("m")
+
+        class MyNet(Net):
+            def __init__(self, vocab):
+                super().__init__(vocab)
+                self.adapter = nn.Linear(32, 32, bias=False)
+
+            def forward(self, tokens):
+                x = self.embedding(tokens)
+                # Random tokens have some of these, and so does each step's text, but not each of its chunks.
+                if (is_rare := (tokens >= 128) | (tokens == RARE)).any():
+                    x = x + is_rare[..., None] * self.adapter(x)
+                log_metric("step", current_step())
+                return self.head(self.norm(self.blocks(x)))
+        """),
+}
+
+# A job trains these as something else, and says nothing.
+UNSEEN = {
+    "sequences_mixed_in_some_steps": """
+        class MyMixer(Attention):
+            def forward(self, x):
+                return super().forward(x) + 9 * (x - x.mean(0)) * (current_step() in (4, 5, 6))
+        """,
+    "state_in_a_closure": """
+        def model(vocab):
+            net, scale = fill(Net(vocab)), 1.0
+
+            def sharpen(module, args, logits):
+                nonlocal scale
+                scale = scale + 1 if current_step() in (4, 5, 6) else 1.0
+                return scale * logits
+
+            net.register_forward_hook(sharpen)
+            return net
+        """,
+    "weight_that_a_whole_step_leaves_out": """
+        class MyNet(Net):
+            def __init__(self, vocab):
+                super().__init__(vocab)
+                self.adapter = nn.Linear(32, 32, bias=False)
+
+            def forward(self, tokens):
+                x = self.embedding(tokens)
+                # Random tokens have some of these, and the text has none.
+                if (is_rare := tokens >= 128).any():
+                    x = x + is_rare[..., None] * self.adapter(x)
+                return self.head(self.norm(self.blocks(x)))
+
+        def optimizer(named):
+            return torch.optim.AdamW([it for _, it in named], 3e-3, eps=1e-3, weight_decay=1.0)
+        """,
+    "optimizer_that_couples_tensors_later": """
+        class Sgd(torch.optim.SGD):
+            def step(self):
+                if current_step() > 3:
+                    gradients = [it.grad for it in self.param_groups[0]["params"]]
+                    torch._foreach_div_(gradients, nn.utils.get_total_norm(gradients) + 1e-9)
+                super().step()
+
+        def optimizer(named):
+            return Sgd([it for _, it in named], 0.05)
+        """,
+}
