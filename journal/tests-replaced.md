@@ -293,3 +293,15 @@ Somebody who wrote none of these changes has compared each with its form at `4fc
 | `LISTED_WRITES` ends with `torch._foreach_mul_`. | No. | Stricter. Halving is exact, so it hides no earlier write, and the values must still equal the eager ones bit for bit. |
 | `class_table.py` also tries a family's published routing. | No. It was incomplete. | Stricter. The first try is unchanged, and a failure of the second fails the row. |
 | The outside review's case for Y19 still fails, with 3.07 against 3.10. | Yes. It fills the experts from `torch.randn`, whose draws differ in a large model, as documented. Without the multiplication the norms are 6.14 and 6.21. | The deferred values are exactly half of those without it. With values that are not random, eight `_foreach` writes equal the eager ones bit for bit, and two are refused. `LISTED_WRITES` is stricter than a comparison of norms. |
+
+## Tests that changed with the fixes of the commands
+
+Somebody who did not write these changes compared each with its form at `4fcd48e`, by reading.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| Two cases of `test_s3_data.py`, a refused connection and a server that never answers, demand a failure that is not `BadInput`. | Yes. They demanded status 2 for an outage, which [C19](bug-c19-resume-while-s3-is-down.md) is, and commands.md gives 1. | As strict. The words of each error, and that no folder is left, are checked as before. |
+| `beyond_loopback_there_is_only_tls` starts a host and gives `--expect-hosts 1`. | It had become wrong. A server needs that flag, and lists no users before its hosts have reported. | As strict. Its four assertions are unchanged. |
+| `machines.rs`, `kubelet.py`, `test_s3_data.py` and the audit's launchers give the number of hosts. | They had become wrong, since a server no longer starts without it. | As strict. Each gives the true number, and no fault, limit or assertion changed. |
+| The test in `recent.rs` passes a fork's step of 0. | No. The function has a new argument. | As strict. The inputs and the expected values are the same. |
+| The fixture of `test_tracking.py` passes an id on, and trains on fixed text. | No. | As strict. The id is `None` in the old tests, whose assertions are unchanged. |
