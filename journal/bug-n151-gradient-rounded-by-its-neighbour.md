@@ -10,4 +10,5 @@ AdamW then divides each value by its own size, so a tensor with a small gradient
 
 **Test.** `state_space_with_layer_scale` in `python/tests/test_research_models.py`.
 
-**Cost.** A dense gradient takes about three bytes a value between hosts, in place of one. COSTRUN Such jobs get other bits.
+**Cost.** By its bits, a gradient takes up to three bytes a value between hosts, in place of one. `examples/models/handwritten` on two hosts, with 2,048 tokens a step, sent a median of 1.52 MB
+a step, and 1.47 MB before. The share grows with the parameters for each token. Such jobs get other bits.

@@ -1,7 +1,7 @@
 # N155: what begins after the trial's steps, or hides from the guard, is still trained wrongly
 
-**How it shows.** Four models are accepted and differ from plain PyTorch: one mixes sequences in steps 4 to 6 of 8, one keeps a count in a closure in those steps, one has a weight that no token of a step
-uses, and one has an optimizer that divides by the norm of all gradients from step 4 on. They are cases of "What neither can see" in docs/own-models.md.
+**How it shows.** Four models are accepted and differ from plain PyTorch: one mixes sequences in steps 4 to 6 of 8, one sets a closure's variable in step 4, one has a weight that no token of a step
+uses, and one has an optimizer that divides by the norm of all gradients from step 4 on. The closure's job is sometimes stopped later, as not reproducible. They are cases of "What neither can see" in docs/own-models.md.
 
 **Cause.** The trial runs the first three steps and the last two. The guard sees attributes, buffers and global variables, and no computation. An update cannot tell a gradient of zero from none.
 

@@ -511,7 +511,7 @@ UNSEEN = {
 
             def sharpen(module, args, logits):
                 nonlocal scale
-                scale = scale + 1 if current_step() in (4, 5, 6) else 1.0
+                scale = 3.0 if current_step() == 4 else scale
                 return scale * logits
 
             net.register_forward_hook(sharpen)
