@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -108,6 +108,24 @@ fn a_pool_that_is_behind_the_archive_or_keeps_fewer_steps_leaves_it_alone() {
     assert_eq!(files(&workspace, "archive"), archived);
     assert_eq!(workspace.ask("restore twin --id again")["saved_step"], ahead);
     workspace.ask("export again kept --step 4");
+}
+
+#[test]
+fn a_kept_step_is_archived_even_if_fewer_steps_are_to_be_kept_by_then() {
+    let workspace = Workspace::new();
+    let submit = "submit job.toml --id long --no-wait --set steps=20000";
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.ask(&format!("{submit} --set save.keep_every=4"));
+    let step = pause_after(&workspace, "long", 5);
+    workspace.ask(&format!("{submit} --set save.keep_every=10000"));
+    workspace.run("cluster down --dir pool");
+
+    // The archive had no turn before the change, as if it had been out of reach.
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    wait_until("an index", || workspace.path(&format!("archive/long/{step:09}.json")).exists());
+    workspace.ask("restore long --id again");
+    pause_after(&workspace, "again", step + 2);
+    workspace.ask(&format!("export again kept --step {}", step / 4 * 4));
 }
 
 #[test]
@@ -394,4 +412,18 @@ fn an_export_of_lost_shards_says_so() {
     let ended = workspace.try_run("export done weights --dir pool");
     assert!(ended.status != Some(0) && ended.stderr.contains("data was lost"), "{ended:?}");
     assert!(!ended.stderr.contains("no answer"), "{ended:?}");
+}
+
+#[test]
+fn restoring_a_job_replaces_files_whose_damage_no_host_has_noticed() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id done --set steps=3 --dir pool");
+    workspace.ask("archive done");
+    for shard in on_hosts(&workspace, "done.000000003.", ".shard") {
+        let length = fs::metadata(&shard).unwrap().len() as usize;
+        fs::File::options().write(true).open(shard).unwrap().write_all(&vec![0; length]).unwrap();
+    }
+    workspace.ask("restore done");
+    workspace.ask("export done weights");
 }

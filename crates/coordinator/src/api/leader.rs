@@ -60,13 +60,14 @@ pub struct Leader {
     pub(super) segments: Arc<SegmentCache>,
     pub(super) opened: Arc<OpenedSteps>,
     pub(super) recomputing: Arc<super::recompute::Turns>,
+    pub(super) forkers: Arc<super::fork::Forkers>,
     shows_deleted_jobs: bool,
 }
 
 impl Leader {
     pub(crate) fn new(term: Arc<Term>) -> Self {
-        let (segments, opened, recomputing) = Default::default();
-        Self { term, segments, opened, recomputing, shows_deleted_jobs: false }
+        let (segments, opened, recomputing, forkers) = Default::default();
+        Self { term, segments, opened, recomputing, forkers, shows_deleted_jobs: false }
     }
 
     /// The same leader, for which a job that is to be [deleted once archived](DesiredState::DeleteOnceArchived) still exists.
@@ -370,8 +371,11 @@ impl Leader {
         let is_writable = register::publish_surely(&self.term).await?;
         let (mut refusal, revision) = (None, self.term.state().register.number());
         let change = |record: Option<&JobRecord>| {
-            let mut next = decide(record).map_err(|error| refusal = Some(error)).ok()??;
+            let next = decide(record).map_err(|error| refusal = Some(error)).ok()?;
             let is_waiting = self.term.state().jobs.get(id).is_some_and(|entry| !entry.live.is_witnessed());
+            // An order that changes nothing must still outrank any earlier one that turns up later.
+            let may_be_outranked = !is_waiting && self.term.state().register.may_lack_an_unconfirmed_order();
+            let mut next = next.or_else(|| record.filter(|_| may_be_outranked)?.with_order_repeated())?;
             if (is_waiting || !is_writable) && next.submission.desired_state != DesiredState::Delete {
                 refusal = Some(too_few_disks());
                 return None;
