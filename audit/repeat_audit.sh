@@ -7,7 +7,7 @@ set -uo pipefail
 (($# == 2)) && [[ -x $1 && ! -e $2 ]] || { echo "usage: $0 PROGRAM NEW_FOLDER" >&2; exit 2; }
 export AUDIT_WORKLOAD=sixth PYTHONDONTWRITEBYTECODE=1
 audit=$(realpath "$(dirname "$0")") program=$(realpath "$1") folder=$(realpath -m "$2")
-python3 -c "import torch, pyarrow" && hash etcd etcdctl ip tc iptables bindfs bwrap cc mkfs.ext4 || exit 2
+python3 -c "import torch, pyarrow, tensorboard, trimtab" && hash etcd etcdctl ip tc iptables bindfs bwrap cc mkfs.ext4 || exit 2
 mkdir -p "$folder/scratch"
 python3 "$audit/prepare.py" "$folder/pool" --program "$program" --controls 127.0.0.{1,2,3} --hosts 127.0.0.1 || exit 2
 
@@ -22,7 +22,7 @@ scenarios=(python3 "$audit/run_scenarios.py" "$folder/pool")
 
 part sixth "$audit/run.sh" sixth "$folder/sixth" "$program" &&
     part seventh "$audit/run.sh" seventh "$folder/seventh" "$program" &
-part scenarios "${scenarios[@]}" --parallel 3 --only '^(long_history|sick_hosts|model_checks|newest_step|saves|full_disks|groups|answers)\.|catches_up'
+part scenarios "${scenarios[@]}" --parallel 3 --only '^(long_history|sick_hosts|model_checks|newest_step|saves|full_disks|groups|answers|references)\.|catches_up'
 part power-cuts python3 "$audit/power_cuts.py" "$folder/power-cuts" --program "$program"
 part idle-host python3 "$audit/idle_host.py" "$folder/idle-host" --program "$program"
 wait

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from scenarios import answers, commands, forks, full_disks, groups, hostile_user, hosts, limits, long_history
-from scenarios import model_checks, newest_step, own_models, saves, shares, sick_hosts, size, store
+from scenarios import model_checks, newest_step, own_models, references, saves, shares, sick_hosts, size, store
 from scenarios.cluster import Cluster
 
 
@@ -60,6 +60,7 @@ if __name__ == "__main__":
             + forks.SCENARIOS
             + groups.SCENARIOS
             + answers.SCENARIOS
+            + references.SCENARIOS
             + limits.SCENARIOS
             + store.SCENARIOS
             + hosts.SCENARIOS
