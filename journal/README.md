@@ -190,6 +190,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [K10](bug-k10-loss-above-an-auxiliary-loss.md) | Held-out loss is up to 3% above that of an auxiliary loss. |
 | [K11](bug-k11-one-wrong-result.md) | A processor that computes wrongly can get a wrong step saved. |
 | [K12](bug-k12-tests-train-on-the-journal.md) | Nine Python tests trained on the journal, so each new entry changed their workload. |
+| [K13](bug-k13-verdicts-for-older-commits.md) | The documents contradicted each other, and called broken promises held. |
 | [L1, L5, L9](bug-l1-l5-l9-which-hosts-suit-a-job.md) | Which hosts suit a job was decided in several places, and partly for the whole pool. |
 | [L2](bug-l2-a-dropped-report.md) | A job that printed hung for good after a short pause of the server. |
 | [L3](bug-l3-a-large-job-starves.md) | A large job starved among smaller jobs with slow steps. |

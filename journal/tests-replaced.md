@@ -294,3 +294,17 @@ Somebody who did not write these changes compared each with its form at `4fcd48e
 | `machines.rs`, `kubelet.py`, `test_s3_data.py` and the audit's launchers give the number of hosts. | They had become wrong, since a server no longer starts without it. | As strict. Each gives the true number, and no fault, limit or assertion changed. |
 | The test in `recent.rs` passes a fork's step of 0. | No. The function has a new argument. | As strict. The inputs and the expected values are the same. |
 | The fixture of `test_tracking.py` passes an id on, and trains on fixed text. | No. | As strict. The id is `None` in the old tests, whose assertions are unchanged. |
+
+## The audit's own changes during the fixes of `4fcd48e`
+
+A second auditor, who wrote none of these, checked each against the documents.
+
+| Change | Verdict |
+|---|---|
+| `7f692a4` lets two overlapping revocations of one user both answer 204. It was made after seeds 5024, 5027 and 5028 had failed, and also decided 5045. | The old check was wrong. No page says that one of the two gets 404, and P120 and P27 hold either way, since the user is revoked when each answers. **But the replacement was weaker than it had to be.** It also passed two such answers for a user who was not there, which could hide a revocation that had been undone. **Closed:** each must now have met the user while it was under way. Two new lies test this, of which the replacement missed one. The judge catches all 15 in the record of seed 5027, and the four records have no finding about a user. |
+| `331e4b7` has `lossy_host.py` wait for the first saved step before its host loses packets. | As strict about the fault. The share, the 100 s and the limit of 30 s are the same, and the 10 s before them are still waited. The script had needed the job to have hosts by then, which is no promise, and now allows two minutes for the first step. |
+| `533833f` brought `orders.py` into the project, and gives every pool `--expect-hosts`, which half of the seeds below 1000 had lacked. | The old form cannot run, since a server now refuses to start without that flag. The faults and the judge are the same. The draw for the flag is kept where another followed it, so seeds keep their pools. |
+| `c78d7a1` adds the faults `disks` to `orders.py`. | Stricter. The other kinds draw the same numbers as before. |
+| `3593bb2` changes `recovers` and `step_in_doubt_for_long` (K7). | Stricter. A pause no longer restarts the 30 s, and the step must keep its record. `recovers` has one new excuse, for the 33 s of `seventh` in which no copy can be read, and only if the job said so. The pause had excused that stretch before. |
+
+The second auditor's own scenario `changed_data_is_never_trained_on` at first looked for a host's name in a job's log, and failed. P43 promises each start, which the log gives with its number of hosts, so it now looks for that.

@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 import subprocess
 import sys
 import tempfile
@@ -54,37 +53,6 @@ def K10():
     return "; ".join(
         f"{job} is {max(it):.1%} above its best rival" for job, it in gaps.items() if max(it) > 0.01
     )
-
-
-def K13():
-    """The list of promises is frozen, so each of its lines can be looked for among the verdicts."""
-    promises = re.findall(r"^- \*\*(P\d+)\.", (ROOT / "audit/promises-at-4fcd48e.md").read_text(), re.M)
-    judged = set(re.findall(r"\bP\d+\b", (ROOT / "docs/promises.md").read_text()))
-    seen = (
-        [f"docs/promises.md has no verdict for {len(missing)} promises"]
-        if (missing := set(promises) - judged)
-        else []
-    )
-    says = lambda page, words: words in " ".join((ROOT / page).read_text().split())
-    for pair in CONTRADICTIONS:
-        if all(says(page, words) for page, words in pair):
-            seen.append(" but ".join(f"{page} says {words!r}" for page, words in pair))
-    return "; ".join(seen)
-
-
-CONTRADICTIONS = [
-    [("docs/testing.md", "same fields every time"), ("docs/operations.md", "another `saved_at`")],
-    [
-        ("docs/api.md", "Answers are never stale"),
-        ("docs/operations.md", "Clients may then see [an earlier step]"),
-    ],
-    [
-        ("docs/architecture.md", "never falls back to an older step"),
-        ("docs/operations.md", "without that notice"),
-    ],
-    [("docs/operations.md", "Nothing. The"), ("docs/promises.md", "however long it takes")],
-    [("README.md", "costs seconds"), ("docs/promises.md", "seeds still fail")],
-]
 
 
 def run(case):
