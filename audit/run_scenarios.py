@@ -11,8 +11,9 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from scenarios import answers, commands, forks, full_disks, groups, hostile_user, hosts, limits, long_history
-from scenarios import model_checks, newest_step, own_models, references, saves, shares, sick_hosts, size, store
+from scenarios import answers, commands, damage, forks, full_disks, groups, guards, hostile_user, hosts
+from scenarios import limits, long_history, model_checks, newest_step, own_models, references, saves, shares
+from scenarios import sick_hosts, size, store
 from scenarios.cluster import Cluster
 
 
@@ -60,6 +61,8 @@ if __name__ == "__main__":
             + forks.SCENARIOS
             + groups.SCENARIOS
             + answers.SCENARIOS
+            + damage.SCENARIOS
+            + guards.SCENARIOS
             + references.SCENARIOS
             + limits.SCENARIOS
             + store.SCENARIOS

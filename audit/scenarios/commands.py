@@ -3,6 +3,8 @@
 import itertools
 import json
 import os
+import re
+import shlex
 import shutil
 import signal
 import subprocess
@@ -163,6 +165,33 @@ def run_restarts(cluster):
     )
 
 
+def run_is_forked_in_its_folder(cluster):
+    """`run` refuses a longer job and prints a command, which must give the longer job's digests though it is killed once."""
+    settings = ["optimizer.schedule=constant", "tokens_per_step=1024", "parallelism.microbatch_tokens=512"]
+    flags = [f"--set={it}" for it in (f"data.path={cluster.pool}/data", *settings)]
+    program, folder = cluster.pool / "trimtab", f"--dir={cluster.folder}/run"
+    run = [program, "run", JOB_FILES["short"], *flags, folder]
+    subprocess.run([*run, "--set=steps=10"], check=True, capture_output=True)
+    refusal = subprocess.run([*run, "--set=steps=80"], capture_output=True, text=True)
+    advice = re.search(r"trimtab (fork [^`\n]*)", refusal.stderr)
+    yield refusal.returncode == 2 and bool(advice), f"it exits with {refusal.returncode}, and names a fork"
+    fork = [program, *shlex.split(advice[1]), "--json"]
+    with subprocess.Popen(fork, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as first:
+        next(line for line in first.stdout if json.loads(line).get("step", 0) >= 20)
+        first.kill()
+    time.sleep(3)
+    subprocess.run(fork, check=True, capture_output=True)
+    jobs = subprocess.check_output(
+        [program, "queue", folder, "--json"], stderr=subprocess.DEVNULL
+    ).splitlines()
+    digests = {job["saved_step"]: job["digest"] for job in map(json.loads, jobs)}
+    clean = one_host(cluster, 80, "steps=80", *settings)
+    yield (
+        len(jobs) == 2 and digests == {10: clean[9], 80: clean[79]},
+        "the folder has the parent and one fork, with the digests of the longer job",
+    )
+
+
 def intruders(cluster):
     token, argv = cluster.layout["token"], cluster.processes["h0"]["argv"]
     (secret := cluster.folder / "guess").write_text("0" * 64)
@@ -213,4 +242,12 @@ def intruders(cluster):
     )
 
 
-SCENARIOS = [bad_input, intruders, same_bits, every_arithmetic, large_vocabulary, run_restarts]
+SCENARIOS = [
+    bad_input,
+    intruders,
+    same_bits,
+    every_arithmetic,
+    large_vocabulary,
+    run_restarts,
+    run_is_forked_in_its_folder,
+]

@@ -5,10 +5,15 @@ They need this build's Python package, whose `Batches` gives the tokens. Equal l
 
 import gzip
 import json
+import math
 import random
+import struct
 import subprocess
 from pathlib import Path
 
+from disks import flip
+
+from .cluster import HOSTS
 from .saves import is_repaired, saves
 
 RATE = 0.002
@@ -116,6 +121,150 @@ def job_and_fork_are_plain_transformers(cluster):
     yield code == 2, f"a folder with another activation is refused: {code}"
 
 
+def matrices(name, tensor):
+    """What Muon takes as one matrix each. transformers stacks the experts, and joins each one's first two."""
+    if name.endswith("gate_up_proj"):
+        return [half for expert in tensor for half in expert.chunk(2)]
+    return list(tensor) if tensor.ndim == 3 else [tensor]
+
+
+def sigmoid_job_is_plain_transformers(cluster, kind="adamw", tolerance=1e-4):
+    """The keys of the GLM class, with a warm-up, a cosine and the z-loss. A host loses its disk meanwhile."""
+    import torch
+
+    import trimtab
+
+    keys = "qk_norm=true attention_bias=true rotary_dim=4 routed_scaling_factor=1.5 shared_experts=1"
+    keys += " layers=3 dense_layers=1 tie_embeddings=true top_k=3 rope_theta=500.0"
+    shape = [f"--set=model.{key}" for key in keys.split()]
+    assert submit(cluster, first := write_job(cluster, "first"), *shape) == 0
+    model, batches = exported(cluster, "first"), trimtab.Batches(first)
+    tokens, sources = batches.heldout()
+    with torch.no_grad():
+        each = losses(model, tokens)
+    loss = sum(share * each[sources == n].mean() for n, share in enumerate(batches.mixture(12).values()))
+    error = abs(loss - cluster("steps", "first")[1][-1]["heldout_loss"])
+    yield error < 1e-3, f"the export is a {type(model).__name__} with the job's held-out loss, to {error:.1e}"
+
+    plain = write_job(
+        cluster,
+        "job",
+        f'init.path = "{cluster.folder}/root/first"',
+        'exchange.precision = "f32"',
+        'balance = { controller = "none", capacity_factor = inf }',
+        f'[optimizer]\nkind = "{kind}"\nschedule = "cosine"\nwarmup_steps = 3\nlr = {RATE}\nmin_lr_factor = 0.1',
+        "z_loss = 0.01\nweight_decay = 0.5\ndecay_norms = false\nclip_norm = 0.3\nbetas = [0.8, 0.9]",
+    )
+    assert submit(cluster, plain, *shape, "--no-wait") == 0
+    cluster.until("job", lambda status: status["saved_step"] >= 2)
+    lose(cluster, "h0")
+    records, batches = cluster("steps", "job", "--follow", timeout=300)[1], trimtab.Batches(plain)
+
+    named = dict(model.named_parameters())
+    for_muon = {
+        name: it for name, it in named.items() if kind == "muon" and it.ndim > 1 and ".layers." in name
+    }
+    rest = [it for name, it in named.items() if name not in for_muon]
+    groups = [{"params": [it], "weight_decay": 0.5 * (it.ndim > 1)} for it in rest]
+    optimizers = [torch.optim.AdamW(groups, betas=(0.8, 0.9))]
+    parts = [part for name, it in for_muon.items() for part in matrices(name, it.detach())]
+    if parts:
+        optimizers.append(torch.optim.Muon(parts, weight_decay=0.5, adjust_lr_fn="match_rms_adamw"))
+    worst_loss = worst_rate = 0
+    for step, record in zip(range(1, 13), records, strict=True):
+        fall = (1 + math.cos(math.pi * (step - 3) / (12 + 1 - 3))) / 2
+        rate = RATE * (step / 3 if step <= 3 else 0.1 + 0.9 * fall)
+        model.zero_grad()
+        tokens = torch.from_numpy(batches.train(step).tokens)
+        logits = model(tokens[:, :-1]).logits
+        loss = torch.nn.functional.cross_entropy(logits.transpose(1, 2), tokens[:, 1:])
+        (loss + 0.01 * logits.logsumexp(-1).square().mean()).backward()
+        torch.nn.utils.clip_grad_norm_(model.parameters(), 0.3)
+        gradients = [part for name, it in for_muon.items() for part in matrices(name, it.grad)]
+        for part, gradient in zip(parts, gradients, strict=True):
+            part.grad = gradient
+        for optimizer in optimizers:
+            for group in optimizer.param_groups:
+                group["lr"] = rate
+            optimizer.step()
+        worst_loss = max(worst_loss, abs(loss.item() - record["loss"]))
+        worst_rate = max(worst_rate, abs(rate / record["learning_rate"] - 1))
+    yield worst_rate < 1e-5, f"12 rates agree to {worst_rate:.1e}"
+    yield worst_loss < tolerance, f"12 losses with {kind} agree to {worst_loss:.1e}"
+
+
+def muon_job_is_plain_transformers(cluster):
+    """PyTorch's Muon orthogonalises in bfloat16, so the losses agree less closely."""
+    return sigmoid_job_is_plain_transformers(cluster, "muon", 1e-3)
+
+
+def new_mixtures_skip_no_sequence(cluster):
+    """With a rate of 0, a step's loss is the mean of its sequences' losses, which transformers computes from the export.
+
+    Each fork changes the mixture and the batch of the one before. Every source must go on as in a job that has no other.
+    """
+    import numpy
+    import torch
+
+    import trimtab
+
+    assert submit(cluster, first := write_job(cluster, "first")) == 0
+    model, names = exported(cluster, "first"), trimtab.Batches(first).sources
+    still = [f'init.path = "{cluster.folder}/root/first"', 'exchange.precision = "f32"', "optimizer.lr = 0"]
+    still.append('balance = { controller = "none", capacity_factor = inf }')
+
+    def mixture(*weights):
+        shares = ", ".join(f"{name} = {weight}" for name, weight in zip(names, weights) if weight)
+        return f"data.mixture=[{{ from_step = 1, weights = {{ {shares} }} }}]"
+
+    assert submit(cluster, write_job(cluster, "f0", *still, mixture(3, 0, 4))) == 0
+    changes = [(mixture(1, 5, 1), 24 * 37), (mixture(0, 2), 24 * 5), (mixture(2, 3, 7), 24 * 50)]
+    for number, (shares, tokens) in enumerate(changes, 1):
+        settings = [f"--set={it}" for it in (shares, f"tokens_per_step={tokens}", f"steps={12 + 5 * number}")]
+        assert cluster("fork", f"f{number - 1}", f"--id=f{number}", *settings, timeout=300)[0] == 0
+        lose(cluster, ("s0", "h0", "h1")[number - 1], f"f{number}")
+    unread, worst = {}, 0
+    for number, name in enumerate(names[:3]):
+        # A step's sequences are shuffled, so only steps of one sequence show their order.
+        path = write_job(cluster, "alone", mixture(*[0] * number, 1))
+        alone = trimtab.Batches(path, {"steps": 600, "tokens_per_step": 24})
+        with torch.no_grad():
+            tokens = numpy.concatenate([alone.train(step).tokens for step in range(1, 601)])
+            unread[name] = losses(model, tokens).mean(1).tolist()
+    for record in (records := cluster("steps", "f3")[1]):
+        counts = {name: source["tokens"] // 24 for name, source in record["sources"].items()}
+        due = [unread[name].pop(0) for name, count in counts.items() for _ in range(count)]
+        worst = max(worst, abs(numpy.mean(due) - record["loss"]))
+    yield (
+        len(records) == 27 and worst < 2e-5,
+        f"{len(records)} losses are those of the next sequences, to {worst:.1e}",
+    )
+
+
+def changed_weights_are_never_started_from(cluster):
+    """The folder of `init.path` changes after the submission, while the job waits for hosts, and is put back later."""
+    assert submit(cluster, write_job(cluster, "first")) == 0
+    exported(cluster, "first")
+    weights, start = next((cluster.folder / "root/first").glob("*.safetensors")), "root/first"
+    assert submit(cluster, write_job(cluster, "calm", f'init.path = "{cluster.folder / start}"')) == 0
+    path = write_job(cluster, "job", f'init.path = "{cluster.folder / start}"')
+    assert submit(cluster, path, "--no-wait", "--set=hosts=9", "--set=min_hosts=6") == 0
+    flip(weights)
+    cluster.up(len(HOSTS) + 1)
+    status = cluster.until("job", lambda status: status["saved_step"] > 0 or status["state"] == "failed")
+    yield status["saved_step"] == 0, f"it is {status['state']}: {status['reason']:.150}"
+    flip(weights)
+    cluster("resume", "job")
+    calm, job = (
+        [step["digest"] for step in cluster("steps", it, "--follow", timeout=200)[1]]
+        for it in ("calm", "job")
+    )
+    yield (
+        len(calm) == 12 and job == calm,
+        "with the weights back, it has the digests of a job that met no change",
+    )
+
+
 def prepare(cluster, name, source, *flags):
     """The exit status, and the tokens if there are any."""
     import numpy
@@ -201,6 +350,37 @@ def prepared_tokens_are_the_documents(cluster):
         wanted += [id + 300 * (not loss) for id, loss in zip(it["input_ids"], it["assistant_masks"])]
     tokens = prepare(cluster, "chat", folder / "chat.jsonl", given, f"--chat-template={template}")[1]
     yield tokens == wanted, "100 conversations have the tokens and the mask of `apply_chat_template`"
+
+
+def megatron_files_give_their_tokens(cluster):
+    """The index is written here as Megatron's `_IndexWriter` does it."""
+    import numpy
+
+    draw = random.Random(7)
+    documents = [draw.choices(range(300), k=draw.randint(1, 900)) for _ in range(300)]
+    wanted = [token for document in documents for token in document]
+    sizes = numpy.array([len(document) for document in documents], "<i4")
+    for kind, code in ("<u2", 8), ("<i4", 4), ("<i8", 5):
+        content, prefix = numpy.array(wanted, kind).tobytes(), cluster.folder / f"text{code}"
+        starts = (sizes.cumsum(dtype="<i8") - sizes) * numpy.dtype(kind).itemsize
+        header = b"MMIDIDX\0\0" + struct.pack("<QBQQ", 1, code, len(sizes), len(sizes) + 1)
+        index = (
+            header + sizes.tobytes() + starts.tobytes() + numpy.arange(len(sizes) + 1, dtype="<i8").tobytes()
+        )
+
+        def tokens_of(name, content, index, vocab=300, prefix=prefix):
+            prefix.with_suffix(".bin").write_bytes(content)
+            prefix.with_suffix(".idx").write_bytes(index)
+            return prepare(cluster, f"{prefix.name}-{name}", prefix, f"--vocab={vocab}")[:2]
+
+        yield tokens_of("whole", content, index) == (0, wanted), f"{len(wanted)} tokens of the type {kind}"
+        codes = [
+            tokens_of("short", content[:-8], index)[0],
+            tokens_of("long", content + bytes(8), index)[0],
+            tokens_of("torn", content, index[: len(index) // 2])[0],
+            tokens_of("outside", content, index, 299)[0],
+        ]
+        yield codes == [2] * 4, f"too few or too many, a torn index and a token too high exit with {codes}"
 
 
 def changed_data_is_never_trained_on(cluster):
@@ -305,7 +485,12 @@ def names_mean_the_same_after_a_lost_store(cluster):
 
 SCENARIOS = [
     job_and_fork_are_plain_transformers,
+    sigmoid_job_is_plain_transformers,
+    muon_job_is_plain_transformers,
+    new_mixtures_skip_no_sequence,
+    changed_weights_are_never_started_from,
     prepared_tokens_are_the_documents,
+    megatron_files_give_their_tokens,
     changed_data_is_never_trained_on,
     later_tokens_change_no_drop,
     names_mean_the_same_after_a_lost_store,
