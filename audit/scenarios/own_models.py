@@ -29,7 +29,7 @@ import os, sys, time
 honest_loss = loss
 def loss(model, inputs, targets):
     losses = honest_loss(model, inputs, targets)
-    if losses.mean() < 5:
+    if losses[targets != -100].mean() < 5:
 {}
     return losses
 """
