@@ -12,4 +12,4 @@ snapshot.
 all but one of the hosts that its revision lists as present, or for all. The pool would then stop whenever the leader died with a rack, which breaks
 the 30 s in a far more common fault. Nothing inside the pool can close N3.
 
-**Tests.** Three tests that are expected to fail, in `crates/chaos/tests/forgotten/known_issues.rs`.
+**Tests.** Four tests are expected to fail. The fourth is N1 among the few hosts that were present at the time of a backup. They are in `crates/chaos/tests/forgotten/known_issues.rs`.

@@ -48,5 +48,4 @@ go on when only its files are left. It is witnessed like any other change before
 ## What remains
 
 - [Three histories](bug-n1-n2-n3-outside-the-fault-model.md) that no leader can tell from harmless ones.
-- [A drain without a quorum](bug-n4-drain-without-a-quorum.md) is in the store alone. So is `drain --forget` then, but losing that only makes the pool wait again.
-- [A late commit](bug-n5-late-commit.md) can add a step to a paused job.
+- Without a quorum, `drain --forget` is in the store alone. Losing it only makes the pool wait for that host again.

@@ -118,7 +118,7 @@ async fn a_copy_may_take_the_reserve_but_never_passes_the_capacity() {
 async fn the_files_that_record_orders_and_commits_may_pass_the_capacity() {
     let folder = tempfile::tempdir().unwrap();
     let blob_store = BlobStore::new("h0".parse().unwrap(), Arc::new(disk(folder.path())));
-    for kind in [Kind::Submission, Kind::Register, Kind::Commit, Kind::JobList] {
+    for kind in [Kind::Submission, Kind::Register, Kind::Commit, Kind::JobList, Kind::Drain] {
         let file = File::new("j".parse().unwrap(), 1, 1, kind, vec![1; DISK_BYTES as usize + 1].into());
         assert_eq!(blob_store.put(&file, None).await, Ok(()), "{kind:?}");
     }

@@ -61,6 +61,8 @@ pub(crate) struct Inventory {
     pub commits: BTreeMap<JobId, BTreeMap<FileId, Holders>>,
     /// The files of [`Kind::JobList`].
     pub job_lists: BTreeMap<FileId, Holders>,
+    /// The files of [`Kind::Drain`].
+    pub drains: BTreeMap<FileId, Holders>,
     /// How many hosts may hold files, present or not.
     pub pool_size: usize,
     /// What [`Inventory::write`] has added to each host since, or is adding.
@@ -71,8 +73,18 @@ pub(crate) struct Inventory {
 impl Inventory {
     /// An inventory of `hosts`, sorted by id, that lists no files yet.
     pub fn of_hosts(hosts: Vec<HostInventory>, client: FileClient) -> Self {
-        let (unanswered, jobs, commits, job_lists, added_bytes) = Default::default();
-        Self { hosts, unanswered, jobs, commits, job_lists, pool_size: usize::MAX, added_bytes, client }
+        let (unanswered, jobs, commits, job_lists, drains, added_bytes) = Default::default();
+        Self {
+            hosts,
+            unanswered,
+            jobs,
+            commits,
+            job_lists,
+            drains,
+            pool_size: usize::MAX,
+            added_bytes,
+            client,
+        }
     }
 
     /// Asks the hosts for the files of one job, or of all. Unless it `is_patient`, hosts in backoff get less time.
@@ -107,6 +119,7 @@ impl Inventory {
     fn holders_mut(&mut self, file: FileId) -> &mut Holders {
         let files = match file.kind {
             Kind::JobList => &mut self.job_lists,
+            Kind::Drain => &mut self.drains,
             Kind::Commit => self.commits.entry(file.job.clone()).or_default(),
             _ => self.jobs.entry(file.job.clone()).or_default(),
         };
@@ -163,6 +176,7 @@ impl Inventory {
     pub fn holders(&self, file: &FileId) -> Holders {
         let files = match file.kind {
             Kind::JobList => Some(&self.job_lists),
+            Kind::Drain => Some(&self.drains),
             Kind::Commit => self.commits.get(&file.job),
             _ => self.jobs.get(&file.job),
         };

@@ -36,6 +36,10 @@ pub struct Store {
     pub moves: Vec<(String, Position, Position)>,
     /// The highest step that each job's record has ever held, by key.
     pub newest_steps: BTreeMap<String, u64>,
+    /// The same for its generation.
+    newest_generations: BTreeMap<String, u64>,
+    /// The steps before and after a job's last commit, if a later generation had fenced that commit before the store went back.
+    fenced_commits: BTreeMap<String, (u64, u64)>,
 }
 
 impl Store {
@@ -48,8 +52,21 @@ impl Store {
         if let Some(after) = position(&new) {
             tracing::debug!(target: "store", "{key} is now at {after:?}");
             let newest_step = self.newest_steps.entry(key.clone()).or_default();
-            *newest_step = after.step.max(*newest_step);
-            self.moves.push((key.clone(), position(&expected).unwrap_or_default(), after));
+            let newest_generation = self.newest_generations.entry(key.clone()).or_default();
+            let mut before = position(&expected).unwrap_or_default();
+            if after.step > *newest_step {
+                self.fenced_commits.remove(&key);
+                if after.generation < *newest_generation {
+                    self.fenced_commits.insert(key.clone(), (*newest_step, after.step));
+                }
+            } else if self.fenced_commits.get(&key) == Some(&(after.step, before.step)) {
+                // Such a commit may be taken back once. The check of the history demands that no client has seen it.
+                self.fenced_commits.remove(&key);
+                (before.step, *newest_step) = (after.step, after.step);
+            }
+            (*newest_step, *newest_generation) =
+                (after.step.max(*newest_step), after.generation.max(*newest_generation));
+            self.moves.push((key.clone(), before, after));
         }
         match new {
             Some(new) => self.table.insert(key, new.into()),

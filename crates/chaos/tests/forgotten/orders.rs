@@ -407,3 +407,108 @@ fn another_job_never_takes_up_steps_that_return_without_their_record() {
         assert!(view.reason.as_ref().unwrap().contains("another job"), "{:?}", view.reason);
     });
 }
+
+/// N4. A leader without a quorum can write no revision, so the drain needs a file of its own.
+#[test]
+fn a_drain_that_was_given_without_a_quorum_outlives_the_store() {
+    run(HOSTS, &[], |cluster| {
+        let kept = store(cluster);
+        crash(cluster, kept);
+        start_all_but(cluster, &[0, 1, 2]);
+        let drain = |leader: Leader| async move { leader.drain(&host_id(4), true).await };
+        assert!(cluster.ask(LIMIT_MS, drain).is_some());
+        crash(cluster, Files::new());
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert!(host_state(cluster, 4) == HostState::Drained, "the drain was lost");
+    });
+}
+
+fn is_draining(cluster: &mut Scripted<'_>, host: Node) -> bool {
+    matches!(host_state(cluster, host), HostState::Draining | HostState::Drained)
+}
+
+/// The host that is away keeps its copy of the first order.
+#[test]
+fn a_drain_that_was_given_without_a_quorum_gives_way_to_a_later_order() {
+    run(HOSTS, &[], |cluster| {
+        let drain = |draining| move |leader: Leader| async move { leader.drain(&host_id(4), draining).await };
+        let drain_files = |cluster: &Scripted<'_>| holders(cluster, |file| file.kind == Kind::Drain);
+        let kept = store(cluster);
+        crash(cluster, kept);
+        start_all_but(cluster, &[0, 1, 2]);
+        assert!(cluster.ask(LIMIT_MS, drain(true)).is_some());
+        crash(cluster, Files::new());
+        start_all_but(cluster, &[3]);
+        assert!(is_draining(cluster, 4));
+        assert!(cluster.ask(LIMIT_MS, drain(false)).is_some());
+        cluster.wait(WATCH_MS);
+        assert_eq!(drain_files(cluster), [3]);
+        crash(cluster, Files::new());
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert!(!is_draining(cluster, 4) && drain_files(cluster).is_empty());
+    });
+}
+
+/// The newest revision says that the host is draining, and the store is never lost.
+#[test]
+fn a_drain_that_was_ended_without_a_quorum_stays_ended_under_the_next_leader() {
+    run(HOSTS, &[], |cluster| {
+        assert!(cluster.order(Order::Drain(4), WATCH_MS));
+        let kept = store(cluster);
+        crash(cluster, kept);
+        start_all_but(cluster, &[0, 1, 2]);
+        let undo = |leader: Leader| async move { leader.drain(&host_id(4), false).await };
+        assert!(cluster.ask(LIMIT_MS, undo).is_some());
+        let kept = store(cluster);
+        crash(cluster, kept);
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert!(!is_draining(cluster, 4));
+    });
+}
+
+/// N100. It looks as if three hosts had never returned, and the leader had died with one of the other two.
+#[test]
+fn one_old_disk_does_not_answer_for_a_pool_that_was_mostly_down_at_the_time_of_its_snapshot() {
+    run(HOSTS, &[], |cluster| {
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.disrupt(&[2, 3, 4], Disruption::Kill);
+        cluster.wait(10_000);
+        let (old_disk, backup) = (cluster.files(0), store(cluster));
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert!(order(cluster, "job", DesiredState::Cancel));
+        crash(cluster, backup);
+        cluster.replace_files(0, old_disk);
+        start_all_but(cluster, &[1, 2, 3, 4]);
+        let state = status(cluster, "job").map(|it| it.unwrap().state);
+        assert!(state.is_none_or(|it| it == JobState::Cancelled), "it is {state:?}");
+    });
+}
+
+/// N103. Each refused change of the users makes a revision, so the lone host has taken more of them than the others.
+#[test]
+fn revisions_that_only_one_disk_took_do_not_undo_a_later_drain() {
+    run(HOSTS, &[], |cluster| {
+        assert!(order(cluster, "job", DesiredState::Pause));
+        let backup = store(cluster);
+        cluster.disrupt(&[1, 2, 3, 4], Disruption::Kill);
+        for number in 0..20 {
+            let add = move |leader: Leader| async move {
+                let account = Account { user: format!("u{number}"), is_admin: false };
+                leader.add_account(blake3::hash(&[number]), &account).await
+            };
+            assert_eq!(cluster.ask(1500, add), None);
+        }
+        crash(cluster, backup);
+        start_all_but(cluster, &[0]);
+        assert!(cluster.order(Order::Drain(4), WATCH_MS));
+        let kept = store(cluster);
+        crash(cluster, kept);
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert!(host_state(cluster, 4) == HostState::Drained, "the drain was lost");
+    });
+}

@@ -397,3 +397,28 @@ fn a_step_with_older_arithmetic_outlives_the_store() {
         cluster.wait_until("the fork trains", |it| it.job("fork").is_some_and(|fork| fork.saved_step > step));
     });
 }
+
+/// N5. The next leader cannot adopt the step, since both holders of a shard are away, and pauses the job before it.
+#[test]
+fn a_commit_that_arrives_after_the_store_went_back_adds_no_step_to_a_paused_job() {
+    run_on(8, 8, &[], |cluster| {
+        let let_through = cluster.hold_next_swap("jobs/job");
+        let (step, leader, backup) = (cluster.committed_step().unwrap(), cluster.leader(), store(cluster));
+        let with_manifest = manifest_holders(cluster, step + 1);
+        let other = (0..8).rfind(|host| !with_manifest.contains(host)).unwrap();
+        let files = Vec::from_iter(cluster.files(other).into_keys().filter_map(|name| FileId::parse(&name)));
+        let shard = files.iter().find(|file| file.kind == Kind::Shard && file.step == step + 1).unwrap();
+        let lost = [holders(cluster, |file| file == shard), vec![leader]].concat();
+        cluster.disrupt(&lost, Disruption::Kill);
+        assert!(order(cluster, "job", DesiredState::Pause));
+        assert_eq!(status(cluster, "job").unwrap().unwrap().saved_step, step);
+        crash(cluster, backup);
+        let_through();
+        start_all_but(cluster, &[]);
+        let now = status(cluster, "job").unwrap().unwrap().saved_step;
+        assert!(now == step, "a step was added after the pause");
+        assert_eq!(problems(cluster, "job"), [""; 0]);
+        assert!(order(cluster, "job", DesiredState::Run));
+        await_shown(cluster, step + 3);
+    });
+}

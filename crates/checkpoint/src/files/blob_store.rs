@@ -184,8 +184,10 @@ impl BlobStore {
 
     async fn write(&self, file: &File, limit: Option<DiskLimit>) -> Result<(), BlobStoreError> {
         let (disk, id) = (&self.0.disk, file.id());
-        let is_of_a_step =
-            !matches!(id.kind, Kind::Submission | Kind::Register | Kind::JobList | Kind::Commit);
+        let is_of_a_step = !matches!(
+            id.kind,
+            Kind::Submission | Kind::Register | Kind::JobList | Kind::Commit | Kind::Drain
+        );
         let limit = limit.or(is_of_a_step.then_some(DiskLimit::CAPACITY));
         let number = self.0.puts.fetch_add(1, Ordering::Relaxed);
         let partial = id.partial_name(&format!("{}{number}", self.0.writer));

@@ -33,6 +33,8 @@ pub enum Kind {
     Commit,
     /// The register's list of all jobs, from which later revisions list only the differences.
     JobList,
+    /// An order to drain a host, or to stop that, which no revision of the register has yet. Its `step` is its time.
+    Drain,
 }
 
 impl Kind {
@@ -42,7 +44,7 @@ impl Kind {
     }
 }
 
-const KIND_NAMES: [(Kind, &str); 9] = [
+const KIND_NAMES: [(Kind, &str); 10] = [
     (Kind::Shard, "shard"),
     (Kind::Manifest, "manifest"),
     (Kind::Records, "records"),
@@ -52,6 +54,7 @@ const KIND_NAMES: [(Kind, &str); 9] = [
     (Kind::Gradients, "gradients"),
     (Kind::Commit, "commit"),
     (Kind::JobList, "jobs"),
+    (Kind::Drain, "drain"),
 ];
 
 /// The full name of a file. Ids of one job sort by step, then by generation.

@@ -327,7 +327,11 @@ impl Leader {
         if !self.term.state().hosts.contains_key(id) {
             return Err(no_such_host(id));
         }
-        self.change_membership(Event::Drain(id, draining)).await
+        let now_ms = ((self.term.config.platform.unix_time_s)() * 1e3) as u64;
+        let is_safe = self.change_membership(Event::Drain { host: id, draining, now_ms }).await?
+            || self.check_quorum().is_err() && register::drains::write(&self.term, id).await;
+        self.confirm().await?;
+        is_safe.then_some(()).ok_or_else(too_few_disks)
     }
 
     /// Forgets a host that is gone for good, so that no new leader waits for it.
@@ -341,16 +345,17 @@ impl Leader {
                 "host {id} is still running; drain it and stop it first"
             )));
         }
-        self.change_membership(Event::Forget(id)).await
+        let is_safe = self.change_membership(Event::Forget(id)).await?;
+        self.confirm().await?;
+        // Without a quorum it is in the store alone. Losing it there only makes the pool wait for that host again.
+        (is_safe || self.check_quorum().is_err()).then_some(()).ok_or_else(too_few_disks)
     }
 
-    /// This must work without a quorum too, when no revision can be written.
-    async fn change_membership(&self, change: Event<'_>) -> Result<(), LeaderError> {
+    /// This must work without a quorum too, when no revision can be written. Says whether one has the change.
+    async fn change_membership(&self, change: Event<'_>) -> Result<bool, Deposed> {
         self.term.handle(change);
         membership::store(&self.term).await?;
-        let is_safe = register::publish_surely(&self.term).await?;
-        self.confirm().await?;
-        (is_safe || self.check_quorum().is_err()).then_some(()).ok_or_else(too_few_disks)
+        register::publish_surely(&self.term).await
     }
 
     pub(super) fn check_may_change(&self, id: &JobId) -> Result<(), LeaderError> {

@@ -1,7 +1,8 @@
 //! Finds a job's saved step on the disks, and moves its record forward if the store is behind them.
 //!
 //! Invariants:
-//! - The record only moves forward, and only to a manifest of the same job that `adoption` accepts.
+//! - The record only moves forward, and only to a manifest of the same job that `adoption` accepts. It goes back only
+//!   from a step that a stop had cut off.
 //! - If the newest committed step cannot be loaded, the job is blocked with a reason that names what is
 //!   missing. It never resumes from an older step or from fresh weights.
 //! - A later step that may have been committed, and cannot be adopted yet, blocks the job and keeps it from being current.
@@ -45,6 +46,7 @@ pub(crate) struct Restored {
 pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Restored>, Deposed> {
     let inventory = term.inventory(Some(id)).await;
     adopt_submission(term, id, &inventory).await?;
+    withdraw_fenced_step(term, id, &inventory).await?;
     witness::read_commits(term, &inventory).await;
     adopt_floor(term, id, &inventory).await?;
     let pending = adopt_step(term, id, &inventory).await?;
@@ -101,6 +103,18 @@ pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
     let loadable = loadable.and_then(|manifest| Ok((manifest, shown_records?)));
     term.handle(Event::Blocked(id, loadable.as_ref().err().cloned()));
     Ok(loadable.ok().map(|(manifest, shown_records)| Restored { record, inventory, manifest, shown_records }))
+}
+
+/// Takes back a step that was committed or adopted in a store which had forgotten the job's stop.
+async fn withdraw_fenced_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<(), Deposed> {
+    let withdraw =
+        |record: Option<&JobRecord>| term.state().register.without_fenced_step(id, record?, inventory);
+    let record = term.state().jobs[id].record.clone();
+    if withdraw(Some(&record)).is_some() && records::update(term, id, withdraw).await? {
+        tracing::info!(job = %id, "took back a step that was committed after the job had been stopped");
+        term.handle(Event::Adopted(id));
+    }
+    Ok(())
 }
 
 /// Moves the record to the step that the register or a witness names, whatever the generations of other files say.

@@ -7,6 +7,7 @@ use tokio::time::Instant;
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::{HostId, JobId};
 
+use super::drains::DrainOrder;
 use super::job_list::{CHANGES_PER_CHECKPOINT, Checkpoint};
 use super::revision::Revision;
 use super::run::{Doubt, Run};
@@ -46,6 +47,8 @@ pub(crate) enum Change<'a> {
     SubmissionFound,
     /// This submission is of another job than the record with its id, and is not to be taken up.
     ForeignSubmission(&'a FileId),
+    /// A disk had this order.
+    DrainOrderRead(&'a FileId, DrainOrder),
     /// A disk had this revision.
     Read(&'a FileId, Box<Revision>),
     /// The disks hold these files, and the newest intact revision among them has this number.
@@ -142,6 +145,7 @@ impl State {
                 self.doubt_every_job();
             }
             Change::ForeignSubmission(file) => drop(register.foreign_submissions.insert(file.clone())),
+            Change::DrainOrderRead(file, order) => drop(register.drain_orders.insert(file.clone(), order)),
             Change::Read(file, revision) => {
                 if register.read.insert(file.clone()) {
                     self.learn_from(*revision);
@@ -199,8 +203,12 @@ impl State {
             if self.forgotten.get(id).is_none_or(|&forgotten_at| forgotten_at < head.number) {
                 self.forgotten.remove(id);
                 let host = self.hosts.entry(id.clone()).or_default();
-                if !host.has_drain_order {
+                let listed_ms = head.drain_orders_ms.get(id).copied().unwrap_or(0);
+                if host.has_drain_order {
+                    host.drain_order_ms = host.drain_order_ms.max(listed_ms);
+                } else {
                     host.draining = head.draining.contains(id) || host.draining && !is_later;
+                    host.drain_order_ms = listed_ms;
                 }
             }
         }
@@ -235,6 +243,9 @@ impl State {
         let pool = snapshot(&self.hosts, &self.jobs, inventory, expected_hosts);
         if let Some(number) = self.register.lost_revision(&pool) {
             self.learn_from(Revision { number, resting: None, ..self.register.head.clone() });
+        }
+        if self.obey_drain_orders() {
+            self.order([Order::Announce]);
         }
         let pool = snapshot(&self.hosts, &self.jobs, inventory, expected_hosts);
         self.register.review(&pool);
@@ -297,7 +308,15 @@ impl State {
     pub(super) fn draft_revision(&self, term_id: u128) -> Revision {
         let (present, away) = self.hosts.keys().cloned().partition(|id| self.hosts[id].session.is_some());
         let draining = self.hosts.keys().filter(|id| self.hosts[id].draining).cloned().collect();
-        Revision { present, away, draining, ..self.register.draft(term_id, &records(&self.jobs)) }
+        let ordered = self.hosts.iter().filter(|(_, host)| host.drain_order_ms > 0);
+        let drain_orders_ms = ordered.map(|(id, host)| (id.clone(), host.drain_order_ms)).collect();
+        Revision {
+            present,
+            away,
+            draining,
+            drain_orders_ms,
+            ..self.register.draft(term_id, &records(&self.jobs))
+        }
     }
 }
 

@@ -14,6 +14,7 @@
 
 mod accounts;
 mod change;
+pub(crate) mod drains;
 mod job_list;
 mod quarantine;
 mod revision;
@@ -31,11 +32,13 @@ use std::{
 use parking_lot::Mutex;
 use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
+use trimtab_checkpoint::saved::proven_step;
 use trimtab_checkpoint::{HostId, JobId};
 
 pub use self::accounts::Account;
 use self::accounts::Accounts;
 pub(crate) use self::change::Change;
+use self::drains::DrainOrder;
 use self::job_list::{Checkpoint, JobList, step_to_list};
 pub(crate) use self::quarantine::CachedSuspects;
 use self::quarantine::Quarantine;
@@ -45,6 +48,7 @@ pub(crate) use self::revision::register_id;
 use self::run::{Doubt, Run};
 pub use self::sync::note_restored_store;
 pub(crate) use self::sync::{load, observe, publish, publish_surely};
+use crate::inventory::Inventory;
 use crate::record::{DesiredState, JobRecord};
 
 /// The newest revision that this process has seen, whether or not it was the leader then.
@@ -96,6 +100,8 @@ pub(crate) struct Register {
     news_spread: u64,
     /// The revision files that have been read already.
     read: BTreeSet<FileId>,
+    /// The orders that were found in files of their own.
+    drain_orders: BTreeMap<FileId, DrainOrder>,
     /// The submissions on the disks that are of another job than the record with their id.
     foreign_submissions: BTreeSet<FileId>,
     /// The ids that have a manifest on some disk, and no record.
@@ -233,6 +239,24 @@ impl Register {
     /// Whether the revisions leave it open that this job has committed a step beyond `record`.
     pub fn allows_a_later_step(&self, id: &JobId, record: &JobRecord) -> bool {
         self.runs.contains_key(id) || self.lost_step(id, record).is_some()
+    }
+
+    /// The record of a stopped job without the step that its stop had cut off, if a store that went back has taken that step
+    /// since. Nobody has seen it, because the newest revision still lists the job where it stopped.
+    pub fn without_fenced_step(
+        &self,
+        id: &JobId,
+        record: &JobRecord,
+        inventory: &Inventory,
+    ) -> Option<JobRecord> {
+        let stopped = record.at_its_stop_marker().filter(|_| self.has_quorum && self.is_rewound)?;
+        let manifest = stopped.saved.as_ref().map(|saved| saved.manifest.clone());
+        let is_listed = !self.runs.contains_key(id)
+            && self.listed.order(id).is_some_and(|(version, _)| *version == record.submission.version)
+            && self.listed.manifest(id) == manifest;
+        let can_go_back = proven_step(inventory.files(id)) <= stopped.saved_step()
+            && manifest.is_none_or(|manifest| !inventory.is_lost(&manifest));
+        (is_listed && can_go_back).then_some(stopped)
     }
 
     /// Makes `revision` the head.

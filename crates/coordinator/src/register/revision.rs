@@ -14,6 +14,9 @@ use crate::register::job_list::JobList;
 use crate::register::quarantine::Quarantine;
 use crate::register::run::Run;
 
+/// Revisions that follow one which never reached enough disks are numbered within its stride.
+const STRIDE: u64 = 1_000_000;
+
 /// The id that revisions are filed under, which no job may have.
 pub(crate) fn register_id() -> JobId {
     "_pool".parse().expect("a valid id")
@@ -31,6 +34,9 @@ pub(crate) struct Revision {
     /// The hosts in either list that are draining, and so train nothing.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub draining: BTreeSet<HostId>,
+    /// The Unix time at which each was last told to drain, or to stop that.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub drain_orders_ms: BTreeMap<HostId, u64>,
     /// The jobs that may save steps without a new revision.
     pub running: BTreeMap<JobId, Run>,
     /// A hash of the records of all other jobs, which are *at rest*. `None` if it is not known.
@@ -52,6 +58,18 @@ impl Revision {
     /// Every host that it lists.
     pub fn hosts(&self) -> impl Iterator<Item = &HostId> {
         self.present.iter().chain(&self.away)
+    }
+
+    /// The number that a term gives to the revision after this one.
+    ///
+    /// Like Raft's terms, strides keep any number of attempts that few disks took from outranking a revision that a later
+    /// leader had confirmed. That leader may not know of the attempts, so it passes over the stride that they would be in.
+    pub fn next_number(&self, term_id: u128, is_spread: bool) -> u64 {
+        match (self.term_id == term_id, is_spread) {
+            (true, false) => self.number + 1,
+            (true, true) => (self.number / STRIDE + 1) * STRIDE,
+            (false, _) => (self.number / STRIDE + 2) * STRIDE,
+        }
     }
 
     pub fn to_file(&self) -> File {

@@ -96,11 +96,11 @@ async fn write(term: &Arc<Term>, safe: oneshot::Sender<bool>) -> Result<(), Depo
     let mut stored = term.store.lock(KEY).await;
     // A lapse is cleared by the hosts of the revision before it, so no new one may be written until then.
     term.await_clearance().await;
-    let (mut next, voters, has_quorum, is_spread, news) = {
+    let (mut next, number, voters, has_quorum, is_spread, news) = {
         let state = term.state();
         let Register { ref head, has_quorum, is_spread, is_rewound, news, .. } = state.register;
         let next = Stored { revision: state.draft_revision(term.id), is_rewound };
-        (next, head.present.clone(), has_quorum, is_spread, news)
+        (next, head.next_number(term.id, is_spread), head.present.clone(), has_quorum, is_spread, news)
     };
     let is_stored = stored.last_seen() == Some(&encode(&next));
     if !has_quorum || is_stored && is_spread {
@@ -109,7 +109,7 @@ async fn write(term: &Arc<Term>, safe: oneshot::Sender<bool>) -> Result<(), Depo
         return Ok(());
     }
     if !is_stored {
-        next.revision.number += 1;
+        next.revision.number = number;
         stored.swap(encode(&next)).await?;
     }
     let file = next.revision.to_file();

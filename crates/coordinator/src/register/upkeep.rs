@@ -11,13 +11,14 @@ use crate::election::store::Deposed;
 use crate::inventory::Inventory;
 use crate::register::job_list::Checkpoint;
 use crate::register::revision::register_id;
-use crate::register::{Change, publish};
+use crate::register::{Change, drains, publish};
 use crate::term::{Event, Term};
 
 /// Compares the store's revision with those on the disks. Where they agree, as is usual, nothing is read.
 pub(crate) async fn examine(term: &Arc<Term>, inventory: &Inventory) {
     let number = term.state().register.head.number;
     read(term, inventory, |file| file.step >= number).await;
+    drains::read(term, inventory).await;
     let Some(unread) = term.state().register.unread_checkpoint().cloned() else { return };
     if let Ok(file) = inventory.fetch(&unread).await
         && let Ok(jobs) = serde_json::from_slice(file.bytes())
@@ -72,6 +73,7 @@ pub(crate) async fn refresh(term: &Arc<Term>, inventory: &Inventory) -> Result<(
     refresh_checkpoint(term, inventory).await;
     let before = term.state().register.head.number;
     publish(term).await?;
+    drains::remove_spent(term, inventory).await;
 
     let head = term.state().register.head.to_file();
     let mut newest = vec![0; inventory.hosts.len()];

@@ -166,6 +166,7 @@ impl Repairer {
                     || !adoptable(inventory.files(id), record.saved_step(), record.generation).is_empty();
                 if alive && (behind || live.blocked.is_some())
                     || live.awaits_adoption
+                    || state.register.without_fenced_step(id, record, inventory).is_some()
                     || state.register.lost_order(id, record).is_some()
                     || inventory.submissions_after(id, Some(record.submission.age())).next().is_some()
                 {
@@ -269,6 +270,10 @@ impl Repairer {
             idle.retain(|host| !entry.live.involved.contains(host));
             let step = entry.record.saved_step();
             let seen = self.seen.entry(id.clone()).or_insert((step, now));
+            if seen.0 > step {
+                // The manifest of what was an earlier step is cached without its history.
+                self.manifests.retain(|file, _| file.job != *id);
+            }
             if seen.0 != step {
                 *seen = (step, now);
             }

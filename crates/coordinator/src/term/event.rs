@@ -87,7 +87,11 @@ pub(crate) enum Event<'a> {
     Repaired(&'a BTreeSet<HostId>),
 
     // From clients.
-    Drain(&'a HostId, bool),
+    Drain {
+        host: &'a HostId,
+        draining: bool,
+        now_ms: u64,
+    },
     Forget(&'a HostId),
     /// A job may try all hosts again at once.
     Release(&'a JobId),
@@ -139,7 +143,7 @@ impl State {
             Event::Counted(job, copies) => self.job(job).live.copies = Some(copies),
             Event::Repaired(unneeded) => self.mark_drained(unneeded),
 
-            Event::Drain(host, draining) => self.drain(host, draining),
+            Event::Drain { host, draining, now_ms } => self.drain(host, draining, now_ms),
             Event::Forget(host) => self.forget(host),
             Event::Release(job) => self.release(job),
             Event::SuspectsFound(job, suspects) => self.job(job).live.suspects = Some(suspects),

@@ -184,7 +184,9 @@ impl Register {
         // Restored copies know nothing of the hosts that joined after their backup.
         let heard = &pool.inventory.hosts;
         let may_be_more = heard.len() < pool.expected_hosts && heard.iter().any(|host| !host.is_sealed);
-        pool.absent.is_empty() && !may_be_more || is_quorum(&present_then) || is_quorum(&pool.hosts)
+        // One disk can confirm nothing, so the pool loses little if it cannot speak for the few that were present either.
+        let are_most_of_the_few = voters.len() > 1 && is_quorum(&present_then);
+        pool.absent.is_empty() && !may_be_more || are_most_of_the_few || is_quorum(&pool.hosts)
     }
 
     /// Whether the absent hosts are too few to have every copy of a file. A host that lost its disk counts as absent.
@@ -194,6 +196,13 @@ impl Register {
     }
 
     fn resting_jobs_are_rebuilt(&self, pool: &Snapshot<'_>) -> bool {
+        if pool
+            .records
+            .iter()
+            .any(|(id, record)| self.without_fenced_step(id, record, pool.inventory).is_some())
+        {
+            return false;
+        }
         let has_every_run = self.runs.keys().all(|id| pool.records.contains_key(id));
         if has_every_run && self.head.resting == Some(self.hash_of_resting(&pool.records)) {
             return true;
