@@ -3,8 +3,7 @@
 import time
 
 from known_issues.support import PROGRAM, racy
-from orders import job_file
-from pool import Pool, isolate, now, sh
+from pool import Pool, isolate, sh
 
 
 def start(**layout):
@@ -12,42 +11,6 @@ def start(**layout):
     pool.start()
     assert pool.await_hosts(), "the pool did not start"
     return pool
-
-
-def until(pool, path, test, patience=90):
-    """The first answer of 200 that passes the test, or None."""
-    end = now() + patience
-    while now() < end:
-        status, answer = pool.ask("GET", path, patience=0)
-        if status == 200 and test(answer):
-            return answer
-        time.sleep(0.05)
-
-
-def train(pool, id, steps=100_000, shape="drop", token=None):
-    """Submits a job, and waits until it is done if it is short, or else until it has saved five steps."""
-    assert pool.ask("POST", "jobs", {"id": id, "job_file": job_file(shape, steps, name=id)}, token)[0] == 200
-    assert (
-        line := until(pool, f"jobs/{id}", lambda line: line["saved_step"] >= (steps if steps < 100 else 5))
-    ), "the job did not train"
-    return line
-
-
-@racy
-def N82():
-    """A `resume` is held up between a standby and the leader. Its client repeats it, and then pauses the job."""
-    pool = start(store="own", hosts=4)
-    train(pool, "a")
-    (standby,) = set(pool.servers) - {leader := pool.leader()}
-    for _ in range(5):
-        assert pool.send(standby, "POST", "jobs/a/pause", timeout=30)[0] == 200
-        pool.cut([(standby, leader)])
-        assert pool.send(standby, "POST", "jobs/a/resume", timeout=2)[0] != 200
-        for order in "resume", "pause":
-            assert pool.send(leader, "POST", f"jobs/a/{order}", timeout=30)[0] == 200
-        pool.cut([(standby, leader)], -1)
-        if line := until(pool, "jobs/a", lambda line: line["state"] != "paused", patience=8):
-            return [f"after a confirmed pause, and no later request, the job is {line['state']}"]
 
 
 @racy

@@ -48,6 +48,7 @@ pub use api::import::Importing;
 pub use api::leader::{Leader, LeaderError};
 pub use api::missing::Missing;
 pub use api::reading::SavedStep;
+pub use api::sequencer::Sequencer;
 pub use api::verify::Verification;
 pub use api::view::{HostState, HostView, JobState, JobView, Recovering};
 pub use config::CoordinatorConfig;

@@ -16,6 +16,16 @@ use trimtab_job::placement::MachineSpeeds;
 use trimtab_model::torch::{Code, Probe};
 use utoipa::{IntoParams, ToSchema};
 
+/// The header in which an attempt at an order carries its [`NewSequencer`].
+pub const SEQUENCER_HEADER: &str = "trimtab-sequencer";
+
+/// What lets the leader refuse an attempt at an order if it arrives after a later one.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NewSequencer {
+    /// Send it as it is, with one attempt.
+    pub sequencer: String,
+}
+
 /// One line of the queue. Every user of the pool may see it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct JobStatus {

@@ -14,6 +14,7 @@ mod integrity;
 mod isolation;
 mod job_ids;
 mod job_process;
+mod late_orders;
 mod launchers;
 mod logs;
 mod lost_data;

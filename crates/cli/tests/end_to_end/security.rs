@@ -66,6 +66,7 @@ fn a_stranger_can_do_nothing_and_a_user_nothing_to_anothers_job() {
         "GET /v1/jobs",
         "GET /v1/jobs/adas",
         "GET /v1/hosts",
+        "GET /v1/sequencer",
         "GET /metrics",
         "POST /v1/jobs",
         "POST /v1/estimates",
@@ -200,7 +201,7 @@ fn links_to_another_jobs_initial_weights_give_nothing() {
 }
 
 /// Sends the headers of a request, and returns once the server has asked for its body or has answered.
-fn open_request(address: &str, path: &str, token: &str, body_bytes: usize) -> (TcpStream, u16) {
+pub fn open_request(address: &str, path: &str, token: &str, body_bytes: usize) -> (TcpStream, u16) {
     let mut stream = TcpStream::connect(address).unwrap();
     let headers = format!("Host: pool\r\nAuthorization: Bearer {token}\r\nContent-Type: application/json");
     write!(
@@ -213,7 +214,7 @@ fn open_request(address: &str, path: &str, token: &str, body_bytes: usize) -> (T
 }
 
 /// Reads the head of the next response.
-fn next_status(stream: &mut TcpStream) -> u16 {
+pub fn next_status(stream: &mut TcpStream) -> u16 {
     let (mut head, mut byte) = (Vec::new(), [0]);
     while !head.ends_with(b"\r\n\r\n") {
         stream.read_exact(&mut byte).unwrap();

@@ -15,6 +15,7 @@ use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::saved::Manifest;
 
 use crate::api::leader::{Leader, LeaderError};
+use crate::api::sequencer::Subject;
 use crate::api::view::JobView;
 use crate::jobs::records;
 use crate::jobs::restore::read_manifest;
@@ -108,7 +109,7 @@ impl Leader {
         self.complete_copies(name, manifest, lost, copies).await?;
         // A later leader may have swept the files away.
         self.confirm().await?;
-        self.change(id, |record| {
+        self.change(id, Subject::JobFile, |record| {
             if record.is_some() {
                 return Err(LeaderError::Conflict(format!("the id {id} was taken meanwhile")));
             }

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
@@ -13,6 +14,7 @@ use trimtab_job::Job;
 use crate::api::losses;
 use crate::api::reading::OpenedSteps;
 use crate::api::segment_cache::SegmentCache;
+use crate::api::sequencer::{Attempt, Sequence, Sequencer, Subject};
 use crate::api::view;
 use crate::api::view::{HostView, JobView};
 use crate::election::store::Deposed;
@@ -29,6 +31,9 @@ pub enum LeaderError {
     /// The request may or may not have taken effect, and is safe to repeat.
     #[error("this server no longer leads; try again")]
     Deposed,
+    /// Its [`Sequencer`] is out of date. It has changed nothing, and may be repeated with a new one.
+    #[error("a later order or a new leader has overtaken this request; send it again with a new sequencer")]
+    Overtaken,
     /// It names something that does not exist.
     #[error("{0}")]
     NotFound(String),
@@ -61,13 +66,54 @@ pub struct Leader {
     pub(super) opened: Arc<OpenedSteps>,
     pub(super) recomputing: Arc<super::recompute::Turns>,
     pub(super) forkers: Arc<super::fork::Forkers>,
+    sequence: Arc<Mutex<Sequence>>,
+    attempt: Option<Attempt>,
     shows_deleted_jobs: bool,
 }
 
 impl Leader {
     pub(crate) fn new(term: Arc<Term>) -> Self {
         let (segments, opened, recomputing, forkers) = Default::default();
-        Self { term, segments, opened, recomputing, forkers, shows_deleted_jobs: false }
+        let sequence = Arc::new(Sequence::new(term.id).into());
+        Self {
+            term,
+            segments,
+            opened,
+            recomputing,
+            forkers,
+            sequence,
+            attempt: None,
+            shows_deleted_jobs: false,
+        }
+    }
+
+    /// A sequencer that is later than every other so far.
+    pub fn sequencer(&self) -> Sequencer {
+        self.sequence.lock().issue()
+    }
+
+    /// The same leader, for one attempt at an order of `user`. It refuses a change that could undo a later order.
+    pub fn for_attempt(&self, user: &str, sequencer: Sequencer) -> Result<Self, LeaderError> {
+        self.sequence.lock().check_issued(sequencer)?;
+        Ok(Self { attempt: Some(Attempt { user: user.into(), sequencer }), ..self.clone() })
+    }
+
+    /// Calls `apply`, unless the order `is_a_change` and has been overtaken. No other order comes in between.
+    pub(super) fn in_sequence(
+        &self,
+        subject: Subject,
+        is_a_change: impl FnOnce() -> bool,
+        apply: impl FnOnce(),
+    ) -> Result<(), LeaderError> {
+        let mut sequence = self.sequence.lock();
+        if let Some(attempt) = &self.attempt {
+            match sequence.check(&subject, attempt) {
+                Err(refusal) if is_a_change() => return Err(refusal),
+                _ => sequence.note(subject, attempt),
+            }
+        }
+        apply();
+        Ok(())
     }
 
     /// The same leader, for which a job that is to be [deleted once archived](DesiredState::DeleteOnceArchived) still exists.
@@ -251,7 +297,7 @@ impl Leader {
         let job = Arc::new(job);
         self.check_may_change(id)?;
         restore::check_replaces_nothing(&self.term, id, &job).await.map_err(LeaderError::Conflict)?;
-        self.change(id, |record| {
+        self.change(id, Subject::JobFile, |record| {
             let Some(record) = record else {
                 if job.spec.fork.is_some() {
                     return Err(no_such_job(id));
@@ -291,7 +337,7 @@ impl Leader {
         if matches!(desired_state, DesiredState::Pause | DesiredState::Cancel) && self.is_catching_up(id) {
             self.status(id)?;
         }
-        self.change(id, |record| {
+        self.change(id, Subject::DesiredState, |record| {
             let record = record.ok_or_else(|| no_such_job(id))?;
             let refuse =
                 |state| Err(LeaderError::Conflict(format!("job {id} is {state}; it can only be deleted")));
@@ -327,7 +373,7 @@ impl Leader {
         if !self.term.state().hosts.contains_key(id) {
             return Err(no_such_host(id));
         }
-        self.change_membership(Event::Drain(id, draining)).await
+        self.change_membership(id, Event::Drain(id, draining)).await
     }
 
     /// Forgets a host that is gone for good, so that no new leader waits for it.
@@ -341,12 +387,12 @@ impl Leader {
                 "host {id} is still running; drain it and stop it first"
             )));
         }
-        self.change_membership(Event::Forget(id)).await
+        self.change_membership(id, Event::Forget(id)).await
     }
 
     /// This must work without a quorum too, when no revision can be written.
-    async fn change_membership(&self, change: Event<'_>) -> Result<(), LeaderError> {
-        self.term.handle(change);
+    async fn change_membership(&self, id: &HostId, change: Event<'_>) -> Result<(), LeaderError> {
+        self.in_sequence(Subject::Host(id.clone()), || true, || drop(self.term.handle(change)))?;
         membership::store(&self.term).await?;
         let is_safe = register::publish_surely(&self.term).await?;
         self.confirm().await?;
@@ -363,6 +409,7 @@ impl Leader {
     pub(super) async fn change(
         &self,
         id: &JobId,
+        subject: fn(JobId) -> Subject,
         decide: impl FnOnce(Option<&JobRecord>) -> Result<Option<JobRecord>, LeaderError>,
     ) -> Result<(), LeaderError> {
         self.check_may_change(id)?;
@@ -371,7 +418,16 @@ impl Leader {
         let is_writable = register::publish_surely(&self.term).await?;
         let (mut refusal, revision) = (None, self.term.state().register.number());
         let change = |record: Option<&JobRecord>| {
-            let next = decide(record).map_err(|error| refusal = Some(error)).ok()?;
+            // The record is locked until it has been written.
+            let next = decide(record).and_then(|next| {
+                self.in_sequence(subject(id.clone()), || next.is_some(), || ())?;
+                if record.is_none() {
+                    // An earlier order that gave this job's name meant another job.
+                    self.in_sequence(Subject::DesiredState(id.clone()), || false, || ())?;
+                }
+                Ok(next)
+            });
+            let next = next.map_err(|error| refusal = Some(error)).ok()?;
             let is_waiting = self.term.state().jobs.get(id).is_some_and(|entry| !entry.live.is_witnessed());
             // An order that changes nothing must still outrank any earlier one that turns up later.
             let may_be_outranked = !is_waiting && self.term.state().register.may_lack_an_unconfirmed_order();

@@ -10,6 +10,7 @@ mod quarantine;
 pub(crate) mod reading;
 mod recompute;
 mod segment_cache;
+pub(crate) mod sequencer;
 mod steps;
 mod users;
 pub(crate) mod verify;

@@ -3,6 +3,7 @@
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::api::leader::{Leader, LeaderError, no_such_host};
+use crate::api::sequencer::Subject;
 use crate::register::{CachedSuspects, Change, SuspectSteps};
 use crate::term::Event;
 
@@ -36,6 +37,6 @@ impl Leader {
         if !self.term.state().hosts.contains_key(id) {
             return Err(no_such_host(id));
         }
-        self.change_register(Change::Readmit(id)).await
+        self.change_register(Subject::Host(id.clone()), || true, Change::Readmit(id)).await
     }
 }

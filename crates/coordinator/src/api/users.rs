@@ -1,6 +1,7 @@
 //! The users of the pool. They are kept in the register, so they survive the loss of the store as jobs do.
 
 use crate::api::leader::{Leader, LeaderError, too_few_disks};
+use crate::api::sequencer::Subject;
 use crate::register::{Account, Change, publish_surely};
 use crate::term::Event;
 
@@ -31,7 +32,9 @@ impl Leader {
         token_hash: blake3::Hash,
         account: &Account,
     ) -> Result<bool, LeaderError> {
-        self.change_register(Change::AddAccount(token_hash, account)).await?;
+        let is_new = || self.term.state().register.accounts().all().all(|other| other.user != account.user);
+        let subject = Subject::User(account.user.clone());
+        self.change_register(subject, is_new, Change::AddAccount(token_hash, account)).await?;
         Ok(self.account(token_hash)?.as_ref() == Some(account))
     }
 
@@ -42,13 +45,20 @@ impl Leader {
             let known = register.safe_accounts().into_iter().chain([register.accounts()]);
             known.flat_map(|accounts| accounts.all()).any(|account| account.user == user)
         };
-        self.change_register(Change::RevokeAccount(user)).await.map(|()| had_token)
+        self.change_register(Subject::User(user.into()), || true, Change::RevokeAccount(user))
+            .await
+            .map(|()| had_token)
     }
 
     /// Returns once the change is safe.
-    pub(super) async fn change_register(&self, change: Change<'_>) -> Result<(), LeaderError> {
+    pub(super) async fn change_register(
+        &self,
+        subject: Subject,
+        is_a_change: impl FnOnce() -> bool,
+        change: Change<'_>,
+    ) -> Result<(), LeaderError> {
         self.check_quorum()?;
-        self.term.handle(Event::Register(change));
+        self.in_sequence(subject, is_a_change, || drop(self.term.handle(Event::Register(change))))?;
         let is_safe = publish_surely(&self.term).await?;
         self.check_quorum()?;
         is_safe.then_some(()).ok_or_else(too_few_disks)?;

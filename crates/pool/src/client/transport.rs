@@ -3,6 +3,7 @@
 //! Invariants:
 //! - Every request of the API is idempotent. Without a definite answer it is retried on the next server,
 //!   until the timeout expires.
+//! - Each attempt at an order carries a new sequencer, so one that was given up cannot undo a later order.
 //! - A token is never sent unencrypted except to loopback, and redirects are never followed.
 
 use std::net::IpAddr;
@@ -12,7 +13,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryFutureExt;
 use reqwest::header::HeaderMap;
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use rustls::crypto::CryptoProvider;
@@ -20,7 +20,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Token;
-use crate::api::Problem;
+use crate::api::{NewSequencer, Problem, SEQUENCER_HEADER};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A frozen leader is replaced in about this time, so the client does not wait longer if it has another
@@ -173,14 +173,16 @@ impl Transport {
         let mut limit = if self.urls.len() > 1 { call.timeout.min(FIRST_TRY_TIMEOUT) } else { call.timeout };
         loop {
             let server = self.preferred.load(Ordering::Relaxed);
-            let mut url = self.urls[server].clone();
-            url.path_segments_mut()
-                .expect("HTTP URLs have paths")
-                .pop_if_empty()
-                .push("v1")
-                .extend(call.path);
-            let request = self.http.request(call.method.clone(), url).bearer_auth(self.token.expose());
-            let last = match try_once(complete(request), limit).and_then(&receive).await {
+            let attempt = async {
+                let mut request = self.request(server, call.method.clone(), call.path);
+                if !call.method.is_safe()
+                    && let Some(sequencer) = self.sequencer(server, limit).await?
+                {
+                    request = request.header(SEQUENCER_HEADER, sequencer);
+                }
+                receive(try_once(complete(request), limit).await?).await
+            };
+            let last = match attempt.await {
                 Ok(body) => return Ok(body),
                 Err(AttemptError::Final(error)) => return Err(error),
                 Err(AttemptError::Transient(why)) => {
@@ -198,6 +200,22 @@ impl Transport {
             limit = call.timeout;
             delay = (delay * 2).min(RETRY_DELAY_MAX);
         }
+    }
+
+    fn request(&self, server: usize, method: Method, path: &[&str]) -> RequestBuilder {
+        let mut url = self.urls[server].clone();
+        url.path_segments_mut().expect("HTTP URLs have paths").pop_if_empty().push("v1").extend(path);
+        self.http.request(method, url).bearer_auth(self.token.expose())
+    }
+
+    /// `None` if the server is of an earlier version, and issues none.
+    async fn sequencer(&self, server: usize, limit: Duration) -> Result<Option<String>, AttemptError> {
+        let response = match try_once(self.request(server, Method::GET, &["sequencer"]), limit).await {
+            Err(AttemptError::Final(ClientError::Refused { status: 404, .. })) => return Ok(None),
+            response => response?,
+        };
+        let issued = serde_json::from_slice::<NewSequencer>(&within(limit, response.bytes()).await?);
+        Ok(Some(issued.map_err(|error| AttemptError::Final(error.into()))?.sequencer))
     }
 }
 
@@ -219,6 +237,7 @@ async fn try_once(request: RequestBuilder, limit: Duration) -> Result<Response, 
         serde_json::from_slice::<Problem>(&body).map_or(status.to_string(), |problem| problem.error);
     match status {
         StatusCode::REQUEST_TIMEOUT
+        | StatusCode::PRECONDITION_FAILED
         | StatusCode::TOO_MANY_REQUESTS
         | StatusCode::BAD_GATEWAY
         | StatusCode::SERVICE_UNAVAILABLE

@@ -1,7 +1,7 @@
 //! The routes to and from the archive.
 
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{DesiredState, HostState, JobView, Leader, LeaderError};
@@ -107,9 +107,10 @@ pub(super) async fn restore(
     Path(job): Path<String>,
     Query(query): Query<RestoreQuery>,
     Query(ticket): Query<Ticket>,
+    headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     caller.must_be_admin()?;
-    let (leader, archive) = (server.leader()?, archive_of(&server)?);
+    let (leader, archive) = (server.leader_for(&caller, &headers)?, archive_of(&server)?);
     let archived: JobId = job.parse().map_err(ApiError::not_found)?;
     let id: JobId = query.id.unwrap_or(job).parse().map_err(ApiError::invalid)?;
     let what = format!("restore {archived} as {id}");

@@ -78,6 +78,7 @@ impl From<LeaderError> for ApiError {
             LeaderError::NotFound(_) => Self::not_found(error),
             LeaderError::Lost(_) => Self::new(StatusCode::GONE, error),
             LeaderError::Conflict(_) => Self::conflict(error),
+            LeaderError::Overtaken => Self::new(StatusCode::PRECONDITION_FAILED, error),
             LeaderError::Deposed | LeaderError::Unavailable(_) => Self::unavailable(error),
         }
     }

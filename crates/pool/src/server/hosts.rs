@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use trimtab_checkpoint::HostId;
 use trimtab_coordinator::{HostView, Leader};
 
@@ -38,8 +38,9 @@ pub(super) async fn drain(
     State(server): State<Server>,
     caller: User,
     Path(host): Path<String>,
+    headers: HeaderMap,
 ) -> Reply<HostStatus> {
-    set_draining(&server, &caller, &host, true).await
+    set_draining(&server, &caller, &headers, &host, true).await
 }
 
 /// Take a drained host back in (administrators only)
@@ -48,13 +49,21 @@ pub(super) async fn undrain(
     State(server): State<Server>,
     caller: User,
     Path(host): Path<String>,
+    headers: HeaderMap,
 ) -> Reply<HostStatus> {
-    set_draining(&server, &caller, &host, false).await
+    set_draining(&server, &caller, &headers, &host, false).await
 }
 
-async fn set_draining(server: &Server, caller: &User, host: &str, draining: bool) -> Reply<HostStatus> {
+async fn set_draining(
+    server: &Server,
+    caller: &User,
+    headers: &HeaderMap,
+    host: &str,
+    draining: bool,
+) -> Reply<HostStatus> {
     caller.must_be_admin()?;
-    let (leader, id) = (server.leader()?, host.parse::<HostId>().map_err(ApiError::not_found)?);
+    let (leader, id) =
+        (server.leader_for(caller, headers)?, host.parse::<HostId>().map_err(ApiError::not_found)?);
     leader.drain(&id, draining).await?;
     tracing::info!(by = caller.user, host, draining, "changed");
     status_of(&leader, &id)
@@ -66,9 +75,11 @@ pub(super) async fn readmit(
     State(server): State<Server>,
     caller: User,
     Path(host): Path<String>,
+    headers: HeaderMap,
 ) -> Reply<HostStatus> {
     caller.must_be_admin()?;
-    let (leader, id) = (server.leader()?, host.parse::<HostId>().map_err(ApiError::not_found)?);
+    let (leader, id) =
+        (server.leader_for(&caller, &headers)?, host.parse::<HostId>().map_err(ApiError::not_found)?);
     leader.readmit(&id).await?;
     tracing::info!(by = caller.user, host, "readmitted");
     status_of(&leader, &id)
@@ -88,9 +99,10 @@ pub(super) async fn forget(
     State(server): State<Server>,
     caller: User,
     Path(host): Path<String>,
+    headers: HeaderMap,
 ) -> Result<StatusCode, ApiError> {
     caller.must_be_admin()?;
-    server.leader()?.forget(&host.parse().map_err(ApiError::not_found)?).await?;
+    server.leader_for(&caller, &headers)?.forget(&host.parse().map_err(ApiError::not_found)?).await?;
     tracing::info!(by = caller.user, host, "forgotten");
     Ok(StatusCode::NO_CONTENT)
 }

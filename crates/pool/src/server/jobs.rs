@@ -92,7 +92,7 @@ pub(super) async fn submit(
     headers: HeaderMap,
     Body(submission, _turn): Body<Submission>,
 ) -> Reply<JobStatus> {
-    let leader = server.leader()?;
+    let leader = server.leader_for(&caller, &headers)?;
     let id: JobId =
         submission.id.clone().unwrap_or_else(fresh_job_id).try_into().map_err(ApiError::invalid)?;
     let admission = {
@@ -207,8 +207,9 @@ pub(super) async fn delete(
     caller: User,
     Path(job): Path<String>,
     Query(query): Query<DeleteQuery>,
+    headers: HeaderMap,
 ) -> Result<StatusCode, ApiError> {
-    let leader = server.leader()?;
+    let leader = server.leader_for(&caller, &headers)?;
     // This is how a deleted job is given up that still waits to be archived.
     let leader = if query.force && job.starts_with(ID_PREFIX) { leader.with_deleted_jobs() } else { leader };
     let view = find_own(&leader, &caller, &job)?;

@@ -27,7 +27,8 @@ impl FromRequestParts<Server> for OwnJob {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, server: &Server) -> Result<Self, ApiError> {
-        let (caller, leader) = (authenticate(&parts.headers, server)?, server.leader()?);
+        let caller = authenticate(&parts.headers, server)?;
+        let leader = server.leader_for(&caller, &parts.headers)?;
         let Path(job) = Path::<String>::from_request_parts(parts, server).await?;
         let view = find_own(&leader, &caller, &job)?;
         Ok(Self { leader, caller, view })

@@ -4,6 +4,7 @@
 //! - Only the leader answers requests about jobs, hosts and users. Other servers forward them.
 //! - The leader sends a response only after the metadata store has confirmed that it still held the lease
 //!   when the response was built. A deposed leader therefore never returns stale data.
+//! - Every order reaches its handler with a `sequencer`, so an attempt that was held up undoes no later order.
 //! - Every request is idempotent, and bounded in size and time. Costly ones run within their user's `budget`.
 
 mod admission;
@@ -26,6 +27,7 @@ mod metrics;
 mod recent;
 mod routes;
 mod save_cost;
+mod sequencer;
 mod users;
 
 use std::net::SocketAddr;

@@ -17,20 +17,22 @@ use utoipa_axum::routes;
 
 use super::error::ApiError;
 use super::{
-    BODY_BYTES_MAX, Server, archive, dashboard, export, fork, forward, history, hosts, jobs, metrics, users,
+    BODY_BYTES_MAX, Server, archive, dashboard, export, fork, forward, history, hosts, jobs, metrics,
+    sequencer, users,
 };
 use crate::api::{Health, Problem};
 
 /// The time from a request's headers to the response's headers, including the arrival of the request's body.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
-const PROBLEMS: [(&str, &str); 11] = [
+const PROBLEMS: [(&str, &str); 12] = [
     ("400", "The request cannot be parsed"),
     ("401", "The token is missing, wrong or revoked"),
     ("403", "The user may not do that"),
     ("404", "There is no such thing"),
     ("409", "That makes no sense for things as they are"),
     ("410", "The data was lost: no host has a copy"),
+    ("412", "The order's sequencer is out of date, and nothing has changed; send it again with a new one"),
     ("413", "The request is too large"),
     ("415", "The body is not marked as JSON"),
     ("422", "A value cannot be used; the message names it"),
@@ -74,6 +76,7 @@ fn leader_routes() -> OpenApiRouter<Server> {
         .routes(routes!(hosts::readmit))
         .routes(routes!(users::list, users::add))
         .routes(routes!(users::revoke))
+        .routes(routes!(sequencer::issue))
 }
 
 /// The routes that any server answers.
@@ -82,8 +85,9 @@ fn local_routes() -> OpenApiRouter<Server> {
 }
 
 pub(super) fn router(server: Server) -> Router {
-    let forwarded =
-        Router::from(leader_routes()).route_layer(from_fn_with_state(server.clone(), forward::to_the_leader));
+    let forwarded = Router::from(leader_routes())
+        .route_layer(from_fn_with_state(server.clone(), forward::to_the_leader))
+        .route_layer(from_fn(sequencer::add_if_missing));
     Router::from(local_routes())
         .merge(forwarded)
         .merge(dashboard::router())

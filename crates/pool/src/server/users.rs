@@ -91,6 +91,7 @@ pub(super) async fn list(State(server): State<Server>, caller: User) -> Reply<Ve
 pub(super) async fn add(
     State(server): State<Server>,
     caller: User,
+    headers: HeaderMap,
     Body(new, _turn): Body<NewUser>,
 ) -> Reply<Credentials> {
     caller.must_be_admin()?;
@@ -105,7 +106,9 @@ pub(super) async fn add(
     }
     let token = Token::of_user(&new.user, &secret);
     let account = Account { user: new.user.clone(), is_admin: new.role == Role::Admin };
-    if new.user == FIRST_ADMIN || !server.leader()?.add_account(token.hash(), &account).await? {
+    if new.user == FIRST_ADMIN
+        || !server.leader_for(&caller, &headers)?.add_account(token.hash(), &account).await?
+    {
         let name = new.user;
         return Err(ApiError::conflict(format!(
             "{name} exists, or that secret was revoked; for a new token, first run `trimtab user revoke {name}`"
@@ -124,6 +127,7 @@ pub(super) async fn revoke(
     State(server): State<Server>,
     caller: User,
     Path(name): Path<String>,
+    headers: HeaderMap,
 ) -> Result<StatusCode, ApiError> {
     caller.must_be_admin()?;
     if name == FIRST_ADMIN {
@@ -131,7 +135,7 @@ pub(super) async fn revoke(
             "admin's token is in a file; replace the file and restart the servers",
         ));
     }
-    if !server.leader()?.revoke_account(&name).await? {
+    if !server.leader_for(&caller, &headers)?.revoke_account(&name).await? {
         return Err(ApiError::not_found("there is no such user; see `trimtab user list`"));
     }
     tracing::info!(by = caller.user, user = name, "revoked a user");

@@ -1,0 +1,145 @@
+//! An attempt at an order that is held up undoes no later order, and orders that are merely concurrent all succeed.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::mpsc;
+use std::{fs, thread};
+
+use serde_json::json;
+
+use crate::security::{add_user, claim_id, next_status, open_request, status_of};
+use crate::support::{Workspace, wait_for};
+
+/// It asks for more hosts than there are, so it stays as the orders leave it.
+const SUBMIT: &str = "submit job.toml --no-wait --hosts 99 --set min_hosts=99";
+
+/// Runs a command whose first attempt at its order is held up on the way, and which then repeats it. Gives that attempt.
+fn hold_first_attempt(workspace: &mut Workspace, line: &str) -> Vec<u8> {
+    let (pool, address) = (workspace.listing("pool"), workspace.process("pool", "s0").address);
+    let (link, (hold, held)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    let url = format!("http://{},{}", link.local_addr().unwrap(), pool.url);
+    thread::spawn(move || {
+        let mut client = BufReader::new(link.accept().unwrap().0);
+        let mut server = TcpStream::connect(address).unwrap();
+        let (mut answers, mut back) = (server.try_clone().unwrap(), client.get_ref().try_clone().unwrap());
+        thread::spawn(move || std::io::copy(&mut answers, &mut back));
+        loop {
+            let request = read_request(&mut client);
+            if !request.starts_with(b"GET") {
+                hold.send(request).unwrap();
+                return client.get_ref().shutdown(std::net::Shutdown::Both);
+            }
+            server.write_all(&request).unwrap();
+        }
+    });
+    workspace.environment.extend([("TRIMTAB_URL", url), ("TRIMTAB_TOKEN", pool.token)]);
+    workspace.run(line);
+    held.recv().unwrap()
+}
+
+fn read_request(client: &mut impl BufRead) -> Vec<u8> {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        assert!(client.read_line(&mut head).unwrap() > 0);
+    }
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+    let mut request = head.clone().into_bytes();
+    client.take(length.map_or(0, |length| length.parse().unwrap())).read_to_end(&mut request).unwrap();
+    request
+}
+
+fn deliver(workspace: &Workspace, attempt: &[u8]) -> u16 {
+    let mut stream = TcpStream::connect(workspace.process("pool", "s0").address).unwrap();
+    stream.write_all(attempt).unwrap();
+    next_status(&mut stream)
+}
+
+#[test]
+fn an_attempt_that_the_program_has_given_up_undoes_no_later_order() {
+    let mut workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 3 --no-restart");
+    let [first, second] = [1, 2].map(|priority| format!("{SUBMIT} --id a --set priority={priority}"));
+    workspace.ask(&first);
+    workspace.ask(&format!("{SUBMIT} --id b"));
+    workspace.ask("user add ada");
+    let mut attempts = Vec::new();
+    for (held, later) in [
+        ("resume a", "pause a"),
+        ("pause b", "resume b"),
+        (&first, &second),
+        ("drain h0", "drain h0 --undo"),
+        ("drain h1 --undo", "drain h1"),
+        ("user revoke ada", "user add ada"),
+    ] {
+        attempts.push((held, hold_first_attempt(&mut workspace, held)));
+        workspace.ask(later);
+    }
+
+    let check = |workspace: &Workspace| {
+        for (line, attempt) in &attempts {
+            assert!([412, 503].contains(&deliver(workspace, attempt)), "{line}");
+        }
+        let [a, b] = ["a", "b"].map(|job| workspace.ask(&format!("status {job}")));
+        assert_eq!(json!([a["state"], a["priority"]]), json!(["paused", 2]));
+        assert_ne!(b["state"], "paused");
+        let hosts = workspace.run("hosts --dir pool");
+        let is_drained = |host: usize| hosts[host]["state"].as_str().unwrap().starts_with("drain");
+        assert_eq!((is_drained(0), is_drained(1)), (false, true));
+        assert_eq!(workspace.run("user list --dir pool").len(), 2);
+    };
+    check(&workspace);
+
+    // The next leader has not even a store that could tell it of the later orders.
+    let server = workspace.process("pool", "s0");
+    server.kill();
+    fs::remove_dir_all(&server.dir).unwrap();
+    let _server = server.start_by_hand(&workspace);
+    workspace.ask("status a");
+    check(&workspace);
+}
+
+#[test]
+fn every_server_keeps_a_plain_clients_request_that_was_held_up_from_undoing_its_later_one() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --store etcd");
+    let pool = workspace.listing("pool");
+    let job_file = fs::read_to_string(workspace.path("job.toml")).unwrap();
+    let job_file = job_file.replace(r#""data""#, &format!("{:?}", workspace.path("data")));
+    for server in pool.processes.iter().filter(|process| process.role == "server") {
+        let body = |priority: u8| {
+            let job_file = format!("hosts = 99\nmin_hosts = 99\npriority = {priority}\n{job_file}");
+            json!({"id": server.id, "job_file": job_file}).to_string()
+        };
+        let submit = |priority| {
+            let status = || status_of(&server.address, "POST", "/v1/jobs", &pool.token, &body(priority));
+            assert_eq!(wait_for("a leader's answer", || Some(status()).filter(|&it| it != 503)), 200);
+        };
+        submit(1);
+        let open = || open_request(&server.address, "/v1/jobs", &pool.token, body(1).len());
+        let (mut held, _) = wait_for("a leader", || Some(open()).filter(|(_, status)| *status == 100));
+        submit(2);
+        // If the leader has changed meanwhile, the refusal has come already.
+        let _ = held.write_all(body(1).as_bytes());
+        assert_eq!(next_status(&mut held), 503, "{}", server.id);
+        assert_eq!(workspace.ask(&format!("status {}", server.id))["priority"], 2);
+    }
+}
+
+#[test]
+fn concurrent_orders_of_different_users_on_one_job_all_succeed() {
+    let mut workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --data-root data");
+    let tokens = ["ada", "bo --admin", "cy --admin"].map(|user| add_user(&workspace, user));
+    claim_id(&mut workspace, &tokens[0]);
+    workspace.run(&format!("{SUBMIT} --id a"));
+    let address = &workspace.process("pool", "s0").address;
+    thread::scope(|scope| {
+        for token in &tokens {
+            scope.spawn(move || {
+                for order in ["pause", "resume"].repeat(10) {
+                    assert_eq!(status_of(address, "POST", &format!("/v1/jobs/a/{order}"), token, ""), 200);
+                }
+            });
+        }
+    });
+}

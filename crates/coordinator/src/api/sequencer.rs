@@ -1,0 +1,187 @@
+//! Keeps an attempt at an order that was held up from undoing a later order. No I/O.
+//!
+//! As in Chubby, an attempt carries a sequencer, which the leader issued before the attempt was sent. An order that is given
+//! after that attempt was given up therefore has a later one.
+//!
+//! Invariants:
+//! - A sequencer holds only in the term that issued it. Nothing is stored, so a store that goes back changes nothing.
+//! - An order is checked and noted in the same critical section in which it takes effect.
+//! - Orders on different subjects never refuse each other.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use trimtab_checkpoint::{HostId, JobId};
+
+use crate::api::leader::LeaderError;
+
+/// An attempt that is younger than this gives way to no other user, who could otherwise starve an administrator's
+/// `cancel` with a stream of orders.
+const PROMPT_US: u64 = 1_000_000;
+
+/// An attempt's place among the orders of one term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sequencer {
+    term_id: u128,
+    /// By the leader's clock. No two are equal.
+    issued_us: u64,
+    /// How long a server had held the request before.
+    held_us: u64,
+}
+
+impl Sequencer {
+    /// The same, for a request that a server has held for so long, and whose client may have left unnoticed since.
+    pub fn held_for(self, time: Duration) -> Self {
+        Self { held_us: time.as_micros() as u64, ..self }
+    }
+}
+
+impl fmt::Display for Sequencer {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:x}-{}-{}", self.term_id, self.issued_us, self.held_us)
+    }
+}
+
+impl FromStr for Sequencer {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let (term_id, rest) = text.split_once('-')?;
+            let (issued_us, held_us) = rest.split_once('-')?;
+            let term_id = u128::from_str_radix(term_id, 16).ok()?;
+            Some(Self { term_id, issued_us: issued_us.parse().ok()?, held_us: held_us.parse().ok()? })
+        };
+        parse().ok_or("that is no sequencer; `GET /v1/sequencer` gives one")
+    }
+}
+
+/// What an order changes.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Subject {
+    DesiredState(JobId),
+    JobFile(JobId),
+    Host(HostId),
+    User(String),
+}
+
+/// One attempt at an order.
+#[derive(Clone)]
+pub(super) struct Attempt {
+    pub user: String,
+    pub sequencer: Sequencer,
+}
+
+/// The sequencers of one term.
+pub(super) struct Sequence {
+    term_id: u128,
+    began: Instant,
+    issued_us: u64,
+    /// The newest with which each user has given an order.
+    newest_us: BTreeMap<Subject, BTreeMap<String, u64>>,
+}
+
+impl Sequence {
+    pub fn new(term_id: u128) -> Self {
+        Self { term_id, began: Instant::now(), issued_us: 0, newest_us: BTreeMap::new() }
+    }
+
+    fn now_us(&self) -> u64 {
+        (self.began.elapsed().as_micros() as u64).max(self.issued_us)
+    }
+
+    pub fn issue(&mut self) -> Sequencer {
+        self.issued_us = self.now_us() + 1;
+        Sequencer { term_id: self.term_id, issued_us: self.issued_us, held_us: 0 }
+    }
+
+    /// Fails unless this term may have issued it. One from the future would refuse everybody else's orders.
+    pub fn check_issued(&self, sequencer: Sequencer) -> Result<(), LeaderError> {
+        let is_ours = sequencer.term_id == self.term_id && sequencer.issued_us <= self.issued_us;
+        is_ours.then_some(()).ok_or(LeaderError::Overtaken)
+    }
+
+    /// Fails if `attempt` could undo a later order.
+    pub fn check(&self, subject: &Subject, Attempt { user, sequencer }: &Attempt) -> Result<(), LeaderError> {
+        let Sequencer { issued_us, held_us, .. } = *sequencer;
+        let (age_us, newest) = (self.now_us() - issued_us, self.newest_us.get(subject));
+        // A server repeats an overtaken attempt for a client that seems to wait. This one has most likely given up, and
+        // tried elsewhere. An earlier term may have taken that order.
+        let own_us = newest.and_then(|newest| newest.get(user)).copied().unwrap_or(0);
+        if own_us.saturating_add(held_us) > issued_us && age_us.saturating_add(held_us) >= PROMPT_US {
+            return Err(LeaderError::Unavailable(
+                "this request was held up, and could undo a later one of yours; send it again if you still want it".into(),
+            ));
+        }
+        let overtakes =
+            |(other, &us): (&String, &u64)| us > issued_us && (other == user || age_us >= PROMPT_US);
+        if newest.into_iter().flatten().any(overtakes) { Err(LeaderError::Overtaken) } else { Ok(()) }
+    }
+
+    pub fn note(&mut self, subject: Subject, Attempt { user, sequencer }: &Attempt) {
+        let newest_us = self.newest_us.entry(subject).or_default().entry(user.clone()).or_default();
+        *newest_us = sequencer.issued_us.max(*newest_us);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn job(id: &str) -> Subject {
+        Subject::DesiredState(id.parse().unwrap())
+    }
+
+    fn attempt(sequence: &mut Sequence, user: &str) -> Attempt {
+        Attempt { user: user.into(), sequencer: sequence.issue() }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_attempt_gives_way_to_its_own_user_at_once_and_to_another_once_it_is_late() {
+        let mut sequence = Sequence::new(7);
+        let [adas, admins, later] = ["ada", "admin", "ada"].map(|user| attempt(&mut sequence, user));
+        sequence.note(job("a"), &later);
+        sequence.note(job("a"), &adas);
+        assert_eq!(sequence.check(&job("a"), &adas), Err(LeaderError::Overtaken));
+        assert_eq!(sequence.check(&job("a"), &admins), Ok(()));
+
+        advance(2 * SECOND).await;
+        assert!(matches!(sequence.check(&job("a"), &adas), Err(LeaderError::Unavailable(_))));
+        assert_eq!(sequence.check(&job("a"), &admins), Err(LeaderError::Overtaken));
+        assert_eq!((sequence.check(&job("a"), &later), sequence.check(&job("b"), &adas)), (Ok(()), Ok(())));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_sequencer_does_not_hide_how_long_a_server_has_held_the_request() {
+        let mut sequence = Sequence::new(7);
+        advance(9 * SECOND).await;
+        let repeat = attempt(&mut sequence, "ada");
+        sequence.note(job("a"), &repeat);
+        advance(2 * SECOND).await;
+        let mut passes = |id, seconds| {
+            let held = Attempt { user: "ada".into(), sequencer: sequence.issue().held_for(seconds * SECOND) };
+            sequence.check(&job(id), &held).is_ok()
+        };
+        assert_eq!(
+            [passes("a", 1), passes("a", 3), passes("b", 3), passes("b", 12)],
+            [true, false, true, false]
+        );
+    }
+
+    #[test]
+    fn a_sequencer_of_another_term_or_from_the_future_is_refused() {
+        let mut sequence = Sequence::new(7);
+        let issued: Sequencer = sequence.issue().to_string().parse().unwrap();
+        assert_eq!(sequence.check_issued(issued), Ok(()));
+        for other in [Sequencer { term_id: 8, ..issued }, Sequencer { issued_us: u64::MAX, ..issued }] {
+            assert_eq!(sequence.check_issued(other), Err(LeaderError::Overtaken));
+        }
+    }
+}
