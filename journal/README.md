@@ -205,7 +205,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [L16](bug-l16-clock-set-back.md) | After the clock was set back, etcd's members took their own disks for copies. |
 | [L18](bug-l18-the-time-without-experts.md) | `status` understated how long experts were out of service. |
 | [N1, N2, N3](bug-n1-n2-n3-outside-the-fault-model.md) | Histories in which no leader can see that the store went back. |
-| [N4](bug-n4-drain-without-a-quorum.md) | A drain that is given without a quorum is in the store alone. |
+| [N4](bug-n4-n200-drain-without-a-quorum.md) | A drain that is given without a quorum is in the store alone. |
 | [N5](bug-n5-late-commit.md) | A late commit can add a step to a paused job. |
 | [N11](bug-n11-changing-places-with-a-full-disk.md) | A job that had filled its disks took another job's hosts, and that job was moved onto the full disks. |
 | [N12](bug-n12-disks-slow-alike.md) | When all disks were slow alike, the host with the most to write was set aside. |

@@ -31,47 +31,6 @@ def K3():
         return ["it goes on with a disk that lacks a confirmed write"]
 
 
-def restart_without_a_quorum(pool):
-    """Only the server and h0 come back."""
-    for node in pool.nodes:
-        node.kill()
-    for node in pool.servers + pool.hosts[:1]:
-        node.start()
-    assert until(pool, "hosts", lambda hosts: hosts[0]["state"] != "down"), "h0 did not connect"
-
-
-def is_drained_under_the_next_leader(pool):
-    pool.servers[0].kill()
-    pool.start()
-    assert pool.await_hosts() and pool.ask("GET", "jobs")[0] == 200, "the pool did not come back"
-    return "drain" in pool.ask("GET", "hosts")[1][0]["state"]
-
-
-def N200():
-    """A drain is undone while the leader waits for hosts, and then the leader restarts. No disk loses anything."""
-    pool = start(store="embedded", hosts=5)
-    assert pool.ask("PUT", "hosts/h0/drain")[0] == 200
-    restart_without_a_quorum(pool)
-    is_confirmed = pool.ask("DELETE", "hosts/h0/drain", patience=20)[0] == 200
-    if is_drained_under_the_next_leader(pool) and is_confirmed:
-        return ["after a confirmed `drain --undo` the host is drained"]
-
-
-def N200_old_store():
-    """The store has gone back before the drain is given, and loses nothing afterwards."""
-    pool = start(store="embedded", hosts=5)
-    train(pool, "a", steps=8)
-    pool.servers[0].back_up()
-    train(pool, "b", steps=8)
-    pool.store_goes_back(old=True)
-    for node in pool.nodes:
-        node.kill()
-    pool.servers[0].start()
-    is_confirmed = pool.ask("PUT", "hosts/h0/drain", patience=40)[0] == 200
-    if not is_drained_under_the_next_leader(pool) and is_confirmed:
-        return ["after a confirmed `drain` the host is in service"]
-
-
 def run(case):
     isolate()
     return "; ".join(case() or [])

@@ -451,7 +451,26 @@ fn a_drain_that_was_given_without_a_quorum_gives_way_to_a_later_order() {
     });
 }
 
-/// The newest revision says that the host is draining, and the store is never lost.
+/// N200. The revision that the next leader finds on the disks is later than the store's, and earlier than the order.
+#[test]
+fn a_drain_that_was_given_without_a_quorum_to_an_old_store_outlives_its_leader() {
+    run(HOSTS, &[], |cluster| {
+        cluster.disrupt(&[3, 4], Disruption::Kill);
+        let backup = store(cluster);
+        assert!(order(cluster, "job", DesiredState::Cancel));
+        crash(cluster, backup);
+        start_all_but(cluster, &[0, 1, 2]);
+        let drain = |leader: Leader| async move { leader.drain(&host_id(4), true).await };
+        assert!(cluster.ask(LIMIT_MS, drain).is_some());
+        let kept = store(cluster);
+        crash(cluster, kept);
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert!(is_draining(cluster, 4));
+    });
+}
+
+/// N200. The newest revision says that the host is draining, and the store is never lost.
 #[test]
 fn a_drain_that_was_ended_without_a_quorum_stays_ended_under_the_next_leader() {
     run(HOSTS, &[], |cluster| {
