@@ -8,7 +8,7 @@ were taken from the hosts that can train.
 
 **Fix.** [`suitability.rs`](../crates/coordinator/src/jobs/suitability.rs) says which hosts may keep a job's copies, and has storage-only hosts among them.
 A generation whose copies lie in too few failure domains ends with the first step that it saves once a trusted spare in another domain has been
-answering for 3 s. Until then `status` says that the copies are in one failure domain, as it did before.
+answering for 3 s ([N124](bug-n124-rack-lost-as-another-returns.md) has since removed both waits). Until then `status` says that the copies are in one failure domain, as it did before.
 
 **Test.** `a_running_job_saves_to_a_rack_that_has_returned_even_if_that_only_stores` fails without the fix. Both cases that first showed it hold on real processes.
 

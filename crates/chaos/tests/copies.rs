@@ -109,9 +109,7 @@ fn the_newest_two_steps_of_a_running_job_are_copied_to_a_rack_that_has_returned(
     });
 }
 
-/// Known issue N124. The job saves in one rack until its next generation, which begins about 4 s after the other's return.
 #[test]
-#[should_panic(expected = "the saved step is lost with its rack")]
 fn a_rack_may_be_lost_two_seconds_after_another_has_returned() {
     run(2, None, &["save.keep_every=0"], |cluster| {
         let others = stop_the_other_rack(cluster);
@@ -120,6 +118,42 @@ fn a_rack_may_be_lost_two_seconds_after_another_has_returned() {
         let step = save_more(cluster, 1);
         assert_eq!(fewest_racks(cluster, step), 2, "the saved step is lost with its rack");
     });
+}
+
+/// The next save is far off, so a generation that ended only with it would put it in one rack.
+#[test]
+fn no_further_step_is_saved_in_one_rack_once_another_has_returned() {
+    run(2, None, &["save.keep_every=0", "save.every=8"], |cluster| {
+        let layout = cluster.layout();
+        let trainer: Node = cluster.job("job").unwrap().hosts[0].as_str()[1..].parse().unwrap();
+        let others = Vec::from_iter(layout.hosts().filter(|&host| layout.rack(host) != layout.rack(trainer)));
+        cluster.disrupt(&others, Disruption::Kill);
+        save_more(cluster, 16);
+        let step = cluster.committed_step().unwrap();
+        others.into_iter().for_each(|host| cluster.revive(host));
+        save_more(cluster, 1);
+        let next = cluster.committed_step().unwrap();
+        assert_eq!([step, next].map(|step| fewest_racks(cluster, step)), [2, 2]);
+    });
+}
+
+#[test]
+fn a_rack_that_comes_and_goes_does_not_stop_a_job() {
+    for up_ms in [150, 400, 1500] {
+        run(2, None, &["save.keep_every=0"], |cluster| {
+            let (others, began_s) = (stop_the_other_rack(cluster), cluster.now_s());
+            let step = save_more(cluster, 20);
+            let step_s = (cluster.now_s() - began_s) / 20.0;
+            for _ in 0..30 {
+                others.iter().for_each(|&host| cluster.revive(host));
+                cluster.wait(up_ms);
+                cluster.disrupt(&others, Disruption::Kill);
+                cluster.wait(2000 - up_ms);
+            }
+            let saved = cluster.committed_step().unwrap() - step;
+            assert!(saved as f64 * step_s > 30.0, "{saved} steps of {step_s} s, up for {up_ms} ms");
+        });
+    }
 }
 
 #[test]

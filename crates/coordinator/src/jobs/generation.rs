@@ -19,7 +19,7 @@ use crate::health::{is_too_slow_to_hold, links};
 use crate::jobs::assign::assignments;
 use crate::jobs::ranks::in_rank_order;
 use crate::jobs::restore::{Restored, restore};
-use crate::jobs::suitability::spare_holders;
+use crate::jobs::suitability::{could_add_a_domain, must_add_a_domain, spare_holders};
 use crate::jobs::{records, recoveries};
 use crate::record::JobRecord;
 use crate::register::{self, Change};
@@ -194,7 +194,8 @@ impl Generation {
             && entry.live.proven_step <= entry.record.saved_step()
             && self.members.iter().all(on_task)
             && self.sessions.keys().all(|id| !state.hosts[id].draining)
-            && !self.sessions.keys().any(|id| is_too_slow_to_hold(state, &self.id.job, id));
+            && !self.sessions.keys().any(|id| is_too_slow_to_hold(state, &self.id.job, id))
+            && !must_add_a_domain(state, &self.id.job, Instant::now());
         (!goes_on).then_some(Ending::Dismissed)
     }
 }
@@ -246,6 +247,10 @@ impl State {
 
     /// Orders the hosts that are still working for `generation` to stop.
     pub(super) fn dismiss(&mut self, Generation { id, members, .. }: &Generation) {
+        if could_add_a_domain(self, &id.job, Instant::now()) {
+            let entry = self.job(&id.job);
+            entry.live.ended_for_a_domain_after = Some(entry.record.saved_step());
+        }
         let live = &mut self.job(&id.job).live;
         (live.involved, live.awaits_first_step) = (Vec::new(), false);
         live.health.end_generation();

@@ -4,12 +4,12 @@
 //! - The answer for one job never depends on what another job needs.
 //! - A host in backoff is a last resort. A job gets as few of them as it needs, and first those whose backoff ends first.
 //! - A host counts as a trainer for a job only if it has the memory that the policy has worked out for that job.
-//! - A generation whose copies lie in too few failure domains ends with the first step that it saves once a spare holder in
-//!   another domain has settled. The next is planned from the same spares, so it has that domain. A spare whose disk has
-//!   been full must wait longer each time.
+//! - A generation whose copies lie in too few failure domains ends as soon as a spare holder in another domain has listed its
+//!   disk. The next is planned from the same spares, so it has that domain. A spare that keeps being lost, or whose disk has
+//!   been full, must wait longer each time.
+//! - That costs a job its unsaved work at most once for each saved step, so no host that comes and goes can stop it.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
@@ -17,9 +17,6 @@ use trimtab_checkpoint::{HostId, JobId};
 use crate::health::is_too_slow_to_hold;
 use crate::policy::Offer;
 use crate::term::{JobEntry, State};
-
-/// A host that comes and goes must not end one generation after another.
-const SETTLED_AFTER: Duration = Duration::from_secs(3);
 
 /// Every host that could train, sorted by id.
 pub(crate) fn offers(state: &State, now: Instant) -> Vec<Offer> {
@@ -50,13 +47,19 @@ pub(super) fn could_add_a_domain(state: &State, job: &JobId, now: Instant) -> bo
     let used = BTreeSet::from_iter(live.involved.iter().filter_map(domain));
     let adds_one = |id: &HostId| {
         domain(id).is_some_and(|domain| !used.contains(domain))
-            && state.hosts[id].listed_since.is_some_and(|since| now >= since + SETTLED_AFTER)
+            && state.hosts[id].is_listed
             && !live.full_disks.was_recently_full(id, now)
     };
     let is_taken = |spare: &Offer| spare.backoff.is_none() && !is_too_slow_to_hold(state, job, &spare.id);
     used.len() < record.submission.job.spec.save.copies
         && state.hosts.keys().any(adds_one)
         && spare_holders(state, job, now).iter().any(|spare| adds_one(&spare.id) && is_taken(spare))
+}
+
+/// Whether the running generation must not save another step for that reason.
+pub(super) fn must_add_a_domain(state: &State, job: &JobId, now: Instant) -> bool {
+    let JobEntry { record, live } = &state.jobs[job];
+    live.ended_for_a_domain_after != Some(record.saved_step()) && could_add_a_domain(state, job, now)
 }
 
 /// The trusted hosts that could train, that no job has, and that are not left out for this one.

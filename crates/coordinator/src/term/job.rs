@@ -56,6 +56,8 @@ pub(crate) struct Live {
     pub involved: Vec<HostId>,
     /// Whether a generation is running that has saved nothing yet.
     pub awaits_first_step: bool,
+    /// The saved step when a generation last ended whose copies could have been in more failure domains.
+    pub ended_for_a_domain_after: Option<u64>,
     /// Whether other jobs wait for it to save a step.
     pub must_save: bool,
     /// Hosts that must not run it for now, and why.
