@@ -52,7 +52,7 @@ def N82():
 
 @racy
 def K3():
-    """A member confirms a write, and is killed. A backup from just before that write is copied over its data."""
+    """A member confirms a write, and is killed. The files of its log from just before are written over its own."""
     pool = start(store="members", hosts=2)
     member = pool.members[1]
     log = pool.logs / f"{member.name}.log"
@@ -60,7 +60,7 @@ def K3():
     member.back_up()
     assert pool.ask("POST", "users", {"user": "ada"})[0] in (200, 201)
     member.kill()
-    sh(f"cp -R {member.dir}.old/data/. {member.dir}/data")
+    sh(f"cp {member.dir}.old/data/member/wal/*.wal {member.dir}/data/member/wal")
     before = len(log.read_text())
     member.start()
     time.sleep(15)

@@ -220,6 +220,38 @@ fn a_log_that_was_overwritten_in_place_cannot_outvote_a_confirmed_write() {
     }
 }
 
+/// The wrapper is stopped before the backup, so it notes no later index, and it does not see etcd end.
+#[test]
+fn a_backup_of_a_members_last_moment_cannot_outvote_a_confirmed_write() {
+    let workspace = Workspace::new();
+    workspace.run(&format!("{UP} --no-restart"));
+    workspace.run("user add before --dir pool");
+    let before = voters(&workspace);
+    let [keeper, forgetter, laggard] = members(&workspace);
+    // The first seals are made before etcd has a log.
+    (0..2).for_each(|_| await_notes(&forgetter));
+    laggard.kill();
+    workspace.run("user add then --dir pool");
+    let processes = workspace.survivors("pool/etcd/e1");
+    processes.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    copy(&forgetter.dir.join("data"), &workspace.path("backup"));
+    signal(forgetter.pid, Signal::CONT);
+    workspace.run("user add witness --dir pool");
+    keeper.kill();
+    signal(forgetter.pid, Signal::KILL);
+    processes.iter().filter(|&&pid| pid != forgetter.pid).for_each(|&pid| signal(pid, Signal::KILL));
+    wait_until("the wrappers to end", || workspace.survivors("pool/etcd").is_empty());
+    overwrite(&workspace.path("backup"), &forgetter.dir.join("data"));
+
+    let _two = [&forgetter, &laggard].map(|member| member.start_by_hand(&workspace));
+    assert_no_leader(&workspace, &laggard, &forgetter);
+    let _keeper = keeper.start_by_hand(&workspace);
+    let after = voters(&workspace);
+    assert_ne!(after[1], before[1], "the disk kept its id");
+    assert_eq!([after[0], after[2]], [before[0], before[2]], "a sound disk was given up");
+    assert_eq!(users(&workspace), ["before", "then", "witness"]);
+}
+
 /// Waits until a member has noted a Raft index that it read after this call began.
 fn await_notes(member: &Process) {
     let note = || fs::read(member.dir.join("raft-index")).ok();

@@ -1,6 +1,6 @@
 //! A member's folder, and whether it is the one that the member last ran on.
 //!
-//! etcd's data directory is opaque here: it is only ever created, copied, moved or deleted as a whole.
+//! etcd's files are opaque here: the data directory is only ever created, copied, moved or deleted as a whole.
 //!
 //! A *seal* is a file of ours that names the inode and change time of a second file, the stamp. No copy can have
 //! those, so a restored backup breaks the seal. A running member keeps making new seals, so that a tool such as rsync,
@@ -9,7 +9,8 @@
 //!
 //! The seals also say when the member last ran. A file in the data directory was put there by someone else if it
 //! changed well after that, or after we saw etcd end, or if it changed without being written, as when a copy is given
-//! its original's date. What passes all of this is left to [`super::raft_index`].
+//! its original's date. Neither shows a very recent backup, for which there is [`super::log_marker`]. What passes all of
+//! this is left to [`super::raft_index`].
 //!
 //! Once the clock is set back, etcd's own files seem to be later than every new seal. A seal therefore lists the change
 //! times that were ahead of it when it was made, and a file that still has one of those has not changed since.
@@ -20,7 +21,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-use super::Member;
+use super::{Member, log_marker};
 
 /// Two pairs of seal and stamp, renewed in turn, so that a power cut leaves one of them whole.
 const SEALS: [(&str, &str); 2] = [("seal", "stamp"), ("seal-2", "stamp-2")];
@@ -119,7 +120,10 @@ impl Disk {
             file.changed > ended.unwrap_or(newest_seal + SEAL_DELAY_MAX)
                 || file.is_backdated(oldest_seal, WRITE_TIMES_GAP_MAX)
         };
-        if self.is_empty() || !SEALS.into_iter().any(|pair| self.is_intact(pair)) || self.has_file(is_foreign)
+        if self.is_empty()
+            || !SEALS.into_iter().any(|pair| self.is_intact(pair))
+            || self.has_file(is_foreign)
+            || log_marker::is_broken(&self.dir, &self.data())
         {
             Age::Unknown
         } else if self.boot().is_ok_and(|boot| self.read(BOOT) == Some(boot)) {
@@ -157,6 +161,7 @@ impl Disk {
     pub fn replace(&self, restored: Option<&Path>) -> io::Result<()> {
         unless_missing(fs::remove_file(self.dir.join(RAFT_INDEX)))?;
         self.unseal()?;
+        unless_missing(fs::remove_file(self.dir.join(log_marker::NOTE)))?;
         if !self.is_empty() {
             self.discard_previous();
             fs::rename(self.data(), self.dir.join("previous"))?;
@@ -175,6 +180,7 @@ impl Disk {
         // etcd now and then writes, syncs and renames a file, which parts its two times by the length of a sync.
         let is_swapped = |file: &Times, oldest_seal, _| file.is_backdated(oldest_seal, SEAL_DELAY_MAX);
         if self.is_intact(SEALS[(turn + 1) % 2]) && !self.has_file(is_swapped) {
+            log_marker::renew(&self.dir, &self.data())?;
             self.write_seal(SEALS[turn % 2])?;
         }
         Ok(())
@@ -297,6 +303,37 @@ mod tests {
             sleep(WRITE_TIMES_GAP_MAX);
             disk.renew_seal(turn).unwrap();
             assert_eq!(disk.age(), Age::Unknown);
+        }
+    }
+
+    #[test]
+    fn a_log_that_is_put_back_is_noticed_however_soon_and_one_that_etcd_has_changed_is_not() {
+        let tools: [&[&str]; 3] = [&["cp", "-R"], &["rsync", "-r"], &["rsync", "-r", "--checksum"]];
+        for tool in tools {
+            let (disk, _, folder) = used_disk();
+            let (log, backup) = (disk.data().join("member/wal"), folder.path().join("backup"));
+            let renew = || (0..2).for_each(|turn| disk.renew_seal(turn).unwrap());
+            fs::create_dir_all(&log).unwrap();
+            fs::write(log.join("0.wal"), "entries").unwrap();
+            renew();
+            fs::write(log.join("1.wal"), "entries").unwrap();
+            fs::remove_file(log.join("0.wal")).unwrap();
+            renew();
+            let copy = |tool: &[&str], from: &Path, to: &Path| {
+                let mut command = std::process::Command::new(tool[0]);
+                assert!(command.args(&tool[1..]).arg(from.join(".")).arg(to).status().unwrap().success());
+            };
+            copy(tools[0], &log, &backup);
+            fs::write(log.join("1.wal"), "more entries").unwrap();
+            assert_eq!(disk.age(), Age::Current);
+            sleep(WRITE_TIMES_GAP_MAX);
+            copy(tool, &backup, &log);
+            assert_eq!(disk.age(), Age::Unknown, "{tool:?}");
+            renew();
+            assert_eq!(disk.age(), Age::Unknown, "{tool:?}");
+            disk.replace(None).unwrap();
+            fs::write(disk.data().join("log"), "entries").unwrap();
+            assert_eq!(disk.age(), Age::Current);
         }
     }
 

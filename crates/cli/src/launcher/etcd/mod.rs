@@ -12,10 +12,11 @@
 //!    new cluster. If any disk has data, the majority is lost, and the members wait for `trimtab recover-etcd`.
 //!    The newest disk's `snapshot` then becomes the new cluster. The other members follow rule 2.
 //!
-//! Only etcd's flags, its gRPC API and `etcdctl` are used. Its files are moved and copied, but never interpreted.
+//! Only etcd's flags, its gRPC API and `etcdctl` are used. Its files are moved, copied and listed, but never interpreted.
 
 mod alone;
 mod disk;
+mod log_marker;
 mod member;
 mod process;
 mod raft_index;
