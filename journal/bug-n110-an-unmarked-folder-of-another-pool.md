@@ -1,15 +1,18 @@
-# N110: a folder that an earlier version wrote for another pool is still taken for this pool's (open)
+# N110: a folder that an earlier version wrote for another pool was taken for this pool's
 
 **How it showed.** A host was drained from a pool of `4fcd48e`, and started with its folder in a pool of this version. That pool took over the other's users, among them an administrator, and one of its jobs.
-Its own job, which had the id of one that the other pool had deleted, was not harmed.
 
-**Cause.** This is what remains of [D3](bug-d3-d7-k2-whose-a-folder-is.md). A folder with no identity is taken over, since every folder of an upgraded pool is such a one. The leader takes its revision
-of the register, if that has a higher number, for a sign that the store has gone back.
+**Cause.** This is what remained of [D3](bug-d3-d7-k2-whose-a-folder-is.md). A folder with no identity was taken over, since every folder of an upgraded pool is such a one, and nothing in it is derived from its pool's secret.
 
-**Why it is open.** Nothing in such a folder is derived from its pool's secret. Three rules were considered, and none was built. Refusing every folder with no identity stops an upgrade. Refusing that of a drained host
-stops an upgrade in which each host is drained first. Ignoring a revision from a host that the store does not know undoes [N20](bug-n20-hosts-that-joined-after-a-backup.md).
-What is left to try is to mark this version's revisions, and to let no unmarked one change a register whose head is marked. That changes how a lost store is recognised, and would not keep the other pool's jobs out.
+**Fix.** The pool need not know whose such a folder is, as long as it learns nothing from it. A host that finds files and no identity writes none, and names its revisions and submissions when it calls the leader.
+[The leader](../crates/coordinator/src/membership/unclaimed.rs) admits it only if it knows the host and each of those jobs, and if no revision is later than its own or has a token or a quarantine that it lacks.
+That holds in an upgrade, for drained hosts too, because everything is in the store before it is on a disk. The folder gets its identity with its first revision. A host that is refused has no session, so no inventory lists it.
 
-**Meanwhile.** Empty the folder of a host that moves to another pool. Once this version has run on a folder in its own pool, any other pool refuses it.
+A lost store and another pool's folder look alike, so there the operator decides, with `--former-pool none`. A local cluster claims the disks in its own folder at its first start under this version.
 
-**Test.** `a_folder_that_an_earlier_version_wrote_for_another_pool_brings_no_user_along` is expected to fail.
+**Tests.** `a_folder_that_an_earlier_version_wrote_for_another_pool_brings_no_user_along`, and `a_folder_with_no_identity_is_refused_if_it_has_any_user_job_or_revision_that_the_pool_lacks`, in which the pool knows the host's id.
+`a_pool_takes_over_its_own_folders_with_no_identity_and_without_its_store_it_must_be_told_to` covers the upgrade. The first case and an upgrade were also run with real folders of `4fcd48e`.
+
+**Cost.** A host's first message has one more field. A pool whose store is lost or goes back during this upgrade waits for the flag. So does a host whose identity is missing or damaged, if no other disk can tell
+the leader what that one holds. A folder of another pool that has this pool's ids for its host and for all its jobs, and no user, is still admitted; D3's fix keeps its submissions from replacing a job.
+The check is made when a host starts. Files that somebody copies into a claimed folder, or puts under a running host, count as a backup of that folder.

@@ -37,7 +37,7 @@ use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
 };
-use trimtab_checkpoint::files::{self, BlobStore, Disk, FileClient};
+use trimtab_checkpoint::files::{self, BlobStore, Disk, FileClient, FileId, Kind};
 use trimtab_net::ConnectionError::{NotTrimtab, Version, WrongSecret};
 use trimtab_net::collectives::MeshListener;
 use trimtab_net::{Acceptor, Endpoint, Purpose, Receiver, Sender};
@@ -94,8 +94,13 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     let follow = async {
         let mut last_rank = None;
         loop {
-            let hello =
-                Hello { numerics: NUMERICS_VERSION, info: info.clone(), last_rank: last_rank.clone() };
+            let unclaimed = unclaimed_files(&*starter.config.disk).await;
+            let hello = Hello {
+                numerics: NUMERICS_VERSION,
+                info: info.clone(),
+                last_rank: last_rank.clone(),
+                unclaimed,
+            };
             let calls =
                 servers.iter().map(|server| Box::pin(connect_until_accepted(&endpoint, server, &hello)));
             let ((sender, receiver), ..) = tokio::select! {
@@ -119,6 +124,23 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
         () = accept(acceptor, &endpoint, &blob_store, &mesh_listener, &lender, &starter) => {}
         () = blob_store.scrub() => {}
     }
+}
+
+/// What a leader would learn from, if the folder may be another pool's.
+async fn unclaimed_files(disk: &dyn Disk) -> Option<Vec<FileId>> {
+    while disk.is_unclaimed() {
+        match disk.list().await {
+            Ok(entries) => {
+                let files = entries.iter().filter_map(|entry| FileId::parse(&entry.name));
+                return Some(
+                    files.filter(|it| matches!(it.kind, Kind::Register | Kind::Submission)).collect(),
+                );
+            }
+            Err(error) => tracing::error!("cannot list this host's folder: {error}"),
+        }
+        sleep(REDIAL_AFTER_REFUSAL).await;
+    }
+    None
 }
 
 async fn accept(

@@ -67,6 +67,8 @@ pub struct Hello {
     pub info: HostInfo,
     /// Lets a new leader give the host the rank that it had before.
     pub last_rank: Option<LastRank>,
+    /// The revisions and submissions in its folder, if nothing there says which pool's they are.
+    pub unclaimed: Option<Vec<FileId>>,
 }
 
 /// The leader's answer to [`Hello`], with the reason if the host may not join. Other servers just disconnect.

@@ -83,6 +83,10 @@ pub trait Disk: Send + Sync {
     async fn is_sealed(&self) -> io::Result<bool> {
         Ok(true)
     }
+    /// Whether the folder came with files that may be another pool's, and has not been sealed since.
+    fn is_unclaimed(&self) -> bool {
+        false
+    }
     /// Declares the folder to be current.
     async fn seal(&self) -> io::Result<()> {
         Ok(())
@@ -317,6 +321,10 @@ impl Disk for LocalDisk {
     async fn is_sealed(&self) -> io::Result<bool> {
         let Some(identity) = self.identity.clone() else { return Ok(true) };
         self.look(move |_, _| Ok(identity.is_sealed())).await
+    }
+
+    fn is_unclaimed(&self) -> bool {
+        self.identity.as_ref().is_some_and(|identity| identity.is_unclaimed())
     }
 
     async fn seal(&self) -> io::Result<()> {

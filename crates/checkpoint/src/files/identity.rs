@@ -7,7 +7,8 @@
 //!
 //! Invariants:
 //! - A folder whose identity names another pool or owner is never changed.
-//! - A folder with no identity, or a damaged one, is taken over with all its files, and is not sealed.
+//! - A folder with no identity, or a damaged one, is not sealed. If a host finds files in it, they may be another pool's.
+//!   It is then *unclaimed*, and gets an identity only once a leader has admitted the host and sent it a revision.
 //! - Only [`Identity::seal`] mends a broken seal, so the doubt outlasts any restart.
 //! - A folder that cannot be written can still be opened, since its files may be the last copies.
 //!
@@ -17,14 +18,18 @@ use std::fs::{self, File, Metadata, TryLockError};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use rustix::fs::{Timespec, Timestamps, UTIME_NOW, futimens};
 use trimtab_net::Secret;
 
+use super::FileId;
 use crate::HostId;
 
+/// Among the former pools, this declares that a folder with no identity is this pool's.
+pub const NO_POOL: &str = "none";
 /// How often a running owner calls [`Identity::renew_seal`].
 pub const SEAL_RENEWAL: Duration = Duration::from_millis(500);
 /// How long an owner may write after it last touched the seal.
@@ -106,6 +111,7 @@ pub struct Identity {
     owner: Owner,
     pool: String,
     former_pools: Vec<String>,
+    is_unclaimed: AtomicBool,
     /// Held while the identity or the seal is written.
     writing: Mutex<()>,
     /// The open folder, on which a host holds a lock.
@@ -120,16 +126,38 @@ impl Identity {
         pool: String,
         former_pools: Vec<String>,
     ) -> Result<Self, IdentityError> {
-        let (writing, lock) = Default::default();
-        let identity = Self { folder: folder.to_owned(), owner, pool, former_pools, writing, lock };
+        let (is_unclaimed, writing, lock) = Default::default();
+        let identity =
+            Self { folder: folder.to_owned(), owner, pool, former_pools, is_unclaimed, writing, lock };
         identity.check()?;
         identity.lock_folder()?;
         identity.check()?;
+        if identity.may_be_another_pools()? {
+            identity.is_unclaimed.store(true, Ordering::SeqCst);
+            return Ok(identity);
+        }
         let was_sealed = identity.is_sealed();
         if let Err(error) = if was_sealed { identity.seal() } else { identity.write_identity() } {
             tracing::warn!("cannot write the identity of {}: {error}", folder.display());
         }
         Ok(identity)
+    }
+
+    /// Whether this process found files that name no pool, and no leader has accepted them yet. This does not block.
+    pub fn is_unclaimed(&self) -> bool {
+        self.is_unclaimed.load(Ordering::SeqCst)
+    }
+
+    fn may_be_another_pools(&self) -> Result<bool, IdentityError> {
+        if matches!(self.owner, Owner::Store)
+            || self.former_pools.iter().any(|pool| pool == NO_POOL)
+            || read_identity(&self.identity_path()).is_some()
+        {
+            return Ok(false);
+        }
+        let entries =
+            fs::read_dir(&self.folder).map_err(|error| IdentityError::Io(self.folder.clone(), error))?;
+        Ok(entries.flatten().any(|entry| entry.file_name().to_str().and_then(FileId::parse).is_some()))
     }
 
     /// The pool that a folder of this `owner` names.
@@ -158,6 +186,7 @@ impl Identity {
     pub fn seal(&self) -> io::Result<()> {
         let _writing = self.writing.lock();
         self.check().and_then(|()| self.lock_folder()).map_err(io::Error::other)?;
+        self.is_unclaimed.store(false, Ordering::SeqCst);
         self.write_identity()?;
         if self.is_sealed() {
             return Ok(());
@@ -321,6 +350,23 @@ mod tests {
         let path = folder.path().join("_identity");
         fs::write(&path, fs::read_to_string(&path).unwrap().replace("pool a", "pool c")).unwrap();
         assert!(!claim(folder.path(), "h0", "a").unwrap().is_sealed());
+    }
+
+    #[test]
+    fn files_with_no_identity_stay_unclaimed_until_they_are_sealed_or_declared() {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let file = crate::files::File::new("j".parse().unwrap(), 1, 1, crate::files::Kind::Shard, "".into());
+        for folder in &folders {
+            fs::write(folder.path().join(file.id().to_string()), "").unwrap();
+            assert!(["a", "b"].iter().all(|pool| claim(folder.path(), "h0", pool).unwrap().is_unclaimed()));
+        }
+        claim(folders[0].path(), "h0", "a").unwrap().seal().unwrap();
+        let owner = Owner::Host("h0".parse().unwrap());
+        Identity::claim(folders[1].path(), owner, "a".into(), vec![NO_POOL.into()]).unwrap();
+        for folder in &folders {
+            assert!(!claim(folder.path(), "h0", "a").unwrap().is_unclaimed());
+            assert!(claim(folder.path(), "h0", "b").is_err());
+        }
     }
 
     #[test]

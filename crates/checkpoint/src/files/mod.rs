@@ -15,6 +15,7 @@ mod messages;
 mod service;
 mod source;
 mod synced;
+mod watch;
 
 pub use acknowledged::Continuity;
 pub use blob_store::{BlobStore, BlobStoreError, DiskListing, Held, JobWrites};
@@ -22,7 +23,8 @@ pub use client::{FileClient, FileError};
 pub use disk::{Disk, DiskEntry, LocalDisk};
 pub use disk_limit::{DiskLimit, NoRoom, disk_reserve};
 pub use file::{File, FileId, Kind};
-pub use identity::{Identity, IdentityError, Owner, SEAL_RENEWAL, pool_id};
+pub use identity::{Identity, IdentityError, NO_POOL, Owner, SEAL_RENEWAL, pool_id};
 pub use messages::Peer;
 pub use service::serve;
 pub use source::{Extent, Replay, Source};
+pub use watch::{FolderWatch, ForeignWrite};

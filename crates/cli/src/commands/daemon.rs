@@ -34,7 +34,7 @@ pub struct Daemon {
     /// A file with the secret that the pool's processes share; make one with `openssl rand -hex 32`
     #[arg(long, value_name = "FILE", env = "TRIMTAB_SECRET_FILE")]
     secret_file: PathBuf,
-    /// After a change of the secret, the id that the pool had before, which its folders still name
+    /// After a change of the secret, the id that the pool had before, which its folders still name. With `none`, a folder that names no pool is this pool's
     #[arg(long, value_name = "ID,...", value_delimiter = ',')]
     former_pool: Vec<String>,
     /// Sign in with a cluster's folder, so that it runs one such process and `cluster down` finds it

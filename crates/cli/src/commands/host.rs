@@ -1,13 +1,15 @@
 //! `trimtab host`: one host, on real sockets and a real disk.
 
+use std::convert::Infallible;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::num::NonZeroUsize;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use rustix::thread::{CpuSet, sched_setaffinity};
-use trimtab_checkpoint::files::{BlobStore, LocalDisk, Owner, Peer};
+use trimtab_checkpoint::files::{BlobStore, FolderWatch, ForeignWrite, LocalDisk, Owner, Peer};
 use trimtab_host as host;
 use trimtab_host::{HostConfig, Machine, PythonConfig};
 use trimtab_protocol::HostInfo;
@@ -17,6 +19,10 @@ use super::{block_on, job_process};
 use crate::launcher::cluster::{NamedPython, find_program};
 use crate::launcher::failure::{BadInput, Failure, Outcome};
 use crate::launcher::process::{cgroup, machine_name, memory};
+
+/// A folder that is missing is about to be put back.
+const MISSING_FOLDER_POLL: Duration = Duration::from_millis(20);
+const WATCH_RETRY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -123,7 +129,8 @@ async fn serve(args: Args) -> Outcome {
     let capacity_bytes = args.disk_mib.map(|mib| mib.saturating_mul(1 << 20));
     let job_program =
         Some(job_process::program(args.memory_bytes(), args.daemon.dir.clone(), capacity_bytes));
-    let disk = LocalDisk::new(args.daemon.dir).with_capacity(capacity_bytes).with_identity(identity.clone());
+    let disk =
+        LocalDisk::new(args.daemon.dir.clone()).with_capacity(capacity_bytes).with_identity(identity.clone());
     let disk = Arc::new(disk.with_release(memory::release_thread_memory));
     let files = BlobStore::new(info.peer.id.clone(), disk.clone());
     let machine = Machine::REAL.with_nice(args.nice);
@@ -133,6 +140,27 @@ async fn serve(args: Args) -> Outcome {
     tokio::select! {
         () = host::serve(config, acceptor) => Ok(()),
         outcome = keep_folder(identity, sync) => outcome,
+        // An account has as few as 128 inotify instances, which the hosts of a crowded machine must not use up.
+        never = on_foreign_writes(&args.daemon.dir, sync), if args.nice == 0 => match never {},
+    }
+}
+
+/// Calls `sync` whenever somebody else may have written to `folder`.
+async fn on_foreign_writes(folder: &Path, sync: impl AsyncFn()) -> Infallible {
+    loop {
+        let follow = async {
+            let mut watch = FolderWatch::new(folder.to_owned()).await?;
+            sync().await;
+            while watch.next().await? == ForeignWrite::File {
+                sync().await;
+            }
+            Ok::<_, std::io::Error>(())
+        };
+        if let Err(error) = follow.await {
+            tracing::debug!("cannot watch {}: {error}", folder.display());
+            let is_missing = error.kind() == std::io::ErrorKind::NotFound;
+            tokio::time::sleep(if is_missing { MISSING_FOLDER_POLL } else { WATCH_RETRY }).await;
+        }
     }
 }
 

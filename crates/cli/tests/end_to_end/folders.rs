@@ -288,9 +288,7 @@ fn a_damaged_event_file_is_kept() {
     }
 }
 
-/// N110.
 #[test]
-#[should_panic(expected = "another pool's administrator")]
 fn a_folder_that_an_earlier_version_wrote_for_another_pool_brings_no_user_along() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir old --hosts 2");
@@ -311,6 +309,73 @@ fn a_folder_that_an_earlier_version_wrote_for_another_pool_brings_no_user_along(
     while std::time::Instant::now() < deadline {
         assert!(!has_eve(), "another pool's administrator is one here");
         std::thread::sleep(std::time::Duration::from_millis(200));
+    }
+}
+
+/// Leaves a host's folder as 4fcd48e did.
+fn remove_identity(workspace: &Workspace, folder: &str) {
+    ["_identity", "_seal"].iter().for_each(|it| drop(fs::remove_file(workspace.path(folder).join(it))));
+}
+
+/// This pool knows the host's id, so only what the folder holds gives it away.
+#[test]
+fn a_folder_with_no_identity_is_refused_if_it_has_any_user_job_or_revision_that_the_pool_lacks() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    (0..15).for_each(|user| drop(workspace.run(&format!("user add user{user} --dir pool"))));
+    let (users, host) = (workspace.run("user list --dir pool"), workspace.process("pool", "h1"));
+    host.kill();
+    for (old, commands, news) in [
+        ("user", vec!["user add eve --admin"], "its revision"),
+        ("job", vec!["submit job.toml --set steps=1 --id theirs"], "its job theirs"),
+        ("later", ["drain h0 --no-wait", "drain h0 --undo"].repeat(30), "its revision"),
+    ] {
+        workspace.run(&format!("cluster up --dir {old} --hosts 2"));
+        commands.iter().for_each(|command| drop(workspace.run(&format!("{command} --dir {old}"))));
+        workspace.run(&format!("cluster down --dir {old}"));
+        let folder = format!("{old}/hosts/h1");
+        remove_identity(&workspace, &folder);
+        let _host = start_changed(&workspace, &host, &[("--dir", &folder)]);
+        wait_until("the host to be refused", || {
+            assert_eq!(workspace.run("user list --dir pool"), users);
+            assert!(workspace.run("queue --dir pool").is_empty());
+            fs::read_to_string(workspace.path("changed.log"))
+                .unwrap()
+                .contains(&format!("does not know {news}"))
+        });
+        assert!(!workspace.path(&folder).join("_identity").exists());
+    }
+}
+
+/// The processes are started by hand, as systemd does it, so that no launcher speaks for the folders.
+#[test]
+fn a_pool_takes_over_its_own_folders_with_no_identity_and_without_its_store_it_must_be_told_to() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    workspace.run("user add ada --dir pool");
+    let expected = digests(&workspace.run("submit job.toml --dir pool"));
+    let ids = ["h0", "h1", "s0"];
+    let mut by_hand = Vec::new();
+    for is_store_lost in [false, true] {
+        let mut processes = ids.map(|id| workspace.process("pool", id));
+        processes.iter().for_each(Process::kill);
+        wait_until("all to end", || {
+            ["pool/hosts", "pool/servers"].iter().all(|it| workspace.survivors(it).is_empty())
+        });
+        ["pool/hosts/h0", "pool/hosts/h1"].iter().for_each(|folder| remove_identity(&workspace, folder));
+        if is_store_lost {
+            fs::remove_dir_all(&processes[2].dir).unwrap();
+            processes[..2]
+                .iter_mut()
+                .for_each(|host| host.argv.extend(["--former-pool", "none"].map(Into::into)));
+        }
+        by_hand.extend(processes.iter().map(|process| process.start_by_hand(&workspace)));
+        processes.iter().for_each(|process| drop(workspace.successor("pool", process)));
+        wait_until("both folders to be sealed", || {
+            processes[..2].iter().all(|host| host.dir.join("_seal").exists())
+        });
+        assert_eq!(digests(&workspace.run("steps small --dir pool")), expected);
+        assert_eq!(workspace.run("user list --dir pool").len(), 2);
     }
 }
 

@@ -8,6 +8,7 @@
 //!   still lists them.
 
 pub(crate) mod reach;
+mod unclaimed;
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{
     sync::mpsc,
     task::JoinSet,
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::HostId;
@@ -49,13 +50,23 @@ pub(crate) async fn admit(term: &Arc<Term>, acceptor: &mut Acceptor) {
 /// Serves one host's connection until it ends.
 async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
     let (mut sender, mut receiver) = connection.split();
-    let Ok((Hello { numerics, info, last_rank }, _)) = receiver.receive(MESSAGE_BYTES_MAX).await else {
+    let Ok((Hello { numerics, info, last_rank, unclaimed }, _)) = receiver.receive(MESSAGE_BYTES_MAX).await
+    else {
         return;
     };
     let heartbeat_timeout = info.heartbeat_timeout;
     sender.set_timeout(Some(heartbeat_timeout));
     receiver.set_timeout(Some(heartbeat_timeout));
-    let greeting = greet(&term, numerics, &info.peer);
+    let mut greeting = Ok(());
+    if let Some(files) = unclaimed {
+        // The host must still be waiting for the answer. It calls again if it gets none.
+        let Ok(verdict) = timeout(heartbeat_timeout / 2, unclaimed::check(&term, &info.peer, &files)).await
+        else {
+            return;
+        };
+        greeting = verdict;
+    }
+    let greeting = greet(&term, numerics, &info.peer).and(greeting);
     if sender.send(&greeting, Bytes::new()).await.is_err() || greeting.is_err() {
         return;
     }

@@ -45,8 +45,8 @@ impl Callers {
         }
     }
 
-    fn note(&self, Hello { numerics, info, .. }: Hello) {
-        if numerics == NUMERICS_VERSION {
+    fn note(&self, Hello { numerics, info, unclaimed, .. }: Hello) {
+        if numerics == NUMERICS_VERSION && unclaimed.is_none() {
             let (mut calls, now) = (self.0.lock(), Instant::now());
             let (first, latest) = calls.entry(info.peer.id).or_insert((now, now));
             if now - std::mem::replace(latest, now) > CALLS_APART_MAX {

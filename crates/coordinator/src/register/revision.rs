@@ -9,6 +9,7 @@ use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::metastore::encode;
+use crate::register::Register;
 use crate::register::accounts::Accounts;
 use crate::register::job_list::JobList;
 use crate::register::quarantine::Quarantine;
@@ -46,6 +47,18 @@ pub(crate) struct Revision {
     pub quarantine: Quarantine,
     /// The ids under which a restore from the archive has begun and not ended.
     pub imports: BTreeSet<JobId>,
+}
+
+impl Register {
+    /// Whether the revision in this file is no later than the head, and has no token or quarantine that is not known.
+    pub fn includes(&self, file: &[u8]) -> bool {
+        // Nothing is ever learned from one that cannot be read.
+        let Ok(revision) = serde_json::from_slice::<Revision>(file) else { return true };
+        let (mut accounts, mut quarantine) = (self.accounts.clone(), self.quarantine.clone());
+        accounts.merge(&revision.accounts);
+        quarantine.merge(&revision.quarantine);
+        revision.number <= self.head.number && accounts == self.accounts && quarantine == self.quarantine
+    }
 }
 
 impl Revision {
