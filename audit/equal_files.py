@@ -69,8 +69,9 @@ class Run:
     def one_host(self, shape):
         if shape not in self.clean:
             settings = [f"--set={it}" for it in SHAPES[shape]]
-            command = [self.pool / "trimtab", "run", self.file, *settings, "--hosts=1", "--threads=1", "--json"]
-            lines = subprocess.check_output([*command, f"--dir={self.folder}/{shape}"], stderr=subprocess.DEVNULL)
+            flags = ["--hosts=1", "--threads=1", "--json", f"--dir={self.folder}/{shape}"]
+            command = [self.pool / "trimtab", "run", self.file, *settings, *flags]
+            lines = subprocess.check_output(command, stderr=subprocess.DEVNULL)
             self.clean[shape] = [result(json.loads(line)) for line in lines.splitlines()]
         return self.clean[shape]
 
@@ -149,10 +150,10 @@ class Run:
             assert patiently(lambda: self.is_sound(job)), f"verify {job}: {self.cluster('verify', job)}"
             steps = self.insist("steps", job)
             assert list(map(result, steps)) == self.one_host(shape)[: len(steps)], f"{job} has other results"
-            assert list(map(fingerprint, steps[: len(marks)])) == marks, f"{job} has other records than it had"
+            assert list(map(fingerprint, steps[: len(marks)])) == marks, f"{job} has other records"
             marks[:] = map(fingerprint, steps)
         states = {it["id"]: it["state"] for it in self.insist("queue")}
-        assert states.keys() == self.jobs.keys(), f"the pool has {sorted(states)}, and not {sorted(self.jobs)}"
+        assert states.keys() == self.jobs.keys(), f"the pool has {list(states)}, and not {list(self.jobs)}"
         return [job for job, state in states.items() if state != "paused"]
 
     def is_sound(self, job):
