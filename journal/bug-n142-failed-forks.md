@@ -11,4 +11,4 @@ By reading, no leader can replace a register of more than 768 KiB on etcd, which
 
 **Cost.** A user with 32 failed forks can fork under a new id only once the host is back or forgotten.
 
-**What remains.** By reading, each failed fork that had written files leaves a fence of about 130 bytes in the store, which nothing counts or removes.
+Each failed fork also left a fence in the store, which is [N301](bug-n301-n302-what-failed-requests-left.md).

@@ -12,4 +12,5 @@ It loses the model's lines first. A long state is stored as its hash.
 
 **Cost.** A user with 2,000 jobs keeps 32 KiB of each log, and one with 16,384 keeps 4 KiB. A job with a long reason logs its state once more after an upgrade. Where hundreds of jobs print all the time, their lines reach the store seconds later.
 
-**What remains.** By calculation, one user's logs can still take about 300 MB, since earlier ones are not cut. No limit covers those of all users together.
+**What remains.** By calculation, one user's logs can still take about 300 MB, since earlier ones are not cut. With the user's 128 MiB of jobs and two minutes of writes, that is under half of etcd's quota, so one user cannot fill it.
+No limit covers the logs of all users together. About five users who each keep thousands of jobs with full logs could fill it.

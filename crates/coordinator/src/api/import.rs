@@ -41,6 +41,9 @@ impl Leader {
         // Existing files may be newer than the archive's, and the sweep could not tell them from imported
         // ones.
         if self.term.inventory(Some(id)).await.jobs.is_empty() {
+            if !self.term.state().register.imports().contains(id) {
+                self.term.own_imports.lock().insert(id.clone());
+            }
             self.term.handle(Event::Register(Change::ImportBegins(id)));
         }
         register::publish(&self.term).await?;

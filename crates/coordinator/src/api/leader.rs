@@ -429,8 +429,11 @@ impl Leader {
             });
             let next = next.map_err(|error| refusal = Some(error)).ok()?;
             let is_waiting = self.term.state().jobs.get(id).is_some_and(|entry| !entry.live.is_witnessed());
-            // An order that changes nothing must still outrank any earlier one that turns up later.
-            let may_be_outranked = !is_waiting && self.term.state().register.may_lack_an_unconfirmed_order();
+            // An order that changes nothing must still outrank any earlier one that turns up later. That may be on an absent
+            // host's disk, or an earlier leader's swap that is still on its way to the store.
+            let may_be_swapped = record.is_some_and(|record| record.term_id != self.term.id);
+            let may_be_outranked =
+                !is_waiting && (may_be_swapped || self.term.state().register.may_lack_an_unconfirmed_order());
             let mut next = next.or_else(|| record.filter(|_| may_be_outranked)?.with_order_repeated())?;
             if (is_waiting || !is_writable) && next.submission.desired_state != DesiredState::Delete {
                 refusal = Some(too_few_disks());

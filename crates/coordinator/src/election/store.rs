@@ -28,6 +28,7 @@ const STORE_TIMEOUT: Duration = Duration::from_secs(8);
 const KEY_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 /// A key may be written so far ahead of that rate.
 const BURST: Duration = Duration::from_secs(8);
+const TIDY_EVERY_KEYS: usize = 1024;
 
 /// The term is over: the store is out of reach, or somebody else has written to it.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -62,7 +63,17 @@ impl TermStore {
 
     /// Waits for the turn to write `key`.
     pub async fn lock(&self, key: &str) -> LockedKey {
-        let state = self.keys.lock().entry(key.to_owned()).or_default().clone();
+        let state = {
+            let mut keys = self.keys.lock();
+            // Requests that are refused leave keys that were never written, under any ids that their users like.
+            if keys.len().is_multiple_of(TIDY_EVERY_KEYS) && !keys.contains_key(key) {
+                let is_absent = |state: &tokio::sync::Mutex<KeyState>| {
+                    state.try_lock().is_ok_and(|it| it.last_seen.is_none())
+                };
+                keys.retain(|_, state| Arc::strong_count(state) > 1 || !is_absent(state));
+            }
+            keys.entry(key.to_owned()).or_default().clone()
+        };
         let state = state.lock_owned().await;
         LockedKey { store: self.inner.clone(), over: self.over.clone(), key: key.to_owned(), state }
     }
@@ -164,6 +175,18 @@ mod tests {
         async fn swap(&self, _: &str, _: Option<&[u8]>, _: Option<&[u8]>) -> Result<bool, MetaStoreError> {
             Ok(true)
         }
+    }
+
+    #[tokio::test]
+    async fn keys_that_were_never_written_are_forgotten() {
+        let store = TermStore::new(Arc::new(Sink));
+        store.lock("written").await.swap(vec![1]).await.unwrap();
+        let _held = store.lock("held").await;
+        for number in 0..10_000 {
+            store.lock(&format!("jobs/{number}")).await;
+        }
+        let keys = store.keys.lock();
+        assert!(keys.len() <= TIDY_EVERY_KEYS && keys.contains_key("written") && keys.contains_key("held"));
     }
 
     #[tokio::test(start_paused = true)]

@@ -19,6 +19,7 @@ use crate::term::{Event, Term};
 /// The caller must have held [`Term::imports`] for writing since before it took the `inventory`.
 pub(super) async fn sweep(term: &Arc<Term>, inventory: &Inventory) -> Result<(), Deposed> {
     term.handle(Event::Register(Change::ImportsEnd(inventory)));
+    term.own_imports.lock().retain(|id| term.state().register.imports().contains(id));
     let mut leftovers = match &term.state().register {
         // An import may have succeeded, and the store may have lost its record.
         register if !register.is_settled() => return Ok(()),
@@ -28,7 +29,10 @@ pub(super) async fn sweep(term: &Arc<Term>, inventory: &Inventory) -> Result<(),
         return Ok(());
     }
     for id in BTreeSet::from_iter(leftovers.iter().map(|file| &file.job)) {
-        if !planted(Bug::SweepsUnfenced) {
+        // A fence stays in the store for good, and any user can make forks fail.
+        if term.own_imports.lock().contains(id) {
+            records::settle(term, id).await;
+        } else if !planted(Bug::SweepsUnfenced) {
             records::fence(term, id).await?;
         }
     }

@@ -16,7 +16,7 @@ mod state;
 #[cfg(test)]
 mod tests;
 
-use std::{future::poll_fn, ops::Deref, pin::pin, sync::Arc, task::Poll};
+use std::{collections::BTreeSet, future::poll_fn, ops::Deref, pin::pin, sync::Arc, task::Poll};
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, RwLock, watch};
@@ -50,6 +50,8 @@ pub(crate) struct Term {
     pub repair: Notify,
     /// Imports hold this for reading, and a sweep for writing.
     pub imports: Arc<RwLock<()>>,
+    /// The imports in the register that this term has put there. No earlier term can add their records.
+    pub own_imports: Mutex<BTreeSet<JobId>>,
     pub over: CancellationToken,
     pub store: TermStore,
     pub tenure: watch::Receiver<Tenure>,
@@ -64,7 +66,7 @@ impl Term {
         state: State,
     ) -> Self {
         let (files, over) = (FileClient::new(config.endpoint.clone(), None), store.over.clone());
-        let (control, progress, repair, imports) = Default::default();
+        let (control, progress, repair, imports, own_imports) = Default::default();
         Self {
             id,
             config,
@@ -74,6 +76,7 @@ impl Term {
             progress,
             repair,
             imports,
+            own_imports,
             over,
             store,
             tenure,

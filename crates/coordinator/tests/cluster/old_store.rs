@@ -285,3 +285,22 @@ async fn an_import_that_is_cut_short_spares_what_was_there_before_it() {
     until(async || leader.hosts()[2].state == HostState::Drained).await;
     assert_eq!(cluster.files(0), [cluster.disk(0).join(precious.id().to_string())]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pause_that_changes_nothing_still_stops_the_swap_of_an_earlier_leaders_resume() {
+    let mut cluster = Cluster::new();
+    let (mut job, store) =
+        (cluster.job(0), Arc::new(Embedded::open(&cluster.folder.path().join("store")).unwrap()));
+    job.spec.steps = 1_000_000;
+    let leader = cluster.start_on(store.clone(), &[0, 1]).await;
+    leader.submit(&id(), "ada", job).await.unwrap();
+    leader.set_desired_state(&id(), DesiredState::Pause).await.unwrap();
+    cluster.stop().await;
+    let key = format!("jobs/{}", id());
+    let paused = String::from_utf8(store.get(&key).await.unwrap().unwrap()).unwrap();
+    let resumed = paused.replace("\"Pause\"", "\"Run\"");
+
+    let leader = cluster.start_on(store.clone(), &[0, 1]).await;
+    until(async || leader.set_desired_state(&id(), DesiredState::Pause).await.is_ok()).await;
+    assert_eq!(store.swap(&key, Some(paused.as_bytes()), Some(resumed.as_bytes())).await, Ok(false));
+}

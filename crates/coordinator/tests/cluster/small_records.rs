@@ -193,3 +193,24 @@ async fn forks_that_fail_while_a_host_is_away_do_not_pile_up_in_the_register() {
     assert!((1..=32).contains(&register.matches("\"failed").count()), "{register}");
     until(async || fork("bo", "fork".into(), 2).await.is_ok()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_that_fails_leaves_nothing_in_the_store() {
+    let mut cluster = Cluster::new();
+    let (mut job, store) = (cluster.job(0), Limited::new(&cluster, ETCD_REQUEST_BYTES));
+    job.spec.save.copies = 3;
+    let leader = cluster.start_on(store.clone(), &[0, 1, 2]).await;
+    leader.submit(&id(), "ada", job).await.unwrap();
+    job_when(&leader, |view| view.state == JobState::Done).await;
+    drop(cluster.processes.pop());
+    until(async || leader.hosts()[2].state == HostState::Down).await;
+
+    let fork = leader.begin_fork(&id(), None, &"failed".parse().unwrap()).await.unwrap();
+    let open = |path: &_| trimtab_data::Dataset::open(path).map_err(trimtab_job::JobError::from);
+    let job = fork.parent.fork(fork.point.clone(), &[], open).unwrap();
+    fork.finish("ada", job).await.map(drop).unwrap_err();
+    cluster.start_host(2).await;
+    let register = async || String::from_utf8(store.get("register").await.unwrap().unwrap()).unwrap();
+    until(async || !register().await.contains("\"failed")).await;
+    assert_eq!(store.get("jobs/failed").await.unwrap(), None);
+}
