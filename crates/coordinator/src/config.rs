@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use trimtab_job::DataRoots;
 use trimtab_net::{Endpoint, Platform};
 
 use crate::metastore::MetaStore;
@@ -20,6 +21,8 @@ pub struct CoordinatorConfig {
     pub expected_hosts: usize,
     /// Whether jobs get hosts. If not, the pool only answers requests and repairs files.
     pub trains: bool,
+    /// Where hosts may read jobs' data and initial weights.
+    pub data_roots: DataRoots,
     /// The metadata store.
     pub store: Arc<dyn MetaStore>,
     /// The network and the pool's secret.

@@ -1,7 +1,6 @@
 //! A prepared folder or S3 prefix, open for reading. Opening reads no tokens, so its cost does not grow with the data.
 
-use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -10,7 +9,7 @@ use crate::s3::{Bucket, S3Dataset, is_s3};
 use crate::special_tokens::PostProcessor;
 use crate::split::{Part, Split};
 use crate::token_file::TokenFile;
-use crate::{DataError, SpecialTokens};
+use crate::{DataError, Opener, SpecialTokens};
 
 /// A data set. Sources are numbered in the order of their names.
 #[derive(Debug)]
@@ -20,33 +19,6 @@ pub struct Dataset {
     digest: blake3::Hash,
     files: Files,
     opener: Opener,
-}
-
-/// Opens the files that a job names. A server gives its own, which checks where each open file lies.
-#[derive(Clone, Default)]
-pub struct Opener(Option<Arc<OpenFile>>);
-
-type OpenFile = dyn Fn(&Path) -> io::Result<File> + Send + Sync;
-
-impl Opener {
-    /// One that leaves the opening to `open`.
-    pub fn new(open: impl Fn(&Path) -> io::Result<File> + Send + Sync + 'static) -> Self {
-        Self(Some(Arc::new(open)))
-    }
-
-    /// Opens a file for reading.
-    pub fn open(&self, path: &Path) -> io::Result<File> {
-        match &self.0 {
-            Some(open) => open(path),
-            None => File::open(path),
-        }
-    }
-}
-
-impl std::fmt::Debug for Opener {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        formatter.write_str("Opener")
-    }
 }
 
 #[derive(Debug)]
@@ -68,7 +40,7 @@ impl Dataset {
             return Ok(Self { opener, ..Self::on_s3(S3Dataset::open(path, Bucket::FIRST_CONTACT_TIMEOUT)?) });
         }
         let manifest = Manifest::read(path, &opener)?;
-        let path = fs::canonicalize(path).map_err(DataError::io(path))?;
+        let path = opener.canonicalize(path).map_err(DataError::io(path))?;
         let open = |source| {
             TokenFile::open(&path, source, manifest.encoding(source), &opener)
                 .map(TokenFile::expect_scattered_reads)
@@ -77,10 +49,13 @@ impl Dataset {
         Ok(Self { path, digest: manifest.digest(), manifest, files, opener })
     }
 
-    /// Like [`Self::open`], but needs no S3 server if this machine has cached a data set with `digest`. The caller
+    /// Like [`Self::open_with`], but needs no S3 server if this machine has cached a data set with `digest`. The caller
     /// still compares the digests.
-    pub fn open_expecting(path: &Path, digest: blake3::Hash) -> Result<Self, DataError> {
-        if is_s3(path) { S3Dataset::open_expecting(path, digest).map(Self::on_s3) } else { Self::open(path) }
+    pub fn open_expecting(path: &Path, opener: Opener, digest: blake3::Hash) -> Result<Self, DataError> {
+        if is_s3(path) {
+            return Ok(Self { opener, ..Self::on_s3(S3Dataset::open_expecting(path, digest)?) });
+        }
+        Self::open_with(path, opener)
     }
 
     /// Like [`Self::open_with`]. While the S3 server is down, the cache answers if `known` is this path, with the digest that

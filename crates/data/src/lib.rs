@@ -15,6 +15,7 @@ mod manifest;
 mod mixture;
 #[cfg(feature = "prepare")]
 pub mod prepare;
+mod roots;
 mod s3;
 mod shuffle;
 mod special_tokens;
@@ -25,11 +26,12 @@ mod writer;
 
 pub use batches::{BatchShape, Batches};
 pub use config::{DataConfig, Order, Phase};
-pub use dataset::{Dataset, Opener};
+pub use dataset::Dataset;
 pub use encoding::NO_LOSS;
 pub use error::DataError;
 pub use heldout::Heldout;
 pub use manifest::{TOKENIZER_FILE, VOCAB_MAX};
+pub use roots::{DataRoots, Opener, follow_links, is_private};
 pub use s3::{canonical_s3_url, is_s3};
 pub use special_tokens::{SpecialTokens, Token};
 pub use staging::StagedFolder;

@@ -53,7 +53,7 @@ pub(crate) struct SourceEntry {
 impl Manifest {
     pub fn read(folder: &Path, opener: &Opener) -> Result<Self, DataError> {
         let path = folder.join(MANIFEST_FILE);
-        if !path.is_file() {
+        if !opener.is_file(&path) {
             return Err(DataError::NotPrepared(folder.to_owned()));
         }
         let mut json = Vec::new();

@@ -209,7 +209,7 @@ async fn train(
 ) -> Result<(), Fault> {
     let Assignment { job, members, placement, saved_step, sources, .. } = &*assignment;
     let fault = |error| train_fault(members, error);
-    let data = job.open_data().map_err(|error| Fault::Data(error.to_string()))?;
+    let data = job.open_data(&assignment.data_roots).map_err(|error| Fault::Data(error.to_string()))?;
     let hashes: BTreeMap<_, _> = sources.iter().map(|source| (source.index, source.hash)).collect();
     let saved = (*saved_step > 0).then_some(Checkpoint { step: *saved_step, chunks, hashes: hashes.clone() });
     let starting =

@@ -13,7 +13,7 @@ use tokio::sync::{Mutex, Notify, Semaphore, watch};
 use tokio::time::timeout;
 use trimtab_checkpoint::saved::state_digest;
 use trimtab_engine_native::NativeEngine;
-use trimtab_job::Job;
+use trimtab_job::{DataRoots, Job};
 use trimtab_model::Engine;
 use trimtab_net::{Connection, ConnectionError};
 use trimtab_protocol::recompute::{Answer, Request};
@@ -121,7 +121,11 @@ async fn in_a_process(starter: &Starter, request: Request) -> Answer {
 
 /// The work itself, in the job's process.
 pub(crate) async fn compute(host: &Host, request: &Request) -> Answer {
-    let probe = trimtab_protocol::data_probe::Request { job: request.job.clone(), step: request.last_step };
+    let probe = trimtab_protocol::data_probe::Request {
+        job: request.job.clone(),
+        data_roots: request.data_roots.clone(),
+        step: request.last_step,
+    };
     let read = timeout(DATA_TIMEOUT, data_probe::read(host, probe)).await;
     // The step itself reports data that is refused.
     _ = read.map_err(|_| "reading the job's data does not return; mend its file system")?;
@@ -145,10 +149,12 @@ async fn compute_with(
     engine: Arc<dyn Engine>,
     request: &Request,
 ) -> Result<blake3::Hash, Fault> {
-    let Request { job, saved_step, sources, last_step, .. } = request;
+    let Request { job, data_roots, saved_step, sources, last_step, .. } = request;
     let chunks = load(host, job, sources, Default::default()).await?;
     let before = (*saved_step > 0).then(|| Checkpoint::unguarded(*saved_step, chunks));
-    let digest = host.train(|compute| steps_alone(engine, job.clone(), compute, before, *last_step)).await?;
+    let digest = host
+        .train(|compute| steps_alone(engine, job.clone(), data_roots.clone(), compute, before, *last_step))
+        .await?;
     digest.map_err(|error| train_fault(std::slice::from_ref(&host.config.info.peer), error))
 }
 
@@ -156,11 +162,12 @@ async fn compute_with(
 async fn steps_alone(
     engine: Arc<dyn Engine>,
     job: Arc<Job>,
+    data_roots: DataRoots,
     compute: Compute,
     before: Option<Checkpoint>,
     last: u64,
 ) -> Result<blake3::Hash, TrainError> {
-    let data = job.open_data()?;
+    let data = job.open_data(&data_roots)?;
     let mut trainer = Trainer::alone(engine, job, data, compute, before).await?;
     while trainer.last_step() + 1 < last {
         trainer.step().await?;

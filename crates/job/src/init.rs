@@ -4,7 +4,6 @@
 //! fingerprint. Optimizer moments, the schedule and the data all start afresh.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -131,7 +130,7 @@ impl InitConfig {
             }
         }
         self.check_digest(&digest)?;
-        let path = fs::canonicalize(&self.path).ok().filter(|path| path.to_str().is_some());
+        let path = data.opener().canonicalize(&self.path).ok().filter(|path| path.to_str().is_some());
         let path = path.ok_or_else(|| JobError::key("init.path", "must be a folder with a UTF-8 path"))?;
         Ok(Self { path, digest: Some(digest) })
     }

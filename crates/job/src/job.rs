@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trimtab_data::{BatchShape, Batches, Dataset, Heldout};
+use trimtab_data::{BatchShape, Batches, DataRoots, Dataset, Heldout};
 use trimtab_model::ModelConfig;
 
 use crate::{BatchLayout, JobError, JobSpec, Upload};
@@ -89,9 +89,11 @@ impl Job {
         Err(JobError::key("data.path", problem))
     }
 
-    /// Opens the job's data. Data on S3 that this machine has cached needs no server.
-    pub fn open_data(&self) -> Result<Arc<Dataset>, JobError> {
-        let data = Dataset::open_expecting(&self.spec.data.path, self.data_digest)?;
+    /// Opens the job's data, and follows no link that leads out of `roots`. Data on S3 that this machine has cached needs no server.
+    pub fn open_data(&self, roots: &DataRoots) -> Result<Arc<Dataset>, JobError> {
+        let bound = [&self.spec.data.path].into_iter().chain(self.spec.init.iter().map(|init| &init.path));
+        let opener = roots.opener_for(bound.cloned().collect());
+        let data = Dataset::open_expecting(&self.spec.data.path, opener, self.data_digest)?;
         self.check_data(&data).map(|()| Arc::new(data))
     }
 

@@ -1,5 +1,6 @@
 //! A job's weights as the tensors of a model folder, and reading those that its `[init]` section names.
 
+use trimtab_data::Opener;
 use trimtab_model::weights::{ModelFolder, OwnModel, TensorList, TensorSum, Vector, with_twin_experts};
 use trimtab_model::{ChunkId, ModelConfig, ModelDescription, ModelLayout, Role, hugging_face};
 
@@ -37,9 +38,9 @@ impl Job {
     }
 
     /// Opens the folder of `[init]`, if the job has one. No weights are read yet.
-    pub fn import(&self) -> Result<Option<Import>, JobError> {
+    pub fn import(&self, opener: &Opener) -> Result<Option<Import>, JobError> {
         let Some(init) = self.spec.init.clone() else { return Ok(None) };
-        let folder = init.open(&self.spec, self.vocab, &Default::default())?;
+        let folder = init.open(&self.spec, self.vocab, opener)?;
         let layout = match self.spec.own_model()? {
             Some(model) => Layout::Own(model, self.description()),
             None => Layout::Native(self.native().layout()),

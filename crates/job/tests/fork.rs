@@ -25,7 +25,7 @@ fn fork(parent: &Job, step: u64, settings: &[&str]) -> Result<Job, JobError> {
 
 /// The source and the tokens of each sequence in these steps.
 fn sequences(job: &Job, steps: RangeInclusive<u64>) -> Vec<(usize, Vec<u32>)> {
-    let batches = job.batches(job.open_data().unwrap()).unwrap();
+    let batches = job.batches(job.open_data(&Default::default()).unwrap()).unwrap();
     let read = |(step, sequence)| {
         let mut tokens = vec![0; SEQ_LEN + 1];
         (batches.read(step, sequence, &mut tokens).unwrap(), tokens)

@@ -8,7 +8,7 @@ use trimtab_model::weights::{ExportFile, ModelFolder, safetensors_header};
 
 /// The weights and biases in the order of an export, and the sum of their shares of the digest.
 fn read_all(job: &Job) -> (Vec<f32>, ImportSum) {
-    let (import, description) = (job.import().unwrap().unwrap(), job.description());
+    let (import, description) = (job.import(&Default::default()).unwrap().unwrap(), job.description());
     let (layers, experts) = (description.moe_layers(), description.experts);
     let experts =
         (0..layers * experts).map(|at| ChunkId::Expert { layer: at / experts, expert: at % experts });
@@ -38,7 +38,7 @@ fn the_chunks_are_an_exports_body_and_their_sum_shows_any_change() {
         data_digest: blake3::hash(b""),
         upload: None,
     };
-    assert!(job.import().unwrap().is_none());
+    assert!(job.import(&Default::default()).unwrap().is_none());
     let (folder, (header, file_bytes)) =
         (tempfile::tempdir().unwrap(), safetensors_header(job.spec.tensors(job.vocab).unwrap()));
     let write = |values: &[f32]| {
@@ -52,7 +52,7 @@ fn the_chunks_are_an_exports_body_and_their_sum_shows_any_change() {
         ModelFolder::open(folder.path()).unwrap().digest(job.spec.tensors(job.vocab).unwrap()).unwrap();
     job.spec.init = Some(InitConfig { path: folder.path().into(), digest: Some(digest) });
 
-    let (import, (read, sum)) = (job.import().unwrap().unwrap(), read_all(&job));
+    let (import, (read, sum)) = (job.import(&Default::default()).unwrap().unwrap(), read_all(&job));
     assert!(read == values);
     import.check(sum).unwrap();
     for at in [0, values.len() / 2, values.len() - 2] {

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trimtab_job::Job;
+use trimtab_job::{DataRoots, Job};
 use trimtab_net::{ConnectionError, Endpoint, Purpose};
 
 #[derive(Serialize, Deserialize)]
 pub struct Request {
     pub job: Arc<Job>,
+    pub data_roots: DataRoots,
     /// The host reads a sample of this step's sequences.
     pub step: u64,
 }

@@ -16,7 +16,7 @@ use trimtab_checkpoint::files::{FileId, Peer, Source};
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::placement::Placement;
-use trimtab_job::{Job, SelfTest};
+use trimtab_job::{DataRoots, Job, SelfTest};
 use trimtab_net::Sender;
 use trimtab_net::collectives::MeshOptions;
 
@@ -136,6 +136,8 @@ pub struct Assignment {
     /// back.
     pub mesh_id: u128,
     pub job: Arc<Job>,
+    /// Where links in the job's data and initial weights may lead.
+    pub data_roots: DataRoots,
     pub members: Arc<[Peer]>,
     /// The expert-parallel groups, and the owner of each chunk.
     pub placement: Arc<Placement>,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::files::Source;
-use trimtab_job::{Job, SelfTest};
+use trimtab_job::{DataRoots, Job, SelfTest};
 use trimtab_net::{ConnectionError, Endpoint, Purpose};
 
 use crate::MESSAGE_BYTES_MAX;
@@ -16,6 +16,7 @@ use crate::MESSAGE_BYTES_MAX;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Request {
     pub job: Arc<Job>,
+    pub data_roots: DataRoots,
     /// For a job with its own code, the self-test that the host must reproduce first.
     pub reference: Option<SelfTest>,
     /// The saved step to start from, or 0 to initialize the weights.

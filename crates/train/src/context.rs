@@ -12,6 +12,8 @@ use crate::exec::ComputePool;
 use crate::serving::Serving;
 
 pub(crate) struct Context {
+    /// That of the job's data, for its initial weights.
+    pub opener: trimtab_data::Opener,
     pub job: Arc<Job>,
     pub engine: Arc<dyn Engine>,
     pub chunks: Chunks,

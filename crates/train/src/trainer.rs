@@ -65,6 +65,7 @@ impl Trainer {
             pool: ComputePool::new(compute).map_err(TrainError::Threads)?,
             checks: Checks::default(),
             job: job.clone(),
+            opener: data.opener().clone(),
             chunks,
             placement,
         };

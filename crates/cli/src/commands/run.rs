@@ -60,7 +60,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         let threads = args.cluster.threads.map_or(cores / per_machine, usize::from).max(1) as u32;
         let shapes = HostShape::uniform(hosts, per_machine, threads);
         let shapes = Vec::from_iter(shapes.into_iter().map(|host| HostShape { rack: host.machine, ..host }));
-        let data = job.open_data().bad_input()?;
+        let data = job.open_data(&Default::default()).bad_input()?;
         let estimate = trimtab_pool::estimate(&job, &data.source_names(), &shapes, speeds.into());
         return output.result(&estimate, describe_estimate(&estimate));
     }

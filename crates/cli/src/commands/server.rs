@@ -105,12 +105,14 @@ async fn serve(args: Args) -> Outcome {
     };
     await_port(&args.api).await;
     let acceptor = listen(&endpoint, &args.listen).await?;
+    let data_roots = trimtab_data::DataRoots::new(&args.data_roots).map_err(Failure::bad_input)?;
     let coordinator = CoordinatorConfig {
         server_id: args.daemon.id()?.to_string(),
         api_url: format!("{}://{advertised}", if tls.is_some() { "https" } else { "http" }),
         nonce: getrandom::u64()?,
         expected_hosts: expected_hosts.get(),
         trains: !args.no_training,
+        data_roots: data_roots.clone(),
         store: store.clone(),
         endpoint,
         policy: Box::new(|| Box::new(FairShare::default())),
@@ -126,8 +128,7 @@ async fn serve(args: Args) -> Outcome {
     let (role, roles) = watch::channel(Role::default());
     let listen = args.api.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
     let listen = listen.ok_or_else(|| Failure::bad_input(format!("--api {} names no address", args.api)))?;
-    let api =
-        ApiConfig { listen, tls, admin_token, data_roots: args.data_roots, archive: args.archive, store };
+    let api = ApiConfig { listen, tls, admin_token, data_roots, archive: args.archive, store };
     tokio::select! {
         outcome = trimtab_pool::serve(api, roles) => match outcome {
             Err(ServeError::Settings(message)) => Err(Failure::bad_input(message)),

@@ -275,3 +275,34 @@ fn a_standby_turns_a_stranger_away_without_waiting_for_the_body() {
         assert_eq!(status, 401);
     }
 }
+
+#[test]
+fn a_link_that_is_changed_after_the_submission_leads_neither_a_host_nor_an_export_out_of_the_roots() {
+    let workspace = Workspace::new();
+    fs::create_dir(workspace.path("root")).unwrap();
+    fs::rename(workspace.path("data"), workspace.path("root/data")).unwrap();
+    workspace.run("cluster up --dir pool --hosts 2 --data-root root");
+    let submit = "submit job.toml --set data.path=root/data --dir pool";
+    workspace.run(&format!("{submit} --id first --set steps=1"));
+    workspace.run("export first root/weights --dir pool");
+
+    // The file outside is the job's own, so a host that read it would train.
+    for (id, file) in [("data", "root/data/dataset.json"), ("weights", "root/weights/model.safetensors")] {
+        workspace.run("drain h0 --no-wait --dir pool");
+        workspace.run(&format!(
+            "{submit} --id {id} --no-wait --hosts 2 --set min_hosts=2 --set init.path=root/weights"
+        ));
+        let (inside, outside) = (workspace.path(file), workspace.path("outside"));
+        fs::rename(&inside, &outside).unwrap();
+        std::os::unix::fs::symlink(&outside, &inside).unwrap();
+        workspace.run("drain h0 --undo --dir pool");
+        let is_refused = || workspace.try_run(&format!("logs {id} --dir pool")).stdout.contains("root/");
+        wait_until("the hosts to read the file", || is_refused() || workspace.saved_step(id) > 0);
+        assert_eq!(workspace.ask(&format!("status {id}"))["saved_step"], 0, "{file}");
+        if id == "data" {
+            assert!(workspace.try_run("export first exported --dir pool").stderr.contains("no tokenizer"));
+        }
+        workspace.try_run(&format!("cancel {id} --dir pool"));
+        fs::rename(&outside, &inside).unwrap();
+    }
+}

@@ -52,8 +52,15 @@ pub(super) async fn recompute(saved: &SavedStep) -> Answer {
         None => (0, Vec::new()),
     };
     let (memory_bytes, last_step) = (footprint(&job, 1).memory_bytes, manifest.step);
-    let request =
-        Request { job, reference: submission.reference, saved_step, sources, last_step, memory_bytes };
+    let request = Request {
+        job,
+        data_roots: term.config.data_roots.clone(),
+        reference: submission.reference,
+        saved_step,
+        sources,
+        last_step,
+        memory_bytes,
+    };
 
     let hosts = Vec::from_iter(
         candidates(&term.state(), &request, manifest).map(|it| (it.info.peer.clone(), it.gone.clone())),

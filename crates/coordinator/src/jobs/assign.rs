@@ -18,6 +18,7 @@ pub(crate) fn assignments(
     restored: &Restored,
     generation: &GenerationId,
     mesh_id: u128,
+    data_roots: &trimtab_job::DataRoots,
     hosts: &[&HostInventory],
     trainers: &[(&HostInfo, Option<&LastRank>)],
 ) -> Vec<Assignment> {
@@ -54,6 +55,7 @@ pub(crate) fn assignments(
         generation: generation.clone(),
         mesh_id,
         job: job.clone(),
+        data_roots: data_roots.clone(),
         members: members.clone(),
         placement: placement.clone(),
         rank,

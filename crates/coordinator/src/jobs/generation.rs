@@ -126,10 +126,14 @@ impl Plan {
             Ok(plan) => plan,
             ending => return Ok(ending),
         };
+        let data_roots = term.config.data_roots.clone();
         let planned = term.config.platform.compute(async move {
             let hosts = Vec::from_iter(plan.hosts.iter().filter_map(|(id, _)| restored.inventory.host(id)));
             let trainers = Vec::from_iter(plan.trainers.iter().map(|(info, last)| (info, last.as_ref())));
-            Self { assignments: assignments(&restored, &plan.id, mesh_id, &hosts, &trainers), ..plan }
+            Self {
+                assignments: assignments(&restored, &plan.id, mesh_id, &data_roots, &hosts, &trainers),
+                ..plan
+            }
         });
         Ok(planned.await.map_err(|crash| Ending::Unformed(format!("it could not be planned: {crash}"))))
     }

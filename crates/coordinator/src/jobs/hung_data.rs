@@ -36,7 +36,7 @@ pub(crate) enum Occasion {
 
 pub(crate) async fn probe(term: &Arc<Term>, job: &JobId, host: &HostId, occasion: Occasion) {
     let (mut has_hung, mut pause) = (false, TICK);
-    let next = || next_probe(&term.state(), job, host);
+    let next = || next_probe(term, job, host);
     'probes: while let Some((address, request)) = next() {
         let mut answer = std::pin::pin!(ask(&term.config.endpoint, &address, &request));
         for _ in 0..TICKS_PER_PROBE {
@@ -91,8 +91,9 @@ impl Live {
 }
 
 /// `None` once the host has gone, or the job has no more use for it.
-fn next_probe(state: &State, job: &JobId, host: &HostId) -> Option<(Arc<str>, Request)> {
+fn next_probe(term: &Term, job: &JobId, host: &HostId) -> Option<(Arc<str>, Request)> {
+    let (state, data_roots) = (term.state(), term.config.data_roots.clone());
     let record = &state.jobs.get(job).filter(|entry| entry.record.wants_hosts())?.record;
     let address = state.session(host)?.info.peer.address.clone();
-    Some((address, Request { job: record.submission.job.clone(), step: record.saved_step() + 1 }))
+    Some((address, Request { job: record.submission.job.clone(), data_roots, step: record.saved_step() + 1 }))
 }

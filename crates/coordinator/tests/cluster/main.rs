@@ -86,6 +86,7 @@ impl Cluster {
             nonce: self.starts,
             expected_hosts: hosts.len(),
             trains: true,
+            data_roots: Default::default(),
             store,
             endpoint: self.endpoint.clone(),
             policy: Box::new(|| Box::new(EveryHost)),

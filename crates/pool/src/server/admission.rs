@@ -6,13 +6,13 @@ use std::path::Path;
 use bytesize::ByteSize;
 use trimtab_checkpoint::saved::history::SEAL_BYTES;
 use trimtab_coordinator::{HostView, Leader, host_shapes};
-use trimtab_data::{DataError, Dataset};
+use trimtab_data::{DataError, DataRoots, Dataset, is_private};
 use trimtab_job::placement::{HostShape, MachineSpeeds, Parallelism, footprint, resident_bytes};
 use trimtab_job::{Job, JobSpec, Upload};
 use trimtab_model::torch::Code;
 
 use super::Server;
-use super::data_roots::{DataRoots, is_private};
+use super::data_roots::{check_bound, resolve};
 use super::error::ApiError;
 use super::save_cost::save_cost;
 use crate::api::{Estimate, HostNeeds, ParallelPlan, Role, Submission, User};
@@ -49,13 +49,13 @@ pub(super) fn admit(
     let earlier = earlier.as_ref().map(|view| &*view.submission.job);
     let data = open_checked(&server.data_roots, &spec.data.path, earlier)?;
     if let Some(path) = spec.init.as_mut().map(|init| &mut init.path) {
-        *path = server.data_roots.resolve("init.path", path)?;
+        *path = resolve(&server.data_roots, "init.path", path)?;
         if is_private(&path.canonicalize().unwrap_or_default()) {
             return Err(ApiError::forbidden("`init.path` holds the initial weights of another job"));
         }
     }
     let job = Job { upload, ..Job::bind(spec, &data).map_err(ApiError::invalid)? };
-    job.spec.init.iter().try_for_each(|init| server.data_roots.check_bound("init.path", &init.path))?;
+    job.spec.init.iter().try_for_each(|init| check_bound(&server.data_roots, "init.path", &init.path))?;
     check_fits(leader, &job)?;
     let shapes = host_shapes(trainers(leader).iter().filter_map(|host| host.info.as_ref()));
     let estimate = estimate(&job, &data.source_names(), &shapes, speeds);
@@ -119,9 +119,9 @@ pub(super) fn open_checked(
     let refusal = |error: DataError| {
         if error.is_outage() { ApiError::unavailable(error.to_string()) } else { ApiError::invalid(error) }
     };
-    let path = roots.resolve("data.path", named)?;
+    let path = resolve(roots, "data.path", named)?;
     let data = Dataset::open_again(&path, roots.opener(), earlier.map(Job::known_data)).map_err(refusal)?;
-    roots.check_bound("data.path", data.path())?;
+    check_bound(roots, "data.path", data.path())?;
     let tokens: u64 = (0..data.source_names().len()).map(|source| data.train_tokens(source)).sum();
     if tokens <= CHECKED_TOKENS_MAX {
         data.verify_before_training().map_err(refusal)?;

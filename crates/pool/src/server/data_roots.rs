@@ -1,174 +1,77 @@
-//! Where jobs may read.
+//! Finds the folders that a job file names under the data roots.
 //!
 //! Invariants:
 //! - With roots, a job's folder and every file in it lie under one of them once all links are followed.
-//! - Users can exchange names at any moment, so what counts is where each file lies once it is open. The checks of names only
-//!   give better messages.
+//! - These checks of names only give better messages. What counts is the check of [`DataRoots::opener`].
 //! - A root may be an `s3://` prefix. The pool reads with its own credentials, so the same rule holds there.
 //! - A refusal does not tell whether a path outside the roots exists.
 
-use std::fs::{self, File};
-use std::io;
-use std::os::fd::AsRawFd;
-use std::path::{Component, Path, PathBuf};
+use std::fs;
+use std::path::{Path, PathBuf};
 
-use rustix::fs::{Mode, OFlags};
-use trimtab_data::{Opener, canonical_s3_url, is_s3};
+use trimtab_data::{DataRoots, canonical_s3_url, follow_links, is_s3};
 
-use super::ServeError;
 use super::error::ApiError;
 
 /// A data set has two files for each source, and a few more.
 const ENTRIES_MAX: usize = 1 << 16;
-/// As in Linux.
-const LINKS_MAX: usize = 40;
-const PATH_BYTES_MAX: usize = 4096;
-/// Where earlier versions exported users' weights for `init.job`. Only the pool's own account can read it.
-const PRIVATE_EXPORTS: &str = ".trimtab-init";
 
-/// The folders that jobs may read under, as absolute paths without links.
-#[derive(Clone)]
-pub(super) struct DataRoots(Vec<PathBuf>);
+/// The folder that a job file's `key` names. A relative path is looked up under each folder in turn,
+/// and then taken to be under the first `s3://` root.
+pub(super) fn resolve(roots: &DataRoots, key: &str, named: &Path) -> Result<PathBuf, ApiError> {
+    if roots.is_empty() {
+        return Ok(named.to_owned());
+    }
+    let (on_s3, local): (Vec<_>, Vec<_>) = roots.iter().partition(|root| is_s3(root));
+    let mut candidates =
+        local.into_iter().chain(on_s3).map(|root| if is_s3(named) { named.into() } else { root.join(named) });
+    let folder = candidates.find_map(|path: PathBuf| inside(roots, &path)).ok_or_else(|| {
+        let listed: Vec<_> = roots.iter().map(|root| root.display().to_string()).collect();
+        ApiError::invalid(format!(
+            "`{key}` ({}) is not a folder under this pool's --data-root ({}); put it there",
+            named.display(),
+            listed.join(", ")
+        ))
+    })?;
+    if !is_s3(&folder) {
+        check_entries(roots, key, &folder)?;
+    }
+    Ok(folder)
+}
 
-impl DataRoots {
-    pub(super) fn new(roots: &[PathBuf]) -> Result<Self, ServeError> {
-        let resolve = |root: &PathBuf| {
-            let real = match canonicalize(root) {
-                // Saved jobs must stay readable when their data is gone, or is not mounted yet.
-                Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
-                    tracing::warn!("--data-root {}: {error}", root.display());
-                    std::path::absolute(root)
-                }
-                real => real,
-            };
-            real.map_err(|error| ServeError::Settings(format!("--data-root {}: {error}", root.display())))
+/// Fails unless jobs may read the folder that one has been bound to, whose path has no links.
+pub(super) fn check_bound(roots: &DataRoots, key: &str, real: &Path) -> Result<(), ApiError> {
+    let moved = || ApiError::invalid(format!("`{key}` was moved while it was read; submit the job again"));
+    roots.allow(real).then_some(()).ok_or_else(moved)
+}
+
+fn inside(roots: &DataRoots, path: &Path) -> Option<PathBuf> {
+    let real = if is_s3(path) { canonical_s3_url(path) } else { follow_links(path) };
+    real.filter(|real| roots.contain(real) && (is_s3(real) || real.exists()))
+}
+
+fn check_entries(roots: &DataRoots, key: &str, folder: &Path) -> Result<(), ApiError> {
+    let refuse = |path: &Path, problem: &dyn std::fmt::Display| {
+        ApiError::invalid(format!("`{key}`: {} {problem}", path.display()))
+    };
+    let unreadable = |error| refuse(folder, &format_args!("cannot be read: {error}"));
+    for (count, entry) in fs::read_dir(folder).map_err(unreadable)?.enumerate() {
+        let path = entry.map_err(unreadable)?.path();
+        if count >= ENTRIES_MAX {
+            return Err(refuse(folder, &"has too many files to be a data set or a model"));
+        }
+        let Some(real) = inside(roots, &path) else {
+            return Err(refuse(
+                &path,
+                &"is a link that leads out of this pool's --data-root; copy the file instead",
+            ));
         };
-        roots.iter().map(resolve).collect::<Result<_, _>>().map(Self)
-    }
-
-    pub(super) fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// The folder that a job file's `key` names. A relative path is looked up under each folder in turn,
-    /// and then taken to be under the first `s3://` root.
-    pub(super) fn resolve(&self, key: &str, named: &Path) -> Result<PathBuf, ApiError> {
-        if self.is_empty() {
-            return Ok(named.to_owned());
+        // Opening a pipe would wait for ever.
+        if !real.is_file() && !real.is_dir() {
+            return Err(refuse(&path, &"is not a plain file; remove it"));
         }
-        let (on_s3, local): (Vec<_>, Vec<_>) = self.0.iter().partition(|root| is_s3(root));
-        let mut candidates = local
-            .into_iter()
-            .chain(on_s3)
-            .map(|root| if is_s3(named) { named.into() } else { root.join(named) });
-        let folder = candidates.find_map(|path: PathBuf| self.inside(&path)).ok_or_else(|| {
-            let roots: Vec<_> = self.0.iter().map(|root| root.display().to_string()).collect();
-            ApiError::invalid(format!(
-                "`{key}` ({}) is not a folder under this pool's --data-root ({}); put it there",
-                named.display(),
-                roots.join(", ")
-            ))
-        })?;
-        if !is_s3(&folder) {
-            self.check_entries(key, &folder)?;
-        }
-        Ok(folder)
     }
-
-    /// Opens plain files under the roots, and takes every other for missing.
-    pub(super) fn opener(&self) -> Opener {
-        let roots = self.clone();
-        Opener::new(move |path| {
-            let open = || {
-                // This handle gives no access, so it neither waits for a pipe nor wakes a device.
-                let flags = OFlags::PATH | OFlags::CLOEXEC;
-                let handle = File::from(rustix::fs::open(follow_links(path)?, flags, Mode::empty()).ok()?);
-                let name = format!("/proc/self/fd/{}", handle.as_raw_fd());
-                let is_plain = roots.is_empty() || handle.metadata().ok()?.is_file();
-                (is_plain && roots.allow(&fs::read_link(&name).ok()?)).then(|| File::open(name))
-            };
-            let why = "there is no such file where jobs may read";
-            open().unwrap_or_else(|| Err(io::Error::new(io::ErrorKind::NotFound, why)))
-        })
-    }
-
-    /// Fails unless jobs may read the folder that one has been bound to, whose path has no links.
-    pub(super) fn check_bound(&self, key: &str, real: &Path) -> Result<(), ApiError> {
-        let moved =
-            || ApiError::invalid(format!("`{key}` was moved while it was read; submit the job again"));
-        self.allow(real).then_some(()).ok_or_else(moved)
-    }
-
-    fn allow(&self, real: &Path) -> bool {
-        (self.is_empty() || self.contain(real)) && !is_private(real)
-    }
-
-    fn contain(&self, real: &Path) -> bool {
-        self.0.iter().any(|root| real.starts_with(root))
-    }
-
-    fn inside(&self, path: &Path) -> Option<PathBuf> {
-        let real = if is_s3(path) { canonical_s3_url(path) } else { follow_links(path) };
-        real.filter(|real| self.contain(real) && (is_s3(real) || real.exists()))
-    }
-
-    fn check_entries(&self, key: &str, folder: &Path) -> Result<(), ApiError> {
-        let refuse = |path: &Path, problem: &dyn std::fmt::Display| {
-            ApiError::invalid(format!("`{key}`: {} {problem}", path.display()))
-        };
-        let unreadable = |error| refuse(folder, &format_args!("cannot be read: {error}"));
-        for (count, entry) in fs::read_dir(folder).map_err(unreadable)?.enumerate() {
-            let path = entry.map_err(unreadable)?.path();
-            if count >= ENTRIES_MAX {
-                return Err(refuse(folder, &"has too many files to be a data set or a model"));
-            }
-            let Some(real) = self.inside(&path) else {
-                return Err(refuse(
-                    &path,
-                    &"is a link that leads out of this pool's --data-root; copy the file instead",
-                ));
-            };
-            // Opening a pipe would wait for ever.
-            if !real.is_file() && !real.is_dir() {
-                return Err(refuse(&path, &"is not a plain file; remove it"));
-            }
-        }
-        Ok(())
-    }
-}
-
-pub(super) fn is_private(real: &Path) -> bool {
-    real.iter().any(|part| part == PRIVATE_EXPORTS)
-}
-
-/// `path` without links or `..`. A folder that is missing is passed through like any other, so the result does not tell.
-fn follow_links(path: &Path) -> Option<PathBuf> {
-    let (mut real, mut rest, mut links) = (PathBuf::new(), std::path::absolute(path).ok()?, 0..LINKS_MAX);
-    'rest: loop {
-        let mut parts = rest.components();
-        while let Some(part) = parts.next() {
-            match part {
-                Component::ParentDir => drop(real.pop()),
-                Component::CurDir => {}
-                _ if real.as_os_str().len() > PATH_BYTES_MAX => return None,
-                _ => match fs::read_link(real.join(part)) {
-                    Ok(target) => {
-                        rest = links.next().map(|_| target.join(parts.as_path()))?;
-                        continue 'rest;
-                    }
-                    Err(_) => real.push(part),
-                },
-            }
-        }
-        return Some(real);
-    }
-}
-
-fn canonicalize(path: &Path) -> std::io::Result<PathBuf> {
-    if is_s3(path) {
-        return canonical_s3_url(path).ok_or_else(|| std::io::Error::other("write s3://BUCKET/PREFIX"));
-    }
-    fs::canonicalize(path)
+    Ok(())
 }
 
 #[cfg(test)]
@@ -181,12 +84,15 @@ mod tests {
     fn nothing_leads_out_of_a_root_on_s3() {
         let roots = DataRoots::new(&["s3://lab/data/".into()]).unwrap();
         for named in ["web", "s3://lab/data/web/"] {
-            assert_eq!(roots.resolve("data.path", named.as_ref()).unwrap().as_os_str(), "s3://lab/data/web");
+            assert_eq!(
+                resolve(&roots, "data.path", named.as_ref()).unwrap().as_os_str(),
+                "s3://lab/data/web"
+            );
         }
         for named in
             ["../archive", "s3://lab/data/../archive", "s3://lab/database", "s3://other/data", "/tmp"]
         {
-            assert!(roots.resolve("data.path", named.as_ref()).is_err(), "{named}");
+            assert!(resolve(&roots, "data.path", named.as_ref()).is_err(), "{named}");
         }
     }
 
@@ -199,7 +105,7 @@ mod tests {
             trimtab_data::write_synthetic(&at(folder), 256, &[("text", 1000)]).unwrap();
         }
         let roots = DataRoots::new(&[at("root")]).unwrap();
-        let checked = roots.resolve("data.path", "mine".as_ref()).unwrap();
+        let checked = resolve(&roots, "data.path", "mine".as_ref()).unwrap();
         let open = || trimtab_data::Dataset::open_with(&checked, roots.opener())?.verify_all();
         for name in ["/dataset.json", "/text.tokens", "/text.sums", "/tokenizer.json", ""] {
             let (inside, outside) = (at(&format!("root/mine{name}")), at(&format!("secret{name}")));
@@ -212,7 +118,7 @@ mod tests {
             fs::remove_file(&inside).unwrap();
             fs::rename(at("root/aside"), &inside).unwrap();
         }
-        assert!(roots.check_bound("init.path", &at("secret")).is_err());
+        assert!(check_bound(&roots, "init.path", &at("secret")).is_err());
     }
 
     #[test]
@@ -225,11 +131,11 @@ mod tests {
             let way = PathBuf::from(format!("../private/{name}/../../root/data"));
             symlink(&way, at("root").join(name)).unwrap();
             for named in [way, name.into()] {
-                assert_eq!(roots.resolve("data.path", &named).unwrap(), at("root/data"));
+                assert_eq!(resolve(&roots, "data.path", &named).unwrap(), at("root/data"));
             }
         }
         symlink("loop", at("root/loop")).unwrap();
-        assert!(roots.resolve("data.path", "loop".as_ref()).is_err());
+        assert!(resolve(&roots, "data.path", "loop".as_ref()).is_err());
     }
 
     #[test]
@@ -246,7 +152,7 @@ mod tests {
 
         let roots = DataRoots::new(&[at("root")]).unwrap();
         for named in ["good".into(), at("root/good"), at("shortcut")] {
-            assert_eq!(roots.resolve("data.path", &named).unwrap(), at("root/good"));
+            assert_eq!(resolve(&roots, "data.path", &named).unwrap(), at("root/good"));
         }
         for named in [
             "../secret".into(),
@@ -256,7 +162,7 @@ mod tests {
             at("root-of-another"),
             at("none"),
         ] {
-            assert!(roots.resolve("data.path", &named).is_err(), "{named:?}");
+            assert!(resolve(&roots, "data.path", &named).is_err(), "{named:?}");
         }
     }
 }

@@ -19,7 +19,7 @@ use futures::{StreamExt, TryStreamExt, future};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_coordinator::SavedStep;
-use trimtab_data::{DataError, Dataset};
+use trimtab_data::{DataError, DataRoots, Dataset};
 use trimtab_job::Job;
 use trimtab_job::export::{Runs, exported_bytes, exported_tensors};
 use trimtab_job::placement::Chunks;
@@ -66,9 +66,10 @@ pub(super) async fn export(
     })?;
     let turn = server.budgets.take_turn(&caller, Work::Export)?;
     let ((opened, has_opened), (pieces, mut next_pieces)) = (oneshot::channel(), mpsc::channel(1));
+    let roots = server.data_roots.clone();
     let reading = AbortOnDropHandle::new(tokio::spawn(turn.run(async move {
         let saved = Arc::new(leader.open(&id, step).await?);
-        let (bytes, mut contents) = contents(&saved, file).await?;
+        let (bytes, mut contents) = contents(&saved, &roots, file).await?;
         let _ = opened.send((saved.manifest().step, bytes));
         while let Some(piece) = contents.next().await
             && pieces.send(piece).await.is_ok()
@@ -92,19 +93,23 @@ pub(super) async fn export(
 }
 
 /// A file's size, and its bytes. This reads the job's data, so it must run within the user's budget.
-async fn contents(saved: &Arc<SavedStep>, file: ExportFile) -> Result<(u64, Contents), ApiError> {
+async fn contents(
+    saved: &Arc<SavedStep>,
+    roots: &DataRoots,
+    file: ExportFile,
+) -> Result<(u64, Contents), ApiError> {
     let job = saved.job();
     let once = |bytes: Vec<u8>| stream::once(future::ok(bytes.into()));
     let whole = match file {
         ExportFile::Config => {
             // The weights stay usable when the data is gone. The tokenizer's files then report that.
-            let end_of_text = from_data(job, |data| Ok(data.end_of_text())).unwrap_or_default();
+            let end_of_text = from_data(job, roots, |data| Ok(data.end_of_text())).unwrap_or_default();
             job.config_json(end_of_text, saved.manifest().numerics).map_err(ApiError::internal)?
         }
-        ExportFile::Tokenizer => from_data(job, Dataset::exported_tokenizer_json)?,
+        ExportFile::Tokenizer => from_data(job, roots, Dataset::exported_tokenizer_json)?,
         ExportFile::TokenizerConfig => {
             let keys = |data: &Dataset| Ok(data.special_tokens().tokenizer_config(&data.tokenizer_json()?));
-            tokenizer_config_json(from_data(job, keys)?)
+            tokenizer_config_json(from_data(job, roots, keys)?)
         }
         ExportFile::Code => {
             let upload =
@@ -137,8 +142,12 @@ fn weights(saved: Arc<SavedStep>, chunks: Chunks, runs: Runs) -> Contents {
 }
 
 /// This may block for as long as the data's file system does.
-fn from_data<T>(job: &Job, read: fn(&Dataset) -> Result<T, DataError>) -> Result<T, ApiError> {
-    let read = job.open_data().and_then(|data| Ok(read(&data)?));
+fn from_data<T>(
+    job: &Job,
+    roots: &DataRoots,
+    read: fn(&Dataset) -> Result<T, DataError>,
+) -> Result<T, ApiError> {
+    let read = job.open_data(roots).and_then(|data| Ok(read(&data)?));
     read.map_err(|error| {
         ApiError::conflict(format!("the tokenizer is kept with the job's data, and {error}"))
     })

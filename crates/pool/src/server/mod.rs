@@ -31,7 +31,6 @@ mod sequencer;
 mod users;
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 pub use admission::estimate;
@@ -42,9 +41,9 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_coordinator::metastore::MetaStore;
 use trimtab_coordinator::{Leader, Role};
+use trimtab_data::DataRoots;
 
 use self::budget::Budgets;
-use self::data_roots::DataRoots;
 use self::error::ApiError;
 use self::long_tasks::LongTasks;
 use crate::Token;
@@ -64,7 +63,7 @@ pub struct ApiConfig {
     pub admin_token: Token,
     /// The folders that jobs may read under. With none, a server on loopback lets every user name any
     /// folder, and any other server lets only administrators submit.
-    pub data_roots: Vec<PathBuf>,
+    pub data_roots: DataRoots,
     /// Where kept and last steps are copied to: a folder, or `s3://BUCKET/PREFIX`.
     pub archive: Option<String>,
     /// Where the jobs' logs are kept.
@@ -133,7 +132,7 @@ pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(),
     let server = Server {
         role,
         admin_token_hash: config.admin_token.hash(),
-        data_roots: Arc::new(DataRoots::new(&config.data_roots)?),
+        data_roots: Arc::new(config.data_roots),
         is_on_loopback,
         archive,
         http,

@@ -112,7 +112,7 @@ async fn initialize(
     communicator: &Communicator,
     scales: GradientScales,
 ) -> Result<Share, TrainError> {
-    let (job, import) = (&context.job, context.job.import()?.map(Arc::new));
+    let (job, import) = (&context.job, context.job.import(&context.opener)?.map(Arc::new));
     let mut sum = ImportSum::default();
     let mut add =
         |part: ImportSum| sum.iter_mut().zip(part).for_each(|(sum, word)| *sum = sum.wrapping_add(word));

@@ -1,0 +1,225 @@
+//! Where jobs may read, and how servers and hosts open their files.
+//!
+//! Invariants:
+//! - Users can exchange names at any moment, so what counts is where each file lies once it is open.
+//! - A file outside the roots is treated as missing, so no refusal tells whether it exists.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
+
+use rustix::fs::{Mode, OFlags};
+use serde::{Deserialize, Serialize};
+
+use crate::s3::{canonical_s3_url, is_s3};
+
+/// As in Linux.
+const LINKS_MAX: usize = 40;
+const PATH_BYTES_MAX: usize = 4096;
+/// Where earlier versions exported users' weights for `init.job`. Only the pool's own account can read it.
+const PRIVATE_EXPORTS: &str = ".trimtab-init";
+
+/// The folders and `s3://` prefixes that jobs may read under, as absolute paths without links. With none, they may read anywhere.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DataRoots(Vec<OsString>);
+
+impl DataRoots {
+    /// Resolves the roots that a server was given.
+    pub fn new(roots: &[PathBuf]) -> Result<Self, String> {
+        let resolve = |root: &PathBuf| {
+            let real = match canonicalize(root) {
+                // Saved jobs must stay readable when their data is gone, or is not mounted yet.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    tracing::warn!("--data-root {}: {error}", root.display());
+                    std::path::absolute(root)
+                }
+                real => real,
+            };
+            real.map(OsString::from).map_err(|error| format!("--data-root {}: {error}", root.display()))
+        };
+        roots.iter().map(resolve).collect::<Result<_, _>>().map(Self)
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Each root.
+    pub fn iter(&self) -> impl Iterator<Item = &Path> {
+        self.0.iter().map(Path::new)
+    }
+
+    /// Whether a path without links lies under one of them.
+    pub fn contain(&self, real: &Path) -> bool {
+        self.iter().any(|root| real.starts_with(root))
+    }
+
+    /// Whether a new job may read at a path without links.
+    pub fn allow(&self, real: &Path) -> bool {
+        (self.is_empty() || self.contain(real)) && !is_private(real)
+    }
+
+    /// For the files of a job that is being submitted.
+    pub fn opener(&self) -> Opener {
+        Opener(Some(Arc::new(Confinement { roots: self.clone(), bound: Vec::new() })))
+    }
+
+    /// For the files of a job that was `bound` to these folders. It may still read there if the pool's roots have changed since.
+    pub fn opener_for(&self, bound: Vec<PathBuf>) -> Opener {
+        Opener((!self.is_empty()).then(|| Arc::new(Confinement { roots: self.clone(), bound })))
+    }
+}
+
+/// Opens the files that a job names. The default one opens any.
+#[derive(Clone, Debug, Default)]
+pub struct Opener(Option<Arc<Confinement>>);
+
+impl Opener {
+    /// Opens a file for reading.
+    pub fn open(&self, path: &Path) -> io::Result<File> {
+        let Some(confinement) = &self.0 else { return File::open(path) };
+        let handle = confinement.find(path).ok_or_else(missing)?;
+        File::open(name_of(&handle))
+    }
+
+    pub(crate) fn is_file(&self, path: &Path) -> bool {
+        let Some(confinement) = &self.0 else { return path.is_file() };
+        confinement.find(path).is_some_and(|handle| handle.metadata().is_ok_and(|it| it.is_file()))
+    }
+
+    /// `path` without links.
+    pub fn canonicalize(&self, path: &Path) -> io::Result<PathBuf> {
+        if self.0.is_some() { follow_links(path).ok_or_else(missing) } else { fs::canonicalize(path) }
+    }
+}
+
+#[derive(Debug)]
+struct Confinement {
+    roots: DataRoots,
+    bound: Vec<PathBuf>,
+}
+
+impl Confinement {
+    /// A handle that gives no access, so it neither waits for a pipe nor wakes a device.
+    fn find(&self, path: &Path) -> Option<File> {
+        let flags = OFlags::PATH | OFlags::CLOEXEC;
+        let handle = File::from(rustix::fs::open(follow_links(path)?, flags, Mode::empty()).ok()?);
+        let is_plain = self.roots.is_empty() || handle.metadata().ok()?.is_file();
+        (is_plain && self.allows(&fs::read_link(name_of(&handle)).ok()?)).then_some(handle)
+    }
+
+    fn allows(&self, real: &Path) -> bool {
+        let is_under = |folder: &PathBuf| real.strip_prefix(folder).is_ok_and(|rest| !is_private(rest));
+        if self.roots.allow(real) || self.bound.iter().any(is_under) {
+            return true;
+        }
+        // On a host a root may be a link, though it is none on the server. This comes last, since another root's mount may hang.
+        let folders = self.roots.iter().filter(|root| !is_s3(root) && !self.bound.is_empty());
+        folders.filter_map(|root| follow_links_if(root, is_the_pools_own)).any(|root| is_under(&root))
+    }
+}
+
+/// A user who owns the folder around a root could replace it with a link of their own.
+fn is_the_pools_own(link: &Path) -> bool {
+    fs::symlink_metadata(link).is_ok_and(|it| [0, rustix::process::geteuid().as_raw()].contains(&it.uid()))
+}
+
+fn name_of(handle: &File) -> String {
+    format!("/proc/self/fd/{}", handle.as_raw_fd())
+}
+
+fn missing() -> io::Error {
+    io::Error::new(io::ErrorKind::NotFound, "there is no such file where jobs may read")
+}
+
+/// Whether a path without links lies where an earlier version exported one job's weights for another.
+pub fn is_private(real: &Path) -> bool {
+    real.iter().any(|part| part == PRIVATE_EXPORTS)
+}
+
+/// `path` without links or `..`. A folder that is missing is passed through like any other, so the result does not tell.
+pub fn follow_links(path: &Path) -> Option<PathBuf> {
+    follow_links_if(path, |_| true)
+}
+
+fn follow_links_if(path: &Path, may_follow: fn(&Path) -> bool) -> Option<PathBuf> {
+    let (mut real, mut rest, mut links) = (PathBuf::new(), std::path::absolute(path).ok()?, 0..LINKS_MAX);
+    'rest: loop {
+        let mut parts = rest.components();
+        while let Some(part) = parts.next() {
+            match part {
+                Component::ParentDir => drop(real.pop()),
+                Component::CurDir => {}
+                _ if real.as_os_str().len() > PATH_BYTES_MAX => return None,
+                _ => match fs::read_link(real.join(part)) {
+                    Ok(_) if !may_follow(&real.join(part)) => return None,
+                    Ok(target) => {
+                        rest = links.next().map(|_| target.join(parts.as_path()))?;
+                        continue 'rest;
+                    }
+                    Err(_) => real.push(part),
+                },
+            }
+        }
+        return Some(real);
+    }
+}
+
+fn canonicalize(path: &Path) -> io::Result<PathBuf> {
+    if is_s3(path) {
+        return canonical_s3_url(path).ok_or_else(|| io::Error::other("write s3://BUCKET/PREFIX"));
+    }
+    fs::canonicalize(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+    use crate::{Dataset, write_synthetic};
+
+    #[test]
+    fn a_job_keeps_its_own_folders_and_a_root_that_is_a_link_on_its_host() {
+        let top = tempfile::tempdir().unwrap();
+        let at = |path: &str| top.path().canonicalize().unwrap().join(path);
+        fs::create_dir_all(at("root/.trimtab-init")).unwrap();
+        for folder in ["root/data", "root/.trimtab-init/job", "earlier-root"] {
+            write_synthetic(&at(folder), 256, &[("text", 1000)]).unwrap();
+        }
+        let roots = DataRoots::new(&[at("root")]).unwrap();
+        let opens = |bound: &str, path: &str| {
+            Dataset::open_with(&at(path), roots.opener_for(vec![at(bound)])).is_ok()
+        };
+        for folder in ["root/.trimtab-init/job", "earlier-root"] {
+            assert!(opens(folder, folder) && !opens("root", folder), "{folder}");
+        }
+        fs::rename(at("root"), at("mount")).unwrap();
+        symlink(at("mount"), at("root")).unwrap();
+        assert!(opens("root/data", "root/data"));
+    }
+
+    #[test]
+    fn a_link_that_passes_through_a_folder_outside_does_not_tell_whether_it_exists() {
+        let top = tempfile::tempdir().unwrap();
+        let at = |path: &str| top.path().canonicalize().unwrap().join(path);
+        ["root", "private/there"].map(at).iter().for_each(|folder| fs::create_dir_all(folder).unwrap());
+        write_synthetic(&at("root/data"), 256, &[("text", 1000)]).unwrap();
+        fs::rename(at("root/data/dataset.json"), at("root/aside")).unwrap();
+        let roots = DataRoots::new(&[at("root")]).unwrap();
+        for name in ["there", "missing"] {
+            let (way, folder) = (at("private").join(name).join("../../root"), at("root").join(name));
+            symlink(way.join("data"), &folder).unwrap();
+            symlink(way.join("aside"), at("root/data/dataset.json")).unwrap();
+            for opener in [roots.opener(), roots.opener_for(vec![folder.clone()])] {
+                assert_eq!(Dataset::open_with(&folder, opener).unwrap().path(), at("root/data"));
+            }
+            fs::remove_file(at("root/data/dataset.json")).unwrap();
+        }
+    }
+}
