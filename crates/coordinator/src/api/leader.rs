@@ -400,7 +400,7 @@ impl Leader {
     /// This must work without a quorum too, when no revision can be written. Says whether one has the change.
     async fn change_membership(&self, id: &HostId, change: Event<'_>) -> Result<bool, LeaderError> {
         self.in_sequence(Subject::Host(id.clone()), || true, || drop(self.term.handle(change)))?;
-        membership::store(&self.term).await?;
+        membership::store(&self.term, true).await?;
         Ok(register::publish_surely(&self.term).await?)
     }
 

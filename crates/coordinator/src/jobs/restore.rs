@@ -206,7 +206,7 @@ pub(crate) async fn adopt_submission(
         }
         term.handle(Event::Register(Change::SubmissionFound));
         // A leader that finds this record in a store with no revision must know which hosts to wait for.
-        membership::store(term).await?;
+        membership::store(term, false).await?;
         let rebuilt = |submission: Submission| JobRecord::new(submission.clone()).with_submission(submission);
         let adopt = |record: Option<&JobRecord>| match record {
             None => Some(rebuilt(submission)),

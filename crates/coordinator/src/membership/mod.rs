@@ -5,7 +5,7 @@
 //!   session, so a restart is always noticed. If the old process then connects again, two processes share the
 //!   id, and it is refused.
 //! - The store records only which hosts exist, which are draining, and which are forgotten while the register
-//!   still lists them.
+//!   still lists them. Its record ends with the term that wrote it, so no earlier leader's swap can follow an order.
 
 pub(crate) mod reach;
 
@@ -136,10 +136,15 @@ enum Listed {
     ForgottenAtRevision(u64),
 }
 
+/// A stored record without its term, which earlier versions did not add.
+fn first_line(stored: &[u8]) -> &[u8] {
+    stored.split(|&byte| byte == b'\n').next().unwrap_or_default()
+}
+
 /// Reads the store's record into `state`.
 pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), MetaStoreError> {
     let stored = store.inner.get(KEY).await?;
-    for (id, listed) in decode::<Listing>(stored.as_deref()).unwrap_or_default() {
+    for (id, listed) in decode::<Listing>(stored.as_deref().map(first_line)).unwrap_or_default() {
         match listed {
             Listed::Draining(draining) => {
                 drop(state.hosts.insert(id, HostEntry { draining, ..HostEntry::default() }))
@@ -164,23 +169,23 @@ impl State {
 /// Keeps the store's list of hosts current.
 pub(crate) async fn remember(term: &Arc<Term>) -> Result<Infallible, Deposed> {
     loop {
-        store(term).await?;
+        store(term, false).await?;
         sleep(REMEMBER_EVERY).await;
     }
 }
 
-/// Writes the list of hosts to the store, if it has changed.
-pub(crate) async fn store(term: &Arc<Term>) -> Result<(), Deposed> {
+/// Writes the list of hosts to the store, if it has changed or an order is to be confirmed.
+pub(crate) async fn store(term: &Arc<Term>, is_ordered: bool) -> Result<(), Deposed> {
     let term = term.clone();
     // The swap runs in its own task, so that it cannot be cancelled halfway.
     let write = tokio::spawn(async move {
         let mut stored = term.store.lock(KEY).await;
         let listing = term.state().listing();
         let new = encode(&listing);
-        if stored.last_seen().map_or(listing.is_empty(), |stored| stored == new) {
+        if !is_ordered && stored.last_seen().map_or(listing.is_empty(), |stored| first_line(stored) == new) {
             return Ok(());
         }
-        stored.swap(new).await
+        stored.swap([new, format!("\n{}", term.id).into_bytes()].concat()).await
     });
     write.await.unwrap_or(Err(Deposed))
 }

@@ -304,3 +304,21 @@ async fn a_pause_that_changes_nothing_still_stops_the_swap_of_an_earlier_leaders
     until(async || leader.set_desired_state(&id(), DesiredState::Pause).await.is_ok()).await;
     assert_eq!(store.swap(&key, Some(paused.as_bytes()), Some(resumed.as_bytes())).await, Ok(false));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_that_is_undone_stops_the_swap_of_an_earlier_leaders_drain() {
+    let mut cluster = Cluster::new();
+    let store = Arc::new(Embedded::open(&cluster.folder.path().join("store")).unwrap());
+    let host = "h2".parse().unwrap();
+    let leader = cluster.start_on(store.clone(), &[0, 1, 2]).await;
+    until(async || leader.drain(&host, false).await.is_ok()).await;
+    cluster.stop().await;
+    let before = String::from_utf8(store.get("hosts").await.unwrap().unwrap()).unwrap();
+    let drained = before.replace(r#""h2":false"#, r#""h2":true"#);
+
+    let leader = cluster.start_on(store.clone(), &[0, 1, 2]).await;
+    for draining in [true, false] {
+        until(async || leader.drain(&host, draining).await.is_ok()).await;
+    }
+    assert_eq!(store.swap("hosts", Some(before.as_bytes()), Some(drained.as_bytes())).await, Ok(false));
+}
