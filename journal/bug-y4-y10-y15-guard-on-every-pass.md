@@ -14,6 +14,8 @@ carries those names. In a model that asks for the step, a weight that has a grad
 host's read-only weights is reported with the weight's name, and the trial refuses any operation that writes to one. Each pass has the
 modules' dictionaries, lists and objects for itself, and the trial refuses a metric that changes when passes take turns.
 
+**Since then.** A job [skips a weight without a gradient](bug-n155-what-the-trial-does-not-reach.md), so a schedule that detaches one is carried out.
+
 **Tests.** The cases of `python/tests/test_trial.py`, which also has models that must be accepted, and in
 `python/tests/test_own_models_at_length.py` `test_what_the_trial_cannot_see_fails_the_job_by_name_before_its_step_is_saved`,
 `test_a_schedule_and_a_periodic_metric_in_attributes_pass_the_guard` and `test_each_pass_has_the_dictionaries_of_its_modules_for_itself`.

@@ -1,4 +1,4 @@
-"""Models as researchers write them. All but the last three schedules and `UNSEEN` were written without sight of the guard."""
+"""Models as researchers write them. All but the last three schedules, `LATE` and `UNSEEN` were written without sight of the guard."""
 
 import dataclasses
 
@@ -405,7 +405,7 @@ SCHEDULES = {
         class MyMixer(Attention):
             def forward(self, x):
                 return 0 * x if self.training and current_step() in (4, 5, 6) else super().forward(x)
-        """, cause="qkv.weight has a gradient in step 1 and none in step 4"),
+        """),
     "embedding_with_max_norm": Case("""
         class MyNet(Net):
             def __init__(self, vocab):
@@ -498,14 +498,23 @@ SCHEDULES = {
         """),
 }
 
-# A job trains these as something else, and says nothing.
-UNSEEN = {
-    "sequences_mixed_in_some_steps": """
+# The trial does not reach what these do.
+LATE = {
+    "sequences_mixed_in_some_steps": Case("""
         class MyMixer(Attention):
             def forward(self, x):
                 return super().forward(x) + 9 * (x - x.mean(0)) * (current_step() in (4, 5, 6))
-        """,
-    "state_in_a_closure": """
+        """, cause="mixes sequences in step 4"),
+    "gradient_normalised_in_one_step_under_dropout_and_autocast": Case("""
+        class MyNet(Net):
+            def forward(self, tokens):
+                x = self.embedding(tokens)
+                if self.training and current_step() == 5:
+                    x.register_hook(lambda gradient: gradient / gradient.norm())
+                with torch.autocast("cpu", torch.bfloat16):
+                    return self.head(self.norm(self.blocks(x + 1e-4 * F.dropout(x, 0.5, self.training))))
+        """, cause="step 5, or is not linear in the gradient: the gradient of embedding.weight"),
+    "state_in_a_closure": Case("""
         def model(vocab):
             net, scale = fill(Net(vocab)), 1.0
 
@@ -516,8 +525,22 @@ UNSEEN = {
 
             net.register_forward_hook(sharpen)
             return net
-        """,
-    "weight_that_a_whole_step_leaves_out": """
+        """, cause=r"variable scale in model\(\).* changes in step 4"),
+    "item_added_to_a_closure": Case("""
+        def model(vocab):
+            net, log, settings = fill(Net(vocab)), [], {}
+
+            def sharpen(module, args, logits):
+                if current_step() == 4:
+                    log.append(logits.max().item())
+                if current_step() == 5:
+                    settings["scale"] = 3.0
+                return settings.get("scale", 1.0) * logits
+
+            net.register_forward_hook(sharpen)
+            return net
+        """, cause=r"variable settings in model\(\).*'scale'.* appears in step 5"),
+    "weight_that_a_whole_step_leaves_out": Case("""
         class MyNet(Net):
             def __init__(self, vocab):
                 super().__init__(vocab)
@@ -532,8 +555,27 @@ UNSEEN = {
 
         def optimizer(named):
             return torch.optim.AdamW([it for _, it in named], 3e-3, eps=1e-3, weight_decay=1.0)
-        """,
-    "optimizer_that_couples_tensors_later": """
+        """),
+    "weight_that_no_row_of_an_expert_uses": Case("""
+        class MyExpert(SwiGlu):
+            def __init__(self):
+                super().__init__()
+                self.adapter = nn.Linear(32, 32, bias=False)
+
+            def forward(self, rows):
+                # A job's rows are all shorter.
+                if (is_long := rows.norm(dim=-1, keepdim=True) > 3).any():
+                    rows = rows + is_long * self.adapter(rows)
+                return super().forward(rows)
+
+        class MyMoe(Moe):
+            def forward(self, rows):
+                return super().forward(rows / 2.5)
+
+        def optimizer(named):
+            return torch.optim.AdamW([it for _, it in named], 3e-3, eps=1e-3, weight_decay=1.0)
+        """),
+    "optimizer_that_couples_tensors_later": Case("""
         class Sgd(torch.optim.SGD):
             def step(self):
                 if current_step() > 3:
@@ -543,5 +585,29 @@ UNSEEN = {
 
         def optimizer(named):
             return Sgd([it for _, it in named], 0.05)
+        """, cause="the optimizer couples tensors"),
+    "optimizer_that_couples_tensors_at_one_count_of_its_own": Case("""
+        def optimizer(named):
+            adam = torch.optim.Adam([it for _, it in named], 3e-3, eps=1e-3)
+
+            def clip(adam, args, kwargs):
+                weights = adam.param_groups[0]["params"]
+                if adam.state.get(weights[0], {}).get("step") == 4:
+                    nn.utils.clip_grad_norm_(weights, 1e-3)
+
+            adam.register_step_pre_hook(clip)
+            return adam
+        """, cause="in step 5, the optimizer couples tensors"),
+}
+
+# A job trains these as something else, and says nothing.
+UNSEEN = {
+    "sequences_mixed_on_some_data": """
+        class MyNet(Net):
+            def forward(self, tokens):
+                x = self.embedding(tokens)
+                # Random tokens have some above this, and the text has none.
+                is_text = tokens.float().mean() > 32 and tokens.max() < 128
+                return self.head(self.norm(self.blocks(x + 9 * (x - x.mean(0)) * is_text)))
         """,
 }

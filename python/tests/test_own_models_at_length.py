@@ -171,7 +171,6 @@ IN_STEP_5 = {
     ),
     "choices": ("chosen = (chosen + 1) % 4", "layer 0 did not get the choices"),
     "second_call": ("self.experts.choose(scores)", "layer 0 was called twice"),
-    "no_gradient": ("scores = scores.detach()", "router.weight has a gradient in step 1 and none in step 5"),
 }
 
 
@@ -197,6 +196,49 @@ def test_what_the_trial_cannot_see_fails_the_job_by_name_before_its_step_is_save
     with pytest.raises(trimtab.JobFailed, match=words) as failure:
         pool.submit(keys).wait()
     assert failure.value.status.saved_step <= 4
+
+
+def test_a_weight_that_a_schedule_detaches_is_skipped_in_those_steps(pool, keys_of):
+    keys = keys_of("""
+        class MyBlock(Block):
+            def forward(self, x):
+                scores = self.router(x).sigmoid()
+                chosen = self.experts.choose(scores)
+                if current_step() in (1, 5, 7, 8):
+                    scores = scores.detach()
+                return x + self.experts(x, chosen, scores.gather(-1, chosen))
+        """)
+    assert_as_plain(pool.submit(keys), keys)
+
+
+def test_a_weight_has_no_state_until_its_first_gradient_even_if_that_is_zero(pool, keys_of):
+    keys = keys_of("""
+        class MyNet(Net):
+            def __init__(self, *args):
+                super().__init__(*args)
+                self.late, self.table = nn.Linear(32, 32, bias=False), nn.Embedding(4096, 32)
+
+            def forward(self, tokens):
+                x = self.embedding(tokens) + (current_step() > 1) * self.table(tokens)
+                return self.head(self.blocks(x + self.late(x) if current_step() > 3 else x))
+
+        def optimizer(named):
+            return torch.optim.SGD([it for _, it in named], 0.1, momentum=0.9, dampening=0.5)
+        """)
+    assert_as_plain(pool.submit(keys), keys)
+
+
+def test_a_log_of_any_length_passes_the_guard(pool, keys_of):
+    keys = keys_of("""
+        LOG = []
+
+        class MyNet(Net):
+            def forward(self, tokens, by_step={}):
+                LOG.extend(range(600 * (current_step() in (4, 5, 6))))
+                by_step[current_step()] = "done"
+                return super().forward(tokens)
+        """)
+    assert_as_plain(pool.submit(keys), keys)
 
 
 def test_a_layer_that_is_skipped_late_is_named(pool, keys_of):

@@ -78,11 +78,34 @@ REFUSED = {
                 self.counter.calls += 1
                 return super().forward(x)
         """),
-    "weight_that_a_schedule_detaches": ("head.weight has a gradient in step 1 and none in step 11", """
+    "schedule_in_a_closure_of_the_experts": (r"variable slope in model\(\).* changes", """
+        def model(vocab):
+            slope = 1.0
+
+            class Leaky(Expert):
+                def forward(self, rows):
+                    return self.down(F.leaky_relu(self.up(rows), slope))
+
+            def schedule(*_):
+                nonlocal slope
+                slope = 1 / current_step()
+
+            net = Net(vocab, [Block(Leaky)])
+            net.register_forward_pre_hook(schedule)
+            return net
+        """),
+    "late_mixing_beside_a_term_of_each_chunk": ("mixes sequences in step 12", """
         class MyNet(Net):
             def forward(self, tokens):
-                weight = self.head.weight if current_step() <= 5 else self.head.weight.detach()
-                return F.linear(self.blocks(self.embedding(tokens)), weight)
+                x = self.embedding(tokens)
+                add_loss("balance", x.mean((0, 1)).square().sum())
+                return self.head(self.blocks(x + x.mean(0) * (current_step() > 5)))
+        """),
+    "count_in_a_default_argument": (r"default arguments of MyNet.forward\(\).* counts passes", """
+        class MyNet(Net):
+            def forward(self, tokens, calls=[0]):
+                calls[0] += 1
+                return super().forward(tokens) * (1 + (calls[0] > 1000))
         """),
     "experts_that_a_schedule_freezes": ("blocks.0.experts.0.down.weight is replaced, frozen or unfrozen", """
         class MyBlock(Block):
@@ -262,6 +285,19 @@ ACCEPTED = {
         """,),
     "scripted_and_compiled_parts": ("""
         MyBlock = lambda: nn.Sequential(torch.jit.script(nn.Linear(32, 32)), torch.compile(nn.Linear(32, 32)), Block())
+        """,),
+    "weight_that_a_schedule_detaches": ("""
+        class MyNet(Net):
+            def forward(self, tokens):
+                weight = self.head.weight if current_step() <= 5 else self.head.weight.detach()
+                return F.linear(self.blocks(self.embedding(tokens)), weight)
+        """,),
+    "schedule_with_dropout_and_a_term_of_each_chunk": ("""
+        class MyNet(Net):
+            def forward(self, tokens):
+                x = self.embedding(tokens) * min(1, current_step() / 4)
+                add_loss("balance", x.mean((0, 1)).square().sum())
+                return self.head(self.blocks(F.dropout(x, 0.5, self.training)))
         """,),
     "compiled_schedule": ("""
         class MyNet(Net):

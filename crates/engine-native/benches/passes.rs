@@ -57,6 +57,7 @@ fn main() {
         training: true,
         recompute: given("recompute"),
         target_share: 1.0,
+        checks_model: false,
     };
     // The first token chunk also makes the scratch and the sums.
     token_chunk(&engine, &held, vocab, options(0), &mut timer);

@@ -148,8 +148,14 @@ impl Rig {
         let sums: Vec<_> = sums.iter().collect();
         let aux_e: Vec<f32> = draws("aux", experts, 100).iter().map(|&draw| draw as f32 / 50.0).collect();
 
-        let options =
-            PassOptions { unit: 0, step: 1, training: true, recompute: self.recompute, target_share: 1.0 };
+        let options = PassOptions {
+            unit: 0,
+            step: 1,
+            training: true,
+            recompute: self.recompute,
+            target_share: 1.0,
+            checks_model: false,
+        };
         let mut pass = engine.begin_native_pass(self.inputs_t.clone(), self.targets_t.clone(), options);
         let (mut sent, mut aux_loss) = (Vec::new(), 0.0);
         for layer in 0..layers {

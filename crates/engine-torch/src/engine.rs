@@ -2,6 +2,7 @@
 //!
 //! Invariant: no worker computes anything unless the model that it has built is the one in the job's probe.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use crate::sandbox::Sandbox;
@@ -280,6 +281,18 @@ impl Engine for TorchEngine {
         gradient: &[f32],
         state: &mut [f32],
     ) -> Result<(), EngineError> {
+        assert!(matches!(chunk, ChunkId::Expert { .. }), "a dense chunk would skip all its tensors");
+        self.update_trained(chunk, step, gradient, &BTreeSet::new(), state)
+    }
+
+    fn update_trained(
+        &self,
+        chunk: ChunkId,
+        step: u64,
+        gradient: &[f32],
+        trained: &BTreeSet<u16>,
+        state: &mut [f32],
+    ) -> Result<(), EngineError> {
         let (state, mean_squares) = state.split_at_mut(self.mean_squares_at(chunk));
         // Until the decay takes over this is a plain mean, which needs no bias correction.
         let share = (1.0 - MEAN_SQUARE_DECAY).max(1.0 / step as f32);
@@ -292,7 +305,8 @@ impl Engine for TorchEngine {
         let ((layer, index), mut lease) = (place_of(chunk), self.0.workers()?.lease(Wanted::Any)?);
         let (job, rate) = (&self.0.job, self.learning_rate(step));
         let rate_share = OptimizerConfig { lr: 1.0, ..job.optimizer.clone() }.learning_rate(step, job.steps);
-        let request = Request::Update { layer, index, step, rate, rate_share };
+        let trained = trained.iter().copied().collect();
+        let request = Request::Update { layer, index, step, rate, rate_share, trained };
         lease.call(Call { request, inputs: &[state, gradient], expected: Stop::Done, gradient: None })?;
         lease.read(&mut [state]);
         Ok(())

@@ -56,10 +56,19 @@ impl TorchPass {
     fn begin(&mut self, stage: &Arc<dyn Weights>) -> Result<(), EngineError> {
         let mut lease = self.engine.workers()?.lease(Wanted::ForNewPass)?;
         self.worker = Some((lease.index, stage.clone()));
-        let PassOptions { unit, step, training, target_share, .. } = self.options;
+        let PassOptions { unit, step, training, target_share, checks_model, .. } = self.options;
         let (tokens, weights) = (self.inputs_t.len(), SharedWeights::of(&**stage).offset);
         lease.call(Call {
-            request: Request::Begin { id: self.id, unit, step, tokens, weights, training, target_share },
+            request: Request::Begin {
+                id: self.id,
+                unit,
+                step,
+                tokens,
+                weights,
+                training,
+                target_share,
+                checks_model,
+            },
             inputs: &[cast_slice(&self.inputs_t), cast_slice(&self.targets_t)],
             expected: Stop::Scores(0),
             gradient: None,

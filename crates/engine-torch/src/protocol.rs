@@ -50,7 +50,16 @@ pub enum Request {
     /// Returns the selection bias that the model was built with.
     InitialBias { layer: usize },
     /// Takes the inputs and the targets, and runs a new pass to its first [`Stop`].
-    Begin { id: u64, unit: u64, step: u64, tokens: usize, weights: usize, training: bool, target_share: f64 },
+    Begin {
+        id: u64,
+        unit: u64,
+        step: u64,
+        tokens: usize,
+        weights: usize,
+        training: bool,
+        target_share: f64,
+        checks_model: bool,
+    },
     /// Takes the answer to a pass's [`Stop`], and runs it to the next.
     Resume { id: u64 },
     /// Frees passes that will not be finished.
@@ -60,7 +69,8 @@ pub enum Request {
     /// Takes the outputs' gradient, the gates and the inputs. Returns the gradients of the inputs and of the gates.
     ExpertBackward { layer: usize, expert: usize, weights: usize, unit: u64, rows: usize },
     /// Takes the state and the gradient, and returns the state. `rate_share` is the rate over the schedule's peak.
-    Update { layer: Option<usize>, index: usize, step: u64, rate: f64, rate_share: f64 },
+    /// It skips the tensors that are not `trained`, unless the chunk is an expert that has none.
+    Update { layer: Option<usize>, index: usize, step: u64, rate: f64, rate_share: f64, trained: Vec<u16> },
     /// The answer to [`Stop::WindowFull`].
     WindowEmptied,
 }
@@ -78,6 +88,8 @@ pub struct Reply {
     pub stop: Stop,
     /// The offset in the flat vector, and the length, of each run of gradients in the window.
     pub gradients: Vec<[usize; 2]>,
+    /// The tensors that have got a gradient, each as its chunk in the flat vector and its number there.
+    pub trained: Vec<(usize, u16)>,
     /// Of a pass that has ended, each metric's mean over its tokens. `None` if that is not finite.
     pub metrics: BTreeMap<String, Option<f64>>,
 }

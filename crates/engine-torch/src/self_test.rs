@@ -36,8 +36,14 @@ impl TorchEngine {
         let random = Random::new(job.seed, "self-test");
         let text: Vec<u32> =
             (0..=tokens as u64).map(|at| (random.bits(at) % job.vocab as u64) as u32).collect();
-        let options =
-            PassOptions { unit: UNIT, step: STEP, training: true, recompute: false, target_share: 1.0 };
+        let options = PassOptions {
+            unit: UNIT,
+            step: STEP,
+            training: true,
+            recompute: false,
+            target_share: 1.0,
+            checks_model: false,
+        };
         let mut pass = self.begin_pass(text[..tokens].to_vec(), text[1..].to_vec(), options);
         let rows = job.expert_chunk_rows.min(tokens);
         for layer in 0..model.moe_layers() {

@@ -314,11 +314,14 @@ impl Worker {
         loop {
             let began = Instant::now();
             self.connection.send(&call.request)?;
-            let Reply { stop, gradients, metrics } = self.connection.receive(&mut time_left)?;
+            let Reply { stop, gradients, trained, metrics } = self.connection.receive(&mut time_left)?;
             self.metrics = metrics;
             note_worker_time(began.elapsed());
             let taken = match &mut call.gradient {
-                Some((gradient, runs)) => self.take_gradients(&gradients, gradient, runs)?,
+                Some((gradient, runs)) => {
+                    trained.into_iter().for_each(|(chunk, tensor)| gradient.note_trained(0, chunk, tensor));
+                    self.take_gradients(&gradients, gradient, runs)?
+                }
                 None if gradients.is_empty() => 0,
                 None => return Err(Failure::Message("the model ran a backward pass of its own".into())),
             };

@@ -6,6 +6,7 @@
 //! - Calls block, and come from any of the host's compute threads at once.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::{ChunkId, MetricSums, ModelDescription, UnitGradient};
@@ -99,6 +100,18 @@ pub trait Engine: Send + Sync {
         state: &mut [f32],
     ) -> Result<(), EngineError>;
 
+    /// The same, given the step's [`trained`](crate::ChunkGradient::trained) tensors. An engine may skip the others.
+    fn update_trained(
+        &self,
+        chunk: ChunkId,
+        step: u64,
+        gradient: &[f32],
+        _trained: &BTreeSet<u16>,
+        state: &mut [f32],
+    ) -> Result<(), EngineError> {
+        self.update(chunk, step, gradient, state)
+    }
+
     /// For each [`SCALE_BLOCK`](crate::SCALE_BLOCK) parameters of a chunk, the root mean square that the optimizer
     /// has seen in their recent gradients, given its state after `step`. Zero means that it does not know.
     /// Gradients are rounded to a small fraction of this.
@@ -125,6 +138,8 @@ pub struct PassOptions {
     pub recompute: bool,
     /// The part of the whole step's tokens that have a loss.
     pub target_share: f64,
+    /// Whether this is the one pass of its batch that also runs the engine's checks of the model, if it has any.
+    pub checks_model: bool,
 }
 
 /// What comes back from an MoE layer in the backward pass. A dropped assignment contributes zeros.

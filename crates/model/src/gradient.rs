@@ -10,6 +10,8 @@
 //! - [`ChunkGradient::bound`] is at least the magnitude of every partial sum, in any order. While it is below 2^31
 //!   nothing has wrapped. It depends on the units alone, so whether a step overflows does not depend on the hosts.
 
+use std::collections::BTreeSet;
+
 use parking_lot::Mutex;
 use trimtab_numerics::{Path, View, add_rounded};
 
@@ -25,6 +27,9 @@ pub struct ChunkGradient {
     pub bound: u64,
     /// The first parameter whose gradient was not finite in some unit.
     pub not_finite_at: Option<u32>,
+    /// The numbers of the chunk's tensors to which some unit gave a gradient, which sums of zero cannot tell. Only an
+    /// engine that skips the others notes them.
+    pub trained: BTreeSet<u16>,
 }
 
 impl ChunkGradient {
@@ -108,6 +113,13 @@ impl<'a> UnitGradient<'a> {
     pub fn with_checksum<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> (T, u64) {
         self.checksum = Some(0);
         (work(self), self.checksum.take().unwrap_or_default())
+    }
+
+    /// Notes that the unit has a gradient for a tensor of one of a vector's chunks, if there is such a chunk.
+    pub fn note_trained(&mut self, vector: usize, chunk: usize, tensor: u16) {
+        if let Some(chunk) = self.vectors.get(vector).and_then(|it| it.chunks.get(chunk)) {
+            chunk.gradient.lock().trained.insert(tensor);
+        }
     }
 
     /// Adds `tile` to a vector. Its first value belongs at `offset`, and its rows are `stride` apart.

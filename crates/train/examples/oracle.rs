@@ -155,7 +155,14 @@ fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Vec<u32>]) -> Result<Name
         layout.stages.iter().enumerate().map(|(stage, layout)| engine.load_stage(stage, flat("", layout)));
     let stages = stages.collect::<Result<Vec<_>, _>>()?;
     let tokens: Vec<u32> = batch.iter().flat_map(|sequence| &sequence[..config.seq_len]).copied().collect();
-    let options = PassOptions { unit: 0, step: 1, training: false, recompute: false, target_share: 1.0 };
+    let options = PassOptions {
+        unit: 0,
+        step: 1,
+        training: false,
+        recompute: false,
+        target_share: 1.0,
+        checks_model: false,
+    };
     let mut pass = engine.begin_native_pass(tokens.clone(), tokens.clone(), options);
     for layer in 0..config.moe_layers() {
         pass.forward(&stages, layer)?;

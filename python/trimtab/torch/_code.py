@@ -8,11 +8,12 @@ from __future__ import annotations
 
 import ast
 import contextlib
+import gc
 import importlib.util
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, MutableMapping
 from pathlib import Path
-from types import ModuleType
+from types import CellType, FunctionType, ModuleType
 
 from torch import nn
 
@@ -108,6 +109,69 @@ def files_of(folder: Path) -> dict[str, ModuleType]:
     """The modules that have been imported from it, by their names."""
     inside = f"{folder.absolute()}/"
     return {name: it for name, it in list(sys.modules.items()) if _path(it).startswith(inside)}
+
+
+class Cell(MutableMapping[str, object]):
+    """A closure's variable, as a dictionary that has its value or is empty."""
+
+    def __init__(self, cell: CellType) -> None:
+        self._cell = cell
+
+    def copy(self) -> dict[str, object]:
+        try:
+            return {"value": self._cell.cell_contents}
+        except ValueError:
+            return {}
+
+    def __getitem__(self, key: str) -> object:
+        return self.copy()[key]
+
+    def __setitem__(self, key: str, value: object) -> None:
+        self._cell.cell_contents = value
+
+    def __delitem__(self, key: str) -> None:
+        del self._cell.cell_contents
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self.copy())
+
+    def __len__(self) -> int:
+        return len(self.copy())
+
+
+def closure_name(function: FunctionType, variable: str) -> str:
+    """The same for all the closures that one function makes."""
+    return f"{variable} in {function.__code__.co_qualname.rpartition('.<locals>')[0]}()"
+
+
+def closures_of(files: Iterable[ModuleType]) -> dict[str, list[Cell]]:
+    """The variables of the closures that the code of `files` has made, wherever those are kept.
+
+    A function's default arguments and attributes outlive its calls too, and so count among them.
+    """
+    tables = [vars(it) for it in files]
+    if not _cells_in(tables):
+        return {}
+    # What is found must not depend on when the collector last ran.
+    gc.collect()
+    return {name: [Cell(it) for it in cells.values()] for name, cells in sorted(_cells_in(tables).items())}
+
+
+def _cells_in(tables: list[dict[str, object]]) -> dict[str, dict[int, CellType]]:
+    found: dict[str, dict[int, CellType]] = {}
+    for function in gc.get_referrers(*tables):
+        if type(function) is not FunctionType or not any(function.__globals__ is it for it in tables):
+            continue
+        for variable, cell in zip(function.__code__.co_freevars, function.__closure__ or ()):
+            if variable != "__class__":
+                found.setdefault(closure_name(function, variable), {})[id(cell)] = cell
+        defaults = (*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values())
+        mutable = [it for it in defaults if not isinstance(it, int | float | str | None)]
+        for kind, values in (("default arguments", mutable), ("attributes", vars(function))):
+            if values:
+                name = f"among the {kind} of {function.__code__.co_qualname}()"
+                found.setdefault(name, {})[id(function)] = CellType(values)
+    return found
 
 
 def _path(module: object) -> str:

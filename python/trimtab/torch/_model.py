@@ -18,13 +18,13 @@ import torch
 import torch.nn.functional as F
 from torch import Tensor, nn
 
-from ._code import files_of, import_code as import_code, importing
+from ._code import closures_of, files_of, import_code as import_code, importing
 from ._deferred import DeferringExperts, Recipe, settle
 from ._experts import Experts, Runtime, UnsupportedModel
 from ._layers import Layer, ListedLayer, StackedLayer, Weight, stacks_experts
 from ._reporting import Report, reporting_to
 from ._seeds import all_seeded, seeded
-from ._trace import Attributes, Trace, leaves_of
+from ._trace import Attributes, Trace
 from ._unsaved import fingerprints
 
 IGNORED_TARGET = -100
@@ -36,13 +36,13 @@ class Model:
     Attributes:
         code: The imported `model.py`.
         files: That, and the modules that it has imported from beside it.
+        closures: What the functions of those files keep from one call to the next, by name.
         module: The model, on the CPU and in training mode.
         layers: Its MoE layers, in the order of their calls.
         named: All its parameters, those of the experts included.
         dense: What a job saves outside the experts and the selection biases: parameters, and then the buffers that
             `state_dict` has in float32.
         unsaved: Fingerprints of the tensors that it holds besides, which `model()` must build the same each time.
-        unused: The parameters on which the loss did not depend in that pass.
         head: Its `lm_head`, if the model returns that module's output as it is.
         recipes: How to get the initial values of the experts that have no memory.
     """
@@ -61,6 +61,7 @@ class Model:
         with all_seeded(seed), importing(Path(folder)) as self.code:
             self._build(saves_buffers)
             self.files = files_of(Path(folder))
+            self.closures = closures_of(self.files.values())
 
     def _build(self, saves_buffers: bool) -> None:
         vocab, args, seed, seq_len = self.vocab, self.args, self.seed, self.seq_len
@@ -76,16 +77,12 @@ class Model:
         # What the pass prints would pass for that of step 1.
         with (
             seeded(seed, "trace"),
-            reporting_to(Report(1, is_open=True)) as report,
+            reporting_to(Report(1, is_open=True)),
             redirect_stdout(None),
             self._finding_head(),
         ):
             inputs_BS, targets_BS = torch.randint(vocab, (2, 1, seq_len))
-            trace = Trace(
-                self.module,
-                seq_len,
-                lambda: self.loss(inputs_BS, targets_BS).sum() + sum(report.terms.values()),
-            )
+            trace = Trace(self.module, seq_len, lambda: self.loss(inputs_BS, targets_BS))
         self.layers, self.hidden, first = trace.layers, trace.hidden, trace.layers[0]
         self.experts, self.top_k = first.count, first.top_k
         self.groups, self.top_groups = first.groups, first.top_groups
@@ -102,8 +99,8 @@ class Model:
         self.dense: dict[str, Tensor] = {
             name: it for name, it in self.named.items() if it not in of_experts and it not in biases
         }
-        self.unused = {it for it in self.dense.values() if it.requires_grad and it not in trace.used}
-        self.unused |= {it for layer in self.layers for it in _unused_weights(layer, self.hidden)}
+        for layer in self.layers:
+            _try_an_expert(layer, self.hidden)
         for name, it in self.module.named_buffers() if saves_buffers else ():
             is_plain = it.dtype == torch.float32 and not it.is_sparse and it.isfinite().all()
             if it in saved and it not in biases and not name.startswith(inside) and is_plain:
@@ -263,21 +260,19 @@ def _evaluating(module: nn.Module) -> Iterator[None]:
         attributes.restore()
 
 
-def _unused_weights(layer: Layer, hidden: int) -> list[Tensor]:
+def _try_an_expert(layer: Layer, hidden: int) -> None:
     """Takes the first expert for all, since running each would take long."""
     if not isinstance(layer, ListedLayer):
-        return []
+        return
     with _evaluating(layer.module[0]), layer.running(0) as expert, seeded(), torch.enable_grad():
         with reporting_to(Report(None)), redirect_stdout(None):
             try:
-                used = leaves_of(expert(torch.randn(2, hidden)))
+                expert(torch.randn(2, hidden))
             except (AttributeError, LookupError, RuntimeError, TypeError) as error:
                 raise UnsupportedModel(
                     f"an expert of {layer.path} fails on two rows by themselves ({type(error).__name__}: {error}). It "
                     "runs apart from the dense layers, so it must map any rows to rows, and use nothing else"
                 ) from None
-    places = [at for at, it in enumerate(layer.weights(0)) if it.value.requires_grad and it.value not in used]
-    return [layer.weights(expert)[at].source for expert in range(layer.count) for at in places]
 
 
 def _check_weights(named: dict[str, nn.Parameter]) -> None:

@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, MutableMapping
 from typing import Any
 
 import torch
@@ -32,7 +32,7 @@ class Attributes:
     def restore(self) -> None:
         for current, saved in self._saved:
             current.clear()
-            (current.update if isinstance(current, dict | set) else current.extend)(saved)
+            (current.update if isinstance(current, MutableMapping | set) else current.extend)(saved)
 
 
 class Trace:
@@ -42,7 +42,6 @@ class Trace:
         layers: In the order of their calls.
         hidden: The width of their rows.
         rows_TD: What each of them was given.
-        used: The parameters on which the loss depends.
     """
 
     def __init__(self, model: nn.Module, tokens: int, loss: Callable[[], Tensor]) -> None:
@@ -60,7 +59,7 @@ class Trace:
             buffers = {name: it.clone() for name, it in model.named_buffers()}
             versions = {name: it._version for name, it in model.named_parameters()}
             with torch.compiler.set_stance("force_eager"), torch.enable_grad():
-                self.used = leaves_of(loss())
+                loss()
             changed = [name for name, it in model.named_parameters() if it._version != versions.get(name)]
             changed += [name for name, it in model.named_buffers() if not _same(it, buffers.get(name))]
         if skipped := [path for path, _ in self._listed if path not in self._called.keys() | self._teachers]:
@@ -172,19 +171,6 @@ def _autocast() -> torch.dtype | None:
 
 def _same(now: Tensor, before: Tensor | None) -> bool:
     return before is not None and torch.equal(now.nan_to_num(), before.nan_to_num())
-
-
-def leaves_of(loss: Tensor) -> set[Tensor]:
-    """Walks the graph, because a process that has run a backward pass cannot be forked."""
-    leaves, seen = set(), set()
-    nodes: list[Any] = [loss.grad_fn]
-    while nodes:
-        if (node := nodes.pop()) is not None and node not in seen:
-            seen.add(node)
-            nodes += [it for it, _ in node.next_functions]
-            if hasattr(node, "variable"):
-                leaves.add(node.variable)
-    return leaves
 
 
 def _why_no_experts(model: nn.Module) -> str:

@@ -290,3 +290,15 @@ impl CostModel<'_> {
         machines
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two hosts sent about 6 bytes for each dense parameter of such a model, whichever optimizer it had.
+    #[test]
+    fn the_finer_sums_of_a_users_own_model_count_among_the_bytes_on_the_wire() {
+        let spec = JobSpec::parse("steps = 1\ndata.path = 'data'\nmodel.code = 'code'", &[]).unwrap();
+        assert!(wire_bytes_per_parameter(&spec) >= 6.0);
+    }
+}

@@ -19,9 +19,13 @@ const COPYSETS_MAX: u64 = 8;
 const LOGGED_BYTES_PER_PARAMETER: f64 = 1.25;
 const LOGGED_BYTES_PER_PARAMETER_EXACT: f64 = 3.25;
 
-/// What a packed gradient sum takes beyond AdamW's. Muon's are 8 bits finer.
+/// What a packed gradient sum takes beyond AdamW's. Muon's are 8 bits finer, and those of a user's own model up to 17.
 pub(super) fn finer_gradient_bytes(spec: &JobSpec) -> f64 {
-    if spec.may_magnify_rounding() { 1.0 } else { 0.0 }
+    match spec.may_magnify_rounding() {
+        _ if spec.model.code.is_some() => 2.0,
+        true => 1.0,
+        false => 0.0,
+    }
 }
 
 /// How the hosts of one generation save their chunks.

@@ -276,7 +276,7 @@ impl Replay {
                 pass: engine.begin_pass(
                     inputs_t,
                     targets_t,
-                    PassOptions { unit, step, training: true, recompute, target_share },
+                    PassOptions { unit, step, training: true, recompute, target_share, checks_model: false },
                 ),
                 tamper: Some(self.tamper),
                 recording: None,

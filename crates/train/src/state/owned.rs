@@ -88,8 +88,8 @@ impl OwnedChunk {
     pub fn update(&mut self, update: &Update, gradient: ChunkGradient) -> Result<Updated, TaskError> {
         let Update { engine, scales, step, gradient_factor, is_logged, tamper } = update;
         let (exponents, parameters) = (self.working.gradient_exponents().to_vec(), self.working.parameters());
-        let gradient =
-            LoggedGradient { step: *step, factor: *gradient_factor, exponents, sums: gradient.sums };
+        let ChunkGradient { sums, trained, .. } = gradient;
+        let gradient = LoggedGradient { step: *step, factor: *gradient_factor, exponents, sums };
         let mean = mean_gradient(&gradient, parameters);
         self.working.check()?;
         let entry = is_logged.then(|| gradient.encode()).map(|bytes| (bytes.clone(), blake3::hash(&bytes)));
@@ -107,8 +107,8 @@ impl OwnedChunk {
         if checksum_of(&twin) != self.checksum {
             return Err(DAMAGED);
         }
-        let outcome = engine.update(self.id, *step, logged_mean.as_ref().unwrap_or(&mean), &mut twin);
-        let outcome = outcome.and(engine.update(self.id, *step, &mean, values));
+        let apply = |mean, state: &mut [f32]| engine.update_trained(self.id, *step, mean, &trained, state);
+        let outcome = apply(logged_mean.as_ref().unwrap_or(&mean), &mut twin).and(apply(&mean, values));
 
         self.checksum = checksum_of(&twin);
         self.working = working_copy(&**engine, *scales, self.id, *step, &twin);

@@ -92,6 +92,7 @@ class GradientWindow:
 
     Attributes:
         metrics: Those of a pass that has just ended. They go with the next reply.
+        trained: The parts that have got a gradient, each as its chunk and its number there. They go with it too.
     """
 
     def __init__(self, channel: Channel, buffer: SharedMemory) -> None:
@@ -99,6 +100,7 @@ class GradientWindow:
         self._runs: list[tuple[int, int]] = []
         self._used = 0
         self.metrics: dict[str, float] = {}
+        self.trained: set[tuple[int, int]] = set()
 
     def add(self, offset: int, gradient: Tensor) -> None:
         """`offset` is the parameter's place in its flat vector."""
@@ -121,5 +123,5 @@ class GradientWindow:
         """Answers the host's request, with whatever the window holds."""
         runs, self._runs, self._used = self._runs, [], 0
         metrics = {name: it if math.isfinite(it) else None for name, it in self.metrics.items()}
-        self.metrics = {}
-        self._channel.send({"ok": {"stop": stop, "gradients": runs, "metrics": metrics}})
+        trained, self.metrics, self.trained = sorted(self.trained), {}, set()
+        self._channel.send({"ok": {"stop": stop, "gradients": runs, "trained": trained, "metrics": metrics}})

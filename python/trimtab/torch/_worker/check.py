@@ -31,7 +31,7 @@ from .._reporting import Report, reporting_to
 from .._seeds import seed, seeded
 from . import experts
 from .guard import TRIAL_STEPS, TrialGuard
-from .marks import GLOBAL, Marker
+from .marks import SHARED, Marker
 from .optimizers import Chunk
 from .own_optimizer import OwnOptimizer, Rate
 from .reference import UNIT, Halves, Outcome, Reference, WithoutRandomness
@@ -73,7 +73,7 @@ class _TermsDiffer(_Differs):
 
 
 def check(worker: Worker, costs: dict[str, int]) -> list[str]:
-    """Returns what the job's owner should know, such as what was too large to check. The worker is of no further use."""
+    """Returns what the job's owner should know, such as what was too large to check. The worker is of no use to a job afterwards."""
     model, job, seq_len = worker.model, worker.job, costs["trial_seq_len"]
     assert isinstance(worker.guard, TrialGuard)
     with worker.guard.watching_optimizer():
@@ -495,10 +495,6 @@ class _Comparison:
 
     @torch.no_grad()
     def _update(self, step: int) -> None:
-        for weight in self.plain.unused:
-            # An idle `Experts` gives zeros even to a weight that its experts never use.
-            if weight.grad is not None and not weight.grad.to_dense().any():
-                weight.grad = None
         trained = [it for it in self.plain.named.values() if it.grad is not None]
         if not self.optimizer:
             # The job's own optimizer needs no check. Any move will do to wake the weights that begin at zero.
@@ -521,7 +517,8 @@ class _Comparison:
             before = weights.clone()
             state = self.states.setdefault(chunk, torch.zeros(chunk.optimizer_values))
             with WithoutRandomness(self.halves):
-                chunk.update(weights, state, gradient, rate, is_first=step == 1)
+                skipped = [it for it in chunk.parts if self.twins[it.source].grad is None]
+                chunk.update(weights, state, gradient, rate, step == 1, skipped)
             sizes = [math.prod(it.shape) for it in chunk.parts]
             moves = [it.norm().item() for it in torch.split(weights - before, sizes)]
             found += [it for it in zip(twins, torch.split(weights, sizes), moves) if it[0][0].requires_grad]
@@ -551,7 +548,7 @@ class _Comparison:
         changing = [
             name for name, it in states[1].items() if name not in states[0] or states[0][name][1] != it[1]
         ]
-        if name := next((it for it in changing if not it.startswith(GLOBAL)), None):
+        if name := next((it for it in changing if not it.startswith(SHARED)), None):
             raise UnsupportedModel(
                 f"{name} changes from one forward pass to the next, but every pass of a job begins with the model as "
                 f"it was built, and each host runs other passes. {_SCHEDULE}"

@@ -13,7 +13,7 @@ import torch
 from torch import Tensor
 
 from .._experts import UnsupportedModel
-from .._layers import Layer, Mlp, Weight
+from .._layers import Layer, Mlp, StackedLayer, Weight
 from .._reporting import Report, reporting_to
 from .products import padded
 
@@ -35,7 +35,7 @@ def forward(layer: Layer, number: int, inputs_RD: Tensor) -> Tensor:
 def backward(
     layer: Layer, number: int, inputs_RD: Tensor, gates_R: Tensor, d_outputs_RD: Tensor
 ) -> tuple[Tensor, Tensor, dict[Tensor, Tensor]]:
-    """The gradients of `gate * expert(input)`: of the inputs, of the gates, and of each trained weight's `value`."""
+    """The gradients of `gate * expert(input)`: of the inputs, of the gates, and of the `value` of each weight it uses."""
     rows, weights = len(inputs_RD), [it for it in layer.weights(number) if it.value.requires_grad]
     trained: list[Tensor] = [it.value for it in weights]
     gradients: dict[Tensor, Tensor] = {}
@@ -60,14 +60,19 @@ def backward(
             # It may change its input in place, which autograd does not allow for a leaf.
             gated, d_gated = expert(inputs_RD.requires_grad_().clone()), d_outputs_RD
             d_gates_R = (gated.detach() * d_gated).sum(1)
+        # In plain PyTorch, a stacked tensor gets a gradient as a whole.
         d_inputs_RD, *rest = torch.autograd.grad(
-            gated, [inputs_RD, *trained], d_gated * gates_R[:, None], materialize_grads=True
+            gated,
+            [inputs_RD, *trained],
+            d_gated * gates_R[:, None],
+            allow_unused=True,
+            materialize_grads=isinstance(layer, StackedLayer),
         )
-    gradients |= dict(zip(trained, rest))
+    gradients |= {weight: it for weight, it in zip(trained, rest) if it is not None}
     return (
-        d_inputs_RD[:rows],
+        (torch.zeros_like(inputs_RD) if d_inputs_RD is None else d_inputs_RD)[:rows],
         d_gates_R[:rows],
-        {it.value: _hooked(it, gradients[it.value]) for it in weights},
+        {it.value: _hooked(it, gradients[it.value]) for it in weights if it.value in gradients},
     )
 
 

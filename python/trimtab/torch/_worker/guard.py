@@ -5,7 +5,7 @@ computes, unless a pass leaves something behind that a later one reads.
 
 - No pass may change a weight, a buffer, a submodule, or which weights are trained.
 - The trial finds the attributes that passes read before they assign them. No pass may change one of those, or a global
-  variable of the user's, unless the trial saw that passes make it anew, as they do a cache.
+  variable or a closure's variable of the user's, unless the trial saw that passes make it anew, as they do a cache.
 - A pass is judged before its last answer, so a step that breaks these rules is never saved.
 """
 
@@ -25,11 +25,12 @@ from typing import Any
 
 from torch import Tensor, nn
 
+from .._code import closure_name
 from .._experts import UnsupportedModel
 from .._layers import ListedLayer
 from .._model import IGNORED_TARGET, Model
 from .._trace import Attributes
-from .marks import GLOBAL, OF_EVERY_MODULE, Marks, Marker, changed, touched
+from .marks import CLOSURE, GLOBAL, OF_EVERY_MODULE, SHARED, Marks, Marker, changed, touched
 
 # The first steps of the trial. Its later ones are the job's last.
 TRIAL_STEPS = 3
@@ -48,14 +49,6 @@ def changed_weight(name: str) -> UnsupportedModel:
     )
 
 
-def frozen_weight(name: str, step: int) -> UnsupportedModel:
-    return UnsupportedModel(
-        f"{name} has a gradient in step 1 and none in step {step}. PyTorch's optimizers would then "
-        "skip it, and a job would go on with its momentum and weight decay. To freeze it, give it a group of "
-        "its own in optimizer(), and set that group's `lr` to 0 from current_step()"
-    )
-
-
 def _pattern(name: str) -> str:
     """Layers and experts that differ only in their number are judged alike."""
     return re.sub(r"\b\d+\b", "*", name)
@@ -67,7 +60,7 @@ class Beginning:
 
     Attributes:
         kind: Equal for passes that should assign the same attributes.
-        trained: The dense weights that have got a gradient.
+        added: The items that it has added to a global variable or a closure's.
         assigned: The attributes that it has assigned. Only the trial knows them.
     """
 
@@ -76,7 +69,7 @@ class Beginning:
     kind: object
     buffers: Marks = dataclasses.field(default_factory=dict)
     attributes: Marks = dataclasses.field(default_factory=dict)
-    trained: set[Tensor] = dataclasses.field(default_factory=set)
+    added: list[str] = dataclasses.field(default_factory=list)
     assigned: set[str] = dataclasses.field(default_factory=set)
 
 
@@ -84,6 +77,7 @@ class Guard:
     """Watches the passes of a model that has been handed over. A job from before this guard has no `observed`.
 
     Attributes:
+        has_schedule: Whether the trial saw a pass ask for the step.
         mixes_masks: Whether the trial saw a sequence's loss change with the others' masks. Only chat data has any.
     """
 
@@ -91,9 +85,7 @@ class Guard:
         self._model, self._marker = model, Marker(model)
         self._prefixes = {it: f"{path}{'.' * bool(path)}" for path, it in model.module.named_modules()}
         self._members = self._find_members()
-        self._trained = {
-            it: name for name, it in model.dense.items() if it.requires_grad and it not in model.unused
-        }
+        self._added: set[str] = set()
         self._adopt(json.loads(observed or "{}"))
 
     def _adopt(self, observed: dict[str, Any]) -> None:
@@ -106,7 +98,8 @@ class Guard:
             False: in_training | set(observed.get("renewed_in_evaluation", ())),
         }
         self._variables = {GLOBAL + it for it in observed.get("variables", ())}
-        self._has_schedule: bool = observed.get("has_schedule", False)
+        self._variables |= {CLOSURE + it for it in self._model.closures if observed}
+        self.has_schedule: bool = observed.get("has_schedule", False)
         self.mixes_masks: bool = observed.get("mixes_masks", False)
 
     def admit(self, beginning: Beginning, targets_BS: Tensor) -> None:
@@ -139,7 +132,15 @@ class Guard:
 
     def end(self, beginning: Beginning, asked_for_step: bool) -> None:
         self._judge_tensors(beginning)
-        self._judge(beginning, changed(beginning.attributes, self._attributes()))
+        before, after = beginning.attributes, self._attributes()
+        self._judge(beginning, changed(before, after))
+        beginning.added = [it for it in after if it not in before and it.startswith(SHARED)]
+
+    def first_of_their_kind(self, added: list[str]) -> list[str]:
+        """Of the items that a pass has added, those unlike any that this was given before."""
+        first = [it for it in added if _pattern(it) not in self._added]
+        self._added.update(map(_pattern, first))
+        return first
 
     def _find_members(self) -> list[tuple[nn.Module, str, int, object]]:
         return [
@@ -195,19 +196,12 @@ class Guard:
         for name in changes:
             if _pattern(name) not in self._renewed[beginning.is_training]:
                 raise UnsupportedModel(
-                    f"{'' if name.startswith(GLOBAL) else 'the attribute '}{name} changes in step {beginning.step}, and "
+                    f"{'' if name.startswith(SHARED) else 'the attribute '}{name} changes in step {beginning.step}, and "
                     "other passes or the experts may read it. Every pass of a job begins with the model as it was built, "
                     "and the experts run apart from it. Assign a module's attribute in every pass before it is read, from "
                     "trimtab.torch.current_step(), and apply an expert's schedule to its rows or gates. To report a value, "
                     "pass it to trimtab.torch.log_metric"
                 )
-
-    def untrained(self, beginning: Beginning) -> dict[Tensor, str]:
-        """The weights that a schedule may have frozen in a pass that has ended, with their names."""
-        # Without a schedule it is the tokens that decide, and another token chunk may use the weight.
-        if not (beginning.is_training and self._has_schedule):
-            return {}
-        return {it: name for it, name in self._trained.items() if it not in beginning.trained}
 
 
 class TrialGuard(Guard):
@@ -238,7 +232,7 @@ class TrialGuard(Guard):
         read = {prefix + name for prefix, name in self._reads}
         names = {it for _, changes, _ in self._ended for it in changes}
         attributes = (f"the attribute {it}" for it in names if _owner(_pattern(it)) in read)
-        return sorted([*attributes, *(it for it in names if it.startswith(GLOBAL))])
+        return sorted([*attributes, *(it for it in names if it.startswith(SHARED))])
 
     def _attributes(self) -> Marks:
         return self._marks_of(self._observed)
@@ -307,7 +301,7 @@ class TrialGuard(Guard):
         before = self._attributes() | self._buffers()
         yield
         for name in changed(before, self._attributes() | self._buffers()):
-            if not name.startswith(GLOBAL):
+            if not name.startswith(SHARED):
                 raise UnsupportedModel(
                     f"the optimizer changes the model's {name}, and a job carries only weights from an update to the next "
                     "pass. Compute that value in the forward pass, from trimtab.torch.current_step()"
@@ -329,7 +323,7 @@ class TrialGuard(Guard):
         self._renewed_by_experts |= {_pattern(it) for it in touched(before, self._marks_of(modules))}
 
     def end(self, beginning: Beginning, asked_for_step: bool) -> None:
-        self._has_schedule |= asked_for_step
+        self.has_schedule |= asked_for_step
         self._judge_tensors(beginning)
         before, after = beginning.attributes, self._attributes()
         renewed = touched(before, after) | {it for it in before | after if _owner(it) in beginning.assigned}
@@ -344,7 +338,7 @@ class TrialGuard(Guard):
             key = beginning.is_training, beginning.kind
             by_kind[key] = by_kind.get(key, names) & names
             # A global variable stays as an earlier pass has left it, so not every pass changes it.
-            renewed[True] |= {it for it in names if it.startswith(GLOBAL)}
+            renewed[True] |= {it for it in names if it.startswith(SHARED)}
         for (is_training, _), names in by_kind.items():
             renewed[is_training] |= names
         of_experts = {prefix + name for prefix, name in self._reads_of_experts} | self._globals_of_experts()
@@ -354,7 +348,7 @@ class TrialGuard(Guard):
         watched = {prefix + name for prefix, names in read.items() for name in names}
 
         def counts(name: str) -> bool:
-            return name.startswith(GLOBAL) or _owner(name) in watched
+            return name.startswith(SHARED) or _owner(name) in watched
 
         def listed(names: set[str]) -> list[str]:
             return sorted(
@@ -365,10 +359,12 @@ class TrialGuard(Guard):
 
         observed = {
             "read": read,
-            "variables": [it.removeprefix(GLOBAL) for it in self._marker.variables()],
+            "variables": [
+                it.removeprefix(GLOBAL) for it in self._marker.variables() if it.startswith(GLOBAL)
+            ],
             "renewed": listed(renewed[True]),
             "renewed_in_evaluation": listed(renewed[False]),
-            "has_schedule": self._has_schedule,
+            "has_schedule": self.has_schedule,
             "mixes_masks": self.mixes_masks,
         }
         self._adopt(observed)
@@ -377,16 +373,16 @@ class TrialGuard(Guard):
         return json.dumps(observed, separators=(",", ":"))
 
     def _globals_of_experts(self) -> set[str]:
-        """Those that the methods of the experts' classes name."""
+        """The global variables and those of closures that the methods of the experts' classes name."""
         holders = (it.module for it in self._model.layers)
         classes = {base for holder in holders for it in holder.modules() for base in type(it).__mro__}
-        methods = (
+        methods = [
             it
             for kind in classes
             for name, it in vars(kind).items()
             if inspect.isfunction(it) and name != "__init__"
-        )
-        return {
+        ]
+        return {CLOSURE + closure_name(it, name) for it in methods for name in it.__code__.co_freevars} | {
             self._marker.global_name(it.__module__, name) for it in methods for name in it.__code__.co_names
         }
 

@@ -18,13 +18,17 @@ import numpy
 import torch
 from torch import Tensor, nn
 
+from .._code import Cell
 from .._model import Model
 
-GLOBAL = "the global variable "
+GLOBAL, CLOSURE = "the global variable ", "the variable "
+# What the names of the values begin with that all the passes of a process share.
+SHARED = GLOBAL, CLOSURE
 OF_EVERY_MODULE = set(vars(nn.Module()))
 
 _DEPTH_MAX = 5
-# Of a larger container only the length counts, and of a larger tensor a sample and its count of writes.
+# Of a larger container only the length counts, or the first items if it is shared and so may be a log. Of a larger
+# tensor, a sample and its count of writes do.
 _ITEMS_MAX = 1024
 _VALUES_MAX = 1 << 18
 _MUTABLE = (dict, collections.OrderedDict, collections.defaultdict, list, set, collections.deque)
@@ -37,7 +41,7 @@ Marks = dict[str, tuple[object, object]]
 
 def changed(before: Marks, after: Marks) -> list[str]:
     """A new global variable is no change, and nor is an item that is added to one, as to a log."""
-    names = (it for it in before | after if it in before or not it.startswith(GLOBAL))
+    names = (it for it in before | after if it in before or not it.startswith(SHARED))
     return [it for it in names if it not in before or it not in after or before[it][1] != after[it][1]]
 
 
@@ -51,7 +55,7 @@ def touched(before: Marks, after: Marks) -> set[str]:
 
 class Marker:
     def __init__(self, model: Model) -> None:
-        self._files = model.files
+        self._files, self._closures = model.files, model.closures
 
     def marks(self, named: Iterable[tuple[str, object]]) -> Marks:
         found: Marks = {}
@@ -63,8 +67,11 @@ class Marker:
         return self.marks(self.variables().items())
 
     def variables(self) -> dict[str, object]:
-        """The global variables of `model.py` and of the files beside it, without what those import or define."""
-        return {
+        """The variables of closures, and the global ones of the user's files without what those import or define."""
+        of_closures: dict[str, object] = {
+            CLOSURE + name: tuple(it.get("value") for it in cells) for name, cells in self._closures.items()
+        }
+        return of_closures | {
             self.global_name(file, name): value
             for file, module in self._files.items()
             for name, value in vars(module).items()
@@ -83,8 +90,9 @@ class Marker:
         )
 
     def global_containers(self) -> list[Any]:
-        """Each file's dictionary of global variables, and the containers within those."""
-        tables = [vars(it) for it in self._files.values()]
+        """Each file's dictionary of global variables, each closure's variable, and the containers within those."""
+        tables: list[Any] = [vars(it) for it in self._files.values()]
+        tables += itertools.chain(*self._closures.values())
         return tables + self._containers(
             [it for table in tables for name, it in table.items() if not name.startswith("__")]
         )
@@ -94,8 +102,8 @@ class Marker:
         return {
             (id(table), key): (table, value)
             for table in self.global_containers()
-            if isinstance(table, dict | list)
-            for key, value in (table.items() if isinstance(table, dict) else enumerate(table))
+            if isinstance(table, dict | list | Cell)
+            for key, value in (enumerate(table) if isinstance(table, list) else table.items())
             if type(value) is int
         }
 
@@ -115,6 +123,13 @@ class Marker:
         return list(found.values())
 
     def _add(self, found: Marks, name: str, value: object, depth: int) -> None:
+        if (
+            isinstance(value, dict | list | collections.deque)
+            and len(value) > _ITEMS_MAX
+            and name.startswith(SHARED)
+        ):
+            first = itertools.islice(value, _ITEMS_MAX)
+            value = {it: value[it] for it in first} if isinstance(value, dict) else list(first)
         if depth and (items := self._items(value)) is not None:
             for key, it in items:
                 self._add(found, f"{name}[{key!r:.60}]", it, depth - 1)

@@ -3,6 +3,7 @@
 - An optimizer is made anew for every update, so all that it remembers is in the chunk's saved state.
 - That state is the leaves of `optimizer.state`, and the settings that a step changes, such as a count of steps in a
   group. One trial step finds their layout. An update that would not fit it fails.
+- A part that has got no gradient in a step is skipped, as in plain PyTorch. It has no state until its first gradient.
 """
 
 from __future__ import annotations
@@ -13,7 +14,7 @@ import functools
 import itertools
 import math
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from typing import Any
 
 import torch
@@ -24,7 +25,7 @@ from torch.utils import _pytree as pytree
 from .._experts import UnsupportedModel
 from .._model import Model
 from .._reporting import Report, reporting_to
-from .._seeds import seeded
+from .._seeds import all_seeded, seeded
 from .own_optimizer import (
     LISTS_OF_A_GROUP,
     OwnOptimizer,
@@ -34,12 +35,17 @@ from .own_optimizer import (
     rounded_rate,
     with_inner,
 )
+from .reference import Halves, WithoutRandomness
 
 # Smaller chunks would spend their time in Python, and more would make the job file long.
 _CHUNK_PARAMETERS_MIN = 1 << 16
 _DENSE_CHUNKS_WANTED = 256
 # Over all steps of a rehearsal.
 _VALUES_REHEARSED = 1 << 26
+# Those whose every update is tried beside other tensors. Each takes five times as long.
+_CHUNKS_WATCHED_MAX = 4
+# By how much those other tensors differ between two tries.
+_OTHER_SIZE = -16.0
 # Not the peak, so that it shows if a step sets the rate to that.
 _TRIAL_RATE = Rate(1e-3, 0.75)
 _NOT_SETTINGS = {*LISTS_OF_A_GROUP, "state", "param_groups", "defaults"}
@@ -47,20 +53,15 @@ _NOT_SETTINGS = {*LISTS_OF_A_GROUP, "state", "param_groups", "defaults"}
 
 @dataclasses.dataclass(frozen=True, eq=False)
 class Part:
-    """A parameter or one expert's `row` of it, or a run of its values if its optimizer treats each by itself.
+    """A parameter or one expert's `row` of it, or a run of its values if its optimizer treats each by itself."""
 
-    Attributes:
-        may_be_unused: Whether a gradient of all zeros means that the loss did not depend on it. An optimizer then
-            skips it, as it would in plain PyTorch.
-    """
-
+    name: str
     source: Tensor
     row: int | None
     shape: tuple[int, ...]
     is_trained: bool
     is_decayed: bool
     takes_muon: bool
-    may_be_unused: bool
 
 
 MakeOptimizers = Callable[[list[tuple[Part, nn.Parameter]], Rate], list[Optimizer]]
@@ -68,7 +69,8 @@ MakeOptimizers = Callable[[list[tuple[Part, nn.Parameter]], Rate], list[Optimize
 
 @dataclasses.dataclass(frozen=True)
 class _Layout:
-    """The saved values: each optimizer's state of each trained part, and then the `settings` that change."""
+    """The saved values: each optimizer's state of each trained part, the `settings` that change, and for each trained
+    part whether it has ever been updated."""
 
     tree: pytree.TreeSpec
     leaves: list[_Leaf]
@@ -79,7 +81,8 @@ class Chunk:
     """Consecutive parts of a flat vector. `like` is a chunk whose optimizer's state has the same layout.
 
     The trial step that finds a layout runs within `guard`. A rate that this step sets is saved like any other setting,
-    and begins at its value at `peak`. Without a `peak`, no rate is saved, as in earlier versions.
+    and begins at its value at `peak`. Without a `peak`, as in earlier versions, no rate is saved, and a state of all
+    zeros stands for none.
 
     Attributes:
         parameters: The number of its weights.
@@ -102,42 +105,40 @@ class Chunk:
         self.optimizer_values = sum(leaf.words for leaf in self._layout.leaves)
         self.sets_rate = any(key == "lr" for _, key in self._layout.settings)
 
-    def update(self, weights: Tensor, saved: Tensor, gradient: Tensor, rate: Rate, is_first: bool) -> None:
+    def update(
+        self,
+        weights: Tensor,
+        saved: Tensor,
+        gradient: Tensor,
+        rate: Rate,
+        is_first: bool,
+        skipped: Container[Part] = (),
+    ) -> None:
         """Changes `weights` and `saved`, the optimizer's state, in place."""
         layout, (trained, optimizers) = self._layout, self._build(weights, gradient, rate)
         holders, tables = list(with_inner(optimizers)), _tables_of_settings(optimizers)
-        as_made, sizes = self._settings(tables), [leaf.words for leaf in layout.leaves]
-        places = torch.split(saved[: self.optimizer_values], sizes) if sizes else ()
-        states, settings = pytree.tree_unflatten(
-            [leaf.read(place) for leaf, place in zip(layout.leaves, places)], layout.tree
-        )
-        if not is_first:
-            for holder, of_holder in zip(holders, states):
-                for (part, weight), state in zip(trained, of_holder):
-                    # A part that has been skipped so far has only zeros.
-                    if state and (not part.may_be_unused or _has_values(state)):
-                        holder.state[weight] = state
-            for (table, key), value in zip(layout.settings, settings):
-                tables[table][key] = value
-        elif self.sets_rate and self._peak:
+        as_made, places = self._settings(tables), self._places(saved)
+        states, settings, have_states = self._restore(optimizers, trained, saved, is_first)
+        if is_first and self.sets_rate and self._peak:
             at_peak = _tables_of_settings(self._build(weights, gradient, self._peak)[1])
             for table in (table for table, key in layout.settings if key == "lr"):
                 tables[table]["lr"] = at_peak[table]["lr"]
-        for part, weight in trained:
-            if part.may_be_unused and not weight.grad.any():  # type: ignore[union-attr]
-                weight.grad = None
-        _step(optimizers, trained)
-        for holder, of_holder in zip(holders, states):
-            for index, (_, weight) in enumerate(trained):
-                if weight.grad is not None:
-                    of_holder[index] = _state_of(holder, weight)
+        _step(optimizers, trained, skipped)
+        for index, (part, weight) in enumerate(trained):
+            new = [_state_of(holder, weight) for holder in holders]
+            # An optimizer may also keep up the state of a part that has no gradient.
+            if part not in skipped or _kinds_in(new) == _kinds_in([it[index] for it in states]):
+                for of_holder, state in zip(states, new):
+                    of_holder[index] = state
+                if have_states:
+                    have_states[index] = True
         if lost := sorted(_changed(as_made, self._settings(tables)) - set(layout.settings)):
             raise UnsupportedModel(
                 f"the optimizer changes its `{lost[0][1]}` only after its first step, so that is not saved; "
                 "keep it in `optimizer.state`, or set it in every step"
             )
         settings = [tables[table].get(key, old) for (table, key), old in zip(layout.settings, settings)]
-        values, tree = pytree.tree_flatten((states, settings))
+        values, tree = pytree.tree_flatten((states, settings, have_states))
         if tree != layout.tree or [_Leaf.of(value) for value in values] != layout.leaves:
             raise UnsupportedModel(
                 "the optimizer's state has other keys, types or shapes than after its first step; create all of it there"
@@ -151,6 +152,54 @@ class Chunk:
         ]
         for leaf, place, value in zip(layout.leaves, places, values):
             leaf.write(place, value)
+
+    def refuse_coupling(
+        self,
+        weights: Tensor,
+        saved: Tensor,
+        gradient: Tensor,
+        rate: Rate,
+        step: int,
+        skipped: Container[Part] = (),
+    ) -> None:
+        """Fails if this update would depend on other tensors in its optimizers. It changes no argument.
+
+        The chunk is updated beside a copy of itself, and again beside one with other values. Both tries have the same
+        shapes and draw the same random numbers, so rounding makes no difference between them.
+        """
+
+        def beside(size: float) -> dict[Part, list[Any]]:
+            others = self._trained(weights * size, gradient * size)
+            ours = self._trained(weights.clone(), gradient.clone())
+            with all_seeded(step), contextlib.redirect_stdout(None):
+                optimizers = self._make(others + ours, rate)
+                for it in (others, ours):
+                    self._restore(optimizers, it, saved.clone(), step == 1)
+                _step(optimizers, others + ours, skipped)
+            return {
+                part: pytree.tree_leaves([it, *(_state_of(holder, it) for holder in with_inner(optimizers))])
+                for part, it in ours
+            }
+
+        def coupled() -> list[Part]:
+            first, second = beside(1.0), beside(_OTHER_SIZE)
+            return [part for part in first if not all(map(_is_same, first[part], second[part]))]
+
+        try:
+            if not coupled():
+                return
+            # How many random numbers the others draw may depend on their values.
+            with WithoutRandomness(Halves()):
+                parts = coupled()
+        except Exception:
+            # An optimizer need not accept a name twice. If the update itself fails too, that says why.
+            return
+        for part in parts:
+            raise UnsupportedModel(
+                f"in step {step}, the optimizer couples tensors: its update of {part.name} depends on the others that "
+                "it holds. It runs for one expert or a few tensors at a time, so it must treat each of them by itself. "
+                "To clip the gradient's norm, set optimizer.clip_norm"
+            )
 
     def rehearse(self, part: Part, steps: int, last: int) -> None:
         """Takes many steps on one part, both as a job does and with one optimizer that is kept."""
@@ -167,6 +216,8 @@ class Chunk:
         for step in sorted({*range(1, min(steps, last, _VALUES_REHEARSED // size + 1) + 1), last}):
             with reporting_to(Report(step)):
                 gradient.copy_(torch.arange(size).add(step * 0.7).sin()).mul_(0.01)
+                if step == last:
+                    chunk.refuse_coupling(ours, saved, gradient, rate, step)
                 try:
                     with seeded(step):
                         chunk.update(ours, saved, gradient.clone(), rate, is_first=step == 1)
@@ -195,7 +246,10 @@ class Chunk:
                     f"the optimizer keeps values from step to step in its `{key}`; keep them in `optimizer.state`"
                 )
         states = [[_state_of(holder, weight) for _, weight in trained] for holder in with_inner(optimizers)]
-        values, tree = pytree.tree_flatten((states, [tables[table][key] for table, key in settings]))
+        have_states = [True] * len(trained) if self._peak else []
+        values, tree = pytree.tree_flatten(
+            (states, [tables[table][key] for table, key in settings], have_states)
+        )
         return _Layout(tree, [_Leaf.of(value) for value in values], settings)
 
     def _settings(self, tables: list[dict[str, Any]]) -> dict[tuple[int, str], object]:
@@ -204,6 +258,35 @@ class Chunk:
     def _build(
         self, weights: Tensor, gradient: Tensor, rate: Rate
     ) -> tuple[list[tuple[Part, nn.Parameter]], list[Optimizer]]:
+        trained = self._trained(weights, gradient)
+        return trained, self._make(trained, rate) if trained else []
+
+    def _places(self, saved: Tensor) -> tuple[Tensor, ...]:
+        sizes = [leaf.words for leaf in self._layout.leaves]
+        return torch.split(saved[: self.optimizer_values], sizes) if sizes else ()
+
+    def _restore(
+        self,
+        optimizers: list[Optimizer],
+        trained: list[tuple[Part, nn.Parameter]],
+        saved: Tensor,
+        is_first: bool,
+    ) -> tuple[list[list[dict[str, Any]]], list[Any], list[bool]]:
+        """Gives the optimizers what they have saved, and returns that."""
+        layout, tables = self._layout, _tables_of_settings(optimizers)
+        states, settings, have_states = pytree.tree_unflatten(
+            [leaf.read(place) for leaf, place in zip(layout.leaves, self._places(saved))], layout.tree
+        )
+        if not is_first:
+            for holder, of_holder in zip(with_inner(optimizers), states):
+                for index, ((_, weight), state) in enumerate(zip(trained, of_holder)):
+                    if state and (have_states[index] if have_states else _has_values(state)):
+                        holder.state[weight] = state
+            for (table, key), value in zip(layout.settings, settings):
+                tables[table][key] = value
+        return states, settings, have_states
+
+    def _trained(self, weights: Tensor, gradient: Tensor) -> list[tuple[Part, nn.Parameter]]:
         trained = []
         for part, values, d_values in zip(
             self.parts, torch.split(weights, self._sizes), torch.split(gradient, self._sizes)
@@ -213,10 +296,15 @@ class Chunk:
                 vars(weight).update(vars(part.source))
                 weight.grad = d_values.view(part.shape)
                 trained.append((part, weight))
-        return trained, self._make(trained, rate) if trained else []
+        return trained
 
 
-def _step(optimizers: list[Optimizer], trained: list[tuple[Part, nn.Parameter]]) -> None:
+def _step(
+    optimizers: list[Optimizer], trained: list[tuple[Part, nn.Parameter]], skipped: Container[Part] = ()
+) -> None:
+    for part, weight in trained:
+        if part in skipped:
+            weight.grad = None
     before = [(weight.detach(), weight.grad) for _, weight in trained]
     for optimizer in optimizers:
         optimizer.step()
@@ -225,6 +313,16 @@ def _step(optimizers: list[Optimizer], trained: list[tuple[Part, nn.Parameter]])
         if weight.data_ptr() != values.data_ptr():
             values.copy_(weight.detach())
         weight.grad = gradient
+
+
+def _kinds_in(states: list[dict[str, Any]]) -> tuple[pytree.TreeSpec, list[_Leaf]]:
+    values, tree = pytree.tree_flatten(states)
+    return tree, [_Leaf.of(it) for it in values]
+
+
+def _is_same(one: Any, other: Any) -> bool:
+    """Only tensors count, since a number may be a clock's reading."""
+    return not isinstance(one, Tensor) or torch.equal(one.nan_to_num(), other.nan_to_num())
 
 
 def _state_of(optimizer: Optimizer, weight: Tensor) -> dict[str, Any]:
@@ -311,6 +409,7 @@ class Chunks:
         experts: For each layer, that of each expert.
         expert_optimizer_values: The most that an expert's optimizer's state takes. A frozen one takes none.
         own: The optimizer of `model.py`, if it has one.
+        watched: The chunks whose every update must show that this optimizer couples no tensors.
         notes: What the job's owner should know about it.
     """
 
@@ -340,6 +439,9 @@ class Chunks:
                     "the optimizer reaches a parameter through the model or a global variable. It runs for a few "
                     "tensors at a time, so it may use only those that optimizer() is given"
                 ) from None
+        self.watched = (
+            self._smallest_of_each_kind(own) if own and not (predates_guard or own.is_stock()) else []
+        )
         self.notes = []
         if own and not own.follows_job_rate(keys["lr"]):
             self.notes.append(
@@ -351,6 +453,17 @@ class Chunks:
             self.notes = [
                 "model.py's optimizer sets rates in its step, so the job's schedule does not apply to those"
             ]
+
+    def _smallest_of_each_kind(self, own: OwnOptimizer) -> list[Chunk]:
+        """One chunk for each optimizer, and then for each kind of group while they are few."""
+        of_optimizers, of_groups = dict[object, Chunk](), dict[object, Chunk]()
+        firsts = (chunks[0] for chunks in self.experts)
+        for chunk in sorted([*self.dense, *firsts], key=lambda it: it.parameters):
+            for source in (it.source for it in chunk.parts if it.is_trained):
+                of_optimizers.setdefault(own.owners_of(source), chunk)
+                of_groups.setdefault(own.settings_of(source), chunk)
+        found = list(dict.fromkeys([*of_optimizers.values(), *of_groups.values()]))
+        return found[: max(_CHUNKS_WATCHED_MAX, len(set(of_optimizers.values())))]
 
     def rehearse(self, steps: int, last: int) -> None:
         """Refuses an optimizer of the user's that would go wrong within `steps` steps, or in the `last`."""
@@ -391,9 +504,7 @@ class Chunks:
                 )
             takes_muon = keys["kind"] == "muon" and is_hidden_matrix
             is_decayed = keys["decay_norms"] or len(shape) > 1
-            return Part(
-                source, row, shape, source.requires_grad, is_decayed, takes_muon, source in model.unused
-            )
+            return Part(name, source, row, shape, source.requires_grad, is_decayed, takes_muon)
 
         def narrow(trained: list[tuple[Part, nn.Parameter]], rate: Rate) -> list[Optimizer]:
             assert own

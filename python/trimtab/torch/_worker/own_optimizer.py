@@ -15,6 +15,7 @@ import collections
 import copy
 import dataclasses
 import itertools
+import sys
 from collections.abc import Container, Iterator, Sequence
 from typing import Any
 
@@ -118,6 +119,16 @@ class OwnOptimizer:
     def has_scheduler(self) -> bool:
         """Whether one of torch's is attached, which marks the optimizer's `step`."""
         return any(hasattr(it.step, "_wrapped_by_lr_sched") for it in with_inner(self.optimizers))
+
+    def is_stock(self) -> bool:
+        """Whether a step runs no code but that of `torch.optim`."""
+        # The package hides this module from attribute access.
+        of_all = sys.modules["torch.optim.optimizer"]
+        return not (of_all._global_optimizer_pre_hooks or of_all._global_optimizer_post_hooks) and all(
+            type(it).__module__.startswith("torch.optim.")
+            and not (it._optimizer_step_pre_hooks or it._optimizer_step_post_hooks or "step" in vars(it))
+            for it in with_inner(self.optimizers)
+        )
 
     def rates(self) -> list[object]:
         """Those of the originals, which no copy's step may change."""

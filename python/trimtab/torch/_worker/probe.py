@@ -13,6 +13,7 @@ from torch import Tensor, nn
 from .._checkpoint import describe_checkpoint
 from .check import check
 from .guard import TrialGuard
+from .short_passes import refuse_mixing
 from .worker import Worker
 
 
@@ -53,7 +54,12 @@ def _measure_and_check(worker: Worker, costs: dict[str, int]) -> list[str]:
         with contextlib.suppress(Exception):
             _rehearse(worker, _TRIAL_SEQ_LEN)
             costs["trial_seq_len"] = _TRIAL_SEQ_LEN
-    return worker.chunks.notes + check(worker, costs)
+    notes = worker.chunks.notes + check(worker, costs)
+    if worker.guard.has_schedule:
+        # The check goes by chunks once a term of the loss is that of a chunk, and then sees no mixing.
+        worker.job = job | {"trial_seq_len": costs["trial_seq_len"]}
+        refuse_mixing(worker, job["steps"], is_training=True)
+    return notes
 
 
 def describe(worker: Worker) -> dict[str, Any]:

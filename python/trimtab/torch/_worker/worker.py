@@ -9,6 +9,7 @@ Shapes: B sequences, S positions, T = B * S tokens, D hidden size, E experts, K 
 
 from __future__ import annotations
 
+import collections
 import contextlib
 import dataclasses
 import itertools
@@ -29,11 +30,12 @@ from .._seeds import seed
 from .._trace import Attributes
 from . import experts
 from .channel import Channel, GradientWindow, SharedMemory
-from .guard import TRIAL_STEPS, Beginning, Guard, TrialGuard, frozen_weight, name_writes
+from .guard import TRIAL_STEPS, Beginning, Guard, TrialGuard, name_writes
 from .marks import Marker
 from .optimizers import Chunks
 from .own_optimizer import Rate
 from .passes import HostRuntime, Pass, Stop
+from .short_passes import refuse_mixing, refuse_reading
 from .vocabulary import loss_in_blocks, use_sparse_embedding
 
 # As in crates/model/src/engine.rs.
@@ -76,6 +78,8 @@ class Suspended:
     batch: tuple[Tensor, Tensor]
     beginning: Beginning
     is_silent: bool = False
+    is_guarded: bool = True
+    checks_model: bool = False
     weights: int = 0
 
 
@@ -86,6 +90,9 @@ class Worker:
         take_gradient: Is given a dense parameter, a row of it, and its gradient from that row on, as a backward pass
             yields them.
         guard: Judges every pass.
+        shared: What holds the global variables and those of closures.
+        shared_as_built: Those, as a new worker has them.
+        may_differ_by_chance: Whether `refuse_mixing` has seen the model as it is written differ from itself.
     """
 
     def __init__(self, model: Model, job: dict[str, Any]) -> None:
@@ -116,8 +123,10 @@ class Worker:
         self._modules = [it for it in model.module.modules() if it not in of_experts]
         self._containers = Marker(model).containers(self._modules)
         self._attributes_as_built = Attributes(self._modules, self._containers)
+        self.shared = Marker(model).global_containers()
+        self.shared_as_built = Attributes((), self.shared)
         self.guard = TrialGuard(model) if job["is_trial"] else Guard(model, job.get("observed"))
-        self._trained: set[Tensor] = set()
+        self.may_differ_by_chance = False
         self._experts_are_training = True
         self._passes: dict[int, Suspended] = {}
 
@@ -131,9 +140,12 @@ class Worker:
         around: Any = None,
         loss_scale: float = 1.0,
         target_share: float = 1.0,
+        is_eager: bool = False,
     ) -> Suspended:
         """`around` is a context manager for the pass's thread."""
-        stands_for_compiled = is_training and self.job["compile"] and self.job["is_trial"]
+        # An evaluation is too rare to repay compiling the model a second time.
+        is_eager = is_eager or self.job["is_trial"] or not is_training
+        stands_for_compiled = is_training and self.job["compile"] and is_eager
         report = Report(step, is_open=is_training, stands_for_compiled=stands_for_compiled)
         beginning = Beginning(step, is_training, kind=(inputs_BS.shape, step > TRIAL_STEPS))
         self.guard.admit(beginning, targets_BS)
@@ -144,8 +156,7 @@ class Worker:
                 around or contextlib.nullcontext(),
                 self.guard.observing(beginning),
             ):
-                # An evaluation is too rare to repay compiling the model a second time.
-                losses_BS = (self._loss if is_training else self._eager_loss)(inputs_BS, targets_BS)
+                losses_BS = (self._eager_loss if is_eager else self._loss)(inputs_BS, targets_BS)
                 this.expect_layers(len(self.model.layers))
                 this.losses = losses_BS.detach().double().sum(1)
                 report.is_open = False
@@ -164,52 +175,32 @@ class Worker:
         batch = inputs_BS, targets_BS
         return Suspended(Pass(unit, work), is_training, self._attributes_as_built, report, batch, beginning)
 
-    def advance(self, suspended: Suspended, *answer: Tensor) -> Stop:
-        """Runs a pass to its next stop."""
-        stop = self._advance(suspended, *answer)
-        if stop.layer is None and (untrained := self.guard.untrained(suspended.beginning)):
-            # The tokens may be the cause too, or a random draw. Only the step differs between these two passes.
-            if used := untrained.keys() & self._trained_in(1, suspended):
-                frozen = used - self._trained_in(suspended.beginning.step, suspended)
-                for name in (name for it, name in untrained.items() if it in frozen):
-                    raise frozen_weight(name, suspended.beginning.step)
-        return stop
-
     def run_without_host(self, suspended: Suspended) -> None:
         """Runs a whole pass, in which the experts answer with zeros."""
-        model, (kind, layer, tensors) = self.model, self._advance(suspended)
+        model, (kind, layer, tensors) = self.model, self.advance(suspended)
         while layer is not None:
             if kind == "scores":
                 answer = [tensors[0].topk(model.top_k).indices]
             else:
                 zeros = torch.zeros(tensors[0].shape), torch.zeros(len(tensors[0]), model.top_k)
                 answer = [zeros[0]] if kind == "rows" else [*zeros, torch.zeros(model.experts)]
-            kind, layer, tensors = self._advance(suspended, *answer)
+            kind, layer, tensors = self.advance(suspended, *answer)
 
-    def _trained_in(self, step: int, like: Suspended) -> set[Tensor]:
-        """The dense weights that would get a gradient from the tokens of `like` in `step`."""
-        again = self.start_pass(like.this.unit, step, *like.batch, True)
-        again.is_silent = True
-        take, self.take_gradient = self.take_gradient, lambda *_: None
-        self.run_without_host(again)
-        self.take_gradient = take
-        return again.beginning.trained
-
-    def _advance(self, suspended: Suspended, *answer: Tensor) -> Stop:
+    def advance(self, suspended: Suspended, *answer: Tensor) -> Stop:
+        """Runs a pass to its next stop."""
         suspended.attributes.restore()
         self._runtime.sequences = len(suspended.batch[0])
         if suspended.is_training != self.model.module.training:
             self._set_mode(suspended.is_training)
-        if suspended.this.stop.kind == "new":
+        if suspended.is_guarded and suspended.this.stop.kind == "new":
             self.guard.begin(suspended.beginning)
-        self._trained = suspended.beginning.trained
         with (
             self.guard.keeping_weights(),
             reporting_to(suspended.report),
             contextlib.redirect_stdout(None if suspended.is_silent else sys.stdout),
         ):
             stop = suspended.this.resume(*answer)
-        if stop.layer is None:
+        if suspended.is_guarded and stop.layer is None:
             self.guard.end(suspended.beginning, suspended.report.asked_for_step)
         suspended.attributes = Attributes(self._modules, self._containers)
         return stop
@@ -230,7 +221,6 @@ class Worker:
             self._take(weight, 0, gradient)
 
     def _take(self, weight: Tensor, first: int, gradient: Tensor) -> None:
-        self._trained.add(weight)
         self.take_gradient(weight, first, gradient)
 
     def _in_hosts_memory(self) -> Iterator[tuple[str, Tensor]]:
@@ -241,9 +231,16 @@ class Worker:
     def serve(self, channel: Channel, buffer: SharedMemory, weights: SharedMemory) -> NoReturn:
         self._buffer, self._weights, self._window = buffer, weights, GradientWindow(channel, buffer)
         offsets = dict(zip(self._dense.tensors, self._dense.offsets))
-        self.take_gradient = lambda weight, first, gradient: self._window.add(
-            offsets[weight] + first * math.prod(weight.shape[1:]), gradient
-        )
+        parts_of = collections.defaultdict(list)
+        for index, chunk in enumerate(self.chunks.dense):
+            for number, part in enumerate(chunk.parts):
+                parts_of[part.source].append((index, number))
+
+        def take_gradient(weight: Tensor, first: int, gradient: Tensor) -> None:
+            self._window.trained.update(parts_of[weight])
+            self._window.add(offsets[weight] + first * math.prod(weight.shape[1:]), gradient)
+
+        self.take_gradient = take_gradient
         name_writes(self._in_hosts_memory, lambda error: channel.fail(str(error)))
         while True:
             ((name, arguments),) = channel.receive().items()
@@ -263,7 +260,15 @@ class Worker:
         self._buffer.write(self.model.initial_biases_E[layer])
 
     def _begin(
-        self, id: int, unit: int, step: int, tokens: int, weights: int, training: bool, target_share: float
+        self,
+        id: int,
+        unit: int,
+        step: int,
+        tokens: int,
+        weights: int,
+        training: bool,
+        target_share: float,
+        checks_model: bool,
     ) -> Any:
         seq_len = min(tokens, self.job["seq_len"])
         shape = (tokens // seq_len, seq_len)
@@ -273,6 +278,7 @@ class Worker:
             unit, max(step, 1), inputs_BS, targets_BS, training, target_share=target_share
         )
         self._passes[id].weights, self._passes[id].is_silent = weights, step == _SELF_TEST_STEP
+        self._passes[id].checks_model = checks_model
         return self._resume(id)
 
     def _resume(self, id: int) -> Any:
@@ -284,6 +290,10 @@ class Worker:
         if layer is None:
             del self._passes[id]
             self._window.metrics = suspended.report.values()
+            if added := self.guard.first_of_their_kind(suspended.beginning.added):
+                refuse_reading(self, suspended.beginning.step, added)
+            if suspended.checks_model and self.guard.has_schedule:
+                refuse_mixing(self, suspended.beginning.step, suspended.is_training)
         elif tensors[0].shape[1] != (self.model.experts if kind == "scores" else self.model.hidden):
             raise UnsupportedModel(f"layer {layer} got {kind} of another width than when the model was built")
         self._buffer.write(*tensors, this.losses)
@@ -321,13 +331,16 @@ class Worker:
         d_inputs_RD, d_gates_R, gradients = experts.backward(
             self.model.layers[layer], expert, inputs_RD, gates_R, d_rows_RD
         )
-        for weight, offset in zip(flat.tensors, flat.offsets):
-            if weight.requires_grad:
+        for number, (weight, offset) in enumerate(zip(flat.tensors, flat.offsets)):
+            if weight in gradients:
+                self._window.trained.add((0, number))
                 self._window.add(offset, gradients[weight])
         d_rows_RD.copy_(d_inputs_RD)
         gates_R.copy_(d_gates_R)
 
-    def _update(self, layer: int | None, index: int, step: int, rate: float, rate_share: float) -> None:
+    def _update(
+        self, layer: int | None, index: int, step: int, rate: float, rate_share: float, trained: list[int]
+    ) -> None:
         if layer is None:
             chunk, optimizer_values = self.chunks.dense[index], self.chunks.dense[index].optimizer_values
         else:
@@ -335,7 +348,12 @@ class Worker:
         state, gradient = self._buffer.arrays([chunk.parameters + optimizer_values], [chunk.parameters])
         seed(self.job["seed"], layer, index, step)
         weights, saved = state[: chunk.parameters], state[chunk.parameters :]
+        # An idle expert has a gradient of zero, in plain PyTorch too.
+        is_idle = layer is not None and not trained
+        skipped = set() if is_idle else set(chunk.parts) - {chunk.parts[it] for it in trained}
         with reporting_to(Report(step)):
-            chunk.update(weights, saved, gradient, Rate(rate, rate_share), is_first=step == 1)
+            if chunk in self.chunks.watched:
+                chunk.refuse_coupling(weights, saved, gradient, Rate(rate, rate_share), step, skipped)
+            chunk.update(weights, saved, gradient, Rate(rate, rate_share), step == 1, skipped)
         if self.chunks.own and not predates_guard(self.job):
             self.chunks.own.check_rates_are_as_made()

@@ -1,0 +1,16 @@
+"""As test_research_models.py, for what the trial does not reach."""
+
+import pytest
+from research_models import LATE, UNSEEN, Case
+from test_research_models import assert_matches_or_is_stopped, pool, root  # noqa: F401
+
+
+@pytest.mark.parametrize("name", LATE)
+def test_what_the_trial_does_not_reach_matches_plain_pytorch_or_is_stopped(name, tmp_path, root, pool):
+    assert_matches_or_is_stopped(LATE[name], tmp_path, root, pool)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N241 in the README's known issues")
+@pytest.mark.parametrize("name", UNSEEN)
+def test_what_neither_the_trial_nor_the_guard_sees_matches_plain_pytorch(name, tmp_path, root, pool):
+    assert_matches_or_is_stopped(Case(UNSEEN[name]), tmp_path, root, pool)

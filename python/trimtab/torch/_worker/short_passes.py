@@ -1,0 +1,202 @@
+"""Short passes with a job's real weights, which show what the model does in steps that the trial has not tried.
+
+They go through the dense layers alone, since no expert is told the step. They follow a real pass, which has put the
+weights in place and has passed the guard.
+
+- Rounding must never stop a job. A ReLU can flip by it, so a difference between batches of two shapes counts only if many
+  in a row show it.
+- They leave nothing behind, so the job's result does not depend on where they run.
+
+Shapes: B sequences, S positions, T tokens, D hidden size, E experts, K choices.
+"""
+
+from __future__ import annotations
+
+import collections
+import contextlib
+import math
+from collections.abc import Iterator
+from typing import TYPE_CHECKING
+
+import torch
+from torch import Tensor
+
+from .._experts import UnsupportedModel
+from .._seeds import seeded
+from .._trace import Attributes
+from .marks import Marker
+from .reference import UNIT, Halves, WithoutRandomness
+
+if TYPE_CHECKING:
+    from .worker import Worker
+
+_ATTEMPTS = 8
+# Relative to a tensor's norm: in float32, and if anything is computed in 16 bits. Trained weights magnify rounding more
+# than the trial's do.
+_TOLERANCES = {"forward": (1e-3, 3e-2), "gradient": (1e-2, 0.15)}
+# Of each weight's gradient. All of them would take as much memory as the dense weights.
+_VALUES_COMPARED = 4096
+
+_Values = dict[str, Tensor]
+# By name, the values of each token or sequence, and samples of the gradients.
+_Outcome = tuple[_Values, _Values]
+
+
+def refuse_mixing(worker: Worker, step: int, is_training: bool) -> None:
+    """Fails unless two sequences give the same together as one by one."""
+    with _leaving_nothing(worker):
+        difference = _lasting_difference(worker, step, is_training)
+    if difference:
+        raise UnsupportedModel(
+            f"the model or its loss mixes sequences in {'' if is_training else 'the evaluation after '}step {step}, or "
+            f"is not linear in the gradient: {difference} if a batch is cut into chunks. A host sees only some "
+            "sequences. For a term over the batch, use trimtab.torch.add_loss"
+        )
+
+
+def refuse_reading(worker: Worker, step: int, added: list[str]) -> None:
+    """Fails unless a new worker, which lacks the items that a pass has `added`, would compute the same as this one.
+
+    That holds for a cache or a log.
+    """
+    tokens_BS, last = _tokens(worker, step, 0)[:1], worker.job["steps"]
+    later = [(it, True) for it in sorted({step + 1, step + 2, last}) if step < it <= last]
+    for at, is_training in [*later, (last, False)]:
+        choices: dict[int, Tensor] = {}
+        with _leaving_nothing(worker):
+            wanted = _run(worker, at, is_training, tokens_BS, choices, None, is_guarded=True)
+        with _leaving_nothing(worker):
+            worker.shared_as_built.restore()
+            found = _run(worker, at, is_training, tokens_BS, choices, None, is_guarded=True)
+        if _first_difference(found, wanted, rounds=False):
+            raise UnsupportedModel(
+                f"{' or '.join(added[:4])} appears in step {step}, and {'step' if is_training else 'the evaluation after step'} {at} "
+                "depends on what passes have left there. Each of a job's processes has its own, so compute that value "
+                "in every pass, from trimtab.torch.current_step()"
+            )
+
+
+@contextlib.contextmanager
+def _leaving_nothing(worker: Worker) -> Iterator[None]:
+    # Those that have grown large are not found again.
+    containers = {id(it): it for it in (*worker.shared, *Marker(worker.model).global_containers())}
+    shared, take = Attributes((), containers.values()), worker.take_gradient
+    try:
+        with torch.compiler.set_stance("force_eager"):
+            yield
+    finally:
+        shared.restore()
+        worker.take_gradient = take
+
+
+def _tokens(worker: Worker, step: int, attempt: int) -> Tensor:
+    with seeded(step, attempt):
+        return torch.randint(worker.model.vocab, (2, worker.job["trial_seq_len"] + 1))
+
+
+def _lasting_difference(worker: Worker, step: int, is_training: bool) -> str | None:
+    # Most models neither draw random numbers nor round, and watching every operation takes long.
+    if not worker.may_differ_by_chance:
+        if not _difference(worker, step, is_training, 0, None):
+            return None
+        worker.may_differ_by_chance = True
+    halves, difference = Halves(are_widened=True), None
+    for attempt in range(_ATTEMPTS):
+        try:
+            difference = _difference(worker, step, is_training, attempt, halves)
+        except (AssertionError, RuntimeError, TypeError, ValueError):
+            if not halves.are_widened:
+                raise
+            # The model's code depends on the types themselves.
+            difference = _difference(worker, step, is_training, attempt, halves := Halves())
+        if not difference:
+            break
+    return difference
+
+
+def _difference(
+    worker: Worker, step: int, is_training: bool, attempt: int, halves: Halves | None
+) -> str | None:
+    """Without `halves`, the model runs as it is written."""
+    tokens_BS, choices = _tokens(worker, step, attempt), dict[int, Tensor]()
+    whole = _run(worker, step, is_training, tokens_BS, choices, halves)
+    (first, d_first), (second, d_second) = (
+        _run(worker, step, is_training, it, {at: of.chunk(2)[number] for at, of in choices.items()}, halves)
+        for number, it in enumerate(tokens_BS.chunk(2))
+    )
+    forward = {name: torch.cat([first[name], second[name]]) for name in first}
+    gradients = d_first | {name: it + d_first.get(name, 0) for name, it in d_second.items()}
+    return _first_difference((forward, gradients), whole, rounds=bool(halves and halves.round))
+
+
+def _first_difference(found: _Outcome, wanted: _Outcome, rounds: bool) -> str | None:
+    for name, it in wanted[0].items():
+        if words := _compare(name, found[0][name], it, "forward", rounds):
+            return words
+    # A gradient that is zero in theory is all rounding.
+    squares = sum(it.norm().item() ** 2 for it in wanted[1].values())
+    floor = 0.01 * math.sqrt(squares / max(1, sum(len(it) for it in wanted[1].values())))
+    for name, like in (found[1] | wanted[1]).items():
+        ours, theirs = (it[1].get(name, torch.zeros_like(like)) for it in (found, wanted))
+        if words := _compare(name, ours, theirs, "gradient", rounds, floor * math.sqrt(len(like))):
+            return words
+    return None
+
+
+def _compare(
+    name: str, found: Tensor, wanted: Tensor, kind: str, rounds: bool, floor: float = 0.0
+) -> str | None:
+    """What is not finite shows nothing. If the step itself diverges, it says so."""
+    error, size = (found - wanted).norm().item(), max(wanted.norm().item(), floor, 1e-30)
+    return (
+        f"{name} changes by {error / size:.2%}"
+        if math.inf > error > _TOLERANCES[kind][rounds] * size
+        else None
+    )
+
+
+def _run(
+    worker: Worker,
+    step: int,
+    is_training: bool,
+    tokens_BS: Tensor,
+    choices: dict[int, Tensor],
+    halves: Halves | None,
+    is_guarded: bool = False,
+) -> _Outcome:
+    """Adds any `choices` that are missing. It must be guarded unless a real pass of that step has been."""
+    model, forward, samples = worker.model, _Values(), collections.defaultdict[Tensor, _Values](dict)
+
+    def take_gradient(weight: Tensor, first: int, gradient: Tensor) -> None:
+        values = gradient.detach().to_dense().reshape(-1)
+        samples[weight][f" from row {first} on" * bool(first)] = values[
+            :: len(values) // _VALUES_COMPARED | 1
+        ].clone()
+
+    worker.take_gradient = take_gradient
+    around = WithoutRandomness(halves) if halves else contextlib.nullcontext()
+    batch = tokens_BS[:, :-1].contiguous(), tokens_BS[:, 1:].contiguous()
+    # A share of zero leaves out the terms of `add_loss`, which may be those of a chunk.
+    this = worker.start_pass(UNIT, step, *batch, is_training, around, target_share=0.0, is_eager=True)
+    this.is_silent, this.is_guarded = True, is_guarded
+    kind, number, tensors = worker.advance(this)
+    while number is not None:
+        layer, first_TX = model.layers[number], tensors[0].detach()
+        if kind == "scores":
+            forward[f"a score for {layer.path}"] = first_TX.clone()
+            answer = [choices.setdefault(number, layer.within_groups(first_TX).topk(model.top_k).indices)]
+        elif kind == "rows":
+            forward[f"the input of {layer.path}"] = first_TX.clone()
+            forward[f"a gate of {layer.path}"] = tensors[1].detach().clone()
+            answer = [torch.zeros_like(first_TX)]
+        else:
+            # Any answer that is linear in each token's gradient reaches the hooks before the layer.
+            d_gates_TK = first_TX[:, :1] * torch.linspace(1, -1, model.top_k)
+            answer = [0.125 * first_TX, d_gates_TK, torch.zeros(model.experts)]
+        kind, number, tensors = worker.advance(this, *answer)
+    forward["the loss"] = this.this.losses
+    return forward, {
+        f"the gradient of {name}{rows}": it
+        for name, weight in model.dense.items()
+        for rows, it in samples[weight].items()
+    }
