@@ -181,13 +181,14 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [G2](bug-g2-lull-without-a-microbatch.md) | A job with a gradient log deadlocked when a slow group of hosts got no microbatch. |
 | [G3, G4](bug-g3-g4-long-entries.md) | With a gradient log and a high `save.every`, a large job never saved a step. |
 | [K1](bug-k1-late-removal.md) | A late removal took the files of a fork that was confirmed. |
-| [K3](bug-k3-recent-backup-of-a-member.md) | A backup of an etcd member's last two seconds can vote. |
+| [K2](bug-k2-restore-and-power-cut.md) | Files that a restore has put back are lost in a power cut (narrowed; the rest cannot be fixed). |
+| [K3](bug-k3-recent-backup-of-a-member.md) | A backup of an etcd member's last two seconds could vote (fixed for folders; single files remain). |
 | [K4](bug-k4-only-256-jobs.md) | Only the 256 newest jobs were remembered when the store was lost. |
 | [K5](bug-k5-lines-of-an-unsaved-step.md) | A job's log showed what an unsaved step had printed. |
 | [K7](bug-k7-checks-that-excused-too-much.md) | Two checks of the audit excused what they should find. |
 | [K8](bug-k8-fault-tests-in-one-group.md) | Some fault tests no longer exercised what they were written for. |
 | [K9](bug-k9-memory-of-a-killed-process.md) | A killed job's memory was not counted while a hung mount kept it. |
-| [K10](bug-k10-loss-above-an-auxiliary-loss.md) | Held-out loss is up to 3% above that of an auxiliary loss. |
+| [K10](bug-k10-loss-above-an-auxiliary-loss.md) | held-out loss is up to 3% above that of an auxiliary loss. |
 | [K11](bug-k11-one-wrong-result.md) | A processor that computes wrongly can get a wrong step saved. |
 | [K12](bug-k12-tests-train-on-the-journal.md) | Nine Python tests trained on the journal, so each new entry changed their workload. |
 | [K13](bug-k13-verdicts-for-older-commits.md) | The documents contradicted each other, and called broken promises held. |
@@ -205,8 +206,9 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [L16](bug-l16-clock-set-back.md) | After the clock was set back, etcd's members took their own disks for copies. |
 | [L18](bug-l18-the-time-without-experts.md) | `status` understated how long experts were out of service. |
 | [N1, N2, N3](bug-n1-n2-n3-outside-the-fault-model.md) | Histories in which no leader can see that the store went back. |
-| [N4](bug-n4-n200-drain-without-a-quorum.md) | A drain that is given without a quorum is in the store alone. |
-| [N5](bug-n5-late-commit.md) | A late commit can add a step to a paused job. |
+| [N4, N200](bug-n4-n200-drain-without-a-quorum.md) | A drain that was given without a quorum was in the store alone. |
+| [N5](bug-n5-late-commit.md) | A late commit added a step to a paused job. |
+| [N6](bug-n6-healed-processor-stays-out.md) | A healed host stayed out if all machines had become slower meanwhile. |
 | [N11](bug-n11-changing-places-with-a-full-disk.md) | A job that had filled its disks took another job's hosts, and that job was moved onto the full disks. |
 | [N12](bug-n12-disks-slow-alike.md) | When all disks were slow alike, the host with the most to write was set aside. |
 | [N20](bug-n20-hosts-that-joined-after-a-backup.md) | Restored hosts answered for those that had joined after the backup. |
@@ -218,8 +220,39 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N80](bug-n80-export-of-lost-weights.md) | An export of lost shards waited for a minute, and blamed the connection. |
 | [N81](bug-n81-a-step-after-a-second-pause.md) | A step was adopted after `pause` had answered. |
 | [N82](bug-n82-a-late-attempt.md) | An attempt that its client had given up undid a later pause. |
-| [N110](bug-n110-an-unmarked-folder-of-another-pool.md) | A folder that an earlier version wrote for another pool is still taken for this pool's (open). |
+| [N100](bug-n100-one-disk-as-a-quorum.md) | One old disk answered for a pool that had been mostly down. |
+| [N101](bug-n101-an-order-that-changes-nothing.md) | An order without an answer undid a later one that seemed to change nothing. |
+| [N102](bug-n102-older-arithmetic-and-a-lost-store.md) | A job with older arithmetic had no status for good once the store was lost. |
+| [N103](bug-n103-refused-revisions-outrank.md) | Revisions that one disk took outranked a later, confirmed one. |
+| [N110](bug-n110-an-unmarked-folder-of-another-pool.md) | A folder that an earlier version wrote for another pool was taken for this pool's. |
 | [N111](bug-n111-delete-while-hosts-are-away.md) | In a pool with an archive, a job could not be deleted while its hosts were away. |
+| [N120](bug-n120-a-small-disk-in-another-rack.md) | A small disk in another rack ended a job's generation every few seconds, for good. |
+| [N121](bug-n121-kept-step-not-archived.md) | A kept step was not archived if `save.keep_every` was raised first. |
+| [N122](bug-n122-job-list-on-a-full-disk.md) | A disk at its `--disk-mib` refused the register's list of jobs. |
+| [N123](bug-n123-history-too-long-to-send.md) | A file of the history above 2 GiB was taken for a cut link. |
+| [N124](bug-n124-rack-lost-as-another-returns.md) | A job was lost with its rack during the first seconds after another rack had returned. |
+| [N130](bug-n130-muon-small-gradients.md) | Muon's updates were still made of rounding where gradients are very small. |
+| [N131](bug-n131-own-optimizer-rounding.md) | Muon as a model's own optimizer still got gradients that were rounded for AdamW. |
+| [N132](bug-n132-hindered-steering-without-spill.md) | Without spill, hosts were not level if steering was hindered. |
+| [N133](bug-n133-null-keys-and-reasoning.md) | Null keys and reasoning reached a chat template otherwise than in transformers. |
+| [N140](bug-n140-header-of-a-model.md) | The header of a weights file could take 6 GB of a server's memory. |
+| [N141](bug-n141-a-flood-of-orders.md) | One user's orders held up every other user's orders and starts. |
+| [N142](bug-n142-failed-forks.md) | Forks that failed while a host was away made the register grow without bound. |
+| [N143](bug-n143-logs-in-the-store.md) | jobs' logs reached the metadata store past its limits. |
+| [N144, N145](bug-n144-n145-refusals-of-hosts.md) | A host's refusal tells of files outside the data roots. |
+| [N150](bug-n150-old-job-with-groups-could-not-be-forked.md) | A job with DeepSeek-V2's routing that `4fcd48e` saved could not be forked. |
+| [N151](bug-n151-gradient-rounded-by-its-neighbour.md) | A small tensor's gradient was rounded by the size of its neighbour's. |
+| [N152](bug-n152-global-set-in-some-steps.md) | A global variable that only some steps set was accepted. |
+| [N153](bug-n153-guard-stopped-a-weight-that-few-tokens-use.md) | The guard stopped a model whose weight only some tokens use. |
+| [N154](bug-n154-loss-divided-by-the-batchs-targets.md) | A loss that is divided by its batch's targets was trained with each chunk's. |
+| [N155](bug-n155-what-the-trial-does-not-reach.md) | What began after the trial's steps, or hid from the guard, was trained wrongly. |
+| [N170](bug-n170-the-wrong-server-leads.md) | A server that lacks hosts which a job needs can lead for as long as the cut lasts. |
+| [N171](bug-n171-a-new-leader-dates-the-fault.md) | After a change of leader, `serving_seconds` leaves out the time that the change took. |
+| [N240](bug-n240-a-long-log-failed-the-job.md) | A list that passes append to failed the job when it passed 1,024 items. |
+| [N241](bug-n241-what-no-check-sees.md) | A model that mixes sequences only on certain data is still trained wrongly. |
+| [N242](bug-n242-estimate-of-an-own-models-bytes.md) | The plan left out the finer sums of a user's own model. |
+| [N300](bug-n300-a-late-swap.md) | An earlier leader's order could reach the store after a later one was confirmed. |
+| [N301, N302](bug-n301-n302-what-failed-requests-left.md) | Failed forks and refused submissions left keys behind without bound. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
 | [S3, A3](bug-s3-a3-drain-forgotten.md) | A confirmed drain was undone when the store was lost. |
