@@ -360,3 +360,14 @@ A second auditor, who wrote none of these, checked each against the documents.
 | `3593bb2` changes `recovers` and `step_in_doubt_for_long` (K7). | Stricter. A pause no longer restarts the 30 s, and the step must keep its record. `recovers` has one new excuse, for the 33 s of `seventh` in which no copy can be read, and only if the job said so. The pause had excused that stretch before. |
 
 The second auditor's own scenario `changed_data_is_never_trained_on` at first looked for a host's name in a job's log, and failed. P43 promises each start, which the log gives with its number of hosts, so it now looks for that.
+
+## The audit of 570433e
+
+The auditor changed one existing check, and corrected three new ones after their first run. **Nobody else has checked these four changes yet.**
+
+| Check | What was wrong | Change |
+|---|---|---|
+| `ATTACK`, in the scenarios `hostile_code_*` | A hostile model attacks once its mean loss is under 5, so that it passes the trial. Since [N154](bug-n154-loss-divided-by-the-batchs-targets.md) the trial masks targets, which lowers that mean, so two such models were refused and never reached the pool. | The mean leaves out masked targets. The jobs have none, so the attacks begin at the same steps, and every demand is the same. |
+| `nothing_is_read_outside_the_roots` | It demanded that a path which leaves the roots and comes back is refused. | That path must be accepted, whether or not the folder outside exists. |
+| `archive_makes_up_for_every_copy` | It demanded that `restore` exits with 0, although the step before the last is in no archive. `docs/scheduling.md` says that it then fails. | It demands the status 2, and as before that every reader gets the same answers. |
+| `new_mixtures_skip_no_sequence` | It took a step's shuffled sequences for their order in the source, and failed from step 1, before any fork. | It reads that order from steps of one sequence. The tolerance is the same. |
