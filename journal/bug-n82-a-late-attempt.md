@@ -1,3 +1,8 @@
+# N82: an attempt that its client had given up undid a later pause
+
+**How it showed.** In seed 5024 of `audit/orders.py --faults disks`, on `c72f7d4`, a job ran again a second after a confirmed `pause`, with no later request. A `resume` had been sent earlier to a standby whose packets were being dropped.
+Its client had given up, repeated it and then paused the job. The first attempt reached the leader once the link had healed.
+
 A case in `audit/known_issues/`, which the tests below have replaced, did the same on purpose. It showed the bug in its one run on each of `19cd5b3`, `8b6c3d9`, `a73c25c` and `468202e`, and in one of three runs on `4fcd48e`.
 
 **Cause.** An order carried nothing by which a leader could tell that it was stale. The leader dropped a request only if it saw the connection's end before it had begun the change, which is a race.
@@ -8,8 +13,8 @@ Nothing is stored, so a store that goes back cannot mislead it. For a client tha
 
 A job's version would not have served as the condition. An order that changes nothing does not raise it, a store that went back can use it again, and hosts and users have none.
 
-**What remains.** A server cannot tell how long a request without a sequencer was on its way to it, so such a client is protected only from the moment that a server has read it.
-An attempt can also undo another user's order within a second of getting its sequencer. Otherwise a user near the leader could starve a distant administrator's `cancel`.
+**What remains.** A server cannot tell how long a request without a sequencer was on its way to it, so such a client is protected only from the moment that a server has read it ([N343](bug-n343-no-sequencer.md)).
+An attempt can also undo another user's order within a second of getting its sequencer. The two are then concurrent, and refusing one would fail orders without a fault.
 
 **Tests.** `an_attempt_that_the_program_has_given_up_undoes_no_later_order` holds up the program's first attempt at six orders, and delivers each after a later order, and again to a new leader that has lost its store.
 `every_server_keeps_a_plain_clients_request_that_was_held_up_from_undoing_its_later_one` does so without sequencers, through the leader and each standby.
@@ -17,3 +22,6 @@ An attempt can also undo another user's order within a second of getting its seq
 
 **Cost.** One more round trip for each attempt of the program, and for each order that a standby forwards for another client. It reads no store. The API has a new route, a new header and the status 412.
 Clients and servers of the earlier version work with these, without the protection. A client without sequencers can get 503 when two of its own orders on one job race, and when an order with a body is overtaken.
+
+**Attack.** Somebody else tried five orders over plain HTTP through a frozen and a cut-off standby, both versions of the program against a frozen standby, a frozen leader and a cut link, stale forks, restores and readmissions,
+forged sequencers, a new term, servers of both versions together, twelve clients at once and `fuzz/api.sh`, and found [N340](bug-n340-a-name-that-moves.md), [N341](bug-n341-a-starved-cancel.md), [N342](bug-n342-refused-jobs-are-remembered.md) and N343.

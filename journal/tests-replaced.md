@@ -360,3 +360,12 @@ A second auditor, who wrote none of these, checked each against the documents.
 | `3593bb2` changes `recovers` and `step_in_doubt_for_long` (K7). | Stricter. A pause no longer restarts the 30 s, and the step must keep its record. `recovers` has one new excuse, for the 33 s of `seventh` in which no copy can be read, and only if the job said so. The pause had excused that stretch before. |
 
 The second auditor's own scenario `changed_data_is_never_trained_on` at first looked for a host's name in a job's log, and failed. P43 promises each start, which the log gives with its number of hosts, so it now looks for that.
+
+## The fix of N82
+
+Somebody who did not write it has checked its changes to tests.
+
+| Change | Verdict |
+|---|---|
+| `aaadea3f` removes the case `N82` from `audit/known_issues/`, and adds `late_orders.rs`. | The old case was right, but it depended on a race. The new tests need none, cover six orders and a new leader, and the two that hold up an attempt fail on a program from before the fix. They cut no link, so that fault was tried again on real processes, and undid none of ten orders of five kinds. |
+| `a_stranger_can_do_nothing_and_a_user_nothing_to_anothers_job` adds `GET /v1/sequencer` to the routes that any user may call. | As strict. The route is new, shows nothing of any job, and is still refused to a stranger. |

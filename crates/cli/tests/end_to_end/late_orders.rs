@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::mpsc;
+use std::time::Duration;
 use std::{fs, thread};
 
 use serde_json::json;
@@ -142,4 +143,77 @@ fn concurrent_orders_of_different_users_on_one_job_all_succeed() {
             });
         }
     });
+}
+
+#[test]
+fn an_attempt_that_gave_a_name_hits_no_job_that_the_name_has_come_to_mean() {
+    let mut workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --data-root data");
+    let submit = |id: &str, name: &str| format!("{SUBMIT} --id {id} --set name={name}");
+    let ada = add_user(&workspace, "ada");
+    claim_id(&mut workspace, &ada);
+    workspace.run(&submit("adas", "shared"));
+    workspace.run(&submit("word", "other"));
+    for (id, name) in [("a", "first"), ("b", "second"), ("c", "shared"), ("d", "word")] {
+        workspace.ask(&submit(id, name));
+    }
+    for (name, later, bystander) in [
+        ("first", ["delete a", &submit("b", "first")].as_slice(), "b"),
+        ("shared", &["delete c"], "adas"),
+        ("word", &["delete d"], "word"),
+    ] {
+        let attempt = hold_first_attempt(&mut workspace, &format!("cancel {name}"));
+        later.iter().for_each(|line| drop(workspace.ask(line)));
+        assert!([412, 503].contains(&deliver(&workspace, &attempt)), "{name}");
+        assert_ne!(workspace.ask(&format!("status id:{bystander}"))["state"], "cancelled");
+    }
+}
+
+#[test]
+fn an_owner_cannot_starve_the_cancel_of_an_administrator_on_a_slow_link() {
+    let mut workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --data-root data");
+    let (ada, pool) = (add_user(&workspace, "ada"), workspace.listing("pool"));
+    claim_id(&mut workspace, &ada);
+    let job_file = fs::read_to_string(workspace.path("job.toml")).unwrap();
+    let job_file = job_file.replace(r#""data""#, &format!("{:?}", workspace.path("data")));
+    let job_file = Vec::from_iter(job_file.lines().filter(|line| !line.starts_with("name"))).join("\n");
+    let named = move |number: usize| {
+        let job_file = format!("name = 'n{number}'\nhosts = 99\nmin_hosts = 99\n{job_file}");
+        json!({"id": "a", "job_file": job_file}).to_string()
+    };
+    assert_eq!(status_of(&workspace.process("pool", "s0").address, "POST", "/v1/jobs", &ada, &named(0)), 200);
+    let (address, link) =
+        (workspace.process("pool", "s0").address, TcpListener::bind("127.0.0.1:0").unwrap());
+    let url = format!("http://{}", link.local_addr().unwrap());
+    // Each attempt takes over a second, in which the owner resumes the job and renames it.
+    thread::spawn(move || {
+        for (client, number) in link.incoming().zip(1..) {
+            let (mut client, mut server) = (client.unwrap(), TcpStream::connect(&address).unwrap());
+            let request = String::from_utf8(read_request(&mut BufReader::new(&client))).unwrap();
+            if !request.starts_with("GET") {
+                status_of(&address, "POST", "/v1/jobs/a/resume", &ada, "");
+                status_of(&address, "POST", "/v1/jobs", &ada, &named(number));
+                thread::sleep(Duration::from_millis(1100));
+            }
+            server.write_all(request.replacen("\r\n", "\r\nconnection: close\r\n", 1).as_bytes()).unwrap();
+            let _ = std::io::copy(&mut server, &mut client);
+        }
+    });
+    workspace.environment.extend([("TRIMTAB_URL", url), ("TRIMTAB_TOKEN", pool.token)]);
+    assert_eq!(workspace.run("cancel a")[0]["state"], "cancelled");
+}
+
+/// Known issue N343. The attempt is what the program of an earlier version sends.
+#[test]
+#[should_panic(expected = "the pause was undone")]
+fn an_attempt_without_a_sequencer_that_no_server_had_read_undoes_no_later_order() {
+    let mut workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.ask(&format!("{SUBMIT} --id a"));
+    let attempt = String::from_utf8(hold_first_attempt(&mut workspace, "resume a")).unwrap();
+    let lines = attempt.split_inclusive("\r\n").filter(|line| !line.starts_with("trimtab-sequencer"));
+    workspace.ask("pause a");
+    deliver(&workspace, String::from_iter(lines).as_bytes());
+    assert_eq!(workspace.ask("status a")["state"], "paused", "the pause was undone");
 }

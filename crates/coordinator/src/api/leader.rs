@@ -4,6 +4,7 @@
 //! Views are read from memory. Call [`Leader::confirm`] *after* taking a view and before returning it to a
 //! client, so that a deposed leader never returns stale data.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -93,9 +94,9 @@ impl Leader {
     }
 
     /// The same leader, for one attempt at an order of `user`. It refuses a change that could undo a later order.
-    pub fn for_attempt(&self, user: &str, sequencer: Sequencer) -> Result<Self, LeaderError> {
+    pub fn for_attempt(&self, user: &str, is_admin: bool, sequencer: Sequencer) -> Result<Self, LeaderError> {
         self.sequence.lock().check_issued(sequencer)?;
-        Ok(Self { attempt: Some(Attempt { user: user.into(), sequencer }), ..self.clone() })
+        Ok(Self { attempt: Some(Attempt { user: user.into(), is_admin, sequencer }), ..self.clone() })
     }
 
     /// Calls `apply`, unless the order `is_a_change` and has been overtaken. No other order comes in between.
@@ -107,13 +108,37 @@ impl Leader {
     ) -> Result<(), LeaderError> {
         let mut sequence = self.sequence.lock();
         if let Some(attempt) = &self.attempt {
-            match sequence.check(&subject, attempt) {
-                Err(refusal) if is_a_change() => return Err(refusal),
-                _ => sequence.note(subject, attempt),
-            }
+            sequence.admit(subject, attempt, is_a_change)?;
         }
         apply();
         Ok(())
+    }
+
+    /// If job `id` gains or loses a name, this overtakes the earlier attempts that gave the name and meant another job.
+    fn note_names(&self, id: &JobId, old: Option<&JobRecord>, new: &JobRecord) -> Result<(), LeaderError> {
+        fn name_of(record: &JobRecord) -> Option<&str> {
+            (!record.submission.desired_state.is_deleted()).then_some(&record.submission.job.spec.name)
+        }
+        let old_name = old.and_then(name_of);
+        let Some(attempt) = self.attempt.as_ref().filter(|_| old_name != name_of(new)) else { return Ok(()) };
+        let mut meant = vec![id.clone()];
+        if let Some(name) = old_name {
+            let (state, mut namesakes) = (self.term.state(), BTreeMap::<_, Vec<_>>::new());
+            for (other, job) in &state.jobs {
+                let owner = &job.record.submission.user;
+                if other == id || !attempt.is_admin && *owner != attempt.user {
+                    continue;
+                }
+                if other.as_str() == name {
+                    meant.push(other.clone());
+                } else if name_of(&job.record) == Some(name) {
+                    namesakes.entry(owner).or_default().push(other.clone());
+                }
+            }
+            // A name that several jobs of one owner have means none of them.
+            meant.extend(namesakes.into_values().filter(|ids| ids.len() == 1).flatten());
+        }
+        meant.into_iter().try_for_each(|id| self.in_sequence(Subject::DesiredState(id), || false, || ()))
     }
 
     /// The same leader, for which a job that is to be [deleted once archived](DesiredState::DeleteOnceArchived) still exists.
@@ -425,11 +450,13 @@ impl Leader {
         let change = |record: Option<&JobRecord>| {
             // The record is locked until it has been written.
             let next = decide(record).and_then(|next| {
-                self.in_sequence(subject(id.clone()), || next.is_some(), || ())?;
-                if record.is_none() {
-                    // An earlier order that gave this job's name meant another job.
-                    self.in_sequence(Subject::DesiredState(id.clone()), || false, || ())?;
+                if let (None, Some(new)) = (record, &next) {
+                    // What is noted of an id is kept for the whole term, so a job that will be refused must leave nothing.
+                    is_writable.then_some(()).ok_or_else(too_few_disks)?;
+                    records::check_room(&self.term, id, &new.submission)?;
                 }
+                self.in_sequence(subject(id.clone()), || next.is_some(), || ())?;
+                next.iter().try_for_each(|next| self.note_names(id, record, next))?;
                 Ok(next)
             });
             let next = next.map_err(|error| refusal = Some(error)).ok()?;

@@ -7,6 +7,7 @@
 //! - A sequencer holds only in the term that issued it. Nothing is stored, so a store that goes back changes nothing.
 //! - An order is checked and noted in the same critical section in which it takes effect.
 //! - Orders on different subjects never refuse each other.
+//! - Nobody can starve an administrator's order, since one that another user has overtaken reserves its subject.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -18,9 +19,10 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use crate::api::leader::LeaderError;
 
-/// An attempt that is younger than this gives way to no other user, who could otherwise starve an administrator's
-/// `cancel` with a stream of orders.
+/// An attempt that is younger than this gives way to no other user, so that orders which are merely concurrent all succeed.
 const PROMPT_US: u64 = 1_000_000;
+/// How long other users' orders wait for an administrator to repeat one that they have overtaken.
+const RESERVATION_US: u64 = 10_000_000;
 
 /// An attempt's place among the orders of one term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +74,7 @@ pub(super) enum Subject {
 #[derive(Clone)]
 pub(super) struct Attempt {
     pub user: String,
+    pub is_admin: bool,
     pub sequencer: Sequencer,
 }
 
@@ -82,11 +85,19 @@ pub(super) struct Sequence {
     issued_us: u64,
     /// The newest with which each user has given an order.
     newest_us: BTreeMap<Subject, BTreeMap<String, u64>>,
+    /// For which administrator each is reserved, and until when.
+    reservations: BTreeMap<Subject, (String, u64)>,
 }
 
 impl Sequence {
     pub fn new(term_id: u128) -> Self {
-        Self { term_id, began: Instant::now(), issued_us: 0, newest_us: BTreeMap::new() }
+        Self {
+            term_id,
+            began: Instant::now(),
+            issued_us: 0,
+            newest_us: BTreeMap::new(),
+            reservations: BTreeMap::new(),
+        }
     }
 
     fn now_us(&self) -> u64 {
@@ -104,13 +115,50 @@ impl Sequence {
         is_ours.then_some(()).ok_or(LeaderError::Overtaken)
     }
 
+    /// Notes `attempt`, or fails if it must not take effect.
+    pub fn admit(
+        &mut self,
+        subject: Subject,
+        attempt: &Attempt,
+        is_a_change: impl FnOnce() -> bool,
+    ) -> Result<(), LeaderError> {
+        let now_us = self.now_us();
+        self.reservations.retain(|_, (_, until_us)| *until_us > now_us);
+        if self.reservations.get(&subject).is_some_and(|(admin, _)| *admin != attempt.user) {
+            return Err(LeaderError::Unavailable(
+                "an administrator's order is about to be repeated, and goes first; try again".into(),
+            ));
+        }
+        match self.check(&subject, attempt) {
+            Err(refusal) if is_a_change() => {
+                // If a later order of the same administrator has come, nobody waits to repeat this one.
+                if attempt.is_admin
+                    && self.own_us(&subject, &attempt.user) < attempt.sequencer.issued_us
+                    && refusal == LeaderError::Overtaken
+                {
+                    self.reservations.insert(subject, (attempt.user.clone(), now_us + RESERVATION_US));
+                }
+                Err(refusal)
+            }
+            _ => {
+                self.reservations.remove(&subject);
+                self.note(subject, attempt);
+                Ok(())
+            }
+        }
+    }
+
+    fn own_us(&self, subject: &Subject, user: &str) -> u64 {
+        self.newest_us.get(subject).and_then(|newest| newest.get(user)).copied().unwrap_or(0)
+    }
+
     /// Fails if `attempt` could undo a later order.
-    pub fn check(&self, subject: &Subject, Attempt { user, sequencer }: &Attempt) -> Result<(), LeaderError> {
+    fn check(&self, subject: &Subject, Attempt { user, sequencer, .. }: &Attempt) -> Result<(), LeaderError> {
         let Sequencer { issued_us, held_us, .. } = *sequencer;
         let (age_us, newest) = (self.now_us() - issued_us, self.newest_us.get(subject));
         // A server repeats an overtaken attempt for a client that seems to wait. This one has most likely given up, and
         // tried elsewhere. An earlier term may have taken that order.
-        let own_us = newest.and_then(|newest| newest.get(user)).copied().unwrap_or(0);
+        let own_us = self.own_us(subject, user);
         if own_us.saturating_add(held_us) > issued_us && age_us.saturating_add(held_us) >= PROMPT_US {
             return Err(LeaderError::Unavailable(
                 "this request was held up, and could undo a later one of yours; send it again if you still want it".into(),
@@ -121,7 +169,7 @@ impl Sequence {
         if newest.into_iter().flatten().any(overtakes) { Err(LeaderError::Overtaken) } else { Ok(()) }
     }
 
-    pub fn note(&mut self, subject: Subject, Attempt { user, sequencer }: &Attempt) {
+    fn note(&mut self, subject: Subject, Attempt { user, sequencer, .. }: &Attempt) {
         let newest_us = self.newest_us.entry(subject).or_default().entry(user.clone()).or_default();
         *newest_us = sequencer.issued_us.max(*newest_us);
     }
@@ -140,7 +188,7 @@ mod tests {
     }
 
     fn attempt(sequence: &mut Sequence, user: &str) -> Attempt {
-        Attempt { user: user.into(), sequencer: sequence.issue() }
+        Attempt { user: user.into(), is_admin: user == "admin", sequencer: sequence.issue() }
     }
 
     #[tokio::test(start_paused = true)]
@@ -166,13 +214,40 @@ mod tests {
         sequence.note(job("a"), &repeat);
         advance(2 * SECOND).await;
         let mut passes = |id, seconds| {
-            let held = Attempt { user: "ada".into(), sequencer: sequence.issue().held_for(seconds * SECOND) };
+            let held = Attempt { sequencer: sequence.issue().held_for(seconds * SECOND), ..repeat.clone() };
             sequence.check(&job(id), &held).is_ok()
         };
         assert_eq!(
             [passes("a", 1), passes("a", 3), passes("b", 3), passes("b", 12)],
             [true, false, true, false]
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_overtaken_administrator_reserves_a_subject_and_only_until_the_repeat_or_for_a_while() {
+        let sequence = &mut Sequence::new(7);
+        let passes = |sequence: &mut Sequence, user| {
+            let prompt = attempt(sequence, user);
+            sequence.admit(job("a"), &prompt, || false).is_ok()
+        };
+        for (late, later, reserves, repeats) in [
+            ("ada", "admin", false, false),
+            ("admin", "admin", false, false),
+            ("admin", "ada", true, true),
+            ("admin", "ada", true, false),
+        ] {
+            let held = attempt(sequence, late);
+            assert!(passes(sequence, later));
+            advance(2 * SECOND).await;
+            assert!(sequence.admit(job("a"), &held, || true).is_err());
+            assert_eq!(passes(sequence, "bo"), !reserves, "{late}, {later}");
+            if repeats {
+                assert!(passes(sequence, "admin"));
+            } else {
+                advance(10 * SECOND).await;
+            }
+            assert!(passes(sequence, "bo"));
+        }
     }
 
     #[test]

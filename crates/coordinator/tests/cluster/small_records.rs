@@ -170,6 +170,23 @@ async fn a_user_keeps_only_so_much_in_the_store_under_any_leader() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_leader_remembers_no_sequencer_of_a_job_that_it_had_no_room_for() {
+    let mut cluster = Cluster::new();
+    let (large, store) = (job_with_code(&cluster), Limited::new(&cluster, ETCD_REQUEST_BYTES));
+    let leader = cluster.start_on(store, &[0, 1]).await;
+    let attempt = || leader.for_attempt("ada", false, leader.sequencer()).unwrap();
+    let (earlier, mut ids) = (attempt(), (0..130).map(|number| format!("job{number}").parse().unwrap()));
+    let refused = loop {
+        let id = ids.next().unwrap();
+        if attempt().submit(&id, "ada", large.clone()).await.is_err() {
+            break id;
+        }
+    };
+    leader.set_desired_state(&"job0".parse().unwrap(), DesiredState::Delete).await.unwrap();
+    earlier.submit(&refused, "ada", large).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn forks_that_fail_while_a_host_is_away_do_not_pile_up_in_the_register() {
     let mut cluster = Cluster::new();
     let (mut job, store) = (cluster.job(0), Limited::new(&cluster, ETCD_REQUEST_BYTES));

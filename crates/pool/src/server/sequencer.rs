@@ -16,7 +16,7 @@ use trimtab_coordinator::{Leader, Sequencer};
 
 use super::Server;
 use super::error::{ApiError, Reply};
-use crate::api::{NewSequencer, SEQUENCER_HEADER, User};
+use crate::api::{NewSequencer, Role, SEQUENCER_HEADER, User};
 
 pub(super) const PATH: &str = "/v1/sequencer";
 const ANSWER_BYTES_MAX: usize = 1 << 10;
@@ -77,6 +77,6 @@ impl Server {
         let Some(text) = headers.get(SEQUENCER_HEADER) else { return Ok(leader) };
         let sequencer = text.to_str().unwrap_or_default().parse();
         let sequencer = sequencer.map_err(|why| ApiError::new(StatusCode::BAD_REQUEST, why))?;
-        Ok(leader.for_attempt(&caller.user, sequencer)?)
+        Ok(leader.for_attempt(&caller.user, caller.role == Role::Admin, sequencer)?)
     }
 }
