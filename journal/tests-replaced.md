@@ -371,3 +371,11 @@ The auditor changed one existing check, and corrected three new ones after their
 | `nothing_is_read_outside_the_roots` | It demanded that a path which leaves the roots and comes back is refused. | That path must be accepted, whether or not the folder outside exists. |
 | `archive_makes_up_for_every_copy` | It demanded that `restore` exits with 0, although the step before the last is in no archive. `docs/scheduling.md` says that it then fails. | It demands the status 2, and as before that every reader gets the same answers. |
 | `new_mixtures_skip_no_sequence` | It took a step's shuffled sequences for their order in the source, and failed from step 1, before any fork. | It reads that order from steps of one sequence. The tolerance is the same. |
+## The fix of N82
+
+Somebody who did not write it has checked its changes to tests.
+
+| Change | Verdict |
+|---|---|
+| `aaadea3f` removes the case `N82` from `audit/known_issues/`, and adds `late_orders.rs`. | The old case was right, but it depended on a race. The new tests need none, cover six orders and a new leader, and the two that hold up an attempt fail on a program from before the fix. They cut no link, so that fault was tried again on real processes, and undid none of ten orders of five kinds. |
+| `a_stranger_can_do_nothing_and_a_user_nothing_to_anothers_job` adds `GET /v1/sequencer` to the routes that any user may call. | As strict. The route is new, shows nothing of any job, and is still refused to a stranger. |
