@@ -77,7 +77,7 @@ def check(worker: Worker, costs: dict[str, int]) -> list[str]:
     model, job, seq_len = worker.model, worker.job, costs["trial_seq_len"]
     assert isinstance(worker.guard, TrialGuard)
     with worker.guard.watching_optimizer():
-        worker.chunks.rehearse(_STEPS_REHEARSED, job["steps"])
+        checks_of_last_update = worker.chunks.rehearse(_STEPS_REHEARSED, job["steps"])
     dense = sum(it.numel() for it in model.dense.values())
     one_expert = sum(it.value.numel() for it in model.layers[0].weights(0))
     spare_bytes = job["memory_bytes"] - _BYTES_OF_PYTORCH - 4 * (3 * dense + len(model.layers) * one_expert)
@@ -93,6 +93,9 @@ def check(worker: Worker, costs: dict[str, int]) -> list[str]:
         activation_bytes = 4 * job["seq_len"] * (costs["activation_bytes_per_token"] + 8 * model.vocab)
         is_quick, fits = 2 * job["seq_len"] * macs <= _MACS_MAX, 2 * activation_bytes <= spare_bytes
         changing = comparison.run(job["seq_len"] if is_quick and fits else seq_len)
+    with reporting_to(Report(job["steps"])):
+        for refuse_coupling in checks_of_last_update:
+            refuse_coupling()
     notes = [
         f"{name:.200} changes from one forward pass to the next. Each of a job's processes has its own, so the "
         f"result must not depend on it. {_SCHEDULE}"

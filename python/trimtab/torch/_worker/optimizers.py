@@ -201,8 +201,11 @@ class Chunk:
                 "To clip the gradient's norm, set optimizer.clip_norm"
             )
 
-    def rehearse(self, part: Part, steps: int, last: int) -> None:
-        """Takes many steps on one part, both as a job does and with one optimizer that is kept."""
+    def rehearse(self, part: Part, steps: int, last: int) -> Callable[[], None]:
+        """Takes many steps on one part, both as a job does and with one optimizer that is kept.
+
+        Returns `refuse_coupling` for the last of them.
+        """
         with reporting_to(Report(1)):
             chunk, size = (
                 Chunk([part], self._make, contextlib.nullcontext(), self._peak),
@@ -217,7 +220,7 @@ class Chunk:
             with reporting_to(Report(step)):
                 gradient.copy_(torch.arange(size).add(step * 0.7).sin()).mul_(0.01)
                 if step == last:
-                    chunk.refuse_coupling(ours, saved, gradient, rate, step)
+                    before_last = ours.clone(), saved.clone(), gradient.clone()
                 try:
                     with seeded(step):
                         chunk.update(ours, saved, gradient.clone(), rate, is_first=step == 1)
@@ -231,6 +234,7 @@ class Chunk:
                     "`optimizer.state`, such as a count in a closure; keep that there, or use trimtab.torch.current_step()"
                 )
             theirs.copy_(ours)
+        return functools.partial(chunk.refuse_coupling, *before_last, rate, last)
 
     def _find_layout(self, guard: Any) -> _Layout:
         # Values that differ, because an optimizer may divide by their spread.
@@ -465,10 +469,14 @@ class Chunks:
         found = list(dict.fromkeys([*of_optimizers.values(), *of_groups.values()]))
         return found[: max(_CHUNKS_WATCHED_MAX, len(set(of_optimizers.values())))]
 
-    def rehearse(self, steps: int, last: int) -> None:
-        """Refuses an optimizer of the user's that would go wrong within `steps` steps, or in the `last`."""
+    def rehearse(self, steps: int, last: int) -> list[Callable[[], None]]:
+        """Refuses an optimizer of the user's that would go wrong within `steps` steps, or in the `last`.
+
+        Returns the checks for coupling in the last step. They should follow those of the first steps, so that a refusal
+        names the earliest.
+        """
         if not (own := self.own):
-            return
+            return []
         # For each of its optimizers, the smallest tensor that it has. An expert stands in if it has no dense one.
         smallest: dict[object, tuple[Chunk, Part]] = {}
         parts = [
@@ -476,9 +484,9 @@ class Chunks:
         ]
         for chunk, part in sorted(parts, key=lambda it: math.prod(it[1].shape)):
             smallest.setdefault(own.owners_of(part.source), (chunk, part))
-        for chunk, part in smallest.values():
-            chunk.rehearse(part, steps, last)
+        checks = [chunk.rehearse(part, steps, last) for chunk, part in smallest.values()]
         own.check_rates_are_as_made()
+        return checks
 
     def _cut(self, model: Model, job: dict[str, Any]) -> None:
         keys, own = job["optimizer"], self.own
