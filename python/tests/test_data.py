@@ -400,6 +400,66 @@ def test_null_keys_and_reasoning_reach_a_template_as_in_transformers(tmp_path, c
     )
 
 
+CONTENTS = "{% for m in messages %}{% generation %}{{ m.content }}{% endgeneration %}{% endfor %}"
+TEXTS = ["\x1f it's a\u00a0b_c\r\n\nd\u2028e\u200b \x1c", "<\"&'>", "\u0301x\U000e0001\n", ""]
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "text | trim ~ text.strip() ~ text.lstrip() ~ text.rstrip() ~ text.strip('<>')",
+        "text.split() | tojson ~ text.splitlines() | tojson ~ text.splitlines(true) | tojson",
+        "text.title() ~ text | indent(2) ~ text | indent(first=true)",
+        "text | e ~ text | safe | e",
+        "messages[0].texts ~ messages[0]",
+        "[text is sequence, messages[0] is sequence, 1 is sequence]",
+        "messages[0].map | dictsort ~ messages[0].map | sort",
+        "documents is none",
+    ],
+)
+def test_a_template_treats_text_as_python_does(tmp_path, chat_tokenizer, expression):
+    messages = [QUESTION | {"texts": TEXTS, "map": {"Я": 1, "б": [None], "a": True}}, ANSWER]
+    write_jsonl(source := tmp_path / "chat.jsonl", [{"messages": messages}])
+    template = f"{{% for text in messages[0].texts %}}[{{{{ {expression} }}}}]{{% endfor %}}{CONTENTS}"
+    text, _ = prepared_chat(tmp_path, chat_tokenizer, template, source)
+    wanted = chat_tokenizer.apply_chat_template(messages, chat_template=template, tokenize=False)
+    assert text == wanted + "<|im_end|>"
+
+
+@pytest.mark.parametrize("expression", ["'a' | safe + '<'", "messages | pprint"])
+def test_a_template_that_would_give_another_text_than_in_python_is_refused(tmp_path, chat_tokenizer, expression):
+    write_jsonl(source := tmp_path / "chat.jsonl", [{"messages": [QUESTION, ANSWER]}])
+    with pytest.raises(trimtab.BadInput, match=r"chat\.jsonl: line 1 is refused by the chat template"):
+        prepared_chat(tmp_path, chat_tokenizer, f"{{{{ {expression} }}}}{CONTENTS}", source)
+
+
+@pytest.mark.parametrize("is_legacy", [False, True])
+def test_all_of_a_tokenizers_special_tokens_and_its_template_for_tools_are_used(tmp_path, tokenizer_file, is_legacy):
+    tokens = {"bos_token": "<s>", "eos_token": "</s>", "pad_token": "<pad>", "image_token": "<image>"}
+    tokenizer, folder = PreTrainedTokenizerFast(tokenizer_file=str(tokenizer_file), **tokens), tmp_path / "tokenizer"
+    tokenizer.chat_template = {
+        "default": "{{ bos_token ~ pad_token }}" + CONTENTS + "{{ eos_token }}",
+        "tool_use": "{{ image_token ~ tools | tojson }}" + CONTENTS + "{{ eos_token }}",
+    }
+    tokenizer.save_pretrained(folder)
+    if is_legacy:
+        (folder / "chat_template.jinja").unlink()
+        (folder / "additional_chat_templates/tool_use.jinja").unlink()
+        templates = [{"name": name, "template": it} for name, it in tokenizer.chat_template.items()]
+        config = {"tokenizer_class": "PreTrainedTokenizerFast", "chat_template": templates}
+        (folder / "tokenizer_config.json").write_text(json.dumps(config))
+        (folder / "special_tokens_map.json").write_text(json.dumps(tokens))
+    records = [{"messages": [QUESTION, ANSWER], "tools": it} for it in (None, [{"name": "move"}])] * 20
+    write_jsonl(tmp_path / "chat.jsonl", records)
+    data = trimtab.prepare(tmp_path / "data", {"chat": tmp_path / "chat.jsonl"}, tokenizer=folder)["path"]
+    train_and_export(tmp_path, data)
+
+    stored = np.fromfile(tmp_path / "data/chat.tokens", "<u2") % len(tokenizer)
+    for theirs in map(AutoTokenizer.from_pretrained, [folder, tmp_path / "model"]):
+        texts = [theirs.apply_chat_template(it["messages"], it["tools"], tokenize=False) for it in records]
+        assert tokenizer.decode(stored.tolist()) == "".join(texts)
+
+
 def test_the_export_of_one_expert_with_sigmoid_gates_runs_in_transformers_and_starts_a_job(tmp_path):
     (tmp_path / "text.txt").write_text(LINES)
     data = trimtab.prepare(tmp_path / "data", {"text": tmp_path / "text.txt"})["path"]

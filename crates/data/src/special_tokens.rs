@@ -1,5 +1,7 @@
 //! What a data set knows about its tokenizer beyond `tokenizer.json`. Exports pass it on to transformers.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -33,9 +35,15 @@ pub struct SpecialTokens {
     /// The chat template's `eos_token`, if it uses one and that is not `end_of_text`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub eos_token: Option<String>,
+    /// The other tokens that the chat template uses, by names such as `pad_token`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub other_tokens: BTreeMap<String, String>,
     /// Jinja, as transformers' `apply_chat_template` takes it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub chat_template: Option<String>,
+    /// Takes its place for a conversation with tools.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tool_use_template: Option<String>,
 }
 
 impl SpecialTokens {
@@ -63,6 +71,11 @@ impl SpecialTokens {
         };
         for (key, value) in [("bos_token", &self.bos_token), ("chat_template", &self.chat_template)] {
             value.iter().for_each(|value| config[key] = json!(value));
+        }
+        self.other_tokens.iter().for_each(|(name, text)| config[name] = json!(text));
+        if let (Some(default), Some(tool_use)) = (&self.chat_template, &self.tool_use_template) {
+            config["chat_template"] =
+                json!([{"name": "default", "template": default}, {"name": "tool_use", "template": tool_use}]);
         }
         config
     }

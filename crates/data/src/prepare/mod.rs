@@ -9,6 +9,7 @@ mod files;
 mod pieces;
 mod pretrained;
 mod python_json;
+mod python_text;
 mod records;
 mod sample;
 mod source;

@@ -1,5 +1,6 @@
 //! A Hugging Face tokenizer's files: `tokenizer.json`, and what `save_pretrained` puts beside it.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -12,9 +13,10 @@ pub(super) struct Pretrained {
     /// Of `tokenizer.json`.
     pub path: PathBuf,
     pub json: Vec<u8>,
-    pub eos_token: Option<String>,
-    pub bos_token: Option<String>,
+    /// The special tokens, by names such as `eos_token`.
+    pub tokens: BTreeMap<String, String>,
     pub chat_template: Option<String>,
+    pub tool_use_template: Option<String>,
 }
 
 impl Pretrained {
@@ -22,19 +24,41 @@ impl Pretrained {
     pub fn read(named: &Path) -> Result<Self, DataError> {
         let path = if named.is_dir() { named.join(TOKENIZER_FILE) } else { named.to_owned() };
         let json = fs::read(&path).map_err(DataError::io(&path))?;
-        let config_path = path.with_file_name("tokenizer_config.json");
-        let config: Value = serde_json::from_str(read_if_present(&config_path)?.as_deref().unwrap_or("{}"))
-            .map_err(|error| {
-            DataError::bad_input(&config_path, format!("is not JSON ({error}); repair it"))
-        })?;
-        // Older versions of transformers write a token as an object, and several templates as a list.
-        let token = |key| config[key].as_str().or(config[key]["content"].as_str()).map(str::to_owned);
+        let config = read_json(&path.with_file_name("tokenizer_config.json"))?;
+        // Older versions of transformers keep tokens in a file of their own, write each as an object, and write several
+        // templates as a list.
+        let legacy = match config.get("added_tokens_decoder") {
+            None => read_json(&path.with_file_name("special_tokens_map.json"))?,
+            Some(_) => Value::Null,
+        };
+        let places = [&config, &legacy]
+            .into_iter()
+            .flat_map(|file| [file, &file["model_specific_special_tokens"], &file["extra_special_tokens"]]);
+        let tokens = places.filter_map(Value::as_object).flatten().filter_map(|(name, token)| {
+            let text = token.as_str().or(token["content"].as_str())?;
+            name.ends_with("_token").then(|| (name.clone(), text.to_owned()))
+        });
         let templates = &config["chat_template"];
-        let default = templates.as_array().into_iter().flatten().find(|entry| entry["name"] == "default");
-        let inline = default.map_or(templates, |entry| &entry["template"]).as_str().map(str::to_owned);
-        let chat_template = read_if_present(&path.with_file_name("chat_template.jinja"))?.or(inline);
-        Ok(Self { eos_token: token("eos_token"), bos_token: token("bos_token"), chat_template, path, json })
+        let listed = |name: &str| {
+            let entry = templates.as_array()?.iter().find(|entry| entry["name"] == name)?;
+            entry["template"].as_str()
+        };
+        let file = |name| read_if_present(&path.with_file_name(name));
+        let (chat_template, tool_use_template) =
+            match (file("chat_template.jinja")?, file("additional_chat_templates/tool_use.jinja")?) {
+                (None, None) => {
+                    let default = listed("default").or(templates.as_str());
+                    (default.map(str::to_owned), listed("tool_use").map(str::to_owned))
+                }
+                files => files,
+            };
+        Ok(Self { tokens: tokens.collect(), chat_template, tool_use_template, path, json })
     }
+}
+
+fn read_json(path: &Path) -> Result<Value, DataError> {
+    serde_json::from_str(read_if_present(path)?.as_deref().unwrap_or("{}"))
+        .map_err(|error| DataError::bad_input(path, format!("is not JSON ({error}); repair it")))
 }
 
 fn read_if_present(path: &Path) -> Result<Option<String>, DataError> {

@@ -11,6 +11,8 @@ use minijinja::{Environment, Error, ErrorKind, Value};
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
+use super::python_text::printed_as_in_python;
+
 /// A number that minijinja would spell differently: a float with an exponent, or an integer of over 128 bits.
 struct Spelled {
     text: String,
@@ -51,7 +53,7 @@ pub(super) fn parse(json: &str) -> Result<Value, serde_json::Error> {
         Some(b'[') => {
             let items =
                 serde_json::from_str::<Vec<&RawValue>>(json)?.into_iter().map(|item| parse(item.get()));
-            Value::from(items.collect::<Result<Vec<_>, _>>()?)
+            printed_as_in_python(Value::from(items.collect::<Result<Vec<_>, _>>()?))
         }
         Some(b'-' | b'0'..=b'9') if json.contains(['.', 'e', 'E']) => {
             let float = serde_json::from_str(json)?;
@@ -83,7 +85,7 @@ impl<'de> Visitor<'de> for InOrder {
         while let Some((key, value)) = map.next_entry::<String, &RawValue>()? {
             pairs.push((key, parse(value.get()).map_err(serde::de::Error::custom)?));
         }
-        Ok(Value::from_pairs(pairs))
+        Ok(printed_as_in_python(Value::from_pairs(pairs)))
     }
 }
 

@@ -11,11 +11,14 @@ use std::ops::Range;
 use minijinja::syntax::SyntaxConfig;
 use minijinja::{Environment, Error, ErrorKind, Value, context};
 
-use super::python_json;
+use super::python_text::printed_as_in_python;
 use super::records::{Conversation, TOOLS_FIELD};
+use super::{python_json, python_text};
 use crate::SpecialTokens;
 
 const NAME: &str = "chat_template";
+/// The template for conversations with tools.
+const TOOL_USE_NAME: &str = "tool_use";
 /// 1 January 2026.
 const TODAY_UNIX_S: i64 = 1_767_225_600;
 /// Unicode noncharacters, which are reserved for such use.
@@ -23,7 +26,7 @@ const GENERATION_MARKS: [char; 2] = ['\u{fdd0}', '\u{fdd1}'];
 
 pub(super) struct ChatTemplate {
     environment: Environment<'static>,
-    has_generation_blocks: bool,
+    with_generation_blocks: Vec<&'static str>,
     tokens: Delimiters,
 }
 
@@ -50,13 +53,11 @@ impl ChatTemplate {
     pub fn new(source: &str, special_tokens: &SpecialTokens) -> Result<Self, Error> {
         let mut environment = Environment::new();
         environment.set_syntax(SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?);
-        environment.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
         environment.add_function("raise_exception", |message: String| {
             Err::<(), _>(Error::new(ErrorKind::InvalidOperation, message))
         });
         environment.add_function("strftime_now", strftime_now);
-        // Templates ask this of `tools`, and in Python `None` is not.
-        environment.add_test("iterable", |value: Value| !value.is_none() && value.try_iter().is_ok());
+        python_text::add_to(&mut environment);
         python_json::add_to(&mut environment);
         let [open, close] = GENERATION_MARKS;
         environment.add_filter("mark_generation", move |text: String| format!("{open}{text}{close}"));
@@ -66,16 +67,24 @@ impl ChatTemplate {
         if let Some(text) = &special_tokens.bos_token {
             environment.add_global("bos_token", text.clone());
         }
-        // Jinja reads every kind of line end as a newline.
-        let source = source.replace("\r\n", "\n").replace('\r', "\n");
-        let marked = generation_blocks_as_filters(&source);
-        let has_generation_blocks = marked != source;
-        environment.add_template_owned(NAME, marked)?;
+        for (name, text) in &special_tokens.other_tokens {
+            environment.add_global(name.clone(), text.clone());
+        }
+        environment.add_global("documents", ());
+        let mut with_generation_blocks = Vec::new();
+        let tool_use = special_tokens.tool_use_template.as_deref().unwrap_or(source);
+        for (name, source) in [(NAME, source), (TOOL_USE_NAME, tool_use)] {
+            // Jinja reads every kind of line end as a newline.
+            let source = source.replace("\r\n", "\n").replace('\r', "\n");
+            let marked = generation_blocks_as_filters(&source);
+            with_generation_blocks.extend((marked != source).then_some(name));
+            environment.add_template_owned(name, marked)?;
+        }
         let tokens = Delimiters {
             bos: special_tokens.bos_token.clone().unwrap_or_default(),
             eos: special_tokens.eos_token().unwrap_or_default().to_owned(),
         };
-        Ok(Self { environment, has_generation_blocks, tokens })
+        Ok(Self { environment, with_generation_blocks, tokens })
     }
 
     /// An error completes a sentence that starts with the record's place.
@@ -91,14 +100,15 @@ impl ChatTemplate {
             );
         }
         let tools = field(TOOLS_FIELD).unwrap_or(Value::from(()));
+        let name = if tools.is_none() { NAME } else { TOOL_USE_NAME };
         let render = |messages: &[Value], add_generation_prompt: bool| {
-            let variables =
-                context! { messages => messages.to_vec(), tools => tools.clone(), add_generation_prompt };
-            let text = self.environment.get_template(NAME).and_then(|template| template.render(variables));
+            let messages = printed_as_in_python(messages.to_vec().into());
+            let variables = context! { messages, tools => tools.clone(), add_generation_prompt };
+            let text = self.environment.get_template(name).and_then(|template| template.render(variables));
             text.map_err(|error| format!("is refused by the chat template ({error}); repair or remove it"))
         };
         let text = render(&messages, false)?;
-        if self.has_generation_blocks {
+        if self.with_generation_blocks.contains(&name) {
             return Ok(remove_marks(&text));
         }
         let turns = (0..messages.len()).filter(|turn| role(&messages[*turn]).as_deref() == Some("assistant"));
@@ -119,7 +129,9 @@ fn normalized(message: Value) -> Value {
     let alias = |key: &str| reasoning.as_ref().map(|(_, text)| (Value::from(key), text.clone()));
     let own = message.try_iter().into_iter().flatten().filter_map(present);
     // As in Python, a key that comes twice has its first place and its last value.
-    Value::from_pairs(alias("thinking").into_iter().chain(own).chain(alias("reasoning_content")))
+    printed_as_in_python(Value::from_pairs(
+        alias("thinking").into_iter().chain(own).chain(alias("reasoning_content")),
+    ))
 }
 
 fn role(message: &Value) -> Option<String> {

@@ -109,7 +109,8 @@ impl Tokenizer {
         separator: Option<&str>,
         chat_template: Option<String>,
     ) -> Result<Self, DataError> {
-        let Pretrained { path, json, eos_token, bos_token, .. } = files;
+        let Pretrained { path, json, mut tokens, .. } = files;
+        let (eos_token, bos_token) = (tokens.remove("eos_token"), tokens.remove("bos_token"));
         let refuse =
             |error| DataError::bad_input(&path, format!("is not a Hugging Face tokenizer.json ({error})"));
         let model = tokenizers::from_bytes(&json).map_err(refuse)?;
@@ -130,13 +131,22 @@ impl Tokenizer {
         let end_of_text = separator.map_or(own_end.clone(), |separator| added_token(&described, separator));
         let separator =
             separator.or(end_of_text.as_ref().map(|token| &*token.text)).unwrap_or(NEWLINE).into();
+        let tool_use_template = files.tool_use_template.filter(|_| chat_template.is_none());
         let chat_template = chat_template.or(files.chat_template);
+        let is_used = |name: &str| chat_template.iter().chain(&tool_use_template).any(|it| it.contains(name));
+        tokens.retain(|name, _| is_used(name));
         let bos_token = bos_token.filter(|_| chat_template.is_some());
         let eos_token = eos_token.or(own_end.map(|token| token.text)).filter(|text| {
-            let is_used = chat_template.as_ref().is_some_and(|template| template.contains("eos_token"));
-            is_used && end_of_text.as_ref().is_none_or(|token| token.text != *text)
+            is_used("eos_token") && end_of_text.as_ref().is_none_or(|token| token.text != *text)
         });
-        let special_tokens = SpecialTokens { end_of_text, bos_token, eos_token, chat_template };
+        let special_tokens = SpecialTokens {
+            end_of_text,
+            bos_token,
+            eos_token,
+            other_tokens: tokens,
+            chat_template,
+            tool_use_template,
+        };
         Ok(Self { vocab, json, separator, special_tokens, model: Some(model) })
     }
 
