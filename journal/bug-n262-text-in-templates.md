@@ -10,6 +10,7 @@
 **Cause.** minijinja follows Rust in these, and not Python.
 
 **Fix.** `python_text.rs` has Python's rules for them. `pprint`, and `+` on the result of `safe` or `escape`, are errors, so the conversation is refused.
+A template with those two filters is rendered a second time to find such a sum. A first version gave their results a type of their own in the only rendering, which broke `==` and `in`.
 
 Some differences remain in what no sound template prints: `range`, an undefined value or a map's method as text, unprintable characters in a list that the template itself has made, and the four digraphs that have a title case.
 

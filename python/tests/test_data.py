@@ -410,7 +410,7 @@ TEXTS = ["\x1f it's a\u00a0b_c\r\n\nd\u2028e\u200b \x1c", "<\"&'>", "\u0301x\U00
         "text | trim ~ text.strip() ~ text.lstrip() ~ text.rstrip() ~ text.strip('<>')",
         "text.split() | tojson ~ text.splitlines() | tojson ~ text.splitlines(true) | tojson",
         "text.title() ~ text | indent(2) ~ text | indent(first=true)",
-        "text | e ~ text | safe | e",
+        "text | e ~ text | safe | e ~ (text | safe == text) ~ ('<' in text | safe)",
         "messages[0].texts ~ messages[0]",
         "[text is sequence, messages[0] is sequence, 1 is sequence]",
         "messages[0].map | dictsort ~ messages[0].map | sort",
@@ -427,16 +427,21 @@ def test_a_template_treats_text_as_python_does(tmp_path, chat_tokenizer, express
 
 
 @pytest.mark.parametrize("expression", ["'a' | safe + '<'", "messages | pprint"])
-def test_a_template_that_would_give_another_text_than_in_python_is_refused(tmp_path, chat_tokenizer, expression):
+def test_a_template_that_would_give_another_text_than_in_python_is_refused(
+    tmp_path, chat_tokenizer, expression
+):
     write_jsonl(source := tmp_path / "chat.jsonl", [{"messages": [QUESTION, ANSWER]}])
     with pytest.raises(trimtab.BadInput, match=r"chat\.jsonl: line 1 is refused by the chat template"):
         prepared_chat(tmp_path, chat_tokenizer, f"{{{{ {expression} }}}}{CONTENTS}", source)
 
 
 @pytest.mark.parametrize("is_legacy", [False, True])
-def test_all_of_a_tokenizers_special_tokens_and_its_template_for_tools_are_used(tmp_path, tokenizer_file, is_legacy):
+def test_all_of_a_tokenizers_special_tokens_and_its_template_for_tools_are_used(
+    tmp_path, tokenizer_file, is_legacy
+):
     tokens = {"bos_token": "<s>", "eos_token": "</s>", "pad_token": "<pad>", "image_token": "<image>"}
-    tokenizer, folder = PreTrainedTokenizerFast(tokenizer_file=str(tokenizer_file), **tokens), tmp_path / "tokenizer"
+    tokenizer = PreTrainedTokenizerFast(tokenizer_file=str(tokenizer_file), **tokens)
+    folder = tmp_path / "tokenizer"
     tokenizer.chat_template = {
         "default": "{{ bos_token ~ pad_token }}" + CONTENTS + "{{ eos_token }}",
         "tool_use": "{{ image_token ~ tools | tojson }}" + CONTENTS + "{{ eos_token }}",

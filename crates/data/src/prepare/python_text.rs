@@ -16,13 +16,9 @@ pub(super) fn add_to(environment: &mut Environment) {
     environment.add_filter("indent", indent);
     environment.add_filter("sort", sort);
     environment.add_filter("dictsort", dictsort);
-    environment.add_filter("safe", |value: Value| Value::from_object(Markup(value.to_string())));
     environment.add_filter("escape", escape);
     environment.add_filter("e", escape);
     environment.remove_filter("pprint");
-    environment.add_test("string", |value: Value| {
-        value.kind() == ValueKind::String || value.downcast_object_ref::<Markup>().is_some()
-    });
     environment.add_test("sequence", |value: Value| {
         matches!(value.kind(), ValueKind::String | ValueKind::Seq | ValueKind::Map | ValueKind::Undefined)
     });
@@ -123,7 +119,22 @@ fn dictsort(value: &Value, named: Kwargs) -> Result<Value, Error> {
     }
 }
 
-/// What `safe` and `escape` give. Jinja escapes any text that is added to it with `+`, and here that is an error.
+/// Jinja escapes a text that `+` adds to the result of `safe` or `escape`, and minijinja cannot. If `source` has such
+/// a filter, this is an environment in which that addition is an error. What it renders is of no use.
+pub(super) fn refusing_sums_with_markup(
+    environment: &Environment<'static>,
+    source: &str,
+) -> Option<Environment<'static>> {
+    let mut filters = source.split('|').skip(1).map(str::trim_start);
+    filters.any(|it| it.starts_with("safe") || it.starts_with('e')).then(|| {
+        let mut environment = environment.clone();
+        for name in ["safe", "escape", "e"] {
+            environment.add_filter(name, |value: Value| Value::from_object(Markup(value.to_string())));
+        }
+        environment
+    })
+}
+
 struct Markup(String);
 
 impl fmt::Debug for Markup {
@@ -147,13 +158,13 @@ impl Object for Markup {
 }
 
 fn escape(value: Value) -> Value {
-    if value.downcast_object_ref::<Markup>().is_some() {
+    if value.is_safe() {
         return value;
     }
     let entities = [('&', "&amp;"), ('<', "&lt;"), ('>', "&gt;"), ('\'', "&#39;"), ('"', "&#34;")];
-    Value::from_object(Markup(
+    Value::from_safe_string(
         entities.iter().fold(value.to_string(), |text, &(it, entity)| text.replace(it, entity)),
-    ))
+    )
 }
 
 /// A list or a map that prints the texts in it as Python does.

@@ -26,6 +26,8 @@ const GENERATION_MARKS: [char; 2] = ['\u{fdd0}', '\u{fdd1}'];
 
 pub(super) struct ChatTemplate {
     environment: Environment<'static>,
+    /// A conversation is refused if this one cannot render it.
+    stricter: Option<Environment<'static>>,
     with_generation_blocks: Vec<&'static str>,
     tokens: Delimiters,
 }
@@ -84,7 +86,8 @@ impl ChatTemplate {
             bos: special_tokens.bos_token.clone().unwrap_or_default(),
             eos: special_tokens.eos_token().unwrap_or_default().to_owned(),
         };
-        Ok(Self { environment, with_generation_blocks, tokens })
+        let stricter = python_text::refusing_sums_with_markup(&environment, &[source, tool_use].concat());
+        Ok(Self { environment, stricter, with_generation_blocks, tokens })
     }
 
     /// An error completes a sentence that starts with the record's place.
@@ -104,7 +107,10 @@ impl ChatTemplate {
         let render = |messages: &[Value], add_generation_prompt: bool| {
             let messages = printed_as_in_python(messages.to_vec().into());
             let variables = context! { messages, tools => tools.clone(), add_generation_prompt };
-            let text = self.environment.get_template(name).and_then(|template| template.render(variables));
+            let render_in =
+                |environment: &Environment| environment.get_template(name)?.render(variables.clone());
+            let text =
+                self.stricter.as_ref().map(render_in).transpose().and_then(|_| render_in(&self.environment));
             text.map_err(|error| format!("is refused by the chat template ({error}); repair or remove it"))
         };
         let text = render(&messages, false)?;
