@@ -14,7 +14,7 @@ import subprocess
 
 import pytest
 import torch
-from safetensors.torch import load_file
+from safetensors.torch import load_file, save_file
 from test_oracle import ROOT, assert_close, newton_schulz_in_f32, their_gradient
 from transformers import AutoModelForCausalLM
 
@@ -195,6 +195,48 @@ def test_a_job_at_the_default_precision_agrees_with_pytorch(data, tmp_path, monk
             weight.grad = gradients[tensor] * min(1, keys.get("optimizer.clip_norm", 1) / norm)
             torch.optim.Muon([weight], keys["optimizer.lr"], 0, 0, adjust_lr_fn="match_rms_adamw").step()
             assert_close(f"update of {tensor}", after[tensor] - start, weight - start, MUON_TOLERANCE)
+
+
+def pytorchs_gradients(folder, keys, records, step):
+    """Those of the step after `step`."""
+    batches = trimtab.Batches(folder / "job.toml")
+    return loss_and_gradients(folder / str(step), keys, batches, records[step])[1:]
+
+
+def zeroed_outputs(folder, keys):
+    """The keys of the same job, with output projections that start at zero."""
+    folder.mkdir()
+    train(folder, keys | {"steps": 1}, [1])
+    weights = load_file(file := folder / "1" / "model.safetensors")
+    zeroed = {name: it * (not re.search("o_proj|down_proj", name)) for name, it in weights.items()}
+    save_file(zeroed, file, {"format": "pt"})
+    own = {key: value for key, value in keys.items() if not key.startswith("model.")}
+    return own | {"model.seq_len": keys["model.seq_len"], "init.path": str(folder / "1")}
+
+
+TINY_GRADIENTS = {
+    "muon-from-zero": MUON,
+    "muon-at-f32": MUON | {"model.init_std": 0.0024, "exchange.precision": "f32"},
+    # Without a first moment or a lasting second one, an update is the gradient's sign.
+    "small-epsilon": MUON
+    | {"optimizer.kind": "adamw", "optimizer.eps": 1e-15, "optimizer.betas": [0.0, 0.0]}
+    | {"model.init_std": 0.002},
+}
+
+
+@pytest.mark.parametrize("name", TINY_GRADIENTS)
+def test_tiny_gradients_that_the_optimizer_scales_up_are_not_rounded_away(data, tmp_path, name):
+    keys = BASE | TINY_GRADIENTS[name] | {"data.path": str(data), "model.top_k": 2, "steps": 2}
+    keys = zeroed_outputs(tmp_path / "start", keys) if name == "muon-from-zero" else keys
+    before, gradients = pytorchs_gradients(tmp_path, keys, train(tmp_path, keys, [1, 2]), 1)
+    after, clipping = load_file(tmp_path / "2" / "model.safetensors"), min(1, 1 / norm_of(gradients))
+    tensor = "model.layers.0.self_attn.q_proj.weight"
+    update, gradient = before[tensor] - after[tensor], gradients[tensor] * clipping
+    if keys["optimizer.kind"] == "adamw":
+        assert (update.sign() == gradient.sign()).float().mean() > 0.9
+    else:
+        theirs = newton_schulz_in_f32(gradient, (3.4445, -4.775, 2.0315), 5, 1e-7)
+        assert_close(tensor, update, keys["optimizer.lr"] * 0.2 * len(update) ** 0.5 * theirs, MUON_TOLERANCE)
 
 
 def test_the_norm_agrees_with_pytorch_after_the_gradient_has_fallen(data, tmp_path):

@@ -8,6 +8,8 @@
 //!
 //! Invariant: scales follow from the saved state, the step's targets and the units' gradients, never from the hosts.
 
+use std::ops::RangeInclusive;
+
 use trimtab_job::Job;
 use trimtab_model::{ChunkGradient, ChunkId, SCALE_BLOCK};
 use trimtab_numerics::power_of_two;
@@ -27,9 +29,12 @@ const RMS_SHARE_MIN_EXACT: f32 = 1.0 / 16.0;
 /// The finest step, as a mean over the batch. It is a tenth of AdamW's usual epsilon, and leaves a range of 2.
 const STEP_MIN: f64 = 1.0 / (1u64 << 30) as f64;
 const STEP_MIN_EXACT: f64 = STEP_MIN / 64.0;
-/// Muon has no epsilon below which a gradient stops counting. A block without history keeps [`STEP_MIN`], since every
-/// new row of the embedding could otherwise overflow.
-const STEP_MIN_MUON: f64 = STEP_MIN / 256.0;
+const USUAL_EPSILON: f64 = 1e-8;
+/// The finest step if smaller gradients count too, as with Muon or a smaller epsilon. It is for blocks with a history,
+/// since every new row of the embedding could otherwise overflow.
+const STEP_MIN_FINE: f64 = STEP_MIN / 256.0;
+/// After these steps it is for all blocks. Behind a matrix that starts at zero, the first gradient comes late and is tiny.
+const EARLY_STEPS: RangeInclusive<u64> = 1..=3;
 /// A step is redone if the resolution that its whole gradient really got is coarser than this. Rounding therefore adds
 /// at most 4% to the variance, and 2% to the norm, even if the gradient is far smaller than the recent ones.
 const RESOLUTION_TOLERATED: f64 = 1.0 / 2.0;
@@ -51,37 +56,34 @@ pub(crate) struct GradientScales {
     /// The units that add to one chunk.
     dense_units: f64,
     expert_units: f64,
-    step_min: f64,
-    step_without_history: f64,
+    /// Whether the optimizer makes full updates of gradients below [`USUAL_EPSILON`].
+    small_gradients_count: bool,
 }
 
 impl GradientScales {
     pub fn new(job: &Job) -> Self {
         let (layout, model, is_exact) = (job.batch_layout(), &job.spec.model, job.spec.rounds_nothing());
         let is_muon = job.spec.may_magnify_rounding();
-        let (resolution, step_min) = match layout.partitions {
-            _ if is_exact => (RESOLUTION_EXACT, STEP_MIN_EXACT),
-            // A block may hold small tensors whose gradients differ by any factor, and the optimizer may be any.
-            _ if job.spec.has_exact_weights() => {
-                (RESOLUTION_EXACT, if is_muon { STEP_MIN_MUON } else { STEP_MIN })
-            }
-            _ if is_muon => (RESOLUTION_MUON, STEP_MIN_MUON),
-            1 => (RESOLUTION_SMALL_BATCH, STEP_MIN),
-            _ => (RESOLUTION, STEP_MIN),
+        let small_gradients_count = is_muon || job.spec.optimizer.eps < USUAL_EPSILON;
+        let resolution = match layout.partitions {
+            // In a user's own model, a block may hold small tensors whose gradients differ by any factor.
+            _ if job.spec.has_exact_weights() => RESOLUTION_EXACT,
+            _ if is_muon => RESOLUTION_MUON,
+            1 => RESOLUTION_SMALL_BATCH,
+            _ => RESOLUTION,
         };
         let expert_rows = layout.tokens() * model.top_k / model.experts / layout.microbatches;
         let expert_units = layout.microbatches * expert_rows.div_ceil(layout.expert_chunk_rows).max(1);
         Self {
             is_exact,
-            refines_first_step: is_exact || is_muon,
+            refines_first_step: is_exact || small_gradients_count,
             has_exact_weights: job.spec.has_exact_weights(),
             resolution,
             resolution_tolerated: if is_muon { RESOLUTION_TOLERATED_MUON } else { RESOLUTION_TOLERATED },
             tokens: layout.tokens() as f64,
             dense_units: layout.token_chunks() as f64,
             expert_units: expert_units as f64,
-            step_min: step_min * layout.tokens() as f64,
-            step_without_history: if is_exact { STEP_MIN_EXACT } else { STEP_MIN } * layout.tokens() as f64,
+            small_gradients_count,
         }
     }
 
@@ -89,15 +91,20 @@ impl GradientScales {
         if matches!(chunk, ChunkId::Expert { .. }) { self.expert_units } else { self.dense_units }
     }
 
-    /// The exponent of each block's step if all tokens have a loss, given the root mean square of its recent gradients.
-    pub fn exponents(&self, chunk: ChunkId, gradient_rms: &[f32]) -> Vec<i16> {
+    /// The exponent of each block's step if all tokens have a loss, given the root mean square of its recent gradients
+    /// after `steps_done`.
+    pub fn exponents(&self, chunk: ChunkId, steps_done: u64, gradient_rms: &[f32]) -> Vec<i16> {
         // From a root mean square of mean gradients to the step of their sums.
         let factor = self.tokens * self.resolution / self.units(chunk).sqrt();
-        let share_min = if self.is_exact { RMS_SHARE_MIN_EXACT } else { 0.0 };
-        let rms_min = share_min * gradient_rms.iter().copied().fold(0.0, f32::max);
+        let rms_min = RMS_SHARE_MIN_EXACT * gradient_rms.iter().copied().fold(0.0, f32::max);
         let exponent = |&rms: &f32| {
-            let step_min = if rms > 0.0 { self.step_min } else { self.step_without_history };
-            let step = (f64::from(rms.max(rms_min)) * factor).max(step_min);
+            let is_fine = self.small_gradients_count && (rms > 0.0 || EARLY_STEPS.contains(&steps_done));
+            let (rms, step_min) = match self.is_exact {
+                _ if is_fine => (rms, STEP_MIN_FINE),
+                true => (rms.max(rms_min), STEP_MIN_EXACT),
+                false => (rms, STEP_MIN),
+            };
+            let step = (f64::from(rms) * factor).max(step_min * self.tokens);
             floor_log2(step).min(126)
         };
         gradient_rms.iter().map(exponent).collect()

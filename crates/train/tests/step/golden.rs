@@ -15,7 +15,7 @@ const DIGESTS: &[(u32, &[&str])] = &[
             "a650a1ef390c54c5",
             "33c1fa95790bc111",
             "f7db122371a6d12c",
-            "cf3f38b34bf7a16c",
+            "854e9665552e0c2a",
             "eae40665f6825bd2",
             "84a21a00b1ea09fd",
             "561fe70ddccf311f",
