@@ -209,9 +209,12 @@ fn deleting_a_job_in_a_stopped_folder_frees_its_space() {
 #[test]
 fn a_dry_run_says_if_hosts_would_spill_although_the_job_turns_that_off() {
     let workspace = Workspace::new();
-    for (keys, is_forced) in
-        [("--hosts 4", false), ("--hosts 5", true), ("--hosts 4 --set balance.slices=1", true)]
-    {
+    for (keys, is_forced) in [
+        ("--hosts 4", false),
+        ("--hosts 5", true),
+        ("--hosts 4 --set balance.slices=1", true),
+        ("--hosts 2 --set model.seq_len=2 --set tokens_per_step=2", true),
+    ] {
         let ended = workspace.try_run(&format!("run job.toml --dry-run --set balance.spill=false {keys}"));
         assert_eq!(ended.stdout.contains("would spill although"), is_forced, "{keys}: {ended:?}");
     }
