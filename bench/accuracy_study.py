@@ -83,12 +83,14 @@ VOCABULARIES |= dict.fromkeys(["top-1", "top-1-fast"], ("reference-bytes", 256))
 
 
 def rule_settings(rule):
-    """`steer`, `aux=WEIGHT`, which drops nothing, or `sigmoid`, which is `steer` with sigmoid gates. Any KEY=VALUE of
-    the job file may follow, after a comma. Any other name is a label for `steer` in another --program."""
+    """`steer`, `aux=WEIGHT` or `none`, the last two with no capacity, or `sigmoid`, which is `steer` with sigmoid gates.
+    Any KEY=VALUE of the job file may follow, after a comma. Any other name is a label for `steer` in another --program."""
     name, *settings = rule.split(",")
-    if name.startswith("aux="):
-        settings += ["balance.controller=aux", "balance.capacity_factor=inf", f"balance.aux.weight={name[4:]}"]
-    return settings + (["model.gate=sigmoid"] if name == "sigmoid" else [])
+    controller, _, weight = name.partition("=")
+    own = ["model.gate=sigmoid"] if name == "sigmoid" else []
+    if controller in ("aux", "none"):
+        own += [f"balance.controller={controller}", "balance.capacity_factor=inf"]
+    return own + ([f"balance.aux.weight={weight}"] if controller == "aux" else []) + settings
 
 
 def train(options, data, job, rule, seed):

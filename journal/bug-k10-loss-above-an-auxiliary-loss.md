@@ -1,6 +1,20 @@
 # K10: held-out loss is up to 3% above that of an auxiliary loss
 
-**This is open,** and no fix was tried this time. [The balance page](../docs/balance.md#loss-against-an-auxiliary-loss) has the measurements. One idea is untried: a looser target for `steer`, which lets an expert keep any load below its capacity.
+**This is open.** [The balance page](../docs/balance.md#loss-against-an-auxiliary-loss) has the measurements, also against no balancing and against an auxiliary loss at the same capacity.
+
+**The attempt.** Spill levels the hosts, so `steer` might let an expert keep any load below its capacity. In a trial build, each round moved an expert's bias to zero, or only as far from zero as kept its load within a band.
+Biases were not centred, and the routing bias made up for earlier rounds only where the step would otherwise end outside the band. The job was `top-1-fast` of `bench/accuracy_study.py`, which has the widest gap, over six paired seeds.
+
+| Target, in shares | Held-out loss | `steer` as it is, above it | Rerouted |
+|---|---|---|---|
+| 1, as it is | 1.779 | | 0.09% |
+| 0.5 to 1.15 | 1.818 | −2.0% ± 1.3 | 0.7% |
+| 0 to 1.2 | 1.901 | −6.3% ± 1.2 | 1.4% |
+| No balancing and no capacity | 1.930 | −7.8% ± 1.0 | |
+| The auxiliary loss | 1.743 | +2.1% ± 0.8 | |
+
+The looser the target, the nearer the loss is to that of no balancing. So the even load is not what costs loss on this job, and the build was not kept. No other job was tried.
+The runs are in `bench/records/accuracy-other-rivals.jsonl`.
 
 **Test.** We looked for a job that shows the gap in seconds, with three seeds and two weights of the rival each. Seven shapes of 100 to 300 steps on this journal's text, six of them top-1, were within 0.3% of the better rival.
 A top-1 job of 400 steps at rate 0.01 on Python's library was 0.4% above it, which is less than its seeds differ. So the case `K10` in `audit/known_issues/` trains nothing.
