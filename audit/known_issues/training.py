@@ -43,7 +43,7 @@ def train(folder, data, keys, hosts=1):
 
 
 def T5(work):
-    """Job 191 of the routing sweep, made smaller, on the sweep's repetitive text."""
+    """Job 191 of the routing sweep, made smaller and with twice the experts, on its repetitive text."""
     draw = random.Random(0)
     lines = [f"INFO worker {worker} is {state}\n" for worker in range(3) for state in ("idle", "busy")]
     pieces = {
@@ -57,10 +57,10 @@ def T5(work):
             (work / source / f"{file}.txt").write_text("".join(piece() for _ in range(100)))
     call("data", "prepare", work / "data", *(f"--source={it}={work / it}" for it in pieces))
     keys = {
-        "seed": 191,
+        "seed": 1191,
         "steps": 27,
         "model.seq_len": 2048,
-        "model.experts": 1024,
+        "model.experts": 2048,
         "model.top_k": 1,
         "model.gate": "sigmoid",
     }
@@ -75,7 +75,7 @@ def T5(work):
         {"from_step": 1, "weights": {"lines": 1, "numbers": 9, "letters": 9}},
         {"from_step": 6, "weights": {"lines": 5, "letters": 6}},
     ]
-    steps, share = train(work / "job", work / "data", keys), 16384 / 1024
+    steps, share = train(work / "job", work / "data", keys), 16384 / 2048
     by_expert = list(
         zip(*([it / share for layer in step["layers"] for it in layer["demand"]] for step in steps))
     )

@@ -203,6 +203,11 @@ impl BalanceConfig {
         self.steers() && has_defaults && self.count_lag.longest() == 0
     }
 
+    /// Whether bursts may raise the dither within a step.
+    pub(crate) fn watches_for_bursts(&self) -> bool {
+        self.steers() && self.count_lag.longest() > 0
+    }
+
     /// The most tokens that steer together, in a step of `tokens`, or `None` for a whole batch partition.
     ///
     /// While global counts are late, a group stands for what one host knows by itself. So even in a small job it is

@@ -142,6 +142,28 @@ fn a_layer_that_overflows_gets_more_dither_and_keeps_it_when_restored() {
     }
 }
 
+/// Each step has three tokens of its own, over and over, so no late count is of any use.
+#[test]
+fn bursts_do_not_make_experts_swing_and_a_restored_layer_still_watches_for_them() {
+    let few_tokens = |step, token, expert| 0.5 + 0.1 * draw(1, 3 * step + token % 3, expert);
+    for config in ["count_lag = 1", "count_lag = 2"] {
+        let [mut steady, mut restored] = [(); 2].map(|()| Layer::new(config, 256, 1, 8192));
+        let mut demands = Vec::new();
+        for _ in 0..8 {
+            demands.push(steady.route(few_tokens));
+            assert_eq!(demands.last(), Some(&restored.route(few_tokens)));
+            let bytes = restored.controller.to_bytes();
+            assert_eq!(bytes, steady.controller.to_bytes());
+            restored.controller = Controller::from_bytes(&restored.config, restored.shape, &bytes).unwrap();
+        }
+        let swings = |&expert: &usize| {
+            let shares = || demands.iter().map(|demand| demand[expert] as f64 / 32.0);
+            shares().any(|it| it >= 3.0) && shares().any(|it| it <= 0.2)
+        };
+        assert_eq!((0..256).filter(swings).count(), 0, "{config}");
+    }
+}
+
 #[test]
 fn no_controller_winds_up_against_scores_that_it_cannot_balance() {
     for config in ["", "controller = 'pid'", "controller = 'quantile'"] {

@@ -77,11 +77,12 @@ impl Controller {
     }
 
     /// The longest that the state gets: with as many counts on their way as can be, and the largest step numbers.
+    /// Saved buffers have this length, so it must not change. A watch for bursts fits in what real step numbers leave.
     fn state_bytes_max(&self) -> usize {
         let lag = self.config.count_lag.longest();
         let config = BalanceConfig { count_lag: CountLag::Fixed(lag), ..self.config.clone() };
         let mut controller = balance::Controller::new(&config, self.shape);
-        let (demand, step_stats) = (vec![0; self.shape.experts], vec![0; controller.step_words()]);
+        let (demand, step_stats) = (vec![1; self.shape.experts], vec![0; controller.step_words()]);
         for step in 0..=u64::from(lag) {
             controller.finish_step((1 << 63) + step, &demand, &step_stats);
         }

@@ -5,6 +5,7 @@
 //! steps. The queue is saved with the rest, and a resumed run sees the same late counts.
 
 mod baselines;
+mod bursts;
 mod dither_gain;
 mod steering;
 mod update_rule;
@@ -58,6 +59,9 @@ struct State {
     /// Multiplies `steer`'s dither. The gains are saved after all else, since earlier versions had none.
     #[serde(skip)]
     dither_gain: f32,
+    /// For how many more readings `steer` watches for bursts. It follows the gains, and only if it or a reading needs to.
+    #[serde(skip)]
+    watched_steps: u32,
     /// The last two errors that `pid` saw, newest first. It uses only one, but both are part of a step's digest.
     errors: [Vec<f32>; 2],
     /// The step of the newest reading that has arrived.
@@ -73,6 +77,9 @@ struct Reading {
     drift: f32,
     #[serde(skip)]
     dither_gain: f32,
+    /// Whether an expert was at either end of a swing.
+    #[serde(skip)]
+    is_extreme: bool,
 }
 
 impl Controller {
@@ -89,6 +96,7 @@ impl Controller {
             bias: vec![0.0; shape.experts],
             drift: DRIFT_AT_START,
             dither_gain: 1.0,
+            watched_steps: 0,
             errors,
             newest_step: 0,
             in_transit: Vec::new(),
@@ -106,10 +114,16 @@ impl Controller {
         };
         let read = || {
             let (mut state, rest) = postcard::take_from_bytes::<State>(bytes).ok()?;
-            let gains: Vec<f32> = match rest {
-                [] => vec![1.0; 1 + state.in_transit.len()],
-                _ => postcard::take_from_bytes(rest).ok().filter(|(_, after)| after.is_empty())?.0,
+            let (gains, rest): (Vec<f32>, _) = match rest {
+                [] => (vec![1.0; 1 + state.in_transit.len()], rest),
+                _ => postcard::take_from_bytes(rest).ok()?,
             };
+            if !rest.is_empty() {
+                let ((steps, extremes), after) = postcard::take_from_bytes::<(u32, Vec<bool>)>(rest).ok()?;
+                (after.is_empty() && extremes.len() == state.in_transit.len()).then_some(())?;
+                state.watched_steps = steps;
+                state.in_transit.iter_mut().zip(extremes).for_each(|(reading, it)| reading.is_extreme = it);
+            }
             let (&own, in_transit) =
                 gains.split_first().filter(|(_, it)| it.len() == state.in_transit.len())?;
             state.dither_gain = own;
@@ -127,7 +141,12 @@ impl Controller {
     pub fn to_bytes(&self) -> Vec<u8> {
         let in_transit = self.state.in_transit.iter().map(|reading| reading.dither_gain);
         let gains = Vec::from_iter([self.state.dither_gain].into_iter().chain(in_transit));
-        postcard::to_stdvec(&(&self.state, gains)).expect("numbers always encode")
+        let extremes = Vec::from_iter(self.state.in_transit.iter().map(|reading| reading.is_extreme));
+        match self.state.watched_steps {
+            0 if !extremes.contains(&true) => postcard::to_stdvec(&(&self.state, gains)),
+            steps => postcard::to_stdvec(&(&self.state, gains, steps, extremes)),
+        }
+        .expect("numbers always encode")
     }
 
     /// The most that [`Controller::to_bytes`] can give for a layer of so many `experts`.
@@ -194,7 +213,8 @@ impl Controller {
             _ => (in_shares(demand).collect(), 0.0),
         };
         let dither_gain = dither_gain::corrected(self.state.dither_gain, demand);
-        self.state.in_transit.push(Reading { step, values, drift, dither_gain });
+        let is_extreme = self.config.watches_for_bursts() && bursts::is_extreme(demand);
+        self.state.in_transit.push(Reading { step, values, drift, dither_gain, is_extreme });
         let is_due = |reading: &mut Reading| {
             reading.step + u64::from(self.config.count_lag.of_step(reading.step)) <= step
         };
@@ -205,7 +225,9 @@ impl Controller {
         overridden
     }
 
-    fn receive(&mut self, Reading { step, values, drift, dither_gain }: Reading) {
+    fn receive(&mut self, Reading { step, values, drift, dither_gain, is_extreme }: Reading) {
+        self.state.watched_steps =
+            if is_extreme { bursts::WATCHED_STEPS } else { self.state.watched_steps.saturating_sub(1) };
         let State { bias, errors, newest_step, .. } = &mut self.state;
         // Under a cycled lag readings overtake each other. Errors add up in any order, but a
         // target is worthless once a newer one has come.
