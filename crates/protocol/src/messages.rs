@@ -16,7 +16,7 @@ use trimtab_checkpoint::files::{FileId, Peer, Source};
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::placement::Placement;
-use trimtab_job::{Job, SelfTest};
+use trimtab_job::{DataRoots, Job, SelfTest};
 use trimtab_net::Sender;
 use trimtab_net::collectives::MeshOptions;
 
@@ -67,6 +67,8 @@ pub struct Hello {
     pub info: HostInfo,
     /// Lets a new leader give the host the rank that it had before.
     pub last_rank: Option<LastRank>,
+    /// The revisions and submissions in its folder, if nothing there says which pool's they are.
+    pub unclaimed: Option<Vec<FileId>>,
 }
 
 /// The leader's answer to [`Hello`], with the reason if the host may not join. Other servers just disconnect.
@@ -136,6 +138,8 @@ pub struct Assignment {
     /// back.
     pub mesh_id: u128,
     pub job: Arc<Job>,
+    /// Where links in the job's data and initial weights may lead.
+    pub data_roots: DataRoots,
     pub members: Arc<[Peer]>,
     /// The expert-parallel groups, and the owner of each chunk.
     pub placement: Arc<Placement>,
