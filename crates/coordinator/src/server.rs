@@ -10,7 +10,7 @@ use crate::api::leader::Leader;
 use crate::config::CoordinatorConfig;
 use crate::election::Tenure;
 use crate::election::store::{Deposed, POLL, TermStore};
-use crate::membership::reach::{self, Callers};
+use crate::membership::reach::{self, Callers, Reach};
 use crate::metastore::MetaStoreError;
 use crate::register::Memory;
 use crate::register::upkeep;
@@ -49,11 +49,11 @@ pub async fn serve(config: CoordinatorConfig, mut acceptor: Acceptor, role: watc
         role.send_replace(Role::Electing);
         tracing::info!(server = config.server_id, "leading");
         let (tenure, kept) = watch::channel(election::Tenure::begin());
-        let few_hosts = watch::Sender::new(None);
+        let reach = Reach::default();
         let stopped = tokio::select! {
             biased;
-            stopped = election::hold(&config, lease, &tenure, &few_hosts) => Ok(stopped),
-            why = lead(&config, term_id, &memory, kept, &few_hosts, &mut acceptor, &role) => Err(why),
+            stopped = election::hold(&config, lease, &tenure, &reach) => Ok(stopped),
+            why = lead(&config, term_id, &memory, kept, &reach, &mut acceptor, &role) => Err(why),
         };
         role.send_replace(Role::Electing);
         match stopped {
@@ -71,7 +71,7 @@ async fn lead(
     id: u128,
     memory: &Memory,
     tenure: watch::Receiver<Tenure>,
-    few_hosts: &watch::Sender<Option<usize>>,
+    reach: &Reach,
     acceptor: &mut Acceptor,
     role: &watch::Sender<Role>,
 ) -> Deposed {
@@ -94,7 +94,7 @@ async fn lead(
         biased;
         () = term.over.cancelled() => {}
         () = membership::admit(&term, acceptor) => {}
-        never = reach::count_hosts(&term, few_hosts) => match never {},
+        never = reach::count_hosts(&term, reach) => match never {},
         _ = upkeep::clear_lapses(&term) => {}
         _ = work => {}
     }
@@ -116,7 +116,7 @@ async fn begin(
         jobs::records::load(&store, config.platform),
         membership::load(&store, &mut state)
     )?;
-    jobs::handover::load(&*store.inner, &mut state).await?;
+    jobs::handover::load(&*store.inner, &mut state, (config.platform.unix_time_s)()).await?;
     register::load(&store, &mut state).await?;
     Ok(Arc::new(Term::new(id, config.clone(), tenure, store, state)))
 }

@@ -31,16 +31,16 @@ mod vitals;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::select_all;
+use futures::future::{join_all, select_all};
 use tokio::{
-    sync::mpsc,
+    sync::{mpsc, watch},
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use trimtab_checkpoint::files::{self, BlobStore, Disk, FileClient};
 use trimtab_net::ConnectionError::{NotTrimtab, Version, WrongSecret};
 use trimtab_net::collectives::MeshListener;
-use trimtab_net::{Acceptor, Endpoint, Purpose, Receiver, Sender};
+use trimtab_net::{Acceptor, ConnectionError, Endpoint, Purpose, Receiver, Sender};
 
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::{
@@ -58,6 +58,8 @@ pub use python::PythonConfig;
 const REDIAL_FIRST: Duration = Duration::from_millis(20);
 const REDIAL_MAX: Duration = Duration::from_millis(500);
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(5);
+/// Longer than a slow leader may take to repeat its order.
+const CALL_STANDBYS_FOR: Duration = Duration::from_secs(5);
 
 /// What a host is built from.
 pub struct HostConfig {
@@ -92,22 +94,34 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     let mut supervisor =
         Supervisor::new(starter.clone(), blob_store.clone(), mesh_listener.clone(), lender.clone());
     let follow = async {
-        let mut last_rank = None;
+        let mut last_work = LastWork::default();
         loop {
-            let hello =
-                Hello { numerics: NUMERICS_VERSION, info: info.clone(), last_rank: last_rank.clone() };
+            let lost_at = Instant::now();
+            let hello = || Hello {
+                numerics: NUMERICS_VERSION,
+                info: info.clone(),
+                last_rank: last_work.rank.clone(),
+                leaderless_for: Some(lost_at.elapsed()),
+                idle_for: last_work.worked_at.map(|at| at.elapsed()),
+            };
             let calls =
                 servers.iter().map(|server| Box::pin(connect_until_accepted(&endpoint, server, &hello)));
-            let ((sender, receiver), ..) = tokio::select! {
+            let ((sender, receiver), leader, _) = tokio::select! {
                 biased;
                 accepted = select_all(calls) => accepted,
                 never = supervisor.idle() => match never {},
             };
             let (reports, outbox) = mpsc::channel(OUTBOX_MESSAGES);
+            let (roll_call, hello) =
+                (watch::Sender::new(Instant::now()), Hello { leaderless_for: None, ..hello() });
+            let standbys = servers.iter().enumerate().filter(|(index, _)| *index != leader);
+            let calls =
+                standbys.map(|(_, server)| call_standby(&endpoint, server, &hello, roll_call.subscribe()));
             tokio::select! {
                 biased;
                 () = send_with_pulses(sender, outbox, info.heartbeat_timeout, &disk_meter, || starter.free_memory_bytes()) => {}
-                () = follow_orders(&mut supervisor, receiver, reports, &mut last_rank) => {}
+                () = follow_orders(&mut supervisor, receiver, reports, &mut last_work, &roll_call) => {}
+                _ = join_all(calls), if servers.len() > 1 => {}
             }
             supervisor.stop();
             tracing::info!(host = %info.peer.id, "lost the leading server; looking for one");
@@ -167,19 +181,14 @@ async fn accept(
 
 /// Dials `server` until it accepts this host. All servers are dialled at once, so a frozen one causes no
 /// delay.
-async fn connect_until_accepted(endpoint: &Endpoint, server: &str, hello: &Hello) -> (Sender, Receiver) {
-    let heartbeat_timeout = hello.info.heartbeat_timeout;
-    let call = async || {
-        let (mut sender, mut receiver) = endpoint.dial(server, Purpose::Control).await?.split();
-        sender.set_timeout(Some(heartbeat_timeout));
-        receiver.set_timeout(Some(heartbeat_timeout));
-        sender.send(hello, Bytes::new()).await?;
-        let (greeting, _) = receiver.receive::<Greeting>(MESSAGE_BYTES_MAX).await?;
-        Ok::<_, trimtab_net::ConnectionError>(greeting.map(|()| (sender, receiver)))
-    };
-    let mut pause = REDIAL_FIRST;
+async fn connect_until_accepted(
+    endpoint: &Endpoint,
+    server: &str,
+    hello: impl Fn() -> Hello,
+) -> (Sender, Receiver) {
+    let (heartbeat_timeout, mut pause) = (hello().info.heartbeat_timeout, REDIAL_FIRST);
     loop {
-        match timeout(heartbeat_timeout, call()).await {
+        match timeout(heartbeat_timeout, call(endpoint, server, &hello)).await {
             Ok(Ok(Ok(connection))) => return connection,
             Ok(Ok(Err(why))) => {
                 tracing::error!("{server} refuses this host: {why}");
@@ -197,24 +206,78 @@ async fn connect_until_accepted(endpoint: &Endpoint, server: &str, hello: &Hello
     }
 }
 
+/// Calls a standby until each time that arrives on `roll_call`.
+async fn call_standby(
+    endpoint: &Endpoint,
+    server: &str,
+    hello: &Hello,
+    mut roll_call: watch::Receiver<Instant>,
+) {
+    while roll_call.changed().await.is_ok() {
+        while Instant::now() < *roll_call.borrow_and_update() {
+            let _ = timeout(hello.info.heartbeat_timeout, call(endpoint, server, || hello.clone())).await;
+            sleep(REDIAL_MAX).await;
+        }
+    }
+}
+
+/// The inner error is the server's reason to refuse this host.
+async fn call(
+    endpoint: &Endpoint,
+    server: &str,
+    hello: impl Fn() -> Hello,
+) -> Result<Result<(Sender, Receiver), String>, ConnectionError> {
+    let (mut sender, mut receiver) = endpoint.dial(server, Purpose::Control).await?.split();
+    let hello = hello();
+    sender.set_timeout(Some(hello.info.heartbeat_timeout));
+    receiver.set_timeout(Some(hello.info.heartbeat_timeout));
+    sender.send(&hello, Bytes::new()).await?;
+    let (greeting, _) = receiver.receive::<Greeting>(MESSAGE_BYTES_MAX).await?;
+    Ok(greeting.map(|()| (sender, receiver)))
+}
+
+/// What a host tells its next leader of its latest generation.
+#[derive(Default)]
+struct LastWork {
+    rank: Option<LastRank>,
+    /// The latest time after which it finished a computation, or else when it began. `None` once it was told to stop.
+    worked_at: Option<Instant>,
+}
+
 /// Passes the leader's orders to the job's process, and its reports back, until the connection ends or times out.
 async fn follow_orders(
     supervisor: &mut Supervisor,
     mut receiver: Receiver,
     reports: mpsc::Sender<(GenerationId, Report)>,
-    last_rank: &mut Option<LastRank>,
+    last_work: &mut LastWork,
+    roll_call: &watch::Sender<Instant>,
 ) {
     loop {
         tokio::select! {
             biased;
             received = receiver.receive::<Option<Order>>(MESSAGE_BYTES_MAX) => {
                 let Ok((order, _)) = received else { return };
-                if let Some(Order::Start(assignment)) = &order {
-                    *last_rank = Some(assignment.last_rank());
+                match &order {
+                    Some(Order::Start(assignment)) => {
+                        *last_work = LastWork { rank: Some(assignment.last_rank()), worked_at: Some(Instant::now()) };
+                    }
+                    Some(Order::Stop(id)) if last_work.rank.as_ref().is_some_and(|it| it.generation == *id) => {
+                        last_work.worked_at = None;
+                    }
+                    Some(Order::CallStandbys) => {
+                        roll_call.send_replace(Instant::now() + CALL_STANDBYS_FOR);
+                        continue;
+                    }
+                    _ => {}
                 }
                 order.into_iter().for_each(|order| supervisor.obey(order));
             }
-            report = supervisor.next_report() => drop(reports.send(report).await),
+            report = supervisor.next_report() => {
+                if let (_, Report::Vitals(vitals)) = &report && vitals.compute.finished_calls > 0 {
+                    last_work.worked_at = last_work.worked_at.max(Instant::now().checked_sub(vitals.elapsed));
+                }
+                drop(reports.send(report).await);
+            }
         }
     }
 }

@@ -61,12 +61,16 @@ impl HostInfo {
 }
 
 /// The first message of a host.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
     pub numerics: u32,
     pub info: HostInfo,
     /// Lets a new leader give the host the rank that it had before.
     pub last_rank: Option<LastRank>,
+    /// For how long it has had no leader. `None` if it has one, and calls only because of [`Order::CallStandbys`].
+    pub leaderless_for: Option<Duration>,
+    /// For how long it has finished no computation, if it was still in the generation of `last_rank` when it lost its leader.
+    pub idle_for: Option<Duration>,
 }
 
 /// The leader's answer to [`Hello`], with the reason if the host may not join. Other servers just disconnect.
@@ -98,6 +102,8 @@ pub enum Order {
     Committed(GenerationId, CommitAck),
     /// Likewise. If the generation has saved nothing yet, it saves its next step, whatever `save.every` says.
     Save(GenerationId),
+    /// Call the other servers for some seconds, so that each can count the hosts that reach it.
+    CallStandbys,
 }
 
 /// From a host to the leader.

@@ -18,7 +18,8 @@ use tokio::{
 
 use crate::config::CoordinatorConfig;
 use crate::election::store::{POLL, swap_surely};
-use crate::election::succession::{Renewals, Standby};
+use crate::election::succession::{Offer, Renewals, Standby};
+use crate::membership::reach::{Attendance, Reach};
 use crate::metastore::{MetaStore, decode, encode};
 
 const KEY: &str = "leader";
@@ -37,6 +38,9 @@ pub(crate) struct Lease {
     /// How many hosts the holder has, if it would give way to a standby that more are calling.
     #[serde(default)]
     few_hosts: Option<usize>,
+    /// How many hosts must call a standby to which the holder gives way for being slow.
+    #[serde(default)]
+    hosts_required: usize,
 }
 
 impl Lease {
@@ -67,20 +71,21 @@ impl Tenure {
 }
 
 /// Returns once this server has the lease. Until then it passes the API address of the holder to `on_rival`.
-/// `callers` counts the hosts that keep calling this server for want of a leader.
+/// `callers` counts the hosts that keep calling this server.
 pub(crate) async fn win(
     config: &CoordinatorConfig,
     term_id: u128,
     callers: impl Fn() -> usize,
     on_rival: impl Fn(String),
 ) -> Lease {
-    let mine = Lease {
+    let mut mine = Lease {
         server_id: config.server_id.clone(),
         api_url: config.api_url.clone(),
         term_id,
         beat: 0,
         is_slow: false,
         few_hosts: None,
+        hosts_required: 0,
     };
     let mut standby = Standby::default();
     let mut last_change = (None, Instant::now());
@@ -92,13 +97,17 @@ pub(crate) async fn win(
             match decode::<Lease>(current.as_deref()) {
                 Some(rival) if rival.server_id != mine.server_id && last_change.1.elapsed() < LAPSE => {
                     on_rival(rival.api_url.clone());
-                    if rival.is_slow || rival.few_hosts.is_some_and(|hosts| callers() > hosts) {
-                        standby.offer(&*config.store, &rival, &mine).await;
+                    // It will not hand the lease back to a server that has too few hosts.
+                    mine.hosts_required = rival.few_hosts.map_or(0, |hosts| hosts + 1);
+                    if rival.is_slow || rival.few_hosts.is_some() && callers() > 0 {
+                        standby.offer(&*config.store, &rival, &mine, callers()).await;
                     }
                 }
                 _ => {
-                    if config.store.swap(KEY, current.as_deref(), Some(&encode(&mine))).await == Ok(true) {
-                        return mine;
+                    // It differs from the lease that a leader has handed over, so the others' wait for a lapse starts again.
+                    let taken = Lease { beat: 1, ..mine.clone() };
+                    if config.store.swap(KEY, current.as_deref(), Some(&encode(&taken))).await == Ok(true) {
+                        return taken;
                     }
                 }
             }
@@ -107,24 +116,26 @@ pub(crate) async fn win(
     }
 }
 
-/// Renews the lease until it is lost, and says why. A server that is slow or has `few_hosts` stops sooner, and returns its lease and a standby's, with
+/// Renews the lease until it is lost, and says why. A server that is slow or is short of hosts stops sooner, and returns its lease and a standby's, with
 /// which it calls [`give_way`] once its term has ended.
 pub(crate) async fn hold(
     config: &CoordinatorConfig,
     mut lease: Lease,
     tenure: &watch::Sender<Tenure>,
-    few_hosts: &watch::Sender<Option<usize>>,
+    reach: &Reach,
 ) -> Result<(Lease, Lease), String> {
     let (mut renewed_at, mut renewals) = (Instant::now(), Renewals::default());
-    let mut last_sent_at = renewed_at;
+    let (mut last_sent_at, required_at_first) = (renewed_at, lease.hosts_required);
     loop {
         sleep(RENEWAL).await;
         let sent_at = Instant::now();
         renewals.note(sent_at - std::mem::replace(&mut last_sent_at, sent_at));
+        let Attendance { present, majority, is_short } = *reach.attendance.lock();
         let next = Lease {
             beat: lease.beat + 1,
             is_slow: renewals.are_late(),
-            few_hosts: *few_hosts.borrow(),
+            few_hosts: is_short.then_some(present),
+            hosts_required: present.min(majority.max(required_at_first)),
             ..lease.clone()
         };
         match swap_surely(&*config.store, KEY, Some(&encode(&lease)), &encode(&next), renewed_at).await {
@@ -133,17 +144,20 @@ pub(crate) async fn hold(
             Err(error) => return Err(error.to_string()),
         }
         tenure.send_modify(|tenure| *tenure = Tenure { renewed_at: sent_at, past_lapses: tenure.lapses() });
-        if lease.would_give_way()
-            && let Ok(Some(successor)) = timeout(RENEWAL, succession::successor(&*config.store, &lease)).await
-        {
-            return Ok((lease, successor));
+        if lease.would_give_way() {
+            match timeout(RENEWAL, succession::offer(&*config.store, &lease)).await.ok().flatten() {
+                Some(Offer { successor: Some(successor), .. }) => return Ok((lease, successor)),
+                // A slow leader has few turns, and does not spend one on waiting for a standby to answer.
+                offer if offer.is_some() || lease.is_slow => reach.roll_call.notify_one(),
+                _ => {}
+            }
         }
     }
 }
 
 /// Names the `successor` in the lease, which it then takes at once. If that fails, this server runs again like any other.
 pub(crate) async fn give_way(store: &dyn MetaStore, held: &Lease, successor: &Lease) {
-    let why = if held.is_slow { "is slow" } else { "cannot be reached by most hosts" };
+    let why = if held.is_slow { "is slow" } else { "is cut off from hosts that are needed" };
     tracing::warn!("no longer leading: this server {why}, and gives way to {}", successor.server_id);
     let _ = store.swap(KEY, Some(&encode(held)), Some(&encode(successor))).await;
 }

@@ -3,18 +3,20 @@
 //! The leader says in the lease that its renewals are late. A standby whose own writes to the store are prompt then offers
 //! itself, and the leader ends its term and names that standby in the lease.
 //!
-//! A leader that has lost most of its hosts does the same, but only a standby that more hosts are calling offers itself.
+//! A leader that has lost most of its hosts, or one that a job needs, does the same. Then only a standby that more hosts are
+//! calling offers itself, and it may be a slow one.
 //!
 //! Invariants:
 //! - No standby takes a lease before it has lapsed, so a leader can still tell from its own clock whether another may have led.
 //! - A leader stays if there is no standby, or if the store is as slow for the standby.
+//! - Two servers do not take turns: one that got the lease for having more hosts never gives it to one with as few as the last had.
 
 use std::{collections::VecDeque, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::{Lease, RENEWAL};
+use super::{LAPSE, Lease, RENEWAL};
 use crate::metastore::{MetaStore, decode, encode};
 
 const KEY: &str = "successor";
@@ -24,6 +26,8 @@ const LATE_RENEWALS_MIN: usize = 2;
 const RENEWALS_TOOK_MIN: Duration = Duration::from_secs(5);
 /// A standby must have written to the store without a delay for this long.
 const PROMPT_FOR: Duration = Duration::from_secs(2);
+/// One that is not prompt leaves the others this long to offer themselves.
+const SLOW_STANDBY_WAITS: Duration = Duration::from_secs(5);
 const OFFER_AGE_MAX_BEATS: u64 = 2;
 
 /// The times between a leader's latest renewals.
@@ -43,12 +47,12 @@ impl Renewals {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Offer {
+pub(super) struct Offer {
     /// The lease that the standby saw.
     term_id: u128,
     beat: u64,
-    /// The lease that it asks for, once it has been prompt for long enough.
-    successor: Option<Lease>,
+    /// The lease that it asks for, once it is fit to lead.
+    pub successor: Option<Lease>,
 }
 
 /// A standby's side.
@@ -56,28 +60,41 @@ struct Offer {
 pub(super) struct Standby {
     /// Since when its writes have followed each other promptly, and when the last one ended.
     prompt: Option<(Instant, Instant)>,
+    /// Likewise for writes that have followed each other within a lease's lapse.
+    steady: Option<(Instant, Instant)>,
 }
 
 impl Standby {
     /// Answers the `current` lease of a leader that would give way. Call it on every poll, since it times the calls.
-    pub async fn offer(&mut self, store: &dyn MetaStore, current: &Lease, mine: &Lease) {
-        let is_prompt = |(_, last): &(Instant, Instant)| last.elapsed() < RENEWAL;
+    pub async fn offer(&mut self, store: &dyn MetaStore, current: &Lease, mine: &Lease, callers: usize) {
+        let since = |writes: Option<(Instant, Instant)>, apart_max: Duration| {
+            writes.filter(|(_, last)| last.elapsed() < apart_max).map_or(Instant::now(), |(since, _)| since)
+        };
         let Ok(old) = store.get(KEY).await else { return };
-        let is_fit = self.prompt.filter(is_prompt).is_some_and(|(since, _)| since.elapsed() >= PROMPT_FOR);
+        let is_prompt = since(self.prompt, RENEWAL).elapsed() >= PROMPT_FOR;
+        let has_waited = since(self.steady, LAPSE).elapsed() >= SLOW_STANDBY_WAITS;
+        let is_fit = current.few_hosts.is_some_and(|hosts| callers > hosts) && (is_prompt || has_waited)
+            || current.is_slow && is_prompt && callers >= current.hosts_required;
         let offer =
             Offer { term_id: current.term_id, beat: current.beat, successor: is_fit.then(|| mine.clone()) };
+        // A standby that is not fit must not hide the offer of one that is.
+        let fit = decode::<Offer>(old.as_deref()).filter(|it| it.answers(current) && it.successor.is_some());
+        let new = encode(&fit.filter(|_| !is_fit).unwrap_or(offer));
         // Losing the swap to another standby shows as well that the store answers.
-        if store.swap(KEY, old.as_deref(), Some(&encode(&offer))).await.is_ok() {
-            let now = Instant::now();
-            self.prompt = Some((self.prompt.filter(is_prompt).map_or(now, |(since, _)| since), now));
+        if store.swap(KEY, old.as_deref(), Some(&new)).await.is_ok() {
+            self.prompt = Some((since(self.prompt, RENEWAL), Instant::now()));
+            self.steady = Some((since(self.steady, LAPSE), Instant::now()));
         }
     }
 }
 
-/// The lease that a standby has lately asked for in place of `current`.
-pub(super) async fn successor(store: &dyn MetaStore, current: &Lease) -> Option<Lease> {
-    let offer: Offer = decode(store.get(KEY).await.ok()?.as_deref())?;
-    offer
-        .successor
-        .filter(|_| offer.term_id == current.term_id && offer.beat + OFFER_AGE_MAX_BEATS >= current.beat)
+impl Offer {
+    fn answers(&self, current: &Lease) -> bool {
+        self.term_id == current.term_id && self.beat + OFFER_AGE_MAX_BEATS >= current.beat
+    }
+}
+
+/// What a standby has lately answered to `current`.
+pub(super) async fn offer(store: &dyn MetaStore, current: &Lease) -> Option<Offer> {
+    decode::<Offer>(store.get(KEY).await.ok()?.as_deref()).filter(|offer| offer.answers(current))
 }

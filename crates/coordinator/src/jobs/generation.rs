@@ -228,6 +228,7 @@ impl State {
             manifest_holders: copyset.iter().map(|peer| peer.id.clone()).collect(),
         });
         let live = &mut self.job(&id.job).live;
+        live.interruption.iter_mut().for_each(|it| it.began_at = it.began_at(*saved_step));
         live.health.begin_generation(&assignments[0]);
         (live.involved, live.awaits_first_step) = (sessions.keys().cloned().collect(), true);
         // Room for one prepared step, and for each host to say that it serves and to report one fault.

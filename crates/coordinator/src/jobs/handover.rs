@@ -12,7 +12,7 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use crate::cause;
 use crate::metastore::{MetaStore, MetaStoreError, decode, encode};
-use crate::term::{Interruption, State, Term};
+use crate::term::{Interruption, JobEntry, State, Term};
 
 const KEY: &str = "schedule";
 const POLL: Duration = Duration::from_millis(500);
@@ -29,6 +29,9 @@ struct Handover {
     /// leader begins to time them.
     #[serde(default)]
     usual_steps: BTreeMap<JobId, (f64, usize)>,
+    /// For each job with an interruption, its saved step and the Unix time at which the fault struck.
+    #[serde(default)]
+    faults: BTreeMap<JobId, (u64, f64)>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -39,7 +42,8 @@ struct Running {
 }
 
 impl Handover {
-    fn of(state: &State) -> Self {
+    fn of(term: &Term) -> Self {
+        let (state, now_s) = (term.state(), (term.config.platform.unix_time_s)());
         let mut causes = 0..CAUSES_MAX;
         let running = state.jobs.iter().filter_map(|(id, entry)| {
             let hosts = entry.live.incumbents().to_vec();
@@ -51,19 +55,33 @@ impl Handover {
         });
         let usual_steps =
             state.jobs.iter().filter_map(|(id, entry)| Some((id.clone(), entry.live.health.usual_step()?)));
-        Self { jobs: running.collect(), policy: state.policy.snapshot(), usual_steps: usual_steps.collect() }
+        let faults = state.jobs.iter().filter_map(|(id, JobEntry { record, live })| {
+            let began_at = live.interruption.as_ref()?.began_at(record.saved_step());
+            Some((id.clone(), (record.saved_step(), now_s - began_at.elapsed().as_secs_f64())))
+        });
+        Self {
+            jobs: running.collect(),
+            policy: state.policy.snapshot(),
+            usual_steps: usual_steps.collect(),
+            faults: faults.take(CAUSES_MAX).collect(),
+        }
     }
 }
 
 /// Takes up what the last leader left. The jobs must have been loaded.
-pub(crate) async fn load(store: &dyn MetaStore, state: &mut State) -> Result<(), MetaStoreError> {
-    let Handover { jobs, policy, usual_steps } = decode(store.get(KEY).await?.as_deref()).unwrap_or_default();
+pub(crate) async fn load(store: &dyn MetaStore, state: &mut State, now_s: f64) -> Result<(), MetaStoreError> {
+    let Handover { jobs, policy, usual_steps, faults } =
+        decode(store.get(KEY).await?.as_deref()).unwrap_or_default();
     state.policy.restore(policy);
     for (id, Running { hosts, interruption }) in jobs {
         if let Some(entry) = state.jobs.get_mut(&id).filter(|entry| entry.record.wants_hosts()) {
             usual_steps.get(&id).into_iter().for_each(|&usual| entry.live.health.inherit_usual_step(usual));
             let cause = interruption.unwrap_or_else(|| "the leading server was restarted or replaced".into());
-            (entry.live.inherited, entry.live.interruption) = (hosts, Some(Interruption::now(cause)));
+            let handed_over = faults.get(&id).and_then(|&(step, at_s)| {
+                Some((step, Instant::now().checked_sub(Duration::try_from_secs_f64(now_s - at_s).ok()?)?))
+            });
+            (entry.live.inherited, entry.live.interruption) =
+                (hosts, Some(Interruption { handed_over, ..Interruption::now(cause) }));
         }
     }
     Ok(())
@@ -71,14 +89,15 @@ pub(crate) async fn load(store: &dyn MetaStore, state: &mut State) -> Result<(),
 
 /// Keeps the record current.
 pub(super) async fn keep(term: &Term) -> Infallible {
-    let (mut written, mut written_at) = (Handover::of(&term.state()), Instant::now());
+    let (mut written, mut written_at) = (Handover::of(term), Instant::now());
     loop {
         sleep(POLL).await;
-        let current = Handover::of(&term.state());
+        let current = Handover::of(term);
         let has_drifted = current.policy != written.policy || current.usual_steps != written.usual_steps;
         let policy_is_due = has_drifted && written_at.elapsed() >= POLICY_SAVED_EVERY;
+        let steps = |it: &Handover| Vec::from_iter(it.faults.values().map(|(step, _)| *step));
         // A store that does not answer is the election's concern.
-        if (current.jobs != written.jobs || policy_is_due)
+        if (current.jobs != written.jobs || steps(&current) != steps(&written) || policy_is_due)
             && write(&*term.config.store, &current).await == Ok(true)
         {
             (written, written_at) = (current, Instant::now());

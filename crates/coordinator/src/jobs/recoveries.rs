@@ -11,11 +11,12 @@ use tokio::time::Instant;
 use trimtab_checkpoint::{JobId, saved::history};
 use trimtab_history::sealed;
 use trimtab_job::StepRecord;
+use trimtab_protocol::GenerationId;
 
 use crate::jobs::generation::Ending;
 use crate::jobs::restore::Restored;
 use crate::record::Recovery;
-use crate::term::{Interruption, State, Term};
+use crate::term::{Interruption, JobEntry, State, Term};
 
 /// Every commit writes these again, so the store keeps fewer than a leader does.
 pub(super) const STORED_MAX: usize = 8;
@@ -45,6 +46,16 @@ pub(super) fn began_at(state: &State, job: &JobId, ending: &Ending) -> Instant {
 }
 
 impl State {
+    /// A host says that an earlier leader's `generation` last made it work at `worked_at`.
+    pub fn date_change_of_leader(&mut self, generation: &GenerationId, worked_at: Instant) {
+        if let Some(JobEntry { record, live }) = self.jobs.get_mut(&generation.job)
+            && generation.number >= record.generation
+            && let Some(interruption) = &mut live.interruption
+        {
+            interruption.began_at = interruption.began_at.min(worked_at);
+        }
+    }
+
     /// Every expert has processed tokens in the job's present generation.
     pub fn note_serving(&mut self, job: &JobId) {
         if let Some(interruption) = &mut self.job(job).live.interruption {

@@ -49,9 +49,13 @@ pub(crate) async fn admit(term: &Arc<Term>, acceptor: &mut Acceptor) {
 /// Serves one host's connection until it ends.
 async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
     let (mut sender, mut receiver) = connection.split();
-    let Ok((Hello { numerics, info, last_rank }, _)) = receiver.receive(MESSAGE_BYTES_MAX).await else {
+    // A host that has a leader does not ask to join.
+    let Ok((Hello { numerics, info, last_rank, leaderless_for: Some(_), idle_for }, _)) =
+        receiver.receive(MESSAGE_BYTES_MAX).await
+    else {
         return;
     };
+    let worked_at = idle_for.and_then(|idle_for| Instant::now().checked_sub(idle_for));
     let heartbeat_timeout = info.heartbeat_timeout;
     sender.set_timeout(Some(heartbeat_timeout));
     receiver.set_timeout(Some(heartbeat_timeout));
@@ -64,7 +68,7 @@ async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
     let (orders, outbox) = mpsc::channel(OUTBOX_MESSAGES);
     let session = Session { number, info, gone: gone.clone(), generation: None, orders, displaced: None };
     tracing::debug!(host = %id, "joined");
-    term.handle(Event::Joined(session.into(), last_rank));
+    term.handle(Event::Joined(session.into(), last_rank, worked_at));
 
     let mut heard_at = Instant::now();
     let listen = async {

@@ -1,13 +1,14 @@
 //! How many hosts a server can be reached by, so that a leader which is cut off from them gives way to a standby which is not.
 //!
-//! A host calls every server for as long as it has no leader. Invariants:
-//! - A standby counts only hosts that it would accept, and that have been calling for some seconds.
+//! A host calls every server for as long as it has no leader, and the standbys when its leader orders a roll call. Invariants:
+//! - A standby counts only hosts that it would accept, and that have a leader or have lacked one for some seconds.
 //! - A leader whose hosts are still arriving does not count as cut off, so a large pool cannot keep changing its leader.
 
-use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use trimtab_checkpoint::HostId;
@@ -15,17 +16,18 @@ use trimtab_net::{Acceptor, Purpose};
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::{Hello, MESSAGE_BYTES_MAX};
 
-use crate::term::Term;
+use crate::jobs::suitability::hosts_to_spare;
+use crate::term::{Event, JobEntry, Order, State, Term};
 
 /// Hosts that can reach the leader are back sooner than this after losing their connections.
 const ABSENT_FOR: Duration = Duration::from_secs(3);
-/// A host without a leader calls at least twice a second.
+/// A host calls about twice a second.
 const CALLS_APART_MAX: Duration = Duration::from_secs(2);
 const COUNT_EVERY: Duration = Duration::from_millis(500);
 
-/// The hosts that are calling a standby, each with the times of its first and its latest call.
+/// The hosts that are calling a standby, each with the time of its latest call.
 #[derive(Default)]
-pub(crate) struct Callers(Mutex<BTreeMap<HostId, (Instant, Instant)>>);
+pub(crate) struct Callers(Mutex<BTreeMap<HostId, Instant>>);
 
 impl Callers {
     /// Hangs up on every host that calls, once it has said who it is.
@@ -45,35 +47,71 @@ impl Callers {
         }
     }
 
-    fn note(&self, Hello { numerics, info, .. }: Hello) {
-        if numerics == NUMERICS_VERSION {
-            let (mut calls, now) = (self.0.lock(), Instant::now());
-            let (first, latest) = calls.entry(info.peer.id).or_insert((now, now));
-            if now - std::mem::replace(latest, now) > CALLS_APART_MAX {
-                *first = now;
-            }
+    fn note(&self, Hello { numerics, info, leaderless_for, .. }: Hello) {
+        if numerics == NUMERICS_VERSION && leaderless_for.is_none_or(|time| time >= ABSENT_FOR) {
+            self.0.lock().insert(info.peer.id, Instant::now());
         }
     }
 
-    /// How many hosts have had no leader for some seconds.
+    /// How many hosts keep calling.
     pub fn count(&self) -> usize {
-        let calls = self.0.lock();
-        let keeps_calling = |(first, latest): &&(Instant, Instant)| {
-            *latest - *first >= ABSENT_FOR && latest.elapsed() <= CALLS_APART_MAX
-        };
-        calls.values().filter(keeps_calling).count()
+        self.0.lock().values().filter(|latest| latest.elapsed() <= CALLS_APART_MAX).count()
     }
 }
 
-/// Keeps the number of present hosts in `few_hosts`, while half or more have been away for some seconds.
-pub(crate) async fn count_hosts(term: &Term, few_hosts: &watch::Sender<Option<usize>>) -> Infallible {
+/// What a leader knows of its hosts.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Attendance {
+    pub present: usize,
+    /// More than half of the pool.
+    pub majority: usize,
+    /// Whether, for some seconds, half of the hosts or more have been away, or a job has lacked hosts.
+    pub is_short: bool,
+}
+
+/// What passes between the lease's renewals and the term.
+#[derive(Default)]
+pub(crate) struct Reach {
+    pub attendance: Mutex<Attendance>,
+    pub roll_call: Notify,
+}
+
+/// Keeps the attendance current, and orders the roll calls.
+pub(crate) async fn count_hosts(term: &Arc<Term>, reach: &Reach) -> Infallible {
     // When the shortage began or last eased, and the most hosts that were present during it.
     let mut shortage: Option<(Instant, usize)> = None;
     loop {
         sleep(COUNT_EVERY).await;
         let present = term.state().hosts.values().filter(|host| host.session.is_some()).count();
-        shortage = (2 * present <= term.known_hosts())
+        let majority = term.known_hosts() / 2 + 1;
+        shortage = (present < majority || has_a_job_that_lacks_hosts(&term.state()))
             .then(|| shortage.filter(|&(_, most)| present <= most).unwrap_or((Instant::now(), present)));
-        few_hosts.send_replace(shortage.filter(|(since, _)| since.elapsed() >= ABSENT_FOR).map(|_| present));
+        let is_short = shortage.is_some_and(|(since, _)| since.elapsed() >= ABSENT_FOR);
+        *reach.attendance.lock() = Attendance { present, majority, is_short };
+        if reach.roll_call.notified().now_or_never().is_some() {
+            term.handle(Event::RollCall);
+        }
+    }
+}
+
+/// Whether some job could not run even if it had the pool to itself. One that merely waits for its turn is no reason to
+/// restart all others.
+fn has_a_job_that_lacks_hosts(state: &State) -> bool {
+    let mut waiting = state.jobs.iter().filter(|(_, it)| it.record.wants_hosts() && it.live.grant.is_empty());
+    waiting.any(|(id, JobEntry { record, live })| {
+        let holders = state.trainers().into_iter().filter(|host| !live.full_disks.has(host)).count();
+        let left_out = live.left_out();
+        !live.is_current
+            || live.blocked.is_some()
+            || holders < record.submission.job.spec.save.copies
+            || hosts_to_spare(state, id, |host| !left_out.contains_key(host)).is_none()
+    })
+}
+
+impl State {
+    pub fn roll_call(&mut self) {
+        for id in Vec::from_iter(self.hosts.keys().cloned()) {
+            self.order([Order::Tell(id, trimtab_protocol::Order::CallStandbys)]);
+        }
     }
 }

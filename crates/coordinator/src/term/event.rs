@@ -23,7 +23,8 @@ use crate::term::{Copies, HolderSets, Order, Session, State};
 /// Something that one of the leader's tasks has seen or done.
 pub(crate) enum Event<'a> {
     // From the hosts' connections.
-    Joined(Box<Session>, Option<LastRank>),
+    /// A host has connected, and says where and until when it last trained.
+    Joined(Box<Session>, Option<LastRank>, Option<Instant>),
     Heard(&'a HostId, FromHost),
     /// The session with this number has ended, and its host was last heard at this time.
     Left(&'a HostId, u64, Instant),
@@ -35,6 +36,8 @@ pub(crate) enum Event<'a> {
     Tick,
     /// The hosts have sent another second of vitals.
     Look,
+    /// This server may give way, so the standbys must learn how many hosts reach them.
+    RollCall,
 
     // From the metadata store and the register.
     /// The store has this record. If the last is true, it is witnessed too.
@@ -99,13 +102,19 @@ impl State {
     /// Takes in an event, and returns what must now be done, in order.
     pub(super) fn handle(&mut self, event: Event<'_>) -> Vec<Order> {
         match event {
-            Event::Joined(session, last_rank) => self.host_joined(*session, last_rank),
+            Event::Joined(session, last_rank, worked_at) => {
+                if let Some((last_rank, worked_at)) = last_rank.as_ref().zip(worked_at) {
+                    self.date_change_of_leader(&last_rank.generation, worked_at);
+                }
+                self.host_joined(*session, last_rank);
+            }
             Event::Heard(host, message) => self.hear(host, message),
             Event::Left(host, session, heard_at) => self.host_left(host, session, heard_at),
 
             Event::Reschedule => self.reschedule(),
             Event::Tick => self.tick(),
             Event::Look => health::look(self),
+            Event::RollCall => self.roll_call(),
 
             Event::RecordWritten(job, record, is_witnessed) => {
                 self.record_written(job, *record, is_witnessed)

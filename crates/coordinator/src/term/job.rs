@@ -262,12 +262,20 @@ impl Copies {
 pub(crate) struct Interruption {
     pub cause: String,
     pub began_at: Instant,
+    /// When it began according to an earlier leader, and the saved step of that time.
+    pub handed_over: Option<(u64, Instant)>,
     /// From then until every expert had processed tokens again, once that is so.
     pub serving_seconds: Option<f64>,
 }
 
 impl Interruption {
     pub fn now(cause: String) -> Self {
-        Self { cause, began_at: Instant::now(), serving_seconds: None }
+        Self { cause, began_at: Instant::now(), handed_over: None, serving_seconds: None }
+    }
+
+    /// A store that went back may hand over an interruption that ended long ago, and the job then has a later `saved_step`.
+    pub fn began_at(&self, saved_step: u64) -> Instant {
+        let earlier = self.handed_over.filter(|(step, _)| *step == saved_step);
+        earlier.map_or(self.began_at, |(_, at)| at.min(self.began_at))
     }
 }

@@ -30,7 +30,7 @@ fn join(state: &mut State, name: &str, number: u64) -> CancellationToken {
     };
     let (gone, orders) = (CancellationToken::new(), mpsc::channel(1).0);
     let session = Session { number, info, gone: gone.clone(), generation: None, orders, displaced: None };
-    assert_eq!(orders_after(state, Event::Joined(session.into(), None)), ["announce", "repair"]);
+    assert_eq!(orders_after(state, Event::Joined(session.into(), None, None)), ["announce", "repair"]);
     gone
 }
 

@@ -122,6 +122,7 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
                             current.must_save.send_replace(true);
                         }
                     }
+                    Some(ToJob::Order(Order::CallStandbys)) => {}
                     Some(ToJob::ProbeData(request)) => {
                         let host = host.clone();
                         answers.spawn(async move { FromJob::DataProbed(data_probe::read(&host, request).await) });

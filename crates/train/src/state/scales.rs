@@ -62,7 +62,9 @@ impl GradientScales {
         let (resolution, step_min) = match layout.partitions {
             _ if is_exact => (RESOLUTION_EXACT, STEP_MIN_EXACT),
             // A block may hold small tensors whose gradients differ by any factor, and the optimizer may be any.
-            _ if job.spec.has_exact_weights() => (RESOLUTION_EXACT, if is_muon { STEP_MIN_MUON } else { STEP_MIN }),
+            _ if job.spec.has_exact_weights() => {
+                (RESOLUTION_EXACT, if is_muon { STEP_MIN_MUON } else { STEP_MIN })
+            }
             _ if is_muon => (RESOLUTION_MUON, STEP_MIN_MUON),
             1 => (RESOLUTION_SMALL_BATCH, STEP_MIN),
             _ => (RESOLUTION, STEP_MIN),
