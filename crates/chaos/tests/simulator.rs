@@ -247,3 +247,13 @@ fn a_leader_that_trusts_an_old_store_is_caught() {
 fn a_leader_that_trusts_an_old_lease_is_caught() {
     assert_caught(Bug::TrustsAnOldLease, Promise::NeverGoesBack);
 }
+
+/// Known issue L13. These jobs save every 7 to 13 s, and a seed demands two saved steps within 30 s of a fault.
+#[test]
+#[should_panic(expected = "no progress for 30 s")]
+fn jobs_with_long_steps_save_twice_within_30_s() {
+    assert_all_pass([1_202_938, 1_207_621, 1_208_381], |seed| match seed {
+        1_208_381 => Scenario::with_dead_links(seed).with_gradient_log(seed),
+        _ => Scenario::with_slow_parts(seed).with_gradient_log(seed),
+    });
+}

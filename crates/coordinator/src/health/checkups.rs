@@ -213,6 +213,18 @@ fn starvation_max(usual_then: f64, controls: &VecDeque<f64>) -> f64 {
     STARVED_MORE_MAX * usual_then.max(usual_now)
 }
 
+/// Infinite if the test fails or takes too long.
+async fn time_test(term: &Term, address: &str, test: &Test) -> f64 {
+    let ask = checkup::ask(&term.config.endpoint, address, test.clone());
+    timeout(TEST_TIMEOUT, ask).await.ok().flatten().unwrap_or(f64::INFINITY)
+}
+
+/// The seconds to move about `bytes` between the hosts at two addresses.
+pub(super) async fn time_transfer(term: &Term, from: &str, to: &Arc<str>, bytes: u64) -> f64 {
+    let bytes = bytes.clamp(TEST_BYTES_MIN, TEST_BYTES_MAX as u64) as usize / 2;
+    time_test(term, from, &Test::Link { peer: to.clone(), round_trips: 1, bytes }).await
+}
+
 async fn passes_tests(
     term: &Term,
     case: &Case,
@@ -223,10 +235,7 @@ async fn passes_tests(
     let Some(Cast { patient, threads, healthy }) = Cast::choose(&term.state(), case, round) else {
         return false;
     };
-    let seconds = async |address: &str, test: &Test| {
-        let ask = checkup::ask(&term.config.endpoint, address, test.clone());
-        timeout(TEST_TIMEOUT, ask).await.ok().flatten().unwrap_or(f64::INFINITY)
-    };
+    let seconds = async |address: &str, test: &Test| time_test(term, address, test).await;
     // Each test gets a second try, since one hiccup says little.
     if case.parts.contains(&Part::Processor) {
         let test = Test::Processor { threads };

@@ -3,12 +3,13 @@
 //! Invariants:
 //! - Time counts against a host only while it has a symptom, and only beyond what the job would take without it.
 //! - Leaving hosts out costs about as much as was lost before it, so a fault that ends by itself costs at most about twice
-//!   what it had to.
+//!   what it had to. But however long its steps, a job stands still for a severe symptom only for seconds.
+//! - A mild symptom with which the job has kept its pace does not explain why it is slower later.
 
 use std::collections::BTreeMap;
 
 use super::pace::StepTime;
-use super::symptoms::{Part, Symptom};
+use super::symptoms::{Part, Symptom, median};
 
 /// Steps vary by this much on healthy hosts.
 const NOISE: f64 = 1.05;
@@ -17,6 +18,15 @@ const SEVERE_LOSS_SHARE: f64 = 0.4;
 /// The usual time soon includes the steps that a suspect has slowed, so the job is held to its earlier pace for this long.
 /// A loss that takes longer to add up cannot be told from the drift of healthy machines.
 const EARLIER_PACE_HOLDS_S: f64 = 120.0;
+/// A job with long steps loses more by a restart, so it stands still for this share of one.
+const STANDSTILL_STEPS_MAX: f64 = 0.25;
+/// With the time to notice a symptom and to restart, this keeps within the 30 s.
+const STANDSTILL_MAX_S: f64 = 8.0;
+/// A mild symptom is harmless once the job has kept its pace with it for this long.
+const HARMLESS_AFTER_S: f64 = 10.0;
+const HARMLESS_FOR_S: f64 = 600.0;
+/// It must be this much worse than a harmless one to be charged.
+const WORSE_THAN_HARMLESS: f64 = 1.5;
 const STEPS_AVERAGED_MIN: u32 = 4;
 const CHOKED_LOOKS_MIN: u32 = 3;
 /// A symptom may be missing from this many looks in a row, and still be the same one.
@@ -39,6 +49,8 @@ pub(super) struct Suspect {
     /// How far the job has fallen behind where it would be without the suspects. It includes the step under way.
     behind_s: f64,
     severe_s: f64,
+    /// The part of that in which the job stood still.
+    standstill_s: f64,
     /// The seconds that it is taken to have cost.
     cost_s: f64,
 }
@@ -72,8 +84,17 @@ impl Suspect {
 
     /// Whether its severe symptoms have cost more than `restart_s`, and than a step from before they began. A job that had
     /// not been timed by then has only steps that the suspect slowed, and the sicker it is the longer those would keep it.
+    /// A job that stands still gives it up sooner.
     pub fn has_cost_severely(&self, restart_s: f64) -> bool {
-        SEVERE_LOSS_SHARE * self.severe_s > restart_s.max(self.earlier.map_or(0.0, |time| time.step_s))
+        let step_s = self.earlier.map_or(0.0, |time| time.step_s);
+        SEVERE_LOSS_SHARE * self.severe_s > restart_s.max(step_s)
+            || self.standstill_s > restart_s.max(STANDSTILL_STEPS_MAX * step_s).min(STANDSTILL_MAX_S)
+    }
+
+    /// For how long it has been a suspect, if its link is its only symptom now.
+    pub fn slow_link_for_s(&self) -> Option<f64> {
+        matches!(self.symptoms[..], [Symptom { part: Part::Link, .. }] if self.looks_missed == 0)
+            .then_some(self.watched_s)
     }
 
     /// Notes that it was lost. If its process kept stopping until then, the stop that it could not report was a severe one.
@@ -103,6 +124,84 @@ pub(super) struct Look {
     pub usual: Option<StepTime>,
     /// The hosts that the job would have without those that have symptoms.
     pub hosts_without: usize,
+    /// Whether all hosts have loaded, and most have had nothing to compute.
+    pub stands_still: bool,
+}
+
+/// The mild symptoms that a job has been seen to bear. Among many hosts one always stands out a little, and it need not be
+/// the same one, so this holds for all of them.
+#[derive(Default)]
+pub(super) struct Harmless {
+    watched: BTreeMap<Part, Watched>,
+    borne: BTreeMap<Part, Borne>,
+}
+
+/// The looks at which some host had a mild symptom of one part, since they were last judged.
+#[derive(Default)]
+struct Watched {
+    /// The greatest at each look.
+    excesses: Vec<f64>,
+    seconds: f64,
+    commits: u32,
+}
+
+struct Borne {
+    excess: f64,
+    usual: StepTime,
+    age_s: f64,
+}
+
+impl Harmless {
+    /// Learns from the symptoms that were `found` at this look, and removes those that are harmless.
+    pub fn excuse<Host: Ord, Key: Ord>(
+        &mut self,
+        found: &mut BTreeMap<Key, Vec<Symptom>>,
+        suspects: &BTreeMap<Host, Suspect>,
+        look: &Look,
+    ) {
+        let mild_excess = |symptom: &Symptom| symptom.excess.filter(|_| !symptom.is_severe);
+        let Some(usual) = look.usual else { return };
+        self.borne.retain(|_, borne| {
+            borne.age_s += look.elapsed_s;
+            // A job that has become faster may no longer bear it.
+            borne.age_s <= HARMLESS_FOR_S && WORSE_THAN_HARMLESS * usual.step_s >= borne.usual.on(usual.hosts)
+        });
+        if suspects.values().any(|suspect| suspect.cost_s > 0.0) {
+            self.watched.clear();
+        } else {
+            for part in [Part::Processor, Part::Disk, Part::Link] {
+                let of_part = found.values().flatten().filter(|symptom| symptom.part == part);
+                if let Some(excess) = of_part.filter_map(mild_excess).reduce(f64::max) {
+                    self.watch(part, excess, look, usual);
+                }
+            }
+        }
+        let is_harmless = |symptom: &Symptom| {
+            let borne = self.borne.get(&symptom.part).zip(mild_excess(symptom));
+            borne.is_some_and(|(borne, excess)| excess <= WORSE_THAN_HARMLESS * borne.excess)
+        };
+        found.retain(|_, symptoms| {
+            symptoms.retain(|symptom| !is_harmless(symptom));
+            !symptoms.is_empty()
+        });
+    }
+
+    fn watch(&mut self, part: Part, excess: f64, look: &Look, usual: StepTime) {
+        let watched = self.watched.entry(part).or_default();
+        watched.excesses.push(excess);
+        (watched.seconds, watched.commits) =
+            (watched.seconds + look.elapsed_s, watched.commits + look.commits);
+        if watched.seconds >= HARMLESS_AFTER_S && watched.commits >= STEPS_AVERAGED_MIN {
+            let Watched { excesses, seconds, commits } = std::mem::take(watched);
+            let excess = median(excesses).unwrap_or(excess);
+            // A smaller one renews nothing, so that a greater one is forgotten in time.
+            if seconds <= NOISE * usual.step_s * f64::from(commits)
+                && self.borne.get(&part).is_none_or(|borne| excess >= borne.excess)
+            {
+                self.borne.insert(part, Borne { excess, usual, age_s: 0.0 });
+            }
+        }
+    }
 }
 
 /// Brings `suspects` up to date with the `symptoms` of now. Returns the most seconds that one of them has cost.
@@ -131,10 +230,13 @@ pub(super) fn charge<Host: Ord>(
             earlier: look.usual,
             behind_s: 0.0,
             severe_s: 0.0,
+            standstill_s: 0.0,
             cost_s: 0.0,
         });
         let is_severe = symptoms.iter().any(|symptom| symptom.is_severe);
         suspect.severe_s = (suspect.severe_s + if is_severe { 1.0 } else { -1.0 } * look.elapsed_s).max(0.0);
+        let stood_s = if is_severe && look.stands_still { look.elapsed_s } else { 0.0 };
+        suspect.standstill_s = (suspect.standstill_s + stood_s).min(suspect.severe_s);
         let is_choked = matches!(symptoms[..], [Symptom { part: Part::Link, is_severe: true, .. }])
             || symptoms.iter().any(|symptom| symptom.part == Part::Process && symptom.is_severe);
         let earlier_looks = if suspect.looks_missed <= 1 { suspect.choked_looks } else { 0 };
@@ -166,6 +268,13 @@ pub(super) fn acquit_bystanders<Host: Ord>(suspects: &mut BTreeMap<Host, Suspect
 /// Keeps the suspects that should go after a generation has failed because of the `silent` hosts, and says whether any of
 /// those was choked. Other slow hosts then go too, which spares the job a second restart.
 pub(super) fn explain_silence<Host: Ord>(suspects: &mut BTreeMap<Host, Suspect>, silent: &[&Host]) -> bool {
+    // A link that loses packets shows only now and then. Its failure confirms that, and the other end is not to blame.
+    for (_, suspect) in suspects.iter_mut().filter(|(host, it)| silent.contains(host) && it.choked_looks > 0)
+    {
+        if suspect.slow_link_for_s().is_some() {
+            suspect.choked_looks = CHOKED_LOOKS_MIN;
+        }
+    }
     let is_explained = silent.iter().any(|host| suspects.get(host).is_some_and(Suspect::is_choked));
     suspects.retain(|_, suspect| suspect.is_choked() || is_explained && suspect.is_worth_leaving_too());
     is_explained

@@ -34,6 +34,6 @@ mod watch;
 
 pub(crate) use checkups::{Case, follow};
 pub use deadline::Stall;
-pub(crate) use outside_holders::is_too_slow_to_hold;
+pub(crate) use outside_holders::{LinkTest, is_too_slow_to_hold};
 pub(crate) use vitals::Pulses;
 pub(crate) use watch::{JobHealth, leave_out_if_slow, look};

@@ -49,6 +49,8 @@ pub(super) struct Symptom {
     pub part: Part,
     /// Whether it is worth a trial without the host, even if the job has never been faster.
     pub is_severe: bool,
+    /// By how much it stands out: in seconds for round trips, and as a share of the time for a processor or a disk.
+    pub excess: Option<f64>,
     /// What was measured, as a clause about the host.
     pub why: String,
 }
@@ -118,8 +120,8 @@ pub(super) fn of_holder(hosts: &[Reading], disk: Load, writes: Load) -> Vec<Symp
     found.chain(slow_writes(disk, writes)).collect()
 }
 
-/// What a holder's disk does not explain of the wait for it is its link's. This is never severe, because large saves fill
-/// a healthy link too, so the holder goes only if the job has become slower.
+/// What a holder's disk does not explain of the wait for it is its link's. This is not severe, because large saves fill
+/// a healthy link too. So the holder goes if the job has become slower, or if a test shows that its link is narrow.
 fn slow_writes(disk: Load, writes: Load) -> Option<Symptom> {
     let slow_from_s = (LINK_SLOWER_MIN * disk.seconds_per_call).max(LINK_EXCESS_SEVERE_S);
     let is_slow =
@@ -127,6 +129,7 @@ fn slow_writes(disk: Load, writes: Load) -> Option<Symptom> {
     is_slow.then(|| Symptom {
         part: Part::Link,
         is_severe: false,
+        excess: None,
         why: format!(
             "copies were on their way to it for {:.0}% of the time, and its disk was busy for {:.0}%",
             100.0 * writes.busy_share,
@@ -161,6 +164,7 @@ fn stopped_processes(hosts: &[Reading]) -> ByRank {
         (excess >= EXCESS_SHARE_MIN).then(|| Symptom {
             part: Part::Process,
             is_severe: excess >= SEVERE_EXCESS_SHARE,
+            excess: None,
             why: format!("its process did not run for {:.0}% of the time", 100.0 * host.stopped_share()),
         })
     })
@@ -178,6 +182,7 @@ fn slow_processors(hosts: &[Reading], compares_machines: bool) -> ByRank {
         (slower >= slower_min && excess >= EXCESS_SHARE_MIN).then(|| Symptom {
             part: Part::Processor,
             is_severe: slower >= PROCESSOR_SLOWER_SEVERE && excess >= SEVERE_EXCESS_SHARE,
+            excess: Some(excess),
             why: format!("it computed at {:.0}% of the others' speed", 100.0 / slower),
         })
     })
@@ -196,6 +201,7 @@ fn slow_disks(hosts: &[Reading]) -> ByRank {
         (seconds_per_call >= DISK_SLOWER_MIN * usual_s && excess >= EXCESS_SHARE_MIN).then(|| Symptom {
             part: Part::Disk,
             is_severe: busy_share >= SEVERE_DISK_BUSY_SHARE && excess >= SEVERE_EXCESS_SHARE,
+            excess: Some(excess),
             why: format!(
                 "its disk was busy for {:.0}% of the time, and the others' for {:.0}%",
                 100.0 * busy_share,
@@ -242,6 +248,7 @@ fn slow_links(hosts: &[Reading], stopped: &ByRank, compares_machines: bool) -> B
         let symptom = Symptom {
             part: Part::Link,
             is_severe,
+            excess: Some(mean_s - usual_s),
             why: format!(
                 "a round trip to it took {:.0} ms, and {:.0} ms between the others",
                 1e3 * mean_s,

@@ -165,6 +165,11 @@ impl Work {
         self.recent.iter(now).any(|vitals| vitals.compute.finished_calls > 0)
     }
 
+    /// Whether it computed nothing during its latest measurement.
+    pub fn is_waiting(&self, now: Instant) -> bool {
+        self.recent.iter(now).last().is_some_and(|vitals| vitals.compute == Usage::default())
+    }
+
     pub fn round_trips(&self, now: Instant) -> impl Iterator<Item = &(usize, Duration)> {
         self.recent.iter(now).flat_map(|vitals| &vitals.round_trips)
     }

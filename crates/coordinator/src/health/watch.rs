@@ -13,7 +13,7 @@ use trimtab_protocol::vitals::{VITALS_EVERY, Vitals};
 use trimtab_protocol::{Assignment, Fault, Report};
 
 use super::checkups::Case;
-use super::cost::{self, Look, Suspect};
+use super::cost::{self, Harmless, Look, Suspect};
 use super::deadline::{self, Patience, Stall, Waiting};
 use super::outside_holders;
 use super::pace::{Pace, StepTime};
@@ -37,7 +37,7 @@ const INHERITED_RUNS: usize = 12;
 pub(crate) struct JobHealth {
     pub(super) pace: Pace,
     /// The hosts of its latest generation and their machines, by rank.
-    members: Vec<(HostId, u32)>,
+    pub(super) members: Vec<(HostId, u32)>,
     /// Likewise by rank, and empty between generations.
     pub(super) work: Vec<Work>,
     ranks: BTreeMap<HostId, usize>,
@@ -49,6 +49,8 @@ pub(crate) struct JobHealth {
     waited_s: f64,
     times_stuck: u32,
     pub(super) suspects: BTreeMap<HostId, Suspect>,
+    harmless: Harmless,
+    pub(super) link_tests: outside_holders::LinkTests,
     /// The hosts without which it was no faster.
     tolerated: BTreeMap<HostId, Tolerated>,
     /// The hosts that it has avoided: when last, and how often in a row.
@@ -165,6 +167,7 @@ fn look_at(state: &mut State, job: &JobId, now: Instant) {
     live.health.waited_s += VITALS_EVERY.as_secs_f64();
     if !live.health.work.is_empty() {
         let cost_s = charge_suspects(state, job, now, VITALS_EVERY.as_secs_f64());
+        outside_holders::test_links(state, job, now);
         if !end_if_stuck(state, job) && is_worth_regrouping(&state.jobs[job], cost_s) {
             cost::acquit_bystanders(&mut state.job(job).live.health.suspects);
             leave_out_suspects(state, job, now);
@@ -209,14 +212,18 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
     let mut holders = outside_holders::symptoms(state, job, &readings, now);
     holders.retain(|(id, _)| !health.tolerates(now, id));
     let spares = if found.is_empty() { 0 } else { spare_trainers(state, job, now) };
-    let JobHealth { pace, members, suspects, commits_since_look, .. } = &mut state.job(job).live.health;
+    let JobHealth { pace, members, work, suspects, harmless, commits_since_look, .. } =
+        &mut state.job(job).live.health;
     let usual_s = pace.usual_s(members.len());
     let look = Look {
         elapsed_s,
         commits: std::mem::take(commits_since_look),
         usual: usual_s.map(|step_s| StepTime { step_s, hosts: members.len() }),
         hosts_without: members.len() - found.len().saturating_sub(spares),
+        stands_still: work.iter().all(|work| work.has_begun)
+            && 2 * work.iter().filter(|work| work.is_waiting(now)).count() >= work.len(),
     };
+    harmless.excuse(&mut found, suspects, &look);
     let first = found.first_key_value().map(|(&rank, symptoms)| (&members[rank].0, symptoms.clone()));
     let found = found.into_iter().map(|(rank, it)| (members[rank].0.clone(), it));
     let cost_s = cost::charge(suspects, found.chain(holders), &look);
@@ -229,6 +236,13 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
 fn state_bytes_per_host(job: &Job, hosts: usize) -> u64 {
     let model = job.description();
     STATE_BYTES_PER_PARAMETER * (model.dense_parameters() + model.expert_parameters()) / hosts.max(1) as u64
+}
+
+/// About what one host writes or sends in a step.
+pub(super) fn bytes_per_host(JobEntry { record, live }: &JobEntry) -> u64 {
+    let hosts = live.health.members.len();
+    let sent_bytes = live.recent.back().map_or(0, |latest| latest.bytes_sent) / hosts as u64;
+    state_bytes_per_host(&record.submission.job, hosts).max(sent_bytes)
 }
 
 fn restart_s(JobEntry { record, live }: &JobEntry) -> f64 {
@@ -263,8 +277,7 @@ fn leave_out_suspects(state: &mut State, job: &JobId, now: Instant) -> bool {
             None => {}
         }
     }
-    let sent_bytes = live.recent.back().map_or(0, |latest| latest.bytes_sent) / members.len() as u64;
-    let bytes_per_host = state_bytes_per_host(&record.submission.job, members.len()).max(sent_bytes);
+    let bytes_per_host = bytes_per_host(entry);
     let usual_starvation = symptoms::usual_starvation(&readings(state, job, now));
     let (mut leaving, mut cases) = (Vec::new(), Vec::new());
     // The job may not be able to do without all of them, so the likeliest culprits go first.

@@ -64,6 +64,8 @@ pub(crate) enum Event<'a> {
     TakenBack(&'a Case, Duration),
     /// The job was no faster without the hosts of this case.
     NoFaster(&'a Case),
+    /// The link of this host, which keeps the job's copies, is narrow, as these words say.
+    NarrowLink(&'a JobId, &'a HostId, String),
     /// The host cannot read the job's data, for this reason.
     DataUnread(&'a JobId, &'a HostId, String),
     /// A read of its data has hung on a host on which the job got stuck.
@@ -134,6 +136,7 @@ impl State {
             Event::Links(finding) => links::note(self, finding),
             Event::TakenBack(case, well_for) => case.close(self, well_for),
             Event::NoFaster(case) => case.tolerate(self),
+            Event::NarrowLink(job, holder, why) => self.note_narrow_link(job, holder, why),
             Event::DataUnread(job, host, why) => self.job(job).live.note_unread_data(host, why),
             Event::DataHung(job) => self.probe_data_on_other_hosts(job),
             Event::DataProbeEnded(job, host) => drop(self.job(job).live.data_probes.remove(host)),

@@ -108,6 +108,7 @@ impl Term {
                 Task::ProbeJoining(job) => links::verify_joining(&self, &job).await,
                 Task::ProbeData(job, host, occasion) => hung_data::probe(&self, &job, &host, occasion).await,
                 Task::Checkups(case) => health::follow(&self, &case).await,
+                Task::TestLink(test) => test.run(&self).await,
             }
             Ok::<_, Deposed>(())
         };

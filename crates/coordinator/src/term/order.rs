@@ -5,7 +5,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::SelfTest;
 use trimtab_protocol::{self as protocol, Fault, Report};
 
-use crate::health::Case;
+use crate::health::{Case, LinkTest};
 use crate::jobs::generation::Generation;
 use crate::jobs::hung_data::Occasion;
 
@@ -36,6 +36,8 @@ pub(crate) enum Task {
     ProbeData(JobId, HostId, Occasion),
     /// Test slow hosts until they can be taken back.
     Checkups(Case),
+    /// Find out whether the link of a host that keeps a job's copies is narrow.
+    TestLink(LinkTest),
 }
 
 /// Work that a job's driver must finish before it forms another generation.

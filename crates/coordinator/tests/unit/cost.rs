@@ -4,7 +4,7 @@ use super::*;
 
 fn look(commits: u32, usual_s: Option<f64>) -> Look {
     let usual = usual_s.map(|step_s| StepTime { step_s, hosts: 8 });
-    Look { elapsed_s: 1.0, commits, usual, hosts_without: 8 }
+    Look { elapsed_s: 1.0, commits, usual, hosts_without: 8, stands_still: false }
 }
 
 /// The first second at which it has, if the job saves a step every `step_s` and has the symptom at `has_symptom`.
@@ -18,7 +18,7 @@ fn costly_at(
     (1..600).find(|&second| {
         let commits_by = |second: u32| (f64::from(second) / step_s) as u32;
         let commits = commits_by(second) - commits_by(second - 1);
-        let symptom = ("h", vec![Symptom { part: Part::Link, is_severe, why: String::new() }]);
+        let symptom = ("h", vec![Symptom { part: Part::Link, is_severe, excess: None, why: String::new() }]);
         let look = look(commits, usual_s(second));
         charge(&mut suspects, has_symptom(second).then_some(symptom).into_iter(), &look) > 4.0
     })
@@ -70,7 +70,8 @@ fn a_host_with_a_passing_or_milder_symptom_does_not_go_with_the_costliest() {
     let leaving = |hosts: &[(&'static str, u32, bool)]| {
         let mut suspects = BTreeMap::new();
         for second in 0..10 {
-            let symptom = |is_severe| vec![Symptom { part: Part::Link, is_severe, why: String::new() }];
+            let symptom =
+                |is_severe| vec![Symptom { part: Part::Link, is_severe, excess: None, why: String::new() }];
             let sick = hosts.iter().filter(|(_, since, _)| second >= *since);
             let look = look(0, Some(1.0));
             charge(&mut suspects, sick.map(|&(host, _, is_severe)| (host, symptom(is_severe))), &look);
@@ -88,8 +89,9 @@ fn a_slow_disk_goes_in_the_same_restart_as_a_choked_link() {
         let mut suspects = BTreeMap::new();
         for _ in 0..CHOKED_LOOKS_MIN {
             let sick = [("disk", Part::Disk, false), ("link", Part::Link, true), ("mild", Part::Link, false)];
-            let symptoms = sick
-                .map(|(host, part, is_severe)| (host, vec![Symptom { part, is_severe, why: String::new() }]));
+            let symptoms = sick.map(|(host, part, is_severe)| {
+                (host, vec![Symptom { part, is_severe, excess: None, why: String::new() }])
+            });
             charge(&mut suspects, symptoms.into_iter(), &look(0, Some(1.0)));
         }
         (explain_silence(&mut suspects, &[&silent]), Vec::from_iter(suspects.into_keys()))
@@ -105,7 +107,7 @@ fn a_process_that_keeps_stopping_explains_its_own_silence() {
         let mut suspects = BTreeMap::new();
         for _ in 0..CHOKED_LOOKS_MIN {
             let symptoms = [(Part::Process, is_severe), (Part::Disk, false)]
-                .map(|(part, is_severe)| Symptom { part, is_severe, why: String::new() });
+                .map(|(part, is_severe)| Symptom { part, is_severe, excess: None, why: String::new() });
             charge(&mut suspects, [("host", symptoms.to_vec())].into_iter(), &look(0, Some(1.0)));
         }
         assert_eq!(explain_silence(&mut suspects, &[&"host"]), is_severe);
@@ -115,8 +117,9 @@ fn a_process_that_keeps_stopping_explains_its_own_silence() {
 #[test]
 fn a_disk_that_is_mildly_slow_is_no_bystander() {
     let sick = [("disk", Part::Disk, false), ("link", Part::Link, true), ("mild", Part::Processor, false)];
-    let symptoms =
-        sick.map(|(host, part, is_severe)| (host, vec![Symptom { part, is_severe, why: String::new() }]));
+    let symptoms = sick.map(|(host, part, is_severe)| {
+        (host, vec![Symptom { part, is_severe, excess: None, why: String::new() }])
+    });
     let mut suspects = BTreeMap::new();
     charge(&mut suspects, symptoms.into_iter(), &look(0, Some(1.0)));
     acquit_bystanders(&mut suspects);
@@ -128,7 +131,7 @@ fn a_severe_suspect_is_not_kept_for_the_steps_that_it_has_slowed() {
     let goes_at = |earlier_s: Option<f64>, is_severe| {
         let mut suspects = BTreeMap::new();
         (1..100).find(|&second| {
-            let symptoms = vec![Symptom { part: Part::Link, is_severe, why: String::new() }];
+            let symptoms = vec![Symptom { part: Part::Link, is_severe, excess: None, why: String::new() }];
             let usual_s = if second < 8 { earlier_s } else { Some(30.0) };
             charge(&mut suspects, [("host", symptoms)].into_iter(), &look(0, usual_s));
             suspects["host"].has_cost_severely(4.0)
@@ -145,7 +148,7 @@ fn a_host_that_is_lost_while_its_process_keeps_stopping_stays_out() {
     let stays_out = |part, looks| {
         let mut suspects = BTreeMap::new();
         for _ in 0..looks {
-            let symptoms = vec![Symptom { part, is_severe: false, why: String::new() }];
+            let symptoms = vec![Symptom { part, is_severe: false, excess: None, why: String::new() }];
             charge(&mut suspects, [("host", symptoms)].into_iter(), &look(0, None));
         }
         suspects.values_mut().for_each(Suspect::note_loss);
@@ -155,29 +158,65 @@ fn a_host_that_is_lost_while_its_process_keeps_stopping_stays_out() {
     assert!(!stays_out(Part::Process, CHOKED_LOOKS_MIN - 1) && !stays_out(Part::Disk, CHOKED_LOOKS_MIN));
 }
 
-/// Known issue L13. Only part of the time counts as lost, and that must first exceed a whole step.
 #[test]
-#[should_panic(expected = "it is kept for over 30 s")]
 fn a_host_that_stops_a_job_with_long_steps_goes_within_30_s() {
-    let mut suspects = BTreeMap::new();
-    let goes = (1..=30).any(|_| {
-        let symptoms = vec![Symptom { part: Part::Disk, is_severe: true, why: String::new() }];
-        let cost_s = charge(&mut suspects, [("host", symptoms)].into_iter(), &look(0, Some(20.0)));
-        cost_s > 20.0 || suspects["host"].has_cost_severely(4.0)
-    });
-    assert!(goes, "it is kept for over 30 s");
+    let goes_at = |step_s| {
+        let mut suspects = BTreeMap::new();
+        (1..=30).find(|_| {
+            let symptoms =
+                vec![Symptom { part: Part::Disk, is_severe: true, excess: None, why: String::new() }];
+            let look = Look { stands_still: true, ..look(0, Some(step_s)) };
+            let cost_s = charge(&mut suspects, [("host", symptoms)].into_iter(), &look);
+            cost_s > step_s || suspects["host"].has_cost_severely(4.0)
+        })
+    };
+    assert_eq!([9.0, 20.0, 180.0].map(goes_at), [5, 6, 9].map(Some));
 }
 
-/// Known issue L17. Among a thousand hosts, some link is always a little slower than the others.
+/// The first second at which a `part` has cost more than four. The job keeps its pace for half a minute, and then takes four
+/// times as long. `slowest` gives the host with the slowest one at each second, and its excess.
+fn blamed_at(part: Part, slowest: impl Fn(u32) -> Option<(u32, f64)>) -> Option<u32> {
+    let (mut suspects, mut harmless) = (BTreeMap::new(), Harmless::default());
+    (1..90).find(|&second| {
+        let look = look(u32::from(second <= 30 || second % 4 == 0), Some(1.0));
+        let symptom = |excess| Symptom { part, is_severe: false, excess, why: String::new() };
+        let mut found =
+            BTreeMap::from_iter(slowest(second).map(|(host, excess)| (host, vec![symptom(Some(excess))])));
+        harmless.excuse(&mut found, &suspects, &look);
+        charge(&mut suspects, found.into_iter(), &look) > 4.0
+    })
+}
+
+/// Among a thousand hosts, some link is always a little slower than the others.
 #[test]
-#[should_panic(expected = "left out for a slowness that all hosts share")]
 fn a_slightly_slow_link_is_not_blamed_when_all_hosts_slow_down_alike() {
-    let mut suspects = BTreeMap::new();
-    for second in 1..90 {
-        // The job keeps its pace for half a minute in spite of the link, and then takes four times as long.
-        let commits = u32::from(second <= 30 || second % 4 == 0);
-        let symptoms = vec![Symptom { part: Part::Link, is_severe: false, why: String::new() }];
-        let cost_s = charge(&mut suspects, [("host", symptoms)].into_iter(), &look(commits, Some(1.0)));
-        assert!(cost_s <= 4.0, "left out for a slowness that all hosts share");
+    assert_eq!(blamed_at(Part::Link, |_| Some((0, 0.01))), None);
+    assert_eq!(
+        blamed_at(Part::Link, |second| Some((second / 8, 0.01 + 0.001 * f64::from(second % 4)))),
+        None
+    );
+}
+
+#[test]
+fn a_link_that_slows_down_with_the_job_is_blamed() {
+    assert_eq!(blamed_at(Part::Link, |second| (second > 30).then_some((0, 0.01))), Some(38));
+    assert_eq!(blamed_at(Part::Link, |second| Some((0, if second > 30 { 0.04 } else { 0.01 }))), Some(38));
+}
+
+#[test]
+fn a_slightly_slow_disk_or_processor_is_blamed_only_if_it_gets_worse() {
+    for part in [Part::Disk, Part::Processor] {
+        assert_eq!(blamed_at(part, |_| Some((0, 0.2))), None);
+        assert_eq!(blamed_at(part, |second| Some((0, if second > 30 { 0.4 } else { 0.2 }))), Some(38));
+    }
+}
+
+#[test]
+fn a_link_that_fails_is_blamed_on_the_end_whose_round_trips_have_just_become_slow() {
+    for is_severe in [true, false] {
+        let mut suspects = BTreeMap::new();
+        let symptoms = vec![Symptom { part: Part::Link, is_severe, excess: None, why: String::new() }];
+        charge(&mut suspects, [("lossy", symptoms)].into_iter(), &look(0, None));
+        assert_eq!(explain_silence(&mut suspects, &[&"healthy", &"lossy"]), is_severe);
     }
 }

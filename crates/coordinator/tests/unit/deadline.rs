@@ -60,7 +60,12 @@ fn an_overdue_step_names_what_it_waits_for() {
 fn only_a_severe_symptom_makes_a_long_first_step_overdue() {
     let (id, work) = ("h3".parse().unwrap(), in_one_task(0, true));
     let is_overdue = |is_severe, usual_s| {
-        let symptom = Symptom { part: crate::health::symptoms::Part::Link, is_severe, why: String::new() };
+        let symptom = Symptom {
+            part: crate::health::symptoms::Part::Link,
+            is_severe,
+            excess: None,
+            why: String::new(),
+        };
         let (hosts, suspects) = (vec![(&id, &work)], vec![(&id, &symptom)]);
         Waiting { step: 1, waited_s: 170.0, usual_s, hosts, is_advancing: true, suspects, interruption: None }
             .stall()
