@@ -20,5 +20,5 @@ The test was then run on 54 other streams, and failed on two. The unit test abov
 1. A healthy host was left out because `a round trip to it took 15 ms, and 5 ms between the others`. A few round trips had met a busy process, and the slow disks' cost was charged to that symptom.
    A link now has a mild symptom only if most of its round trips are slow, or one took as long as a lost packet does. The test is `a_few_short_delays_are_no_symptom_of_a_link`, which fails without that rule.
    The cost is that a link which delays a few round trips by less than 0.2 s is not suspected.
-2. **Open, as part of L17.** The first hosts to meet the slow disks kept the others waiting for over five seconds, in which those did not use their own disks and so looked healthy. One host was left out, and came back after 28 s.
+2. **Not changed by [the fix of L17](bug-l17-blamed-for-a-shared-slowdown.md).** The first hosts to meet the slow disks kept the others waiting for over five seconds, in which those did not use their own disks and so looked healthy. One host was left out, and came back after 28 s.
    The leader would have to test another host's disk before it leaves one out.

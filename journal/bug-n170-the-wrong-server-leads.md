@@ -1,17 +1,20 @@
-# N170: a server that lacks hosts which a job needs can lead for as long as the cut lasts
+# N170: a server that lacked hosts which a job needed led for as long as the cut lasted
 
-**Open.** These are two routes to [A7](bug-a7-a-leader-without-hosts.md) that its fix leaves.
+These are two routes to [A7](bug-a7-a-leader-without-hosts.md) that its fix left.
 
-**How it shows.** In the simulator, with four hosts and two servers:
-1. The leader is cut off from one host, which a job needs for its `min_hosts`. The job saves no step, although the standby reaches every host.
-2. No host reaches the standby, and the leader stutters. It gives way as a slow leader does, and never gets the lease back. No step was saved in 200 s.
+**How it showed.** In the simulator, with four hosts and two servers:
+1. The leader was cut off from one host, which a job needed for its `min_hosts`. The job saved no step, although the standby reached every host.
+2. No host reached the standby, and the leader stuttered. It gave way as a slow leader does, and never got the lease back. No step was saved in 200 s.
 
-Stopping the leader lets the other server take the lease.
+**Cause.** Only hosts without a leader called a standby, so it could not tell how many would reach it. It offered itself to a slow leader regardless, and a slow standby never offered itself.
 
-**Cause.** Only hosts without a leader call a standby, so it cannot tell whether it would have more hosts than a leader that keeps half of them or more. A standby offers itself to a slow leader without knowing whether any host reaches it,
-and a slow standby never offers itself.
+**Fix.** A leader that would give way orders a *roll call*, in which its hosts call the other servers for 5 s. It does so when it is slow, or when it is short of hosts and a standby says that some are calling it.
+- A leader is also short of hosts if some job could not run even with the pool to itself. It gives way to a standby that counts more hosts than it has, even a slow one.
+- A slow leader gives way only to a standby that most hosts reach. If it got the lease for having more hosts than another, the standby must have more than that one had, so two servers cannot take turns.
+- A server that takes a lease which was handed to it changes its value. The first version did not, and a stuttering server lost the lease before its first renewal.
 
-**Not fixed.** Hosts would have to tell every server that they reach it, also while they have a leader. A rule that changes the leader without knowing that would let two servers take turns.
-The present rule does not: in 40 random cuts between hosts and two or three servers, the leader never changed from 40 to 100 s after the cut.
+**Tests.** In `chaos/tests/liveness.rs`, `a_leader_that_cannot_reach_one_host_gives_way_if_a_job_needs_it` and `a_slow_server_leads_if_no_host_can_reach_the_other` failed before.
+Four more cover a slow standby, three servers, a host that no job needs, and servers that might take turns. None of this was run on real processes.
 
-**Tests.** `a_leader_that_cannot_reach_one_host_gives_way_if_a_job_needs_it` and `a_slow_server_leads_if_no_host_can_reach_the_other` in `chaos/tests/liveness.rs` are expected to fail.
+**Cost.** There is a new order, and new fields in `Hello` and in the lease. During a roll call each host opens two connections a second to each standby. Every job restarts when the leader changes for one job's sake.
+Servers are compared by their numbers of hosts alone. If each lacks as many, the leader stays, even if only the other has the host that a job needs.

@@ -1,11 +1,12 @@
-# N171: after a change of leader, `serving_seconds` leaves out the time that the change took
+# N171: after a change of leader, `serving_seconds` left out the time that the change took
 
-**Open.**
+**How it showed.** In the simulator a frozen leader stopped a job for 4.6 s, and one that was cut off from its hosts for 11.6 s. `serving_seconds` was 0.3 and 0.8.
 
-**How it shows.** In the simulator a frozen leader stopped a job for 4.6 s, and one that was cut off from its hosts for 11.6 s. `serving_seconds` was 0.3 and 0.8. A recovery's `seconds`, which comes from the steps' own records, includes that time.
+**Cause.** `handover::load` dated every job's interruption from the beginning of the new term.
 
-**Cause.** `handover::load` dates every job's interruption from the beginning of the new term.
+**Fix.** A host that loses its leader during a generation tells the next one for how long it has computed nothing. Hosts that were told to stop say nothing, so the leader that stopped them
+hands over the time of the fault. That counts only at the same saved step, since a store that went back may hold an old one.
 
-**Not fixed.** The last saved step is the only earlier time that a new leader knows, and with `save.every` it can be minutes before the fault. Hosts would have to say in their first message when they last worked.
+**Tests.** `the_time_without_experts_includes_the_time_to_replace_the_leader` in `chaos/tests/liveness.rs` failed before. The two tests after it cover a leader that gives way, and the handover.
 
-**Test.** `the_time_without_experts_includes_the_time_to_replace_the_leader` in `chaos/tests/liveness.rs` is expected to fail.
+**Cost.** There are new fields in `Hello` and in the schedule's record. The time that is handed over is as exact as the two servers' clocks agree, and is kept for at most 128 jobs.

@@ -252,7 +252,7 @@ fn a_leader_that_trusts_an_old_lease_is_caught() {
 #[test]
 #[should_panic(expected = "no progress for 30 s")]
 fn jobs_with_long_steps_save_twice_within_30_s() {
-    assert_all_pass([1_202_938, 1_207_621, 1_208_381], |seed| match seed {
+    assert_all_pass([1_207_621, 1_208_381, 1_500_076], |seed| match seed {
         1_208_381 => Scenario::with_dead_links(seed).with_gradient_log(seed),
         _ => Scenario::with_slow_parts(seed).with_gradient_log(seed),
     });

@@ -141,7 +141,14 @@ impl Cluster {
     async fn join(&self, numerics: u32, info: HostInfo) -> Result<(Sender, Receiver), String> {
         let connection = self.endpoint.dial(&self.server_address, Purpose::Control).await.unwrap();
         let (mut sender, mut receiver) = connection.split();
-        sender.send(&(numerics, info, None::<()>), Default::default()).await.unwrap();
+        let hello = trimtab_protocol::Hello {
+            numerics,
+            info,
+            last_rank: None,
+            leaderless_for: Some(Duration::ZERO),
+            idle_for: None,
+        };
+        sender.send(&hello, Default::default()).await.unwrap();
         let (greeting, _) = receiver.receive::<Result<(), String>>(1 << 10).await.unwrap();
         greeting.map(|()| (sender, receiver))
     }

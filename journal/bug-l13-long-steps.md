@@ -1,0 +1,26 @@
+# L13: with steps of several seconds, a slow part or a dead link uses up the 30 s
+
+**This is partly fixed.**
+
+**How it showed.** Seeds with saved steps 7 to 13 s apart did not save two within 30 s of a fault. A host with hung reads was left out after 17 s, and with steps of 20 s that would have taken over 40.
+
+**Cause.** A severe symptom was charged 40% of its time, and that had to exceed a whole saved step. A lossy host was blamed for a failed link only if its round trips had been slow at three looks in a row.
+
+**Fix.** The time in which most of a job's hosts compute nothing while a host has a severe symptom now counts in full. The host goes once that exceeds a restart and a quarter of a step, or 8 s.
+A link that fails is blamed on an end whose round trips were severely slow at the latest look. Seeds 1200240, 1202938 and 1210317 with `--slow-parts --gradient-log` failed before and pass now.
+
+**Tests.** `a_host_that_stops_a_job_with_long_steps_goes_within_30_s` and `a_link_that_fails_is_blamed_on_the_end_whose_round_trips_have_just_become_slow` in `coordinator/tests/unit/cost.rs`, and
+`a_job_with_long_steps_does_not_stand_still_for_a_slow_disk` in `chaos/tests/liveness.rs`.
+
+**Cost.** A job with long steps gives up its unsaved work for a stall of about 13 s that might have ended by itself. It did so already for a host that was silent for 4 s.
+
+## What is open
+
+A seed demands two saved steps in 30 s. Two steps of 9 s leave 12 s to find the fault and restart, and two of 13 s leave less than the timeout for a silent host. `jobs_with_long_steps_save_twice_within_30_s`
+in `chaos/tests/simulator.rs` is expected to fail.
+
+| Seed | What happens | Why it stays |
+|---|---|---|
+| 1207621 | A host whose process stops only while it computes passes its tests, rejoins, and is lost again. Experts serve after 6.5 s, and steps are saved 13 s apart. | No test of an idle host shows that fault. |
+| 1208381 | Finding several dead links takes 10 s, and experts serve after 13 s. | Probing beside the timeout would save about 3 s. It would also probe every pair of hosts whenever a job stands still for 2 s, as after any frozen host, so it was not built. |
+| 1500076 | A slow disk is left out after 13 s, of which the job stands still for few. Experts serve 3 s later, and no step is saved in the next 13 s. | Leaving a host out while the job still computes would cost restarts for every passing delay. |

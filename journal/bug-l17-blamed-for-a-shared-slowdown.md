@@ -1,0 +1,16 @@
+# L17: a healthy machine was left out when all hosts slowed down alike
+
+**How it showed.** [On 1,000 hosts](a-thousand-hosts.md) the leader left out five machines for round trips such as 14 ms against 4, while all machines had become slower.
+
+**Cause.** `cost::charge` billed all of a job's lateness to any host with a mild symptom. Among many hosts, one always has one.
+
+**Fix.** A job remembers by how much a link, a disk or a processor has stood out while it kept its pace for 10 s and four saved steps. For ten minutes, a mild symptom of that part on any host counts
+only if it is half as great again. A job that becomes much faster forgets this. A cap on the charge by what a symptom can explain was not built, because nothing measures how many round trips a step waits for.
+
+**Tests.** `a_slightly_slow_link_is_not_blamed_when_all_hosts_slow_down_alike` in `coordinator/tests/unit/cost.rs` failed before. It now passes its symptoms through the new rule, as the leader does, and also lets the slowest
+link move from host to host. The tests after it show that a part which gets worse is still blamed. The run on 1,000 hosts was not repeated.
+
+**Cost.** A part that becomes up to half as bad again as a harmless one is found later, or not at all while its symptom is mild.
+
+**Limits.** A symptom that first appears together with a shared slowdown cannot be told from its cause, as in the second case of [N12](bug-n12-disks-slow-alike.md). The job then tries without that host, and takes it back if it is no faster.
+Regrouping is still assumed to take 4 s, and hosts still return machine by machine.
