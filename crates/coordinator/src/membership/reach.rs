@@ -14,9 +14,8 @@ use tokio::time::{Instant, sleep, timeout};
 use trimtab_checkpoint::HostId;
 use trimtab_net::{Acceptor, Purpose};
 use trimtab_numerics::NUMERICS_VERSION;
-use trimtab_protocol::{Hello, MESSAGE_BYTES_MAX};
+use trimtab_protocol::{Hello, HostInfo, MESSAGE_BYTES_MAX};
 
-use crate::jobs::suitability::hosts_to_spare;
 use crate::term::{Event, JobEntry, Order, State, Term};
 
 /// Hosts that can reach the leader are back sooner than this after losing their connections.
@@ -97,14 +96,21 @@ pub(crate) async fn count_hosts(term: &Arc<Term>, reach: &Reach) -> Infallible {
 /// Whether some job could not run even if it had the pool to itself. One that merely waits for its turn is no reason to
 /// restart all others.
 fn has_a_job_that_lacks_hosts(state: &State) -> bool {
-    let mut waiting = state.jobs.iter().filter(|(_, it)| it.record.wants_hosts() && it.live.grant.is_empty());
-    waiting.any(|(id, JobEntry { record, live })| {
-        let holders = state.trainers().into_iter().filter(|host| !live.full_disks.has(host)).count();
-        let left_out = live.left_out();
+    let trainers =
+        Vec::from_iter(state.trainers().into_iter().filter_map(|id| Some(&state.session(id)?.info)));
+    let has = |count: usize, suits: &dyn Fn(&HostInfo) -> bool| {
+        trainers.iter().filter(|info| suits(info)).take(count).count() == count
+    };
+    let mut waiting = state.jobs.values().filter(|it| it.record.wants_hosts() && it.live.grant.is_empty());
+    waiting.any(|JobEntry { record, live }| {
+        let (job, left_out) = (&record.submission.job, live.left_out());
+        let trains = |info: &HostInfo| {
+            info.memory_bytes >= live.memory_needed_bytes && !left_out.contains_key(&info.peer.id)
+        };
         !live.is_current
             || live.blocked.is_some()
-            || holders < record.submission.job.spec.save.copies
-            || hosts_to_spare(state, id, |host| !left_out.contains_key(host)).is_none()
+            || !has(job.spec.save.copies, &|info| !live.full_disks.has(&info.peer.id))
+            || !has(live.hosts_needed.max(job.min_hosts()), &trains)
     })
 }
 

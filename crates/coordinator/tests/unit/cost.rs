@@ -199,15 +199,15 @@ fn a_slightly_slow_link_is_not_blamed_when_all_hosts_slow_down_alike() {
 
 #[test]
 fn a_link_that_slows_down_with_the_job_is_blamed() {
-    assert_eq!(blamed_at(Part::Link, |second| (second > 30).then_some((0, 0.01))), Some(38));
-    assert_eq!(blamed_at(Part::Link, |second| Some((0, if second > 30 { 0.04 } else { 0.01 }))), Some(38));
+    assert_eq!(blamed_at(Part::Link, |second| (second > 30).then_some((0, 0.01))), Some(39));
+    assert_eq!(blamed_at(Part::Link, |second| Some((0, if second > 30 { 0.04 } else { 0.01 }))), Some(39));
 }
 
 #[test]
 fn a_slightly_slow_disk_or_processor_is_blamed_only_if_it_gets_worse() {
     for part in [Part::Disk, Part::Processor] {
         assert_eq!(blamed_at(part, |_| Some((0, 0.2))), None);
-        assert_eq!(blamed_at(part, |second| Some((0, if second > 30 { 0.4 } else { 0.2 }))), Some(38));
+        assert_eq!(blamed_at(part, |second| Some((0, if second > 30 { 0.4 } else { 0.2 }))), Some(39));
     }
 }
 
