@@ -7,7 +7,8 @@
 **Cause.** A severe symptom was charged 40% of its time, and that had to exceed a whole saved step. A lossy host was blamed for a failed link only if its round trips had been slow at three looks in a row.
 
 **Fix.** The time in which most of a job's hosts compute nothing while a host has a severe symptom now counts in full. The host goes once that exceeds a restart and a quarter of a step, or 8 s.
-A link that fails is blamed on an end whose round trips were severely slow at the latest look. Seeds 1200240, 1202938 and 1210317 with `--slow-parts --gradient-log` failed before and pass now.
+Failed links are blamed on a host that is an end of them all, if its round trips were severely slow at the latest look. The first version asked only that it be an end of one, and so left
+another dead link for a second restart in seed 1500223 with `--dead-links --gradient-log`. Seeds 1200240, 1202938 and 1210317 with `--slow-parts --gradient-log` failed before and pass now.
 
 **Tests.** `a_host_that_stops_a_job_with_long_steps_goes_within_30_s` and `a_link_that_fails_is_blamed_on_the_end_whose_round_trips_have_just_become_slow` in `coordinator/tests/unit/cost.rs`, and
 `a_job_with_long_steps_does_not_stand_still_for_a_slow_disk` in `chaos/tests/liveness.rs`.

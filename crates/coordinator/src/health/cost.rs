@@ -104,6 +104,14 @@ impl Suspect {
         }
     }
 
+    /// Notes that it is an end of every link that has failed. A link that loses packets shows only now and then, so one
+    /// severe symptom is enough with that.
+    pub fn note_failed_links(&mut self) {
+        if self.choked_looks > 0 && self.slow_link_for_s().is_some() {
+            self.choked_looks = self.choked_looks.max(CHOKED_LOOKS_MIN);
+        }
+    }
+
     fn has_recovered(&self) -> bool {
         let may_be_lossy = matches!(self.symptoms[..], [Symptom { part: Part::Link, is_severe: false, .. }]);
         self.looks_missed > if may_be_lossy { LOOKS_MISSED_MAX_FOR_LOSS } else { LOOKS_MISSED_MAX }
@@ -268,13 +276,6 @@ pub(super) fn acquit_bystanders<Host: Ord>(suspects: &mut BTreeMap<Host, Suspect
 /// Keeps the suspects that should go after a generation has failed because of the `silent` hosts, and says whether any of
 /// those was choked. Other slow hosts then go too, which spares the job a second restart.
 pub(super) fn explain_silence<Host: Ord>(suspects: &mut BTreeMap<Host, Suspect>, silent: &[&Host]) -> bool {
-    // A link that loses packets shows only now and then. Its failure confirms that, and the other end is not to blame.
-    for (_, suspect) in suspects.iter_mut().filter(|(host, it)| silent.contains(host) && it.choked_looks > 0)
-    {
-        if suspect.slow_link_for_s().is_some() {
-            suspect.choked_looks = CHOKED_LOOKS_MIN;
-        }
-    }
     let is_explained = silent.iter().any(|host| suspects.get(host).is_some_and(Suspect::is_choked));
     suspects.retain(|_, suspect| suspect.is_choked() || is_explained && suspect.is_worth_leaving_too());
     is_explained

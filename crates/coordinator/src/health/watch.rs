@@ -101,6 +101,15 @@ impl JobHealth {
         self.suspects.get_mut(host).into_iter().for_each(Suspect::note_loss);
     }
 
+    /// A host explains no link that it has no part in, so such failures are left to probes.
+    pub fn note_failed_links(&mut self, links: &[(HostId, HostId)]) {
+        for (id, suspect) in &mut self.suspects {
+            if !links.is_empty() && links.iter().all(|(one, other)| one == id || other == id) {
+                suspect.note_failed_links();
+            }
+        }
+    }
+
     pub fn note_commit(&mut self, now: Instant, records: &[Arc<StepRecord>]) {
         let computed_s = records.iter().map(|record| record.seconds.total()).sum();
         self.pace.note_commit(now, computed_s, self.members.len());

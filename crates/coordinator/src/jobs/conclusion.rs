@@ -188,6 +188,7 @@ impl State {
     /// Failed links are probed before anybody is blamed, unless a slow host explains them.
     fn investigate_or_judge(&mut self, job: &JobId, faults: Vec<(HostId, Fault)>, began_at: Instant) {
         let reported = blame::failed_links(&faults, self.jobs[job].live.failures > 0);
+        self.job(job).live.health.note_failed_links(&reported);
         let ends = Vec::from_iter(reported.iter().flat_map(|(reporter, peer)| [reporter, peer]));
         if reported.is_empty() || health::leave_out_if_slow(self, job, &ends) {
             return self.judge(job, &faults, began_at);

@@ -217,6 +217,7 @@ fn a_link_that_fails_is_blamed_on_the_end_whose_round_trips_have_just_become_slo
         let mut suspects = BTreeMap::new();
         let symptoms = vec![Symptom { part: Part::Link, is_severe, excess: None, why: String::new() }];
         charge(&mut suspects, [("lossy", symptoms)].into_iter(), &look(0, None));
+        suspects.values_mut().for_each(Suspect::note_failed_links);
         assert_eq!(explain_silence(&mut suspects, &[&"healthy", &"lossy"]), is_severe);
     }
 }
