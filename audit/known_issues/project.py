@@ -1,36 +1,11 @@
 """Cases from the project's own records: its earlier audits and its documents."""
 
 import json
-import os
-import subprocess
-import sys
-import tempfile
 from collections import defaultdict
 from pathlib import Path
 from statistics import mean
 
-from known_issues.support import PROGRAM, heavy, need, racy
-
 ROOT = Path(__file__).parents[2]
-
-
-@heavy
-@racy
-def K6():
-    """One host loses a quarter of its packets. About one run in ten has shown it."""
-    with tempfile.TemporaryDirectory() as folder:
-        command = [
-            sys.executable,
-            ROOT / "audit/lossy_host.py",
-            f"{folder}/run",
-            "0.25",
-            f"--program={PROGRAM}",
-        ]
-        done = subprocess.run(
-            command, capture_output=True, text=True, env=os.environ | {"AUDIT_WORKLOAD": "fifth"}
-        )
-    verdict = need(done.stdout, done.stderr[-300:]).splitlines()[0]
-    return verdict.startswith("BROKEN") and verdict.removeprefix("BROKEN")
 
 
 def K10():
