@@ -37,7 +37,7 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
-use trimtab_checkpoint::files::{self, BlobStore, Disk, FileClient};
+use trimtab_checkpoint::files::{self, BlobStore, Disk, FileClient, FileId, Kind};
 use trimtab_net::ConnectionError::{NotTrimtab, Version, WrongSecret};
 use trimtab_net::collectives::MeshListener;
 use trimtab_net::{Acceptor, ConnectionError, Endpoint, Purpose, Receiver, Sender};
@@ -96,6 +96,7 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     let follow = async {
         let mut last_work = LastWork::default();
         loop {
+            let unclaimed = unclaimed_files(&*starter.config.disk).await;
             let lost_at = Instant::now();
             let hello = || Hello {
                 numerics: NUMERICS_VERSION,
@@ -103,6 +104,7 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
                 last_rank: last_work.rank.clone(),
                 leaderless_for: Some(lost_at.elapsed()),
                 idle_for: last_work.worked_at.map(|at| at.elapsed()),
+                unclaimed: unclaimed.clone(),
             };
             let calls =
                 servers.iter().map(|server| Box::pin(connect_until_accepted(&endpoint, server, &hello)));
@@ -112,8 +114,10 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
                 never = supervisor.idle() => match never {},
             };
             let (reports, outbox) = mpsc::channel(OUTBOX_MESSAGES);
-            let (roll_call, hello) =
-                (watch::Sender::new(Instant::now()), Hello { leaderless_for: None, ..hello() });
+            let (roll_call, hello) = (
+                watch::Sender::new(Instant::now()),
+                Hello { leaderless_for: None, unclaimed: None, ..hello() },
+            );
             let standbys = servers.iter().enumerate().filter(|(index, _)| *index != leader);
             let calls =
                 standbys.map(|(_, server)| call_standby(&endpoint, server, &hello, roll_call.subscribe()));
@@ -133,6 +137,23 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
         () = accept(acceptor, &endpoint, &blob_store, &mesh_listener, &lender, &starter) => {}
         () = blob_store.scrub() => {}
     }
+}
+
+/// What a leader would learn from, if the folder may be another pool's.
+async fn unclaimed_files(disk: &dyn Disk) -> Option<Vec<FileId>> {
+    while disk.is_unclaimed() {
+        match disk.list().await {
+            Ok(entries) => {
+                let files = entries.iter().filter_map(|entry| FileId::parse(&entry.name));
+                return Some(
+                    files.filter(|it| matches!(it.kind, Kind::Register | Kind::Submission)).collect(),
+                );
+            }
+            Err(error) => tracing::error!("cannot list this host's folder: {error}"),
+        }
+        sleep(REDIAL_AFTER_REFUSAL).await;
+    }
+    None
 }
 
 async fn accept(

@@ -16,7 +16,7 @@ use trimtab_checkpoint::files::{FileId, Peer, Source};
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::placement::Placement;
-use trimtab_job::{Job, SelfTest};
+use trimtab_job::{DataRoots, Job, SelfTest};
 use trimtab_net::Sender;
 use trimtab_net::collectives::MeshOptions;
 
@@ -67,6 +67,8 @@ pub struct Hello {
     pub info: HostInfo,
     /// Lets a new leader give the host the rank that it had before.
     pub last_rank: Option<LastRank>,
+    /// The revisions and submissions in its folder, if nothing there says which pool's they are.
+    pub unclaimed: Option<Vec<FileId>>,
     /// For how long it has had no leader. `None` if it has one, and calls only because of [`Order::CallStandbys`].
     pub leaderless_for: Option<Duration>,
     /// For how long it has finished no computation, if it was still in the generation of `last_rank` when it lost its leader.
@@ -142,6 +144,8 @@ pub struct Assignment {
     /// back.
     pub mesh_id: u128,
     pub job: Arc<Job>,
+    /// Where links in the job's data and initial weights may lead.
+    pub data_roots: DataRoots,
     pub members: Arc<[Peer]>,
     /// The expert-parallel groups, and the owner of each chunk.
     pub placement: Arc<Placement>,

@@ -46,8 +46,11 @@ impl Callers {
         }
     }
 
-    fn note(&self, Hello { numerics, info, leaderless_for, .. }: Hello) {
-        if numerics == NUMERICS_VERSION && leaderless_for.is_none_or(|time| time >= ABSENT_FOR) {
+    fn note(&self, Hello { numerics, info, leaderless_for, unclaimed, .. }: Hello) {
+        if numerics == NUMERICS_VERSION
+            && unclaimed.is_none()
+            && leaderless_for.is_none_or(|time| time >= ABSENT_FOR)
+        {
             self.0.lock().insert(info.peer.id, Instant::now());
         }
     }

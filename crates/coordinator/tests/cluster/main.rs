@@ -86,6 +86,7 @@ impl Cluster {
             nonce: self.starts,
             expected_hosts: hosts.len(),
             trains: true,
+            data_roots: Default::default(),
             store,
             endpoint: self.endpoint.clone(),
             policy: Box::new(|| Box::new(EveryHost)),
@@ -147,6 +148,7 @@ impl Cluster {
             last_rank: None,
             leaderless_for: Some(Duration::ZERO),
             idle_for: None,
+            unclaimed: None,
         };
         sender.send(&hello, Default::default()).await.unwrap();
         let (greeting, _) = receiver.receive::<Result<(), String>>(1 << 10).await.unwrap();
