@@ -426,6 +426,12 @@ def test_a_template_treats_text_as_python_does(tmp_path, chat_tokenizer, express
     assert text == wanted + "<|im_end|>"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N264 in the README's known issues")
+@pytest.mark.parametrize("expression", ["range(2)", "'\u01c6'.title()"])
+def test_a_template_prints_a_range_and_a_digraph_as_python_does(tmp_path, chat_tokenizer, expression):
+    test_a_template_treats_text_as_python_does(tmp_path, chat_tokenizer, expression)
+
+
 @pytest.mark.parametrize("expression", ["'a' | safe + '<'", "messages | pprint"])
 def test_a_template_that_would_give_another_text_than_in_python_is_refused(
     tmp_path, chat_tokenizer, expression

@@ -226,8 +226,17 @@ TINY_GRADIENTS = {
 
 @pytest.mark.parametrize("name", TINY_GRADIENTS)
 def test_tiny_gradients_that_the_optimizer_scales_up_are_not_rounded_away(data, tmp_path, name):
-    keys = BASE | TINY_GRADIENTS[name] | {"data.path": str(data), "model.top_k": 2, "steps": 2}
-    keys = zeroed_outputs(tmp_path / "start", keys) if name == "muon-from-zero" else keys
+    compare_second_update(data, tmp_path, TINY_GRADIENTS[name], starts_at_zero=name == "muon-from-zero")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N265 in the README's known issues")
+def test_muon_is_not_fed_rounding_however_small_its_weights_are(data, tmp_path):
+    compare_second_update(data, tmp_path, MUON | {"model.init_std": 0.001})
+
+
+def compare_second_update(data, tmp_path, keys, starts_at_zero=False):
+    keys = BASE | keys | {"data.path": str(data), "model.top_k": 2, "steps": 2}
+    keys = zeroed_outputs(tmp_path / "start", keys) if starts_at_zero else keys
     before, gradients = pytorchs_gradients(tmp_path, keys, train(tmp_path, keys, [1, 2]), 1)
     after, clipping = load_file(tmp_path / "2" / "model.safetensors"), min(1, 1 / norm_of(gradients))
     tensor = "model.layers.0.self_attn.q_proj.weight"
