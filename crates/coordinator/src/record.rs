@@ -1,8 +1,8 @@
 //! A job's record in the metadata store. Swapping this record is what commits a step.
 //!
 //! Invariants:
-//! - The generation, the saved step and the submission's version never go down. The one exception is a step that a stop had
-//!   cut off, that a store took after it had gone back, and that nobody has seen.
+//! - The generation, the saved step and the submission's version never go down. The one exception is a step that a later
+//!   generation had fenced, that a store has after it went back, and that nobody has seen.
 //! - Every change is one compare-and-swap and includes the writer's term, so no two leaders ever write the
 //!   same value.
 //! - A change of desired state raises the generation, so no step is committed after a pause or a cancel has
@@ -226,9 +226,6 @@ impl JobRecord {
 
     /// Panics unless this record may replace `old`. The panic comes before any write, so the store keeps `old`.
     pub fn assert_follows(&self, old: &Self) {
-        if old.at_its_stop_marker().as_ref() == Some(self) {
-            return;
-        }
         assert!(self.generation >= old.generation, "the generation went down");
         assert!(self.saved_step() >= old.saved_step(), "the saved step went down");
         assert!(self.submission.version >= old.submission.version, "the submission's version went down");
@@ -245,14 +242,18 @@ impl JobRecord {
         self.submission.stop_marker.as_ref().is_some_and(|marker| marker.saved != self.saved)
     }
 
-    /// The record as its stop left it, if it has one more commit, of a generation that the stop had ended.
-    pub fn at_its_stop_marker(&self) -> Option<Self> {
-        let (marker, manifest) = (self.submission.stop_marker.as_ref()?, &self.saved.as_ref()?.manifest);
-        let step = marker.saved.as_ref().map_or(0, |saved| saved.manifest.step);
-        let was_cut_off = manifest.generation < marker.generation
-            && (manifest.previous_saved_step()..manifest.step).contains(&step);
-        (was_cut_off && self.submission.desired_state != DesiredState::Delete)
-            .then(|| Self { saved: marker.saved.clone(), ..self.clone() })
+    /// Whether its last commit could be taken back to `step`. Nothing may have been built on it, not even a stop.
+    pub fn may_go_back_to(&self, step: u64) -> bool {
+        self.saved.as_ref().is_some_and(|Saved { manifest, .. }| {
+            (manifest.previous_saved_step()..manifest.step).contains(&step)
+                && (manifest.generation == self.generation || self.is_past_its_stop_marker())
+                && self.submission.desired_state != DesiredState::Delete
+        })
+    }
+
+    /// The step at which it was stopped.
+    pub fn stopped_at(&self) -> Option<&Saved> {
+        self.submission.stop_marker.as_ref()?.saved.as_ref()
     }
 
     pub fn wants_hosts(&self) -> bool {

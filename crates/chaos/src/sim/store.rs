@@ -34,12 +34,14 @@ pub struct Store {
     pub held_swap: Option<(String, Option<Entry>, Option<Entry>)>,
     /// Each change of a job's record since the simulator last looked: the key, before, and after.
     pub moves: Vec<(String, Position, Position)>,
+    /// The steps that were taken back since then, with their keys.
+    pub withdrawn: Vec<(String, u64)>,
     /// The highest step that each job's record has ever held, by key.
     pub newest_steps: BTreeMap<String, u64>,
-    /// The same for its generation.
-    newest_generations: BTreeMap<String, u64>,
-    /// The steps before and after a job's last commit, if a later generation had fenced that commit before the store went back.
-    fenced_commits: BTreeMap<String, (u64, u64)>,
+    /// The highest generation that each job's record has had at each step.
+    generations: BTreeMap<(String, u64), u64>,
+    /// For each job and step, the step that the record last came to it from, and the generation with which it did.
+    commits: BTreeMap<(String, u64), (u64, u64)>,
 }
 
 impl Store {
@@ -52,20 +54,20 @@ impl Store {
         if let Some(after) = position(&new) {
             tracing::debug!(target: "store", "{key} is now at {after:?}");
             let newest_step = self.newest_steps.entry(key.clone()).or_default();
-            let newest_generation = self.newest_generations.entry(key.clone()).or_default();
             let mut before = position(&expected).unwrap_or_default();
-            if after.step > *newest_step {
-                self.fenced_commits.remove(&key);
-                if after.generation < *newest_generation {
-                    self.fenced_commits.insert(key.clone(), (*newest_step, after.step));
+            let generation = self.generations.entry((key.clone(), after.step)).or_default();
+            let is_fenced = |&(from, by): &(u64, u64)| from == after.step && by < *generation;
+            if after.step > before.step {
+                self.commits.insert((key.clone(), after.step), (before.step, after.generation));
+            } else if self.commits.get(&(key.clone(), before.step)).is_some_and(is_fenced) {
+                // A later generation had fenced that commit, so it may be taken back if no client has seen it.
+                self.withdrawn.push((key.clone(), before.step));
+                if *newest_step == before.step {
+                    *newest_step = after.step;
                 }
-            } else if self.fenced_commits.get(&key) == Some(&(after.step, before.step)) {
-                // Such a commit may be taken back once. The check of the history demands that no client has seen it.
-                self.fenced_commits.remove(&key);
-                (before.step, *newest_step) = (after.step, after.step);
+                before.step = after.step;
             }
-            (*newest_step, *newest_generation) =
-                (after.step.max(*newest_step), after.generation.max(*newest_generation));
+            (*newest_step, *generation) = (after.step.max(*newest_step), after.generation.max(*generation));
             self.moves.push((key.clone(), before, after));
         }
         match new {

@@ -75,3 +75,27 @@ fn two_old_disks_do_not_answer_for_a_pool_that_was_mostly_down_at_the_time_of_th
         assert!(state.is_none_or(|it| it == JobState::Cancelled), "it is {state:?}");
     });
 }
+
+/// N1, for a pool that has grown. It looks as if the pool still had two hosts, and the leader had died with one.
+#[test]
+#[should_panic(expected = "it is Some(Paused)")]
+fn a_host_that_missed_the_growth_of_its_pool_does_not_answer_for_it() {
+    run(2, &[], |cluster| {
+        cluster.disrupt(&[2, 3, 4], Disruption::Kill);
+        for host in 2..HOSTS {
+            let forget = move |leader: Leader| async move { leader.forget(&host_id(host)).await };
+            assert!(cluster.ask(LIMIT_MS, forget).is_some());
+        }
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.wait(WATCH_MS);
+        let backup = store(cluster);
+        cluster.disrupt(&[0], Disruption::Kill);
+        start_all_but(cluster, &[0]);
+        cluster.wait(WATCH_MS);
+        assert!(order(cluster, "job", DesiredState::Cancel));
+        crash(cluster, backup);
+        start_all_but(cluster, &[1, 2, 3, 4]);
+        let state = status(cluster, "job").map(|it| it.unwrap().state);
+        assert!(state.is_none_or(|it| it == JobState::Cancelled), "it is {state:?}");
+    });
+}

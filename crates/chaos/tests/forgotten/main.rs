@@ -109,6 +109,13 @@ fn start_all_but(cluster: &mut Scripted<'_>, away: &[Node]) {
     cluster.layout().all().filter(|node| !away.contains(node)).for_each(|node| cluster.revive(node));
 }
 
+/// Every process is killed, and no file is lost.
+fn restart_all_but(cluster: &mut Scripted<'_>, away: &[Node]) {
+    let kept = store(cluster);
+    crash(cluster, kept);
+    start_all_but(cluster, away);
+}
+
 fn holders(cluster: &Scripted<'_>, is_it: impl Fn(&FileId) -> bool) -> Vec<Node> {
     let has_it =
         |host: &Node| cluster.files(*host).keys().filter_map(|it| FileId::parse(it)).any(|it| is_it(&it));

@@ -531,3 +531,57 @@ fn revisions_that_only_one_disk_took_do_not_undo_a_later_drain() {
         assert!(host_state(cluster, 4) == HostState::Drained, "the drain was lost");
     });
 }
+
+fn drain(cluster: &mut Scripted<'_>, host: Node, draining: bool) -> bool {
+    cluster.ask(LIMIT_MS, move |leader| async move { leader.drain(&host_id(host), draining).await }).is_some()
+}
+
+/// N321. The store loses nothing, and the next leader hears neither of the hosts with the order's file.
+#[test]
+fn a_drain_that_was_ended_without_a_quorum_stays_ended_while_its_hosts_are_away() {
+    run(HOSTS, &[], |cluster| {
+        assert!(drain(cluster, 0, true));
+        restart_all_but(cluster, &[0, 1, 2]);
+        assert!(drain(cluster, 0, false));
+        restart_all_but(cluster, &[3, 4]);
+        assert!(!is_draining(cluster, 0));
+    });
+}
+
+/// N321. Host 3 is away with its copy of the order until then.
+#[test]
+fn a_host_that_was_drained_without_a_quorum_and_forgotten_can_join_again() {
+    run(HOSTS, &[], |cluster| {
+        restart_all_but(cluster, &[0, 1, 2]);
+        assert!(drain(cluster, 0, true));
+        assert!(cluster.ask(LIMIT_MS, |leader| async move { leader.forget(&host_id(0)).await }).is_some());
+        restart_all_but(cluster, &[0, 3]);
+        cluster.wait(15_000);
+        assert_eq!(holders(cluster, |file| file.kind == Kind::Drain), [3]);
+        crash(cluster, Files::new());
+        start_all_but(cluster, &[]);
+        cluster.wait(15_000);
+        assert!(!is_draining(cluster, 0));
+    });
+}
+
+/// N321. Each leader's first revision passes over a stride, although only one disk takes it.
+#[test]
+fn revisions_of_many_leaders_that_only_one_disk_took_do_not_undo_a_later_drain() {
+    run(HOSTS, &[], |cluster| {
+        assert!(order(cluster, "job", DesiredState::Pause));
+        let backup = store(cluster);
+        (1..HOSTS).for_each(|host| cluster.set_full(host, true));
+        for _ in 0..8 {
+            restart_all_but(cluster, &[]);
+            cluster.wait(10_000);
+        }
+        crash(cluster, backup);
+        (1..HOSTS).for_each(|host| cluster.set_full(host, false));
+        start_all_but(cluster, &[0]);
+        assert!(drain(cluster, 4, true));
+        crash(cluster, Files::new());
+        start_all_but(cluster, &[]);
+        assert!(is_draining(cluster, 4));
+    });
+}

@@ -422,3 +422,59 @@ fn a_commit_that_arrives_after_the_store_went_back_adds_no_step_to_a_paused_job(
         await_shown(cluster, step + 3);
     });
 }
+
+/// Loses one copy of the next step's manifest, and returns the host with the other. Without it, a leader gives that step up.
+fn hide_the_next_manifest(cluster: &mut Scripted<'_>, step: u64) -> Node {
+    let [first, second] = manifest_holders(cluster, step + 1)[..] else { panic!("there are two copies") };
+    unwrite(cluster, first, |file| file.kind == Kind::Manifest && file.step > step);
+    second
+}
+
+fn await_removal_of_the_next_step(cluster: &mut Scripted<'_>, step: u64) {
+    let is_given_up =
+        |file: &FileId| file.kind == Kind::Shard && (file.step, file.generation) == (step + 1, 1);
+    cluster.poll_until("only the absent host has a shard", 1, |it| holders(it, is_given_up).len() <= 1);
+}
+
+/// N320. The next leader has removed that step's files, and has committed nothing yet.
+#[test]
+fn a_late_commit_of_a_step_that_was_given_up_costs_the_job_nothing() {
+    for wish in [DesiredState::Run, DesiredState::Pause] {
+        run(HOSTS, &[], |cluster| {
+            let let_through = cluster.hold_next_swap("jobs/job");
+            let (step, leader, backup) =
+                (cluster.committed_step().unwrap(), cluster.leader(), store(cluster));
+            let away = hide_the_next_manifest(cluster, step);
+            cluster.disrupt(&[leader, away], Disruption::Kill);
+            await_removal_of_the_next_step(cluster, step);
+            assert!(wish == DesiredState::Run || order(cluster, "job", wish.clone()));
+            assert_eq!(cluster.committed_step(), Some(step));
+            crash(cluster, backup);
+            let_through();
+            start_all_but(cluster, &[]);
+            let now = status(cluster, "job").unwrap().unwrap().saved_step;
+            assert_eq!((now, problems(cluster, "job")), (step, vec![]));
+            assert!(order(cluster, "job", DesiredState::Run));
+            await_shown(cluster, step + 3);
+        });
+    }
+}
+
+/// N320. No swap is late. The store is lost just after a commit, and later goes back to that moment.
+#[test]
+fn a_store_that_goes_back_to_a_step_that_was_given_up_costs_the_job_nothing() {
+    run(HOSTS, &[], |cluster| {
+        let let_through = cluster.hold_next_swap("jobs/job");
+        let step = cluster.committed_step().unwrap();
+        let_through();
+        let backup = store(cluster);
+        crash(cluster, Files::new());
+        let away = hide_the_next_manifest(cluster, step);
+        start_all_but(cluster, &[away]);
+        await_removal_of_the_next_step(cluster, step);
+        crash(cluster, backup);
+        start_all_but(cluster, &[]);
+        await_shown(cluster, step + 3);
+        assert_eq!(problems(cluster, "job"), [""; 0]);
+    });
+}

@@ -23,7 +23,7 @@ use crate::jobs::suitability::spare_holders;
 use crate::jobs::{records, recoveries};
 use crate::record::JobRecord;
 use crate::register::{self, Change};
-use crate::term::{Duty, HostEntry, Order, State, Term};
+use crate::term::{Duty, Event, HostEntry, Order, State, Term};
 
 /// Why a generation ended.
 pub(crate) enum Ending {
@@ -111,6 +111,12 @@ impl Plan {
         // A step that was committed keeps its files, even while it is computed again.
         let floor = term.state().register.floor_above(job, record).map_or(record.saved_step(), |it| it.step);
         let unsaved = |file: &&FileId| file.kind != Kind::Submission && file.step > floor;
+        let is_first = term.state().jobs[job].live.last_commit.is_none();
+        if is_first && inventory.files(job).any(|file| unsaved(&file)) {
+            // An earlier term's commit of these files may yet turn up in a store that goes back.
+            term.handle(Event::Register(Change::RaiseFloor(job)));
+            register::publish(term).await?;
+        }
         // A holder that has returned keeps its manifest, because the lack of one would end the doubt.
         let may_go = |host: usize, file: &FileId| {
             let host = &inventory.hosts[host].peer.id;

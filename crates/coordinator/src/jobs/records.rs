@@ -18,7 +18,7 @@ use crate::election::store::{Deposed, LockedKey, TermStore, swap_surely};
 use crate::jobs::quota::Charge;
 use crate::jobs::{job_files, uploads};
 use crate::metastore::{MetaStoreError, decode};
-use crate::record::{DesiredState, JobRecord, Submission};
+use crate::record::{DesiredState, JobRecord, Saved, Submission};
 use crate::register::witness::witness;
 use crate::term::{Event, JobEntry, Term};
 
@@ -121,7 +121,7 @@ pub(crate) async fn update_or_commit(
     change: impl FnOnce(Option<&JobRecord>) -> Option<JobRecord>,
 ) -> Result<bool, Deposed> {
     // The store has taken this job before, so it is the store that has failed.
-    write(term, id, committed, false, change).await?.map_err(|_| term.depose())
+    write(term, id, committed, Write::Own, change).await?.map_err(|_| term.depose())
 }
 
 /// The same, for a client's request. If the store has no room for the job's file or code, only that request fails.
@@ -130,7 +130,26 @@ pub(crate) async fn update_on_request(
     id: &JobId,
     change: impl FnOnce(Option<&JobRecord>) -> Option<JobRecord>,
 ) -> Result<bool, LeaderError> {
-    write(term, id, None, true, change).await?
+    write(term, id, None, Write::Request, change).await?
+}
+
+/// Takes back the job's last commit in favour of `saved`, if its record still `is_fenced`. No other change may lower its step.
+pub(crate) async fn withdraw(
+    term: &Arc<Term>,
+    id: &JobId,
+    saved: Option<Saved>,
+    is_fenced: impl FnOnce(&JobRecord) -> bool,
+) -> Result<bool, Deposed> {
+    let change =
+        |now: Option<&JobRecord>| Some(JobRecord { saved, ..now.filter(|now| is_fenced(now))?.clone() });
+    write(term, id, None, Write::Withdrawal, change).await?.map_err(|_| term.depose())
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Write {
+    Own,
+    Request,
+    Withdrawal,
 }
 
 /// After the inner error the record is as it was.
@@ -138,7 +157,7 @@ async fn write(
     term: &Arc<Term>,
     id: &JobId,
     committed: Option<Vec<Bytes>>,
-    is_request: bool,
+    kind: Write,
     change: impl FnOnce(Option<&JobRecord>) -> Option<JobRecord>,
 ) -> Result<Result<bool, LeaderError>, Deposed> {
     let mut stored = term.store.lock(&key(id)).await;
@@ -149,13 +168,13 @@ async fn write(
     }
     let old = term.state().jobs.get(id).map(|entry| entry.record.clone());
     let Some(changed) = change(old.as_ref()) else { return Ok(Ok(false)) };
-    if let Some(old) = old.as_ref().filter(|_| !planted(Bug::NoFencing)) {
+    if let Some(old) = old.as_ref().filter(|_| !planted(Bug::NoFencing) && kind != Write::Withdrawal) {
         changed.assert_follows(old);
     }
     let record = JobRecord { term_id: term.id, ..changed }.bounded();
 
     // The swap runs in its own task, so that cancelling the caller cannot leave memory behind the store.
-    let (term, id) = (term.clone(), id.clone());
+    let (term, id, is_request) = (term.clone(), id.clone(), kind == Write::Request);
     let swap = tokio::spawn(async move {
         if let Err(refusal) = store_record(&term, &id, &mut stored, old.as_ref(), &record, is_request).await?
         {

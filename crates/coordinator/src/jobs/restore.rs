@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - The record only moves forward, and only to a manifest of the same job that `adoption` accepts. It goes back only
-//!   from a step that a stop had cut off.
+//!   from a step that a later generation had fenced.
 //! - If the newest committed step cannot be loaded, the job is blocked with a reason that names what is
 //!   missing. It never resumes from an older step or from fresh weights.
 //! - A later step that may have been committed, and cannot be adopted yet, blocks the job and keeps it from being current.
@@ -105,13 +105,21 @@ pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
     Ok(loadable.ok().map(|(manifest, shown_records)| Restored { record, inventory, manifest, shown_records }))
 }
 
-/// Takes back a step that was committed or adopted in a store which had forgotten the job's stop.
+/// Takes back a step that was committed or adopted in a store which knew nothing of the generation that had fenced it.
 async fn withdraw_fenced_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<(), Deposed> {
-    let withdraw =
-        |record: Option<&JobRecord>| term.state().register.without_fenced_step(id, record?, inventory);
+    let target = |record: &JobRecord| term.state().register.step_to_go_back_to(id, record, inventory);
     let record = term.state().jobs[id].record.clone();
-    if withdraw(Some(&record)).is_some() && records::update(term, id, withdraw).await? {
-        tracing::info!(job = %id, "took back a step that was committed after the job had been stopped");
+    let Some(before) = target(&record) else { return Ok(()) };
+    let saved = match (before.clone(), record.stopped_at()) {
+        (None, _) => None,
+        (Some(manifest), Some(stopped)) if stopped.manifest == manifest => Some(stopped.clone()),
+        (Some(manifest), _) => {
+            let Ok(read) = read_manifest(inventory, &manifest).await else { return Ok(()) };
+            Some(Saved { manifest, digest: read.digest().to_string() })
+        }
+    };
+    if records::withdraw(term, id, saved, |now| target(now) == Some(before)).await? {
+        tracing::info!(job = %id, "took back step {}, which a later generation had fenced", record.saved_step());
         term.handle(Event::Adopted(id));
     }
     Ok(())

@@ -4,7 +4,7 @@
 //! - A host is present exactly while its session is open. A new connection with the same id ends the old
 //!   session, so a restart is always noticed. If the old process then connects again, two processes share the
 //!   id, and it is refused.
-//! - The store records only which hosts exist, which are draining, and which are forgotten while the register
+//! - The store records only which hosts exist, which are draining and by what order, and which are forgotten while the register
 //!   still lists them.
 
 pub(crate) mod reach;
@@ -27,6 +27,7 @@ use trimtab_protocol::{Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, send
 
 use crate::election::store::{Deposed, TermStore};
 use crate::metastore::{MetaStoreError, decode, encode};
+use crate::register::drains::DrainOrder;
 use crate::term::{Event, HostEntry, Session, State, Term};
 
 const KEY: &str = "hosts";
@@ -134,6 +135,7 @@ type Listing = BTreeMap<HostId, Listed>;
 enum Listed {
     Draining(bool),
     ForgottenAtRevision(u64),
+    Ordered(DrainOrder),
 }
 
 /// Reads the store's record into `state`.
@@ -144,6 +146,10 @@ pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), Met
             Listed::Draining(draining) => {
                 drop(state.hosts.insert(id, HostEntry { draining, ..HostEntry::default() }))
             }
+            Listed::Ordered(order) => {
+                state.hosts.insert(id, HostEntry { draining: order.draining, ..HostEntry::default() });
+                state.register.note_drain_order(order);
+            }
             Listed::ForgottenAtRevision(number) => drop(state.forgotten.insert(id, number)),
         }
     }
@@ -153,7 +159,10 @@ pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), Met
 
 impl State {
     fn listing(&self) -> Listing {
-        let known = self.hosts.iter().map(|(id, host)| (id.clone(), Listed::Draining(host.draining)));
+        let known = self.hosts.iter().map(|(id, host)| {
+            let order = self.register.drain_order(id).cloned();
+            (id.clone(), order.map_or(Listed::Draining(host.draining), Listed::Ordered))
+        });
         let forgotten = self.forgotten.iter().filter(|(id, _)| self.register.may_list(id));
         known
             .chain(forgotten.map(|(id, &number)| (id.clone(), Listed::ForgottenAtRevision(number))))

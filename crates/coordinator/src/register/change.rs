@@ -32,7 +32,7 @@ pub(crate) enum Change<'a> {
     CommitWritten(&'a FileId, BTreeSet<HostId>),
     /// The next revision must list this record, which is in the store and not yet in memory.
     Proposed(&'a JobId, &'a JobRecord),
-    /// The next revision must list the job's saved step.
+    /// The next revision must list the job's saved step, and the generations that are fenced.
     RaiseFloor(&'a JobId),
     /// A safe revision lists this record.
     Witnessed(&'a JobId, &'a JobRecord),
@@ -111,13 +111,11 @@ impl State {
                 }
             }
             Change::Proposed(job, record) => {
-                let saved = record.saved.as_ref().map(|saved| &saved.manifest);
-                register.runs.entry(job.clone()).and_modify(|run| run.raise_floor(saved));
+                register.runs.entry(job.clone()).and_modify(|run| run.follow(record));
                 register.proposed.insert(job.clone(), record.clone());
             }
             Change::RaiseFloor(job) => {
-                let saved = jobs[job].record.saved.as_ref().map(|saved| &saved.manifest);
-                register.runs.entry(job.clone()).and_modify(|run| run.raise_floor(saved));
+                register.runs.entry(job.clone()).and_modify(|run| run.follow(&jobs[job].record));
             }
             Change::Witnessed(job, witnessed) => {
                 let JobEntry { record, live } = self.job(job);
@@ -145,7 +143,11 @@ impl State {
                 self.doubt_every_job();
             }
             Change::ForeignSubmission(file) => drop(register.foreign_submissions.insert(file.clone())),
-            Change::DrainOrderRead(file, order) => drop(register.drain_orders.insert(file.clone(), order)),
+            Change::DrainOrderRead(file, order) => {
+                register.drain_files.insert(file.clone(), order.clone());
+                register.note_drain_order(order);
+                self.obey_drain_orders();
+            }
             Change::Read(file, revision) => {
                 if register.read.insert(file.clone()) {
                     self.learn_from(*revision);
@@ -196,19 +198,15 @@ impl State {
     }
 
     /// Adds the hosts that the head lists. A forgotten host comes back only if the head is later than the forgetting.
-    /// If the head `is_later` than the store's list of hosts, it alone says which are draining.
+    /// If the head `is_later` than the store's list of hosts, it says which are draining, but for later orders.
     pub(super) fn add_hosts_of_revision(&mut self, is_later: bool) {
         let head = &self.register.head;
         for id in head.hosts() {
             if self.forgotten.get(id).is_none_or(|&forgotten_at| forgotten_at < head.number) {
                 self.forgotten.remove(id);
                 let host = self.hosts.entry(id.clone()).or_default();
-                let listed_ms = head.drain_orders_ms.get(id).copied().unwrap_or(0);
-                if host.has_drain_order {
-                    host.drain_order_ms = host.drain_order_ms.max(listed_ms);
-                } else {
+                if !host.has_drain_order {
                     host.draining = head.draining.contains(id) || host.draining && !is_later;
-                    host.drain_order_ms = listed_ms;
                 }
             }
         }
@@ -217,17 +215,17 @@ impl State {
     /// Takes in a revision that did not come from the store.
     pub(super) fn learn_from(&mut self, revision: Revision) {
         let listed = BTreeSet::from_iter(self.register.head.hosts().cloned());
-        match self.register.learn_from(revision) {
-            Finding::Consistent => return,
-            Finding::Behind => {
-                // A host that the later revision no longer lists was forgotten in between.
-                let still_listed = BTreeSet::from_iter(self.register.head.hosts().cloned());
-                listed.difference(&still_listed).for_each(|id| self.forget(id));
-                self.add_hosts_of_revision(true);
-            }
-            Finding::Forked => {}
+        let finding = self.register.learn_from(revision);
+        if finding == Finding::Behind {
+            // A host that the later revision no longer lists was forgotten in between.
+            let still_listed = BTreeSet::from_iter(self.register.head.hosts().cloned());
+            listed.difference(&still_listed).for_each(|id| self.forget(id));
+            self.add_hosts_of_revision(true);
         }
-        self.doubt_every_job();
+        self.obey_drain_orders();
+        if finding != Finding::Consistent {
+            self.doubt_every_job();
+        }
     }
 
     fn doubt_every_job(&mut self) {
@@ -244,9 +242,7 @@ impl State {
         if let Some(number) = self.register.lost_revision(&pool) {
             self.learn_from(Revision { number, resting: None, ..self.register.head.clone() });
         }
-        if self.obey_drain_orders() {
-            self.order([Order::Announce]);
-        }
+        self.obey_drain_orders();
         let pool = snapshot(&self.hosts, &self.jobs, inventory, expected_hosts);
         self.register.review(&pool);
         self.register.has_heard_every_host |= self.register.has_quorum && pool.absent.is_empty();
@@ -308,8 +304,7 @@ impl State {
     pub(super) fn draft_revision(&self, term_id: u128) -> Revision {
         let (present, away) = self.hosts.keys().cloned().partition(|id| self.hosts[id].session.is_some());
         let draining = self.hosts.keys().filter(|id| self.hosts[id].draining).cloned().collect();
-        let ordered = self.hosts.iter().filter(|(_, host)| host.drain_order_ms > 0);
-        let drain_orders_ms = ordered.map(|(id, host)| (id.clone(), host.drain_order_ms)).collect();
+        let drain_orders_ms = self.drain_orders_ms();
         Revision {
             present,
             away,

@@ -1,24 +1,28 @@
-//! Keeps an order to drain a host, or to stop that, which was given while no revision could be written.
+//! Keeps the last order to drain each host, or to stop that.
 //!
-//! A leader without a quorum writes such an order to a file of its own on every present host. Whoever reads it obeys it,
-//! unless the register has a later order for that host.
+//! Orders are ranked by their times, wherever they are found: in the store, in any revision, or in a file of their own, which a
+//! leader without a quorum writes to every present host. Forgetting a host ends its drain, like another order.
 //!
 //! Invariants:
 //! - An order's time is later than that of every order for its host which its leader knew. Clocks thus decide only between
 //!   orders of two leaders that did not hear of each other.
 //! - A file is removed only once a revision with its order, or a later one, is on the hosts' disks.
 
-use std::sync::Arc;
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
 
-use super::{Change, register_id};
+use super::revision::Revision;
+use super::{Change, Register, register_id};
 use crate::inventory::Inventory;
 use crate::metastore::encode;
-use crate::term::{Event, State, Term};
+use crate::term::{Event, Order, State, Term};
+
+/// A revision has the last orders of so many hosts that have left the pool.
+const FORGOTTEN_HOSTS_MAX: usize = 1024;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct DrainOrder {
@@ -32,9 +36,8 @@ pub(crate) struct DrainOrder {
 pub(crate) async fn write(term: &Term, host: &HostId) -> bool {
     let (order, needed) = {
         let state = term.state();
-        let Some(entry) = state.hosts.get(host) else { return false };
-        let order = DrainOrder { host: host.clone(), draining: entry.draining, at_ms: entry.drain_order_ms };
-        (order, state.hosts.len().min(2))
+        let Some(order) = state.register.drain_order(host) else { return false };
+        (order.clone(), state.hosts.len().min(2))
     };
     let (file, hosts) =
         (File::new(register_id(), order.at_ms, 0, Kind::Drain, encode(&order).into()), term.present_hosts());
@@ -44,7 +47,7 @@ pub(crate) async fn write(term: &Term, host: &HostId) -> bool {
 
 /// Reads the orders that this term has not read yet.
 pub(super) async fn read(term: &Arc<Term>, inventory: &Inventory) {
-    let is_unread = |file: &&FileId| !term.state().register.drain_orders.contains_key(file);
+    let is_unread = |file: &&FileId| !term.state().register.drain_files.contains_key(file);
     let fetched = join_all(inventory.drains.keys().filter(is_unread).map(|file| inventory.fetch(file))).await;
     for file in fetched.into_iter().flatten() {
         if let Ok(order) = serde_json::from_slice(file.bytes()) {
@@ -59,25 +62,74 @@ pub(super) async fn remove_spent(term: &Term, inventory: &Inventory) {
         let register = &term.state().register;
         let is_taken_in =
             |order: &DrainOrder| register.head.drain_orders_ms.get(&order.host) >= Some(&order.at_ms);
-        register.is_spread && register.drain_orders.get(file).is_some_and(is_taken_in)
+        register.is_spread && register.drain_files.get(file).is_some_and(is_taken_in)
     };
     inventory.remove(inventory.drains.keys().filter(is_spent).collect()).await;
 }
 
+impl Register {
+    /// The latest that is known for this host.
+    pub fn drain_order(&self, host: &HostId) -> Option<&DrainOrder> {
+        self.drain_orders.get(host)
+    }
+
+    pub fn note_drain_order(&mut self, order: DrainOrder) {
+        let rank = |order: &DrainOrder| (order.at_ms, order.draining);
+        if self.drain_order(&order.host).map(rank) < Some(rank(&order)) {
+            self.drain_orders.insert(order.host.clone(), order);
+        }
+    }
+
+    /// Notes an order that comes after all that are known for its host.
+    pub fn give_drain_order(&mut self, host: &HostId, draining: bool, now_ms: u64) {
+        let at_ms = now_ms.max(self.drain_order(host).map_or(0, |last| last.at_ms) + 1);
+        self.note_drain_order(DrainOrder { host: host.clone(), draining, at_ms });
+    }
+
+    pub(super) fn note_drain_orders_of(&mut self, revision: &Revision) {
+        for (host, &at_ms) in &revision.drain_orders_ms {
+            self.note_drain_order(DrainOrder {
+                host: host.clone(),
+                draining: revision.draining.contains(host),
+                at_ms,
+            });
+        }
+    }
+}
+
 impl State {
-    /// Obeys the orders from the disks that are later than their hosts' last. Says whether there was one.
-    pub(super) fn obey_drain_orders(&mut self) -> bool {
-        let mut has_obeyed = false;
-        for order in self.register.drain_orders.values() {
-            let Some(host) = self.hosts.get_mut(&order.host) else { continue };
-            if order.at_ms > host.drain_order_ms {
-                host.drain_order_ms = order.at_ms;
-                if !host.has_drain_order {
-                    (host.draining, host.drained) = (order.draining, order.draining && host.drained);
-                    has_obeyed = true;
+    /// Makes the hosts agree with their last orders. What this term was told comes after any order that it finds.
+    pub fn obey_drain_orders(&mut self) {
+        for order in Vec::from_iter(self.register.drain_orders.values().cloned()) {
+            match self.hosts.get_mut(&order.host) {
+                Some(host) if host.draining == order.draining => {}
+                Some(host) if host.has_drain_order => {
+                    self.register.give_drain_order(&order.host, host.draining, 0)
                 }
+                Some(host) => {
+                    (host.draining, host.drained) = (order.draining, false);
+                    self.order([Order::Announce]);
+                }
+                None if order.draining && self.forgotten.contains_key(&order.host) => {
+                    self.register.give_drain_order(&order.host, false, 0)
+                }
+                None => {}
             }
         }
-        has_obeyed
+    }
+
+    /// The times of the orders that the next revision takes in.
+    pub(super) fn drain_orders_ms(&self) -> BTreeMap<HostId, u64> {
+        let is_obeyed =
+            |order: &&DrainOrder| order.draining == self.hosts.get(&order.host).is_some_and(|it| it.draining);
+        let (known, mut gone): (Vec<_>, Vec<_>) = self
+            .register
+            .drain_orders
+            .values()
+            .filter(is_obeyed)
+            .partition(|it| self.hosts.contains_key(&it.host));
+        gone.sort_by_key(|order| Reverse(order.at_ms));
+        gone.truncate(FORGOTTEN_HOSTS_MAX);
+        known.into_iter().chain(gone).map(|order| (order.host.clone(), order.at_ms)).collect()
     }
 }

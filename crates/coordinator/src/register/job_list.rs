@@ -139,6 +139,11 @@ impl JobList {
         self.present.get(id).map_or(0, |job| job.generation)
     }
 
+    /// The latest step that the job with this id is listed with, whether or not that was lost.
+    pub fn saved_step(&self, id: &JobId) -> u64 {
+        self.present.get(id).into_iter().chain(self.lost.get(id)).map(|job| job.saved_step).max().unwrap_or(0)
+    }
+
     /// The newest order that the job with this id is known to have had.
     pub fn order(&self, id: &JobId) -> Option<&(u64, DesiredState)> {
         self.present.get(id).or(self.lost.get(id))?.order.as_ref()

@@ -101,7 +101,9 @@ pub(crate) struct Register {
     /// The revision files that have been read already.
     read: BTreeSet<FileId>,
     /// The orders that were found in files of their own.
-    drain_orders: BTreeMap<FileId, DrainOrder>,
+    drain_files: BTreeMap<FileId, DrainOrder>,
+    /// The latest for each host, from wherever it came.
+    drain_orders: BTreeMap<HostId, DrainOrder>,
     /// The submissions on the disks that are of another job than the record with their id.
     foreign_submissions: BTreeSet<FileId>,
     /// The ids that have a manifest on some disk, and no record.
@@ -241,22 +243,34 @@ impl Register {
         self.runs.contains_key(id) || self.lost_step(id, record).is_some()
     }
 
-    /// The record of a stopped job without the step that its stop had cut off, if a store that went back has taken that step
-    /// since. Nobody has seen it, because the newest revision still lists the job where it stopped.
-    pub fn without_fenced_step(
+    /// The manifest that `record` must go back to, or `Some(None)` for the job's start, if a store that went back has a commit
+    /// that a later generation had fenced. Nobody has seen that step, and its files may have been removed.
+    fn before_fenced_step(&self, id: &JobId, record: &JobRecord) -> Option<Option<FileId>> {
+        let (before, generation) = match self.runs.get(id) {
+            Some(run) => (run.floor.clone(), run.generation.max(run.fenced_below)),
+            None => (self.listed.manifest(id), self.listed.generation(id)),
+        };
+        let step = before.as_ref().map_or(0, |manifest| manifest.step);
+        let is_fenced = self.is_rewound
+            && record.saved_position().1 < generation
+            && record.may_go_back_to(step)
+            && self.listed.order(id).is_some_and(|(version, _)| *version == record.submission.version)
+            && self.listed.saved_step(id).max(self.heard.saved_step(id)) <= step;
+        (self.has_quorum && is_fenced).then_some(before)
+    }
+
+    /// The same, unless a file shows that a host has learned of that commit, or the step before it is gone.
+    pub fn step_to_go_back_to(
         &self,
         id: &JobId,
         record: &JobRecord,
         inventory: &Inventory,
-    ) -> Option<JobRecord> {
-        let stopped = record.at_its_stop_marker().filter(|_| self.has_quorum && self.is_rewound)?;
-        let manifest = stopped.saved.as_ref().map(|saved| saved.manifest.clone());
-        let is_listed = !self.runs.contains_key(id)
-            && self.listed.order(id).is_some_and(|(version, _)| *version == record.submission.version)
-            && self.listed.manifest(id) == manifest;
-        let can_go_back = proven_step(inventory.files(id)) <= stopped.saved_step()
-            && manifest.is_none_or(|manifest| !inventory.is_lost(&manifest));
-        (is_listed && can_go_back).then_some(stopped)
+    ) -> Option<Option<FileId>> {
+        self.before_fenced_step(id, record).filter(|before| {
+            proven_step(inventory.files(id)) <= before.as_ref().map_or(0, |manifest| manifest.step)
+                && inventory.commits(id).all(|file| (file.step, file.generation) != record.saved_position())
+                && before.as_ref().is_none_or(|manifest| !inventory.is_lost(manifest))
+        })
     }
 
     /// Makes `revision` the head.
@@ -316,6 +330,7 @@ impl Register {
     fn merge(&mut self, revision: &Revision) {
         self.accounts.merge(&revision.accounts);
         self.quarantine.merge(&revision.quarantine);
+        self.note_drain_orders_of(revision);
     }
 
     /// The next revision, without its lists of hosts, and still under the number of the head.

@@ -34,7 +34,7 @@ pub(crate) struct Revision {
     /// The hosts in either list that are draining, and so train nothing.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub draining: BTreeSet<HostId>,
-    /// The Unix time at which each was last told to drain, or to stop that.
+    /// The Unix time at which each was last told to drain, or to stop that. For a host in neither list, its drain ended then.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub drain_orders_ms: BTreeMap<HostId, u64>,
     /// The jobs that may save steps without a new revision.

@@ -35,6 +35,9 @@ pub(crate) struct Run {
     /// The manifest of the newest step that is known to have been committed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub floor: Option<FileId>,
+    /// No generation before this one can commit a step beyond `floor`, and neither can one before `generation`.
+    #[serde(default)]
+    pub fenced_below: u64,
     /// No revision before this one lists the run.
     #[serde(default)]
     pub first_revision: u64,
@@ -71,6 +74,14 @@ impl Run {
         if renewed != self.witnesses {
             self.witnesses = renewed;
             self.raise_floor(record.saved.as_ref().map(|saved| &saved.manifest));
+        }
+    }
+
+    /// Takes in the saved step and the generation of a `record` that is current.
+    pub fn follow(&mut self, record: &JobRecord) {
+        self.raise_floor(record.saved.as_ref().map(|saved| &saved.manifest));
+        if record.generation > self.generation {
+            self.fenced_below = self.fenced_below.max(record.generation);
         }
     }
 

@@ -166,7 +166,7 @@ impl Repairer {
                     || !adoptable(inventory.files(id), record.saved_step(), record.generation).is_empty();
                 if alive && (behind || live.blocked.is_some())
                     || live.awaits_adoption
-                    || state.register.without_fenced_step(id, record, inventory).is_some()
+                    || state.register.step_to_go_back_to(id, record, inventory).is_some()
                     || state.register.lost_order(id, record).is_some()
                     || inventory.submissions_after(id, Some(record.submission.age())).next().is_some()
                 {

@@ -144,7 +144,10 @@ impl State {
             Event::Repaired(unneeded) => self.mark_drained(unneeded),
 
             Event::Drain { host, draining, now_ms } => self.drain(host, draining, now_ms),
-            Event::Forget(host) => self.forget(host),
+            Event::Forget(host) => {
+                self.forget(host);
+                self.obey_drain_orders();
+            }
             Event::Release(job) => self.release(job),
             Event::SuspectsFound(job, suspects) => self.job(job).live.suspects = Some(suspects),
             Event::Verifying(job, step) => self.job(job).live.verified_step = step,

@@ -92,6 +92,7 @@ impl Register {
         if !self.has_quorum
             || self.lacks_a_submission(id, pool)
             || self.lost_order(id, pool.records[id]).is_some()
+            || self.step_to_go_back_to(id, pool.records[id], pool.inventory).is_some()
         {
             return false;
         }
@@ -199,7 +200,7 @@ impl Register {
         if pool
             .records
             .iter()
-            .any(|(id, record)| self.without_fenced_step(id, record, pool.inventory).is_some())
+            .any(|(id, record)| self.step_to_go_back_to(id, record, pool.inventory).is_some())
         {
             return false;
         }
