@@ -39,6 +39,8 @@ pub(crate) struct HostInventory {
     pub listed_bytes: u64,
     pub continuity: Continuity,
     pub fencing_token: u64,
+    /// Whether it has answered no inventory of its present session, so that an earlier leader's removal may be on its way.
+    pub is_unlisted: bool,
     /// If not, its folder is new or a restored copy, and has been sent no revision since.
     pub is_sealed: bool,
     pub gone: CancellationToken,
@@ -88,13 +90,15 @@ impl Inventory {
     }
 
     /// Asks the hosts for the files of one job, or of all. Unless it `is_patient`, hosts in backoff get less time.
-    /// If it `fences`, no removal that was decided from an earlier inventory takes a file that this one lists.
+    /// If it `fences`, no removal that was decided from an earlier inventory takes a file that this one lists. A host's first
+    /// listing always fences, since a step may be adopted from it.
     pub async fn fill(self, job: Option<&JobId>, is_patient: bool, fences: bool) -> Self {
         let mut inventory = self;
         let asked = std::mem::take(&mut inventory.hosts);
         let answers = join_all(asked.iter().map(|host| {
             let limit = if host.in_backoff && !is_patient { TIMEOUT_IN_BACKOFF } else { TIMEOUT };
-            host.gone.run_until_cancelled(timeout(limit, inventory.client.listing(&host.peer, job, fences)))
+            let listing = inventory.client.listing(&host.peer, job, fences || host.is_unlisted);
+            host.gone.run_until_cancelled(timeout(limit, listing))
         }))
         .await;
 
@@ -366,6 +370,7 @@ impl Inventory {
             listed_bytes: 0,
             continuity: Continuity::default(),
             fencing_token: 0,
+            is_unlisted: false,
             is_sealed: true,
             gone: CancellationToken::new(),
         };

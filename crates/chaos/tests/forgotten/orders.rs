@@ -507,7 +507,8 @@ fn one_old_disk_does_not_answer_for_a_pool_that_was_mostly_down_at_the_time_of_i
     });
 }
 
-/// N103. Each refused change of the users makes a revision, so the lone host has taken more of them than the others.
+/// N103. Each refused change of the users makes a revision, so the lone host has taken more of them than the others. A drain
+/// would outlive that by its time, and the forgetting of a host depends on the revisions' numbers.
 #[test]
 fn revisions_that_only_one_disk_took_do_not_undo_a_later_drain() {
     run(HOSTS, &[], |cluster| {
@@ -524,11 +525,12 @@ fn revisions_that_only_one_disk_took_do_not_undo_a_later_drain() {
         crash(cluster, backup);
         start_all_but(cluster, &[0]);
         assert!(cluster.order(Order::Drain(4), WATCH_MS));
-        let kept = store(cluster);
-        crash(cluster, kept);
-        start_all_but(cluster, &[]);
+        cluster.disrupt(&[3], Disruption::Kill);
+        assert!(cluster.ask(LIMIT_MS, |leader| async move { leader.forget(&host_id(3)).await }).is_some());
+        restart_all_but(cluster, &[3]);
         cluster.wait(WATCH_MS);
         assert!(host_state(cluster, 4) == HostState::Drained, "the drain was lost");
+        assert_eq!(cluster.ask(LIMIT_MS, |leader| async move { Ok(leader.hosts().len()) }), Some(HOSTS - 1));
     });
 }
 

@@ -430,10 +430,18 @@ fn hide_the_next_manifest(cluster: &mut Scripted<'_>, step: u64) -> Node {
     second
 }
 
+/// Waits for the first sign of a second generation on the disks: the old one's files have gone, or it has written its own.
+/// The old ones are then removed in any case, since a repair pass may have fenced their removal off.
 fn await_removal_of_the_next_step(cluster: &mut Scripted<'_>, step: u64) {
-    let is_given_up =
-        |file: &FileId| file.kind == Kind::Shard && (file.step, file.generation) == (step + 1, 1);
-    cluster.poll_until("only the absent host has a shard", 1, |it| holders(it, is_given_up).len() <= 1);
+    let is_of = |generation| {
+        move |file: &FileId| {
+            file.kind == Kind::Shard && (file.step, file.generation) == (step + 1, generation)
+        }
+    };
+    cluster.poll_until("the step is given up", 1, |it| {
+        holders(it, is_of(1)).len() <= 1 || !holders(it, is_of(2)).is_empty()
+    });
+    holders(cluster, is_of(1)).into_iter().for_each(|host| unwrite(cluster, host, is_of(1)));
 }
 
 /// N320. The next leader has removed that step's files, and has committed nothing yet.
@@ -463,7 +471,7 @@ fn a_late_commit_of_a_step_that_was_given_up_costs_the_job_nothing() {
 /// N320. No swap is late. The store is lost just after a commit, and later goes back to that moment.
 #[test]
 fn a_store_that_goes_back_to_a_step_that_was_given_up_costs_the_job_nothing() {
-    run(HOSTS, &[], |cluster| {
+    run_on(8, 8, &[], |cluster| {
         let let_through = cluster.hold_next_swap("jobs/job");
         let step = cluster.committed_step().unwrap();
         let_through();
@@ -472,9 +480,60 @@ fn a_store_that_goes_back_to_a_step_that_was_given_up_costs_the_job_nothing() {
         let away = hide_the_next_manifest(cluster, step);
         start_all_but(cluster, &[away]);
         await_removal_of_the_next_step(cluster, step);
+        assert_eq!(cluster.committed_step(), Some(step));
         crash(cluster, backup);
         start_all_but(cluster, &[]);
         await_shown(cluster, step + 3);
         assert_eq!(problems(cluster, "job"), [""; 0]);
+    });
+}
+
+/// N323. A leader gives a step up, and its removal is held up. The store forgets that, and the next leader adopts the step.
+#[test]
+fn a_removal_that_the_network_holds_up_does_not_take_a_step_that_the_next_leader_adopts() {
+    run(HOSTS, &[], |cluster| {
+        let step = cluster.committed_step().unwrap() + 1;
+        cluster.poll_until("a step is committed", 1, |it| it.committed_step() == Some(step));
+        let [first, away] = manifest_holders(cluster, step)[..] else { panic!("there are two copies") };
+        cluster.poll_until("the next is durable", 1, |it| manifest_holders(it, step + 1).contains(&away));
+        cluster.disrupt(&[first, away], Disruption::Kill);
+        unwrite(cluster, first, |file| file.kind == Kind::Manifest && file.step > step);
+        cluster.revive(first);
+        let (backup, leader, record) = (store(cluster), cluster.leader(), cluster.record("jobs/job"));
+        cluster.poll_until("its generation is fenced", 1, |it| it.record("jobs/job") != record);
+        let cuts = Vec::from_iter((0..HOSTS).map(|host| (leader, host)));
+        cluster.cut(&cuts);
+        cluster.wait(100);
+        cluster.disrupt(&[leader], Disruption::Freeze);
+        assert_eq!(cluster.committed_step(), Some(step));
+
+        let member = cluster.layout().store().start;
+        cluster.replace_files(member, backup);
+        cluster.revive(away);
+        // These put off the first pass of the repairer.
+        let slow = Ailment::SlowDisk { sync_ms: 600 };
+        (0..HOSTS).for_each(|host| _ = cluster.set_ailing(host, slow, true));
+        cluster.poll_until("the step is adopted", 1, |it| it.committed_step() > Some(step));
+        cluster.mend(&cuts);
+        cluster.wait(3000);
+        (0..HOSTS).for_each(|host| _ = cluster.set_ailing(host, slow, false));
+        await_shown(cluster, step + 3);
+    });
+}
+
+/// L7. The job is paused, so that no new generation sends the wiped host a revision.
+#[test]
+fn an_idle_host_that_is_wiped_while_it_runs_keeps_its_vote() {
+    run_on(3, 2, &[], |cluster| {
+        let [dead, other] = manifest_holders(cluster, 3)[..] else { panic!("there are two copies") };
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.wait(WATCH_MS);
+        let (step, member) = (cluster.committed_step().unwrap(), cluster.layout().store().start);
+        cluster.replace_files(3 - dead - other, Files::new());
+        cluster.disrupt(&[member, dead], Disruption::Kill);
+        cluster.replace_files(member, Files::new());
+        cluster.revive(member);
+        assert!(order(cluster, "job", DesiredState::Run));
+        await_shown(cluster, step + 2);
     });
 }

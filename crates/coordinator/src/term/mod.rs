@@ -147,6 +147,7 @@ impl Term {
                 listed_bytes: 0,
                 continuity: Continuity::default(),
                 fencing_token: 0,
+                is_unlisted: host.listed_since.is_none(),
                 is_sealed: false,
                 gone: session.gone.clone(),
             })
