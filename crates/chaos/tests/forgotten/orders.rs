@@ -524,7 +524,7 @@ fn revisions_that_only_one_disk_took_do_not_undo_a_later_drain() {
         }
         crash(cluster, backup);
         start_all_but(cluster, &[0]);
-        assert!(cluster.order(Order::Drain(4), WATCH_MS));
+        assert!(drain(cluster, 4, true));
         cluster.disrupt(&[3], Disruption::Kill);
         assert!(cluster.ask(LIMIT_MS, |leader| async move { leader.forget(&host_id(3)).await }).is_some());
         restart_all_but(cluster, &[3]);
