@@ -39,7 +39,7 @@ pub(crate) struct HostInventory {
     pub listed_bytes: u64,
     pub continuity: Continuity,
     pub fencing_token: u64,
-    /// Whether it has answered no inventory of its present session, so that an earlier leader's removal may be on its way.
+    /// Whether its session is new or it missed the last inventory, so that an earlier leader's removal may be on its way.
     pub is_unlisted: bool,
     /// If not, its folder is new or a restored copy, and has been sent no revision since.
     pub is_sealed: bool,

@@ -5,9 +5,10 @@
 //!   session, so a restart is always noticed. If the old process then connects again, two processes share the
 //!   id, and it is refused.
 //! - The store records only which hosts exist, which are draining and by what order, and which are forgotten while the register
-//!   still lists them.
+//!   still lists them. Its record ends with the term that wrote it, so no earlier leader's swap can follow an order.
 
 pub(crate) mod reach;
+mod unclaimed;
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{
     sync::mpsc,
     task::JoinSet,
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::HostId;
@@ -50,13 +51,23 @@ pub(crate) async fn admit(term: &Arc<Term>, acceptor: &mut Acceptor) {
 /// Serves one host's connection until it ends.
 async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
     let (mut sender, mut receiver) = connection.split();
-    let Ok((Hello { numerics, info, last_rank }, _)) = receiver.receive(MESSAGE_BYTES_MAX).await else {
+    let Ok((Hello { numerics, info, last_rank, unclaimed }, _)) = receiver.receive(MESSAGE_BYTES_MAX).await
+    else {
         return;
     };
     let heartbeat_timeout = info.heartbeat_timeout;
     sender.set_timeout(Some(heartbeat_timeout));
     receiver.set_timeout(Some(heartbeat_timeout));
-    let greeting = greet(&term, numerics, &info.peer);
+    let mut greeting = Ok(());
+    if let Some(files) = unclaimed {
+        // The host must still be waiting for the answer. It calls again if it gets none.
+        let Ok(verdict) = timeout(heartbeat_timeout / 2, unclaimed::check(&term, &info.peer, &files)).await
+        else {
+            return;
+        };
+        greeting = verdict;
+    }
+    let greeting = greet(&term, numerics, &info.peer).and(greeting);
     if sender.send(&greeting, Bytes::new()).await.is_err() || greeting.is_err() {
         return;
     }
@@ -138,10 +149,15 @@ enum Listed {
     Ordered(DrainOrder),
 }
 
+/// A stored record without its term, which earlier versions did not add.
+fn first_line(stored: &[u8]) -> &[u8] {
+    stored.split(|&byte| byte == b'\n').next().unwrap_or_default()
+}
+
 /// Reads the store's record into `state`.
 pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), MetaStoreError> {
     let stored = store.inner.get(KEY).await?;
-    for (id, listed) in decode::<Listing>(stored.as_deref()).unwrap_or_default() {
+    for (id, listed) in decode::<Listing>(stored.as_deref().map(first_line)).unwrap_or_default() {
         match listed {
             Listed::Draining(draining) => {
                 drop(state.hosts.insert(id, HostEntry { draining, ..HostEntry::default() }))
@@ -173,23 +189,23 @@ impl State {
 /// Keeps the store's list of hosts current.
 pub(crate) async fn remember(term: &Arc<Term>) -> Result<Infallible, Deposed> {
     loop {
-        store(term).await?;
+        store(term, false).await?;
         sleep(REMEMBER_EVERY).await;
     }
 }
 
-/// Writes the list of hosts to the store, if it has changed.
-pub(crate) async fn store(term: &Arc<Term>) -> Result<(), Deposed> {
+/// Writes the list of hosts to the store, if it has changed or an order is to be confirmed.
+pub(crate) async fn store(term: &Arc<Term>, is_ordered: bool) -> Result<(), Deposed> {
     let term = term.clone();
     // The swap runs in its own task, so that it cannot be cancelled halfway.
     let write = tokio::spawn(async move {
         let mut stored = term.store.lock(KEY).await;
         let listing = term.state().listing();
         let new = encode(&listing);
-        if stored.last_seen().map_or(listing.is_empty(), |stored| stored == new) {
+        if !is_ordered && stored.last_seen().map_or(listing.is_empty(), |stored| first_line(stored) == new) {
             return Ok(());
         }
-        stored.swap(new).await
+        stored.swap([new, format!("\n{}", term.id).into_bytes()].concat()).await
     });
     write.await.unwrap_or(Err(Deposed))
 }
