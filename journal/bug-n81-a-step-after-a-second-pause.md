@@ -12,3 +12,5 @@ A scripted case showed it on `8b6c3d9`, `c72f7d4` and `a73c25c`. It needs the un
 **Test.** `a_step_that_a_pause_cut_off_is_not_adopted_after_the_store_is_lost` in `crates/chaos/tests/forgotten/`.
 
 **Cost.** One number for each job in the register.
+
+**Attacked.** It held for a pause and a cancel, with and without a resume before, and with an old store or none.
