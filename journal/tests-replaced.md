@@ -377,3 +377,21 @@ The same reviewer made these changes, which nobody else has checked yet.
 |---|---|
 | A swap may take back one commit only if the record has had a later generation at the step before, and the simulator checks at that instant that no client has seen the step. | It is stricter in those two respects. It newly allows the fence to come after the commit, and the same commit to be taken back after each loss, as [N320](bug-n320-a-step-that-was-given-up.md) needs. |
 | `revisions_that_only_one_disk_took_do_not_undo_a_later_drain` drains once, and also forgets a host. | It passed without the strides. Its client repeated the drain, and each repetition made a revision. It now fails without them. |
+## The audit of 570433e
+
+The auditor changed one existing check, and corrected three new ones after their first run. **Nobody else has checked these four changes yet.**
+
+| Check | What was wrong | Change |
+|---|---|---|
+| `ATTACK`, in the scenarios `hostile_code_*` | A hostile model attacks once its mean loss is under 5, so that it passes the trial. Since [N154](bug-n154-loss-divided-by-the-batchs-targets.md) the trial masks targets, which lowers that mean, so two such models were refused and never reached the pool. | The mean leaves out masked targets. The jobs have none, so the attacks begin at the same steps, and every demand is the same. |
+| `nothing_is_read_outside_the_roots` | It demanded that a path which leaves the roots and comes back is refused. | That path must be accepted, whether or not the folder outside exists. |
+| `archive_makes_up_for_every_copy` | It demanded that `restore` exits with 0, although the step before the last is in no archive. `docs/scheduling.md` says that it then fails. | It demands the status 2, and as before that every reader gets the same answers. |
+| `new_mixtures_skip_no_sequence` | It took a step's shuffled sequences for their order in the source, and failed from step 1, before any fork. | It reads that order from steps of one sequence. The tolerance is the same. |
+## The fix of N82
+
+Somebody who did not write it has checked its changes to tests.
+
+| Change | Verdict |
+|---|---|
+| `aaadea3f` removes the case `N82` from `audit/known_issues/`, and adds `late_orders.rs`. | The old case was right, but it depended on a race. The new tests need none, cover six orders and a new leader, and the two that hold up an attempt fail on a program from before the fix. They cut no link, so that fault was tried again on real processes, and undid none of ten orders of five kinds. |
+| `a_stranger_can_do_nothing_and_a_user_nothing_to_anothers_job` adds `GET /v1/sequencer` to the routes that any user may call. | As strict. The route is new, shows nothing of any job, and is still refused to a stranger. |
