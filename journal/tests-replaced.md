@@ -325,7 +325,7 @@ Somebody who did not write the first five changes has compared each with its for
 | `a_job_never_takes_up_the_steps_of_another_that_had_its_id` expects the submission to be refused. | That is stricter, but no longer reached the check of a job that was accepted. `another_job_never_takes_up_steps_that_return_without_their_record` now makes the old assertions. |
 | The planted bug `SweepsWithALapsedLease` also switches the hosts' fencing off. | Either guard now stops the sweep, so a bug must remove both to show. The test's script, seeds and demands on the system are unchanged. |
 | The 45 tests that came with the reports of S1 to S13 and W1 to W7 were renamed. | Each is there with the same body. Three helpers gained a parameter or were split. |
-| The helper of the simulator's `old_store.rs` crashes at the first step from 7 on that a client sees. | It waited for one exact step, which a busy client skips. The disk and the store still go back by exactly as many steps, and the seed and assertions are unchanged. On 12 other streams the fragile test passed, and in one of them the client skipped five steps. This change has yet to be checked. |
+| The helper of the simulator's `old_store.rs` crashes at the first step from 7 on that a client sees. | It waited for one exact step, which a busy client skips. The disk and the store still go back by exactly as many steps, and the seed and assertions are unchanged. On 12 other streams the fragile test passed, and in one of them the client skipped five steps. Somebody else has since read it, and finds it as strict. If the client skips no step, it takes the same copies at the same instants. Otherwise it still asserts that the one disk has the shown step and the other lacks it, and a missing copy fails the test. |
 ## Tests that changed with the fixes of hangs and stalls
 
 Somebody who wrote none of these changes compared each with its form at `4fcd48e`, or with its first form if it is newer.
@@ -363,7 +363,7 @@ The second auditor's own scenario `changed_data_is_never_trained_on` at first lo
 
 ## The audit of 570433e
 
-The auditor changed one existing check, and corrected three new ones after their first run. **Nobody else has checked these four changes yet.**
+The auditor changed one existing check, and corrected three new ones after their first run. A later auditor's verdicts follow the table.
 
 | Check | What was wrong | Change |
 |---|---|---|
@@ -371,6 +371,16 @@ The auditor changed one existing check, and corrected three new ones after their
 | `nothing_is_read_outside_the_roots` | It demanded that a path which leaves the roots and comes back is refused. | That path must be accepted, whether or not the folder outside exists. |
 | `archive_makes_up_for_every_copy` | It demanded that `restore` exits with 0, although the step before the last is in no archive. `docs/scheduling.md` says that it then fails. | It demands the status 2, and as before that every reader gets the same answers. |
 | `new_mixtures_skip_no_sequence` | It took a step's shuffled sequences for their order in the source, and failed from step 1, before any fork. | It reads that order from steps of one sequence. The tolerance is the same. |
+
+The later auditor wrote none of these changes. The first forms of the new scenarios were never committed, so each is judged against its promise. The runs were on `19c6a7c`.
+
+| Check | Was the old one wrong? | Verdict |
+|---|---|---|
+| `ATTACK` | Yes. It attacked in the trial, so the refusal was right, and the pool was never tested. | As strict. Only the trial masks targets in these jobs, so the condition is the same in every step. In the recorded run each of the eight jobs failed with the reason of its own attack. No form of `survives` demands that reason. This verdict comes from reading. |
+| `nothing_is_read_outside_the_roots` | Yes. That path names data under a root, which P122 allows. | As strict. Five ways out must be refused, and all six answers must be the same whether or not the folder outside exists. It was run, and held. |
+| `archive_makes_up_for_every_copy` | Yes. The archive has no gradient log, nor the snapshot of step 11, and a status of 0 with files missing was [D11](bug-d11-restore-puts-files-back.md). A run showed that the error names just that. | **Weaker than it had to be.** It took any status 2, and left a job that fails `verify`, so nothing showed that the archive makes up for every copy. **Closed** by one added demand: `restore --id`, which the error prescribes, must give a job that passes `verify` and reads as before. It held. |
+| `new_mixtures_skip_no_sequence` | Yes. No page promises an order within a step. | As strict. In a run, one sequence was skipped or repeated in the expected order, for each source at each fork. All 18 moved a loss by 1.1e-3 or more, against a tolerance of 2e-5. The true order was within 4.2e-7. |
+| `changed_data_is_never_trained_on`, [above](#the-audits-own-changes-during-the-fixes-of-4fcd48e) | Yes, by P43, which promises no names. | As strict as P43. `docs/commands.md` says "each start and its hosts", and the log gives only their number. |
 ## The fix of N82
 
 Somebody who did not write it has checked its changes to tests.

@@ -200,6 +200,8 @@ def archive_makes_up_for_every_copy(cluster):
     codes.append(cluster("restore", "job", timeout=100)[0])
     found = readings(cluster, "job")
     yield codes[1] == 2 and found == truth, f"all is read as before: {codes}, refusals: {refusals(found)}"
+    codes = [cluster("restore", "job", "--id=again", timeout=100)[0], cluster("verify", "again")[0]]
+    yield codes == [0, 0] and readings(cluster, "again") == truth, f"under another id it is whole: {codes}"
 
 
 def deleted_job_is_archived_when_its_hosts_return(cluster):
