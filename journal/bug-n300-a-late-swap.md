@@ -11,3 +11,5 @@ The swap then arrives and succeeds, and the leader after that runs the job. Like
 
 **Cost.** The first order on a job in each term is written even if it changes nothing, and so needs two hosts' disks.
 An earlier version cannot read the new list of hosts, and takes it for lost.
+
+**Attacked.** An order that came while the new leader had yet to witness the job's record was still confirmed without a write ([N360](bug-n360-a-late-swap-before-the-witness.md)).

@@ -465,7 +465,7 @@ impl Leader {
             // host's disk, or an earlier leader's swap that is still on its way to the store.
             let may_be_swapped = record.is_some_and(|record| record.term_id != self.term.id);
             let may_be_outranked =
-                !is_waiting && (may_be_swapped || self.term.state().register.may_lack_an_unconfirmed_order());
+                may_be_swapped || !is_waiting && self.term.state().register.may_lack_an_unconfirmed_order();
             let mut next = next.or_else(|| record.filter(|_| may_be_outranked)?.with_order_repeated())?;
             if (is_waiting || !is_writable) && next.submission.desired_state != DesiredState::Delete {
                 refusal = Some(too_few_disks());

@@ -322,3 +322,31 @@ async fn a_drain_that_is_undone_stops_the_swap_of_an_earlier_leaders_drain() {
     }
     assert_eq!(store.swap("hosts", Some(before.as_bytes()), Some(drained.as_bytes())).await, Ok(false));
 }
+
+/// No host can store the job's submission when the term begins, so its record is not yet witnessed when the order comes.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pause_that_finds_its_job_unwitnessed_also_stops_the_swap_of_an_earlier_leaders_resume() {
+    let mut cluster = Cluster::new();
+    let (mut job, store) =
+        (cluster.job(0), Arc::new(Embedded::open(&cluster.folder.path().join("store")).unwrap()));
+    job.spec.min_hosts = Some(99);
+    let leader = cluster.start_on(store.clone(), &[0, 1]).await;
+    leader.submit(&id(), "ada", job).await.unwrap();
+    leader.set_desired_state(&id(), DesiredState::Pause).await.unwrap();
+    cluster.stop().await;
+    let key = format!("jobs/{}", id());
+    let paused = String::from_utf8(store.get(&key).await.unwrap().unwrap()).unwrap();
+    let resumed = paused.replace("\"Pause\"", "\"Run\"");
+    let mut obstacles = [0, 1].map(|host| cluster.files(host)).concat();
+    obstacles.retain(|path| path.extension().is_some_and(|kind| kind == "card"));
+    for path in &obstacles {
+        std::fs::remove_file(path).and_then(|()| std::fs::create_dir(path)).unwrap();
+    }
+
+    let leader = cluster.start_on(store.clone(), &[0, 1]).await;
+    let is_unwitnessed = |why: String| why.contains("too few");
+    until(async || leader.job(&id()).is_ok_and(|view| view.reason.is_some_and(is_unwitnessed))).await;
+    obstacles.iter().for_each(|path| std::fs::remove_dir(path).unwrap());
+    until(async || leader.set_desired_state(&id(), DesiredState::Pause).await.is_ok()).await;
+    assert_eq!(store.swap(&key, Some(paused.as_bytes()), Some(resumed.as_bytes())).await, Ok(false));
+}
