@@ -24,3 +24,5 @@ A restore therefore counts as the loss of that disk until it is synced. One at a
 **Tests.** `every_way_to_restore_a_file_is_noticed_and_the_hosts_own_writes_are_not`. `steps_survive_a_loss_of_power_in_the_moment_of_a_restore_under_running_hosts` shows the rest, and is expected to fail.
 
 **Cost.** One inotify instance for each host, and three events for each file that it writes. An account may have only 128 instances, so hosts with `--nice`, which share a crowded machine, do without.
+
+**Attacked.** No test failed when hosts did not use the watch, so `a_host_syncs_a_restored_file_without_being_asked` now checks that on a real host. The power cuts were not repeated.

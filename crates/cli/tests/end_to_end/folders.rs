@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use rustix::fs::inotify;
+
 use crate::support::{Background, PROGRAM, Process, Workspace, digests, wait_for, wait_until};
 
 /// Starts `process` by hand with other values for some flags, outside its cluster's supervision. Its log is `changed.log`.
@@ -394,4 +396,54 @@ fn disks_outside_the_folder_outlast_the_loss_of_its_control_folder() {
     fs::write(workspace.path("pool/control/identity.json"), format!(r#"{{"name": {name:?}}}"#)).unwrap();
     workspace.run(up);
     assert_eq!(digests(&workspace.run("steps small --dir pool")), expected);
+}
+
+/// The folder is sealed and no server asks for a listing, so only the watch can make the host open the file, as it must to sync it.
+#[test]
+fn a_host_syncs_a_restored_file_without_being_asked() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    workspace.run("submit job.toml --set steps=1 --dir pool");
+    let mut host = workspace.process("pool", "h0");
+    wait_until("the folder to be sealed", || host.dir.join("_seal").exists());
+    workspace.run("cluster down --dir pool");
+    if let Some(place) = host.argv.iter().position(|word| word == "--nice") {
+        host.argv.drain(place..place + 2);
+    }
+    let _host = start_changed(&workspace, &host, &[]);
+    let mut files = fs::read_dir(&host.dir).unwrap().map(|entry| entry.unwrap().path());
+    let file = files.find(|path| path.extension().is_some_and(|kind| kind == "manifest")).unwrap();
+    // The host's start may account for the first time.
+    for _ in 0..3 {
+        let (copy, flags) =
+            (workspace.path("copy"), inotify::CreateFlags::NONBLOCK | inotify::CreateFlags::CLOEXEC);
+        let events = wait_for("an inotify instance that no other test has", || inotify::init(flags).ok());
+        fs::copy(&file, &copy).unwrap();
+        inotify::add_watch(&events, &copy, inotify::WatchFlags::OPEN).unwrap();
+        fs::rename(&copy, &file).unwrap();
+        wait_until("the host to open the file", || rustix::io::read(&events, &mut [0; 256]).is_ok());
+    }
+}
+
+/// An upgraded pool waits for every host, so one that is refused stops it.
+#[test]
+fn a_damaged_revision_does_not_keep_a_folder_with_no_identity_out_of_its_own_pool() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    workspace.run("user add ada --dir pool");
+    let host = workspace.process("pool", "h1");
+    host.kill();
+    wait_until("the host to end", || workspace.survivors("pool/hosts/h1").is_empty());
+    remove_identity(&workspace, "pool/hosts/h1");
+    for path in fs::read_dir(&host.dir).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.extension().is_some_and(|kind| kind == "register") {
+            fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap();
+        }
+    }
+    let _host = start_changed(&workspace, &host, &[]);
+    wait_until("the folder to be sealed", || {
+        let log = fs::read_to_string(workspace.path("changed.log")).unwrap();
+        assert!(!log.contains("does not know its revision"), "{log}");
+        host.dir.join("_seal").exists()
+    });
 }

@@ -4,7 +4,7 @@
 //! admitted only if the pool already knows its host, its jobs and all that is in its revisions. That is so in an upgrade,
 //! since everything is in the store before it is on a disk.
 
-use trimtab_checkpoint::files::{FileId, Kind, NO_POOL, Peer};
+use trimtab_checkpoint::files::{BlobStoreError, FileError, FileId, Kind, NO_POOL, Peer};
 use trimtab_protocol::Greeting;
 
 use crate::term::Term;
@@ -31,8 +31,15 @@ async fn news(term: &Term, host: &Peer, files: &[FileId]) -> Option<String> {
         }
     }
     for file in files.iter().filter(|file| file.kind == Kind::Register) {
-        let revision = term.files.fetch(file, std::slice::from_ref(host)).await;
-        if !revision.is_ok_and(|revision| term.state().register.includes(revision.bytes())) {
+        let is_known = match term.files.fetch(file, std::slice::from_ref(host)).await {
+            Ok(revision) => term.state().register.includes(revision.bytes()),
+            // Only its number can be learned.
+            Err(FileError::Refused(_, BlobStoreError::Damaged)) => {
+                file.step <= term.state().register.number()
+            }
+            Err(_) => false,
+        };
+        if !is_known {
             return Some(format!("its revision {} of the register", file.step));
         }
     }
