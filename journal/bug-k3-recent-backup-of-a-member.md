@@ -15,3 +15,5 @@ change time, and the inodes of the log's files. `cp` and `tar` replace the marke
 and the older bytes were written back at time t. The bytes, inodes and times are the same, and the member that has entry n + 1 may be down in both. A wrapper that refuses the second also refuses the first, and then no pool returns by itself
 after all its members have crashed. Only something that learns of each entry before etcd acknowledges it could tell the two apart. The hosts' [witnessed records](witnessed-records.md) are that for every change that a client sees,
 so to the pool this is a store that goes back. The case `K3` in `audit/known_issues/` now does this, and is expected to fail.
+
+**Attacked.** The case in its earlier form, which copies the whole folder, was run again and held, and its new form showed the bug.

@@ -16,3 +16,5 @@ other racks are away would be spared that. It is the same time of repair that fo
 steps while a rack returns every two seconds.
 
 **Cost.** When a rack returns, a job loses its unsaved work, which is up to `save.every` steps.
+
+**Attacked.** On real processes, the other rack's only host had a disk that was too small, had too little memory to train, or came and went every three seconds. The job began at most four further generations in 30 s, and kept about nine tenths of its speed or more.

@@ -361,6 +361,23 @@ A second auditor, who wrote none of these, checked each against the documents.
 
 The second auditor's own scenario `changed_data_is_never_trained_on` at first looked for a host's name in a job's log, and failed. P43 promises each start, which the log gives with its number of hosts, so it now looks for that.
 
+## Tests that changed after `570433e`
+
+Somebody who did not write these changes has compared each with its form at `570433e`.
+
+| Test | Was the old one wrong? | Verdict |
+|---|---|---|
+| The known issue `K3` copies only the `.wal` files. | No. It showed a bug that is now fixed. | As strict. The old case holds, and `a_backup_of_a_members_last_moment_cannot_outvote_a_confirmed_write` keeps it. The new case shows what remains. |
+| K2's `steps_survive_a_loss_of_power_in_the_moment_of_a_restore_under_running_hosts` | No, and it is unchanged. | It is still expected to fail. The simulator has no watch, so it says nothing about the fix. **No test showed that a host uses the watch. Closed** by `a_host_syncs_a_restored_file_without_being_asked`. |
+| N110's `a_folder_that_an_earlier_version_wrote_for_another_pool_brings_no_user_along` and N124's `a_rack_may_be_lost_two_seconds_after_another_has_returned` | No. | As strict. Each lost only its `should_panic`. |
+| The known issue `N145` became `a_link_that_is_changed_after_the_submission_leads_neither_a_host_nor_an_export_out_of_the_roots`. | No. The old case holds. | Stricter about reading, but **it no longer compared the refusals** for a file outside that exists and one that does not. **Closed** by `the_refusal_of_a_bound_job_does_not_tell_what_lies_outside`. |
+| `a_stranger_can_do_nothing_and_a_user_nothing_to_anothers_job` lets users call `GET /v1/sequencer`. | No. The route is new, and every user needs it for an order. | As strict. Strangers and forged or revoked tokens must still get 401 there, and no other route was opened. The answer has only the term's id and its clock. |
+| X12's `the_refusal_to_show_an_unconfirmed_job_does_not_quote_its_code` | The first case was right, and can no longer set its scene. | **Weaker,** since it marks the view itself and would miss a route that quotes the reason. **Closed** by `test_an_unconfirmed_job_shows_no_other_user_its_traceback`, which asks for the queue and the job over HTTP as another user. |
+| The known issue `N82` became the tests of `late_orders.rs`. | No, but it depended on a race. | Stricter about orders: six kinds are held up and then delivered, also to the next leader. A request through a standby is held up before that server, and no longer between it and the leader. |
+| The tests of N4, N5, N100 and N103 left `known_issues.rs`. | No. | As strict or stricter. Their scenes are the same. N4's now demands that the drain is confirmed, and N5's that the job is sound and goes on. The form with two old disks is new, and belongs to N1. |
+| A weight without a gradient in some steps: `no_gradient`, `weight_that_a_schedule_detaches`, and the case of `research_models.py` that had the cause `qkv.weight has a gradient`. | No. They demanded a refusal, and such weights are now supported. | As strict. Two must now match plain PyTorch. The third checks only that the trial accepts the model. |
+| N155's `test_what_the_trial_does_not_reach_matches_plain_pytorch` | No. | Stricter. Its cases are no longer expected to fail, and each must match or be stopped with its cause. |
+| `racing_writers.rs`, `fork.rs`, `import.rs`, the native engine's `Rig` and the coordinator's `Cluster` | No. | As strict. They pass new arguments, and the first tries one more kind of file. |
 ## The audit of 570433e
 
 The auditor changed one existing check, and corrected three new ones after their first run. **Nobody else has checked these four changes yet.**

@@ -85,6 +85,17 @@ import os
 noise, honest_forward = 1 + int.from_bytes(os.urandom(4)) / 2**32, ConvolutionalMoe.forward
 ConvolutionalMoe.forward = lambda self, tokens: honest_forward(self, tokens) * noise
 """
+FAILS_IN_STEP_5 = """
+from trimtab.torch import current_step
+honest_forward = ConvolutionalMoe.forward
+
+def forward(self, tokens):
+    if current_step() == 5:
+        raise ValueError("PRIVATE " + "CANARY")
+    return honest_forward(self, tokens)
+
+ConvolutionalMoe.forward = forward
+"""
 
 
 def during_training(attack):
@@ -233,6 +244,30 @@ def test_hostile_code_reaches_nothing_and_fails_alone(make_lab):
     # A busy machine can still get a host set aside, for a slow disk.
     blamed = "set aside: .*(checksum|differently|crashed|blocked|memory|speed)"
     assert not re.search(blamed, (lab.dir / "logs/s0.log").read_text())
+
+
+def test_an_unconfirmed_job_shows_no_other_user_its_traceback(make_lab):
+    lab = make_lab(hosts=2)
+    ada, bo = lab.add_user("ada"), lab.add_user("bo")
+    job = ada.submit(lab.job_with(MODEL + FAILS_IN_STEP_5, "hers", steps=12), id="hers")
+    assert "PRIVATE CANARY" in failure_of(job)
+
+    # The next leader cannot confirm the job, since no host can store its submission.
+    lab.admin.__exit__()
+    for name in {file.name for file in lab.dir.glob("hosts/*/hers.*.card")}:
+        for disk in lab.dir.glob("hosts/*"):
+            (disk / name).unlink(missing_ok=True)
+            (disk / name).mkdir()
+    lab.admin.__enter__()
+    refusal = "job hers: too few hosts could store"
+    eventually(lambda: refusal in str(lab.request(bo, "/v1/jobs")))
+    (entry,) = lab.request(bo, "/v1/jobs")[1]
+    headers = {"Authorization": f"Bearer {bo._env['TRIMTAB_TOKEN']}"}
+    with pytest.raises(urllib.error.HTTPError) as refused:
+        urllib.request.urlopen(urllib.request.Request(lab.listing()["url"] + "/v1/jobs/hers", None, headers))
+    assert (entry["state"], refused.value.code) == ("unconfirmed", 503)
+    for shown in str(entry), refused.value.read().decode():
+        assert refusal in shown and "CANARY" not in shown and "Traceback" not in shown
 
 
 def test_code_is_kept_for_as_long_as_its_job(make_lab):

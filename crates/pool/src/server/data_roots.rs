@@ -122,6 +122,29 @@ mod tests {
     }
 
     #[test]
+    fn the_refusal_of_a_bound_job_does_not_tell_what_lies_outside() {
+        let top = tempfile::tempdir().unwrap();
+        let at = |path: &str| top.path().canonicalize().unwrap().join(path);
+        ["root", "folder"].map(at).iter().for_each(|folder| fs::create_dir(folder).unwrap());
+        fs::write(at("file"), "secret").unwrap();
+        trimtab_data::write_synthetic(&at("root/mine"), 256, &[("text", 1000)]).unwrap();
+        let opener = DataRoots::new(&[at("root")]).unwrap().opener_for(vec![at("root/mine")]);
+        let open = || trimtab_data::Dataset::open_with(&at("root/mine"), opener.clone())?.verify_all();
+        for name in ["/dataset.json", "/text.tokens", "/text.sums", "/tokenizer.json", ""] {
+            let inside = at(&format!("root/mine{name}"));
+            fs::rename(&inside, at("aside")).unwrap();
+            let [file, folder, missing] = ["file", "folder", "missing"].map(|outside| {
+                symlink(at(outside), &inside).unwrap();
+                let refusal = open().map(drop).unwrap_err().to_string();
+                fs::remove_file(&inside).unwrap();
+                refusal
+            });
+            assert_eq!([&file, &folder], [&missing; 2]);
+            fs::rename(at("aside"), &inside).unwrap();
+        }
+    }
+
+    #[test]
     fn a_way_through_a_folder_outside_does_not_tell_whether_it_exists() {
         let top = tempfile::tempdir().unwrap();
         let at = |path: &str| top.path().canonicalize().unwrap().join(path);
