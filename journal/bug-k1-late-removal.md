@@ -14,3 +14,5 @@ store.
 files are lost without the token.
 
 **Cost.** Two fields in the file service's messages. A removal that is fenced off is made again in the next pass.
+
+**Attacked.** A late removal of unsaved files still took a step that the next leader adopted, which is [N323](bug-n323-late-removal-of-an-adopted-step.md).

@@ -13,3 +13,5 @@ has taken it in. Each order has a time, which is later than that of every order 
 
 **Cost.** There is a new kind of file, and a revision has a time for each host that was ever drained. Without a quorum, a drain gets 503 unless two hosts are present. Between two leaders that heard nothing of each other, their clocks decide
 which order was the later. A leader that hears none of the hosts with the file learns of the order when one returns.
+
+**Attacked.** Other hosts being away under the next leader, and forgetting the drained host, broke it, which is [N321](bug-n321-drains-that-came-back.md).

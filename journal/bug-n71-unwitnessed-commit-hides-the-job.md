@@ -9,3 +9,5 @@
 **Test.** `a_pool_that_fills_during_a_commit_shows_the_step_before` in `crates/chaos/tests/witnessed.rs`.
 
 **Cost.** None.
+
+**Attacked.** It held with a gradient log, and with a refused pause, a dead host and a lost store while the disks stayed full.
