@@ -18,4 +18,4 @@ the leader what that one holds. A folder of another pool that has this pool's id
 The check is made when a host starts. Files that somebody copies into a claimed folder, or puts under a running host, count as a backup of that folder.
 
 **Attacked.** Real pools of `4fcd48e` were upgraded after a clean stop and after a crash, with the embedded store, with etcd and with a lost store, and with a host that had been away, drained or forgotten while a job was deleted and a user revoked.
-Each kept its users, steps and exported weights. A host that the pool no longer lists, since it was forgotten before it got its identity, needs the flag too. So did one with a damaged revision ([N361](bug-n361-a-damaged-revision-in-an-upgrade.md)).
+Each kept its users, steps and exported weights. A host that the pool no longer lists, since it was forgotten before it got its identity, needs the flag too. So did one with a damaged revision ([N201, N361](bug-n201-own-damaged-folder-refused.md)).

@@ -31,25 +31,6 @@ def K3():
         return ["it goes on with a disk that lacks a confirmed write"]
 
 
-@racy
-def N201():
-    """A host is away for a few orders, and comes back with a bit flipped in its identity and in each of its revisions."""
-    pool = start(store="embedded", hosts=4)
-    assert pool.ask("POST", "users", {"user": "ada", "secret": "a" * 64})[0] == 200
-    time.sleep(2)
-    (host := pool.hosts[3]).kill()
-    for path in host.dir / "_identity", *host.dir.glob("*.register"):
-        content = bytearray(path.read_bytes())
-        content[len(content) // 2] ^= 1
-        path.write_bytes(content)
-    for number in range(20):
-        assert pool.ask("POST", "users", {"user": f"u{number}", "secret": f"{number:064x}"})[0] == 200
-    time.sleep(5)
-    host.start()
-    if not pool.await_hosts(20) and "refuses this host" in (pool.logs / "h3.log").read_text():
-        return ["its own pool refuses the host, and with it every copy on its disk"]
-
-
 def run(case):
     isolate()
     return "; ".join(case() or [])
