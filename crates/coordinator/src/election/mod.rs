@@ -19,7 +19,7 @@ use tokio::{
 use crate::config::CoordinatorConfig;
 use crate::election::store::{POLL, swap_surely};
 use crate::election::succession::{Offer, Renewals, Standby};
-use crate::membership::reach::{Attendance, Reach};
+use crate::membership::reach::{Attendance, CallerCount, Reach};
 use crate::metastore::{MetaStore, decode, encode};
 
 const KEY: &str = "leader";
@@ -75,7 +75,7 @@ impl Tenure {
 pub(crate) async fn win(
     config: &CoordinatorConfig,
     term_id: u128,
-    callers: impl Fn() -> usize,
+    callers: impl Fn() -> CallerCount,
     on_rival: impl Fn(String),
 ) -> Lease {
     let mut mine = Lease {
@@ -99,7 +99,7 @@ pub(crate) async fn win(
                     on_rival(rival.api_url.clone());
                     // It will not hand the lease back to a server that has too few hosts.
                     mine.hosts_required = rival.few_hosts.map_or(0, |hosts| hosts + 1);
-                    if rival.is_slow || rival.few_hosts.is_some() && callers() > 0 {
+                    if rival.is_slow || rival.few_hosts.is_some() && callers().all > 0 {
                         standby.offer(&*config.store, &rival, &mine, callers()).await;
                     }
                 }
@@ -130,11 +130,11 @@ pub(crate) async fn hold(
         sleep(RENEWAL).await;
         let sent_at = Instant::now();
         renewals.note(sent_at - std::mem::replace(&mut last_sent_at, sent_at));
-        let Attendance { present, majority, is_short } = *reach.attendance.lock();
+        let Attendance { present, just_lost, majority, is_short } = *reach.attendance.lock();
         let next = Lease {
             beat: lease.beat + 1,
             is_slow: renewals.are_late(),
-            few_hosts: is_short.then_some(present),
+            few_hosts: is_short.then_some(present + just_lost),
             hosts_required: present.min(majority.max(required_at_first)),
             ..lease.clone()
         };

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::{LAPSE, Lease, RENEWAL};
+use crate::membership::reach::CallerCount;
 use crate::metastore::{MetaStore, decode, encode};
 
 const KEY: &str = "successor";
@@ -66,15 +67,23 @@ pub(super) struct Standby {
 
 impl Standby {
     /// Answers the `current` lease of a leader that would give way. Call it on every poll, since it times the calls.
-    pub async fn offer(&mut self, store: &dyn MetaStore, current: &Lease, mine: &Lease, callers: usize) {
+    pub async fn offer(
+        &mut self,
+        store: &dyn MetaStore,
+        current: &Lease,
+        mine: &Lease,
+        callers: CallerCount,
+    ) {
         let since = |writes: Option<(Instant, Instant)>, apart_max: Duration| {
             writes.filter(|(_, last)| last.elapsed() < apart_max).map_or(Instant::now(), |(since, _)| since)
         };
         let Ok(old) = store.get(KEY).await else { return };
         let is_prompt = since(self.prompt, RENEWAL).elapsed() >= PROMPT_FOR;
         let has_waited = since(self.steady, LAPSE).elapsed() >= SLOW_STANDBY_WAITS;
-        let is_fit = current.few_hosts.is_some_and(|hosts| callers > hosts) && (is_prompt || has_waited)
-            || current.is_slow && is_prompt && callers >= current.hosts_required;
+        // No host's calls get through steadily to a standby that keeps stopping.
+        let reached_by = if is_prompt { callers.steady } else { callers.all };
+        let is_fit = current.few_hosts.is_some_and(|hosts| reached_by > hosts) && (is_prompt || has_waited)
+            || current.is_slow && is_prompt && callers.all >= current.hosts_required;
         let offer =
             Offer { term_id: current.term_id, beat: current.beat, successor: is_fit.then(|| mine.clone()) };
         // A standby that is not fit must not hide the offer of one that is.

@@ -3,7 +3,8 @@
 //! Invariants:
 //! - Time counts against a host only while it has a symptom, and only beyond what the job would take without it.
 //! - Leaving hosts out costs about as much as was lost before it, so a fault that ends by itself costs at most about twice
-//!   what it had to. But however long its steps, a job stands still for a severe symptom only for seconds.
+//!   what it had to. But however long its steps, a job stands still for a severe symptom only for seconds,
+//!   unless that is a disk's and the other disks are as slow.
 //! - A mild symptom with which the job has kept its pace does not explain why it is slower later.
 
 use std::collections::BTreeMap;
@@ -22,6 +23,8 @@ const EARLIER_PACE_HOLDS_S: f64 = 120.0;
 const STANDSTILL_STEPS_MAX: f64 = 0.25;
 /// With the time to notice a symptom and to restart, this keeps within the 30 s.
 const STANDSTILL_MAX_S: f64 = 8.0;
+/// A save ends with a few hosts writing its manifest, which on disks that are slow alike takes about as long as the rest.
+const STANDSTILL_DISK_SPELLS: f64 = 3.0;
 /// A mild symptom is harmless once the job has kept its pace with it for this long.
 const HARMLESS_AFTER_S: f64 = 10.0;
 const HARMLESS_FOR_S: f64 = 600.0;
@@ -51,6 +54,8 @@ pub(super) struct Suspect {
     severe_s: f64,
     /// The part of that in which the job stood still.
     standstill_s: f64,
+    /// The job might stand still for this long with any other host in its place.
+    standstill_excused_s: f64,
     /// The seconds that it is taken to have cost.
     cost_s: f64,
 }
@@ -87,8 +92,9 @@ impl Suspect {
     /// A job that stands still gives it up sooner.
     pub fn has_cost_severely(&self, restart_s: f64) -> bool {
         let step_s = self.earlier.map_or(0.0, |time| time.step_s);
+        let standstill_max_s = restart_s.max(STANDSTILL_STEPS_MAX * step_s).min(STANDSTILL_MAX_S);
         SEVERE_LOSS_SHARE * self.severe_s > restart_s.max(step_s)
-            || self.standstill_s > restart_s.max(STANDSTILL_STEPS_MAX * step_s).min(STANDSTILL_MAX_S)
+            || self.standstill_s > standstill_max_s.max(self.standstill_excused_s)
     }
 
     /// For how long it has been a suspect, if its link is its only symptom now.
@@ -134,6 +140,8 @@ pub(super) struct Look {
     pub hosts_without: usize,
     /// Whether all hosts have loaded, and most have had nothing to compute.
     pub stands_still: bool,
+    /// The longest time for which the median host's disk has lately been busy without a break.
+    pub usual_disk_spell_s: f64,
 }
 
 /// The mild symptoms that a job has been seen to bear. Among many hosts one always stands out a little, and it need not be
@@ -239,12 +247,17 @@ pub(super) fn charge<Host: Ord>(
             behind_s: 0.0,
             severe_s: 0.0,
             standstill_s: 0.0,
+            standstill_excused_s: 0.0,
             cost_s: 0.0,
         });
         let is_severe = symptoms.iter().any(|symptom| symptom.is_severe);
         suspect.severe_s = (suspect.severe_s + if is_severe { 1.0 } else { -1.0 } * look.elapsed_s).max(0.0);
         let stood_s = if is_severe && look.stands_still { look.elapsed_s } else { 0.0 };
         suspect.standstill_s = (suspect.standstill_s + stood_s).min(suspect.severe_s);
+        let is_only_its_disk =
+            symptoms.iter().all(|symptom| symptom.part == Part::Disk || !symptom.is_severe);
+        suspect.standstill_excused_s =
+            if is_only_its_disk { STANDSTILL_DISK_SPELLS * look.usual_disk_spell_s } else { 0.0 };
         let is_choked = matches!(symptoms[..], [Symptom { part: Part::Link, is_severe: true, .. }])
             || symptoms.iter().any(|symptom| symptom.part == Part::Process && symptom.is_severe);
         let earlier_looks = if suspect.looks_missed <= 1 { suspect.choked_looks } else { 0 };

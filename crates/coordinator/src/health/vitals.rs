@@ -1,6 +1,6 @@
 //! The hosts' recent measurements, added up. No I/O and no clock.
 //!
-//! Invariant: only the last [`WINDOW`] is kept, so a host is judged by how it is now.
+//! Invariant: only the last [`WINDOW`] is kept, so a host is judged by how it is now. [`BusySpells`] only excuse others.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -13,6 +13,10 @@ pub(super) const WINDOW: Duration = Duration::from_secs(5);
 const STOP_MIN: Duration = Duration::from_millis(500);
 /// A computation that gets less than this share of one core is waiting for something else.
 const BLOCKED_BELOW: f64 = 0.05;
+
+/// A disk that is busy for more of one measurement than this has had no break in it.
+const BUSY_THROUGHOUT: f64 = 0.85;
+const SPELLS_KEPT_FOR: Duration = Duration::from_secs(60);
 
 /// Values with the times at which they arrived.
 pub(super) struct Recent<T>(VecDeque<(Instant, T)>);
@@ -70,11 +74,34 @@ impl Load {
     }
 }
 
+/// The stretches of time in which a disk was busy without a break.
+#[derive(Default)]
+pub(super) struct BusySpells {
+    current: Duration,
+    /// When the longest recent one ended, and its length.
+    longest: Option<(Instant, Duration)>,
+}
+
+impl BusySpells {
+    fn note(&mut self, now: Instant, elapsed: Duration, disk: Usage) {
+        let is_busy = disk.busy >= elapsed.mul_f64(BUSY_THROUGHOUT);
+        self.current = if is_busy { self.current + elapsed } else { Duration::ZERO };
+        if self.current >= self.longest(now) {
+            self.longest = Some((now, self.current));
+        }
+    }
+
+    pub fn longest(&self, now: Instant) -> Duration {
+        self.longest.filter(|(at, _)| now - *at <= SPELLS_KEPT_FOR).map_or(Duration::ZERO, |(_, it)| it)
+    }
+}
+
 /// A host's heartbeats.
 #[derive(Default)]
 pub(crate) struct Pulses {
     recent: Recent<Pulse>,
     pub(super) stopped_at: Option<Instant>,
+    pub(super) disk_spells: BusySpells,
 }
 
 impl Pulses {
@@ -82,6 +109,7 @@ impl Pulses {
         if pulse.stopped >= STOP_MIN {
             self.stopped_at = Some(now);
         }
+        self.disk_spells.note(now, pulse.elapsed, pulse.disk);
         self.recent.push(now, pulse);
     }
 
@@ -108,6 +136,7 @@ pub(super) struct Work {
     pub python_blocked_for: Duration,
     /// For how long it has neither computed, nor used its disk, nor written to a host outside the job.
     pub idle_for: Duration,
+    pub disk_spells: BusySpells,
 }
 
 impl Work {
@@ -130,6 +159,7 @@ impl Work {
         let writes = vitals.outside_writes.iter().map(|(_, usage)| usage);
         let is_idle = [&compute, &vitals.disk].into_iter().chain(writes).all(|it| *it == Usage::default());
         self.idle_for = if is_idle { self.idle_for + ran_for } else { Duration::ZERO };
+        self.disk_spells.note(now, elapsed, vitals.disk);
         self.recent.push(now, vitals);
     }
 

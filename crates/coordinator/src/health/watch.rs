@@ -212,6 +212,16 @@ fn readings(state: &State, job: &JobId, now: Instant) -> Vec<Reading> {
     live.health.members.iter().zip(&live.health.work).map(read).collect()
 }
 
+/// The longest time for which the median host's disk has lately been busy without a break.
+fn usual_disk_spell_s(state: &State, job: &JobId, now: Instant) -> f64 {
+    let JobHealth { members, work, .. } = &state.jobs[job].live.health;
+    let spells_s = members.iter().zip(work).map(|((id, _), work)| {
+        let of_host = state.hosts.get(id).map(|host| host.pulses.disk_spells.longest(now));
+        work.disk_spells.longest(now).max(of_host.unwrap_or_default()).as_secs_f64()
+    });
+    symptoms::median(spells_s).unwrap_or(0.0)
+}
+
 /// Returns the seconds that the job's suspects have cost it.
 fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64) -> f64 {
     let readings = readings(state, job, now);
@@ -221,6 +231,7 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
     let mut holders = outside_holders::symptoms(state, job, &readings, now);
     holders.retain(|(id, _)| !health.tolerates(now, id));
     let spares = if found.is_empty() { 0 } else { spare_trainers(state, job, now) };
+    let usual_disk_spell_s = usual_disk_spell_s(state, job, now);
     let JobHealth { pace, members, work, suspects, harmless, commits_since_look, .. } =
         &mut state.job(job).live.health;
     let usual_s = pace.usual_s(members.len());
@@ -231,6 +242,7 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
         hosts_without: members.len() - found.len().saturating_sub(spares),
         stands_still: work.iter().all(|work| work.has_begun)
             && 2 * work.iter().filter(|work| work.is_waiting(now)).count() >= work.len(),
+        usual_disk_spell_s,
     };
     harmless.excuse(&mut found, suspects, &look);
     let first = found.first_key_value().map(|(&rank, symptoms)| (&members[rank].0, symptoms.clone()));

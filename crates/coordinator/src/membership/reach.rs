@@ -2,6 +2,7 @@
 //!
 //! A host calls every server for as long as it has no leader, and the standbys when its leader orders a roll call. Invariants:
 //! - A standby counts only hosts that it would accept, and that have a leader or have lacked one for some seconds.
+//! - A leader counts a lost host for longer than a standby does, so a host that dies is no reason to give way.
 //! - A leader whose hosts are still arriving does not count as cut off, so a large pool cannot keep changing its leader.
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
@@ -22,11 +23,30 @@ use crate::term::{Event, JobEntry, Order, State, Term};
 const ABSENT_FOR: Duration = Duration::from_secs(3);
 /// A host calls about twice a second.
 const CALLS_APART_MAX: Duration = Duration::from_secs(2);
+/// A host that loses most of its packets gets single calls through to any server, but not this many in a row.
+const STEADY_CALLS_MIN: u32 = 8;
+/// A standby may go on counting a host for some seconds after the leader has last heard it.
+const LOST_HOST_COUNTS_FOR: Duration = Duration::from_secs(6);
 const COUNT_EVERY: Duration = Duration::from_millis(500);
 
-/// The hosts that are calling a standby, each with the time of its latest call.
+/// The hosts that are calling a standby.
 #[derive(Default)]
-pub(crate) struct Callers(Mutex<BTreeMap<HostId, Instant>>);
+pub(crate) struct Callers(Mutex<BTreeMap<HostId, LatestCall>>);
+
+struct LatestCall {
+    at: Instant,
+    /// How many calls have followed each other closely, up to this one.
+    in_a_row: u32,
+    leaderless_for: Option<Duration>,
+}
+
+/// How many hosts keep calling a standby.
+#[derive(Clone, Copy)]
+pub(crate) struct CallerCount {
+    pub all: usize,
+    /// Those that have a leader, or whose calls get through one after another.
+    pub steady: usize,
+}
 
 impl Callers {
     /// Hangs up on every host that calls, once it has said who it is.
@@ -47,17 +67,22 @@ impl Callers {
     }
 
     fn note(&self, Hello { numerics, info, leaderless_for, unclaimed, .. }: Hello) {
-        if numerics == NUMERICS_VERSION
-            && unclaimed.is_none()
-            && leaderless_for.is_none_or(|time| time >= ABSENT_FOR)
-        {
-            self.0.lock().insert(info.peer.id, Instant::now());
+        if numerics == NUMERICS_VERSION && unclaimed.is_none() {
+            let mut calls = self.0.lock();
+            let previous = calls.get(&info.peer.id).filter(|call| call.at.elapsed() <= CALLS_APART_MAX);
+            let in_a_row = previous.map_or(1, |call| call.in_a_row.saturating_add(1));
+            calls.insert(info.peer.id, LatestCall { at: Instant::now(), in_a_row, leaderless_for });
         }
     }
 
-    /// How many hosts keep calling.
-    pub fn count(&self) -> usize {
-        self.0.lock().values().filter(|latest| latest.elapsed() <= CALLS_APART_MAX).count()
+    pub fn count(&self) -> CallerCount {
+        let calls = self.0.lock();
+        let counted = calls.values().filter(|call| {
+            call.at.elapsed() <= CALLS_APART_MAX && call.leaderless_for.is_none_or(|time| time >= ABSENT_FOR)
+        });
+        let is_steady =
+            |call: &&LatestCall| call.leaderless_for.is_none() || call.in_a_row >= STEADY_CALLS_MIN;
+        CallerCount { all: counted.clone().count(), steady: counted.filter(is_steady).count() }
     }
 }
 
@@ -65,6 +90,8 @@ impl Callers {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Attendance {
     pub present: usize,
+    /// The absent hosts that a standby may still be counting.
+    pub just_lost: usize,
     /// More than half of the pool.
     pub majority: usize,
     /// Whether, for some seconds, half of the hosts or more have been away, or a job has lacked hosts.
@@ -84,16 +111,22 @@ pub(crate) async fn count_hosts(term: &Arc<Term>, reach: &Reach) -> Infallible {
     let mut shortage: Option<(Instant, usize)> = None;
     loop {
         sleep(COUNT_EVERY).await;
-        let present = term.state().hosts.values().filter(|host| host.session.is_some()).count();
+        let (present, just_lost) = present_and_just_lost(&term.state());
         let majority = term.known_hosts() / 2 + 1;
         shortage = (present < majority || has_a_job_that_lacks_hosts(&term.state()))
             .then(|| shortage.filter(|&(_, most)| present <= most).unwrap_or((Instant::now(), present)));
         let is_short = shortage.is_some_and(|(since, _)| since.elapsed() >= ABSENT_FOR);
-        *reach.attendance.lock() = Attendance { present, majority, is_short };
+        *reach.attendance.lock() = Attendance { present, just_lost, majority, is_short };
         if reach.roll_call.notified().now_or_never().is_some() {
             term.handle(Event::RollCall);
         }
     }
+}
+
+fn present_and_just_lost(state: &State) -> (usize, usize) {
+    let absent = state.hosts.values().filter(|host| host.session.is_none());
+    let lost_at = absent.clone().filter_map(|host| host.lost_at);
+    (state.hosts.len() - absent.count(), lost_at.filter(|at| at.elapsed() < LOST_HOST_COUNTS_FOR).count())
 }
 
 /// Whether some job could not run even if it had the pool to itself. One that merely waits for its turn is no reason to
