@@ -19,3 +19,5 @@
 `audit/lossy_host.py` still runs it by hand.
 
 **Cost.** None beyond that of L13. With long steps, a lossy link is part of what is open there.
+
+**Second look.** That test fails when round trips give no symptom. It passes without the rule of L13, which has a unit test of its own.

@@ -15,6 +15,10 @@ another dead link for a second restart in seed 1500223 with `--dead-links --grad
 
 **Cost.** A job with long steps gives up its unsaved work for a stall of about 13 s that might have ended by itself. It did so already for a host that was silent for 4 s.
 
+**Second look.** All three tests fail with their rules disabled. Disks that were slow alike now cost healthy hosts their place, which is [N402](bug-n402-standing-still-for-disks-that-are-slow-alike.md). Links that were narrow alike did not,
+and a real pool on busy cores kept its four hosts for 150 s. `two_dead_links_cost_one_restart_although_an_end_of_one_looks_slow` scripts seed 1500223, and the first version of the rule takes two restarts in it.
+So does the present one if that end has been slow at three looks, with a wait of 17 s.
+
 ## What is open
 
 A seed demands two saved steps in 30 s. Two steps of 9 s leave 12 s to find the fault and restart, and two of 13 s leave less than the timeout for a silent host. `jobs_with_long_steps_save_twice_within_30_s`

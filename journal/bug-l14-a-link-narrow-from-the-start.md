@@ -10,3 +10,6 @@
 
 **Cost.** A test moves up to 32 MiB. The job's own writes can make a healthy link fail it, which costs a restart. So the next test comes after 30 s at the earliest, and that time doubles with each.
 A link that is narrower by less than five times is not found in this way.
+
+**Second look.** The test fails without the fix. No holder was called narrow when all links were narrow alike, or all but the writer's. With every link at 200 kbit/s, though, the fix costs one restart in 400 s,
+in which the writer cannot reach the holder. At 500 kbit/s it costs none.

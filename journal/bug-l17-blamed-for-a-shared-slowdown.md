@@ -1,5 +1,7 @@
 # L17: a healthy machine was left out when all hosts slowed down alike
 
+**This is partly fixed.**
+
 **How it showed.** [On 1,000 hosts](a-thousand-hosts.md) the leader left out five machines for round trips such as 14 ms against 4, while all machines had become slower.
 
 **Cause.** `cost::charge` billed all of a job's lateness to any host with a mild symptom. Among many hosts, one always has one.
@@ -14,3 +16,9 @@ link move from host to host. The tests after it show that a part which gets wors
 
 **Limits.** A symptom that first appears together with a shared slowdown cannot be told from its cause, as in the second case of [N12](bug-n12-disks-slow-alike.md). The job then tries without that host, and takes it back if it is no faster.
 Regrouping is still assumed to take 4 s, and hosts still return machine by machine.
+
+**Second look.** The unit tests fail without the rule, and so does the new `a_delay_that_the_job_has_borne_is_not_blamed_for_a_shared_slowdown` in `chaos/tests/liveness.rs`, which runs the whole leader. Two tests after it are expected to fail.
+- A delay of 30 ms, which alone costs no host its place, is blamed when all disks slow down with it. It is also blamed if it began a minute earlier in a running job, in which it cost about 5% of the pace.
+- When every sync of a job with short steps begins to take 3 s, the hosts that write the manifest are left out again and again. It saved 3 steps in 200 s, with and without the fix of L13.
+
+No fix was tried. The first needs a measure of what a symptom can explain, and the second a test of another host's disk before one is left out.

@@ -14,7 +14,12 @@ These are two routes to [A7](bug-a7-a-leader-without-hosts.md) that its fix left
 - A server that takes a lease which was handed to it changes its value. The first version did not, and a stuttering server lost the lease before its first renewal.
 
 **Tests.** In `chaos/tests/liveness.rs`, `a_leader_that_cannot_reach_one_host_gives_way_if_a_job_needs_it` and `a_slow_server_leads_if_no_host_can_reach_the_other` failed before.
-Four more cover a slow standby, three servers, a host that no job needs, and servers that might take turns. None of this was run on real processes.
+Four more cover a slow standby, three servers, a host that no job needs, and servers that might take turns.
 
 **Cost.** There is a new order, and new fields in `Hello` and in the lease. During a roll call each host opens two connections a second to each standby. Every job restarts when the leader changes for one job's sake.
 Servers are compared by their numbers of hosts alone. If each lacks as many, the leader stays, even if only the other has the host that a job needs.
+
+**Second look.** On real processes, a leader that was cut off from a needed host gave way within 10 s, and a stuttering one stayed when no host reached the standby. When the standby lacked one host, the lease went there and back
+once, with a wait of 15 s. Killed and lossy hosts changed the leader needlessly, which is [N400 and N401](bug-n400-n401-needless-changes-of-leader.md). A queued job that no server could run also counts as lacking hosts,
+so it can cause one change to a server that has more. Each part of the fix was disabled in turn, and some test failed for all but two. `a_slow_server_leads_if_no_host_can_reach_the_other` needs only one of its two rules,
+since a slow standby takes the lease back, and no test shows that an unfit standby does not hide another's offer.

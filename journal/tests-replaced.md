@@ -379,3 +379,15 @@ Somebody who did not write it has checked its changes to tests.
 |---|---|
 | `aaadea3f` removes the case `N82` from `audit/known_issues/`, and adds `late_orders.rs`. | The old case was right, but it depended on a race. The new tests need none, cover six orders and a new leader, and the two that hold up an attempt fail on a program from before the fix. They cut no link, so that fault was tried again on real processes, and undid none of ten orders of five kinds. |
 | `a_stranger_can_do_nothing_and_a_user_nothing_to_anothers_job` adds `GET /v1/sequencer` to the routes that any user may call. | As strict. The route is new, shows nothing of any job, and is still refused to a stranger. |
+
+## The fixes of N170, L13, L17 and K6
+
+Somebody who did not write them has checked their changes to tests.
+
+| Change | Verdict |
+|---|---|
+| `64d10e2c` tells `a_host_that_stops_a_job_with_long_steps_goes_within_30_s` that the job stands still. | Stricter for a job that has stopped: it demands 5, 6 and 9 s for three lengths of step, where it had allowed 30 s for one. It fails without the fix. The old input also stood for a job that computes but saves nothing. That is not fixed, and seed 1500076 in the test of the known issue L13 shows it. |
+| `64d10e2c` passes the symptoms of `a_slightly_slow_link_is_not_blamed_when_all_hosts_slow_down_alike` through the new rule. | As strict, with the same pace and limit, and it fails without the rule. It would not notice if the leader stopped calling that rule, so a test in the simulator was added. |
+| `77f3238f` changes 38 s to 39 s in two new tests of `cost.rs`, and `e084761e` adds a call to a third. | Sound. None had been merged. The rule of L17 finds a link that gets worse one second later than before, and the leader makes the same call. |
+| `48df969a` has `Cluster::join` send a whole `Hello`. | As strict. The old tuple is no longer a valid message, the new fields say what a host without a leader says, and no assertion has changed. |
+| `afc70d59` removes the case `K6` from `audit/known_issues/`. | Sound. The case was racy, so it could not fail `./test.sh` either way. `a_host_that_loses_packets_is_left_out_until_it_heals` is run by it, has the same loss, allows 20 s instead of 30, and fails when round trips give no symptom. It runs in the simulator, and not on real TCP. |
