@@ -391,3 +391,19 @@ Somebody who did not write them has checked their changes to tests.
 | `77f3238f` changes 38 s to 39 s in two new tests of `cost.rs`, and `e084761e` adds a call to a third. | Sound. None had been merged. The rule of L17 finds a link that gets worse one second later than before, and the leader makes the same call. |
 | `48df969a` has `Cluster::join` send a whole `Hello`. | As strict. The old tuple is no longer a valid message, the new fields say what a host without a leader says, and no assertion has changed. |
 | `afc70d59` removes the case `K6` from `audit/known_issues/`. | Sound. The case was racy, so it could not fail `./test.sh` either way. `a_host_that_loses_packets_is_left_out_until_it_heals` is run by it, has the same loss, allows 20 s instead of 30, and fails when round trips give no symptom. It runs in the simulator, and not on real TCP. |
+## Tests that changed with the fixes of N5 and L7
+
+Somebody who did not write these changes has run each with its fix disabled.
+
+| Change | Was the old one wrong? | Verdict |
+|---|---|---|
+| `c0366730` lets a swap take back a commit that a later generation had fenced. | Yes. No fence outlives a store that goes back, so the old check demanded N5. | **Weaker than it had to be.** It left it to the history's check that no client had seen the step, which scripts do not run. It also took any commit for fenced whose generation was below an earlier one's. **Closed,** see the next table. |
+| `5fc4b0da` judges `goes_on_without_the_store_and` by the job's status, and not by the newest record that a client has read. | Yes, for the wiped host. Old records can be on the two lost disks, and the reader then stops although the job goes on. | As strict about recovery, since the status must be current. It no longer shows that the history can be read. |
+| `a39f9e6` waits 3 s after the wipe, in place of 1 s. | Yes. After 1 s, one of the six cases has both copies of a shard on the two lost disks. | **The test does not show L7.** With either wait it gives the same outcomes without the fix, since the wipe begins a generation, whose revision restores the vote. **Closed** by `an_idle_host_that_is_wiped_while_it_runs_keeps_its_vote`, which does not wait, and fails without the fix. |
+
+The same reviewer made these changes, which nobody else has checked yet.
+
+| Change | Why |
+|---|---|
+| A swap may take back one commit only if the record has had a later generation at the step before, and the simulator checks at that instant that no client has seen the step. | It is stricter in those two respects. It newly allows the fence to come after the commit, and the same commit to be taken back after each loss, as [N320](bug-n320-a-step-that-was-given-up.md) needs. |
+| `revisions_that_only_one_disk_took_do_not_undo_a_later_drain` drains once, and also forgets a host. | It passed without the strides. Its client repeated the drain, and each repetition made a revision. It now fails without them. |

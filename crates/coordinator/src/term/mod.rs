@@ -151,6 +151,7 @@ impl Term {
                 listed_bytes: 0,
                 continuity: Continuity::default(),
                 fencing_token: 0,
+                is_unlisted: !host.is_listed,
                 is_sealed: false,
                 gone: session.gone.clone(),
             })
