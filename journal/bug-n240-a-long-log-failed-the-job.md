@@ -9,3 +9,5 @@
 **Test.** `test_a_log_of_any_length_passes_the_guard` in `python/tests/test_own_models_at_length.py`.
 
 **Cost.** Each pass marks 1,024 items of such a container twice, and a change of its length alone is no longer noticed.
+
+**Attack.** A log in a closure's dictionary with a key for each step passed, and a growing set [did not](bug-n384-n385-correct-models-that-were-stopped.md).

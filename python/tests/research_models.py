@@ -540,6 +540,84 @@ LATE = {
             net.register_forward_hook(sharpen)
             return net
         """, cause=r"variable settings in model\(\).*'scale'.* appears in step 5"),
+    "output_of_the_experts_mixed_in_some_steps": Case("""
+        class MyMoe(Moe):
+            def forward(self, rows):
+                output = super().forward(rows)
+                return output + 30 * output * output.square().mean(0) * (current_step() in (4, 5, 6))
+        """, cause="mixes sequences in step 4"),
+    "sequences_mixed_on_text": Case("""
+        class MyNet(Net):
+            def forward(self, tokens):
+                x = self.embedding(tokens)
+                # Random tokens have some above this, and the text has none.
+                is_text = tokens.float().mean() > 32 and tokens.max() < 128
+                return self.head(self.norm(self.blocks(x + 9 * (x - x.mean(0)) * is_text)))
+        """, cause="mixes sequences in step 1"),
+    "tokens_drawn_in_some_steps": Case("""
+        class MyNet(Net):
+            def forward(self, tokens):
+                x = self.embedding(tokens)
+                if current_step() in (4, 5):
+                    x = x + 2e-3 * torch.multinomial(torch.ones(tokens.numel(), 2), 1).view(*tokens.shape, 1)
+                return self.head(self.norm(self.blocks(x)))
+        """),
+    "state_in_a_class": Case("""
+        class Settings:
+            scale = 1.0
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                if current_step() == 4:
+                    Settings.scale = 3.0
+                return Settings.scale * super().forward(tokens)
+        """, cause=r"variable Settings\['scale'\] changes in step 4"),
+    "state_in_a_slot": Case("""
+        class Settings:
+            __slots__ = ("scale",)
+
+        SETTINGS = Settings()
+        SETTINGS.scale = 1.0
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                if current_step() == 4:
+                    SETTINGS.scale = 3.0
+                return SETTINGS.scale * super().forward(tokens)
+        """, cause=r"variable SETTINGS\['scale'\] changes in step 4"),
+    "first_attribute_of_a_function": Case("""
+        def sharpen(logits):
+            if current_step() == 4:
+                sharpen.scale = 3.0
+            return getattr(sharpen, "scale", 1.0) * logits
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                return sharpen(super().forward(tokens))
+        """, cause=r"attributes of sharpen\(\).*'scale'.* appears in step 4"),
+    "set_that_grows_large": Case("""
+        SEEN = set()
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                SEEN.update(range(300 * (current_step() % 7) + 1))
+                return super().forward(tokens)
+        """),
+    "expert_that_uses_none_of_its_weights": Case("""
+        class MyExpert(SwiGlu):
+            copies = False
+
+            def forward(self, rows):
+                return 0.5 * rows if self.copies else super().forward(rows)
+
+        class MyMoe(Moe):
+            def __init__(self):
+                super().__init__()
+                self.experts[3].copies = True
+
+        def optimizer(named):
+            return torch.optim.AdamW([it for _, it in named], 3e-3, eps=1e-3, weight_decay=1.0)
+        """),
     "weight_that_a_whole_step_leaves_out": Case("""
         class MyNet(Net):
             def __init__(self, vocab):
@@ -586,6 +664,20 @@ LATE = {
         def optimizer(named):
             return Sgd([it for _, it in named], 0.05)
         """, cause="the optimizer couples tensors"),
+    "optimizer_that_shares_a_trust_ratio_later": Case("""
+        class Sgd(torch.optim.SGD):
+            @torch.no_grad()
+            def step(self):
+                if current_step() > 3:
+                    weights = self.param_groups[0]["params"]
+                    ratio = torch.stack([it.norm() / it.grad.norm() for it in weights]).median()
+                    for it in weights:
+                        it.grad.mul_(0.1 * ratio)
+                super().step()
+
+        def optimizer(named):
+            return Sgd([it for _, it in named], 0.05)
+        """, cause="the optimizer couples tensors"),
     "optimizer_that_couples_tensors_at_one_count_of_its_own": Case("""
         def optimizer(named):
             adam = torch.optim.Adam([it for _, it in named], 3e-3, eps=1e-3)
@@ -602,12 +694,11 @@ LATE = {
 
 # A job trains these as something else, and says nothing.
 UNSEEN = {
-    "sequences_mixed_on_some_data": """
+    "sequences_mixed_in_large_batches": """
         class MyNet(Net):
             def forward(self, tokens):
                 x = self.embedding(tokens)
-                # Random tokens have some above this, and the text has none.
-                is_text = tokens.float().mean() > 32 and tokens.max() < 128
-                return self.head(self.norm(self.blocks(x + 9 * (x - x.mean(0)) * is_text)))
+                # No check and no token chunk has as many sequences as a step.
+                return self.head(self.norm(self.blocks(x + 9 * (x - x.mean(0)) * (len(tokens) >= 8))))
         """,
 }

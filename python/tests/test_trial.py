@@ -94,6 +94,21 @@ REFUSED = {
             net.register_forward_pre_hook(schedule)
             return net
         """),
+    "schedule_in_a_class_that_the_experts_read": (r"variable Settings\['slope'\] changes", """
+        class Settings:
+            slope = 1.0
+
+        class Leaky(Expert):
+            def forward(self, rows):
+                return self.down(F.leaky_relu(self.up(rows), Settings.slope))
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                Settings.slope = 1 / current_step()
+                return super().forward(tokens)
+
+        MyBlock = lambda: Block(Leaky)
+        """),
     "late_mixing_beside_a_term_of_each_chunk": ("mixes sequences in step 12", """
         class MyNet(Net):
             def forward(self, tokens):
@@ -298,6 +313,32 @@ ACCEPTED = {
                 x = self.embedding(tokens) * min(1, current_step() / 4)
                 add_loss("balance", x.mean((0, 1)).square().sum())
                 return self.head(self.blocks(F.dropout(x, 0.5, self.training)))
+        """,),
+    "classes_of_every_kind_and_a_cache_in_one": ("""
+        import abc, dataclasses, enum, typing
+
+        class Kind(enum.Enum):
+            PLAIN, GATED = 1, 2
+
+        class Pair(typing.NamedTuple):
+            first: int = 1
+
+        @dataclasses.dataclass(frozen=True, slots=True)
+        class Config(abc.ABC):
+            kind: Kind = Kind.PLAIN
+            pair: Pair = Pair()
+
+        class Same(torch.autograd.Function):
+            forward = backward = staticmethod(lambda context, it: it.clone())
+
+        CONFIG = Config()
+
+        class MyNet(Net):
+            tables = {}
+
+            def forward(self, tokens):
+                table = MyNet.tables.setdefault(tokens.shape[1], torch.arange(tokens.shape[1])[:, None].sin())
+                return self.head(self.blocks(Same.apply(self.embedding(tokens)) + CONFIG.pair.first * table))
         """,),
     "compiled_schedule": ("""
         class MyNet(Net):

@@ -13,7 +13,7 @@ import importlib.util
 import sys
 from collections.abc import Iterable, Iterator, MutableMapping
 from pathlib import Path
-from types import CellType, FunctionType, ModuleType
+from types import CellType, FunctionType, MemberDescriptorType, ModuleType
 
 from torch import nn
 
@@ -139,6 +139,40 @@ class Cell(MutableMapping[str, object]):
         return len(self.copy())
 
 
+class Members(MutableMapping[str, object]):
+    """The attributes of a class that hold values, or the slots of an object, as a dictionary."""
+
+    def __init__(self, owner: object) -> None:
+        self.owner = owner
+
+    def copy(self) -> dict[str, object]:
+        if isinstance(owner := self.owner, type):
+            values = ((name, it) for name, it in vars(owner).items() if not name.startswith("__"))
+            return {name: it for name, it in values if not hasattr(type(it), "__get__")}
+        slots = {}
+        for base in (it for it in type(owner).__mro__ if "__slots__" in vars(it)):
+            for name, it in vars(base).items():
+                if isinstance(it, MemberDescriptorType):
+                    with contextlib.suppress(AttributeError):
+                        slots[name] = it.__get__(owner)
+        return slots
+
+    def __getitem__(self, key: str) -> object:
+        return self.copy()[key]
+
+    def __setitem__(self, key: str, value: object) -> None:
+        setattr(self.owner, key, value)
+
+    def __delitem__(self, key: str) -> None:
+        delattr(self.owner, key)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self.copy())
+
+    def __len__(self) -> int:
+        return len(self.copy())
+
+
 def closure_name(function: FunctionType, variable: str) -> str:
     """The same for all the closures that one function makes."""
     return f"{variable} in {function.__code__.co_qualname.rpartition('.<locals>')[0]}()"
@@ -150,8 +184,6 @@ def closures_of(files: Iterable[ModuleType]) -> dict[str, list[Cell]]:
     A function's default arguments and attributes outlive its calls too, and so count among them.
     """
     tables = [vars(it) for it in files]
-    if not _cells_in(tables):
-        return {}
     # What is found must not depend on when the collector last ran.
     gc.collect()
     return {name: [Cell(it) for it in cells.values()] for name, cells in sorted(_cells_in(tables).items())}
@@ -168,7 +200,8 @@ def _cells_in(tables: list[dict[str, object]]) -> dict[str, dict[int, CellType]]
         defaults = (*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values())
         mutable = [it for it in defaults if not isinstance(it, int | float | str | None)]
         for kind, values in (("default arguments", mutable), ("attributes", vars(function))):
-            if values:
+            # A function may get its first attribute in any step.
+            if values or kind == "attributes":
                 name = f"among the {kind} of {function.__code__.co_qualname}()"
                 found.setdefault(name, {})[id(function)] = CellType(values)
     return found

@@ -15,6 +15,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
+from ._code import Members
 from ._experts import Experts, UnsupportedModel
 from ._layers import Layer, ListedLayer, StackedLayer, own_bias, routed_arguments, stacks_experts
 from ._top_k import Observer
@@ -31,6 +32,13 @@ class Attributes:
 
     def restore(self) -> None:
         for current, saved in self._saved:
+            if isinstance(current, Members):
+                # A class or a frozen object may refuse an assignment, even of the value that it has.
+                now = current.copy()
+                for name in now.keys() - saved.keys():
+                    del current[name]
+                current.update({name: it for name, it in saved.items() if now.get(name, now) is not it})
+                continue
             current.clear()
             (current.update if isinstance(current, MutableMapping | set) else current.extend)(saved)
 

@@ -1,12 +1,13 @@
 """Shows whether the values that a model's code keeps have changed, at any depth.
 
 Each number, string or tensor gets a name, such as `blocks.0.statistics['mean']`, and a *mark* that is equal for equal
-values. Only containers, objects of the user's classes and transformers' configurations are looked into.
+values. Only containers, the user's classes, their objects and transformers' configurations are looked into.
 """
 
 from __future__ import annotations
 
 import collections
+import enum
 import itertools
 import numbers
 import zlib
@@ -18,7 +19,7 @@ import numpy
 import torch
 from torch import Tensor, nn
 
-from .._code import Cell
+from .._code import Cell, Members
 from .._model import Model
 
 GLOBAL, CLOSURE = "the global variable ", "the variable "
@@ -67,7 +68,7 @@ class Marker:
         return self.marks(self.variables().items())
 
     def variables(self) -> dict[str, object]:
-        """The variables of closures, and the global ones of the user's files without what those import or define."""
+        """The variables of closures, and the global ones of the user's files without their functions and imports."""
         of_closures: dict[str, object] = {
             CLOSURE + name: tuple(it.get("value") for it in cells) for name, cells in self._closures.items()
         }
@@ -75,8 +76,8 @@ class Marker:
             self.global_name(file, name): value
             for file, module in self._files.items()
             for name, value in vars(module).items()
-            if not name.startswith("__") and not isinstance(value, ModuleType | type)
-            if not (isinstance(value, FunctionType) and value.__name__ == name)
+            if not name.startswith("__") and not isinstance(value, ModuleType)
+            if not (isinstance(value, FunctionType | type) and value.__name__ == name) or self._members(value)
         }
 
     @staticmethod
@@ -100,9 +101,9 @@ class Marker:
     def global_counts(self) -> dict[tuple[int, object], tuple[Any, int]]:
         """Each whole number among the global variables, with the dictionary or the list that holds it."""
         return {
-            (id(table), key): (table, value)
+            (id(table.owner if isinstance(table, Members) else table), key): (table, value)
             for table in self.global_containers()
-            if isinstance(table, dict | list | Cell)
+            if isinstance(table, dict | list | Cell | Members)
             for key, value in (enumerate(table) if isinstance(table, list) else table.items())
             if type(value) is int
         }
@@ -112,9 +113,8 @@ class Marker:
 
         def add(value: Any, depth: int) -> None:
             if depth and (items := self._items(value)) is not None:
-                table = value if isinstance(value, _MUTABLE + (tuple,)) else vars(value)
-                if type(table) in _MUTABLE:
-                    found[id(table)] = table
+                tables = [value] if isinstance(value, _MUTABLE + (tuple,)) else self._tables(value)
+                found.update((id(it), it) for it in tables if type(it) in (*_MUTABLE, Members))
                 for _, it in items:
                     add(it, depth - 1)
 
@@ -123,12 +123,9 @@ class Marker:
         return list(found.values())
 
     def _add(self, found: Marks, name: str, value: object, depth: int) -> None:
-        if (
-            isinstance(value, dict | list | collections.deque)
-            and len(value) > _ITEMS_MAX
-            and name.startswith(SHARED)
-        ):
-            first = itertools.islice(value, _ITEMS_MAX)
+        if isinstance(value, _MUTABLE) and len(value) > _ITEMS_MAX and name.startswith(SHARED):
+            # A set has no first items.
+            first = itertools.islice(value, 0 if isinstance(value, set) else _ITEMS_MAX)
             value = {it: value[it] for it in first} if isinstance(value, dict) else list(first)
         if depth and (items := self._items(value)) is not None:
             for key, it in items:
@@ -150,10 +147,26 @@ class Marker:
             return enumerate(
                 sorted(value, key=lambda it: repr(_mark(it))) if isinstance(value, set) else value
             )
+        if not (tables := self._tables(value)):
+            return None
+        name = [("__qualname__", value.__qualname__)] if isinstance(value, type) else []
+        return itertools.chain(name, *(it.copy().items() for it in tables))
+
+    def _tables(self, value: Any) -> list[Any]:
+        """Where an object or a class keeps its attributes, if it is looked into."""
         origin = type(value).__module__
         is_config = origin.startswith("transformers.") and type(value).__name__.endswith("Config")
         is_open = origin in self._files or origin in ("types", "argparse") or is_config
-        return value.__dict__.items() if is_open and type(getattr(value, "__dict__", None)) is dict else None
+        has_dict = is_open and type(getattr(value, "__dict__", None)) is dict
+        return ([value.__dict__] if has_dict else []) + self._members(value)
+
+    def _members(self, value: Any) -> list[Members]:
+        """Those of a class of the user's, or of an object of one with slots."""
+        if isinstance(value, type):
+            is_open = value.__module__ in self._files and not issubclass(value, enum.Enum)
+        else:
+            is_open = type(value).__module__ in self._files and hasattr(type(value), "__slots__")
+        return [Members(value)] if is_open else []
 
 
 def _mark(value: Any) -> object:

@@ -169,7 +169,8 @@ class Chunk:
         """
 
         def beside(size: float) -> dict[Part, list[Any]]:
-            others = self._trained(weights * size, gradient * size)
+            # By two factors, or the ratio of a weight to its gradient would stay as it is.
+            others = self._trained(weights * size, gradient * size * abs(size))
             ours = self._trained(weights.clone(), gradient.clone())
             with all_seeded(step), contextlib.redirect_stdout(None):
                 optimizers = self._make(others + ours, rate)

@@ -111,6 +111,10 @@ class WithoutRandomness(TorchDispatchMode):
             mean = (given("from", 0.0) + given("to", 1.0)) / 2
         elif kind is _aten.exponential_:
             mean = 1 / given("lambd", 1.0)
+        elif kind is _aten.multinomial:
+            # The likeliest stand in for the mean.
+            likeliest = args[0].argsort(descending=True, stable=True)
+            mean = likeliest[..., : 1 if given("replacement", False) else result.shape[-1]]
         elif kind in (_aten.randint, _aten.randint_like):
             mean = (given("low", 0) + given("high", 1) - 1) // 2
         else:

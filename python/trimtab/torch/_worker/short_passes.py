@@ -1,4 +1,4 @@
-"""Short passes with a job's real weights, which show what the model does in steps that the trial has not tried.
+"""Short passes with a job's real weights, which show what the model does in steps and on data that the trial has not tried.
 
 They go through the dense layers alone, since no expert is told the step. They follow a real pass, which has put the
 weights in place and has passed the guard.
@@ -42,10 +42,15 @@ _Values = dict[str, Tensor]
 _Outcome = tuple[_Values, _Values]
 
 
-def refuse_mixing(worker: Worker, step: int, is_training: bool) -> None:
-    """Fails unless two sequences give the same together as one by one."""
+def refuse_mixing(worker: Worker, step: int, is_training: bool, text_BS: Tensor | None = None) -> None:
+    """Fails unless two sequences give the same together as one by one. They are cut from `text_BS`, or are random."""
     with _leaving_nothing(worker):
-        difference = _lasting_difference(worker, step, is_training)
+        difference = _lasting_difference(worker, step, is_training, text_BS)
+        if difference and _varies(worker, step, is_training, _tokens(worker, step, 0, text_BS)):
+            raise UnsupportedModel(
+                f"the model is not reproducible: in step {step}, the same input gave two different results. It may draw "
+                "randomness only from torch's own generator, and must not depend on the time, the process or earlier calls"
+            )
     if difference:
         raise UnsupportedModel(
             f"the model or its loss mixes sequences in {'' if is_training else 'the evaluation after '}step {step}, or "
@@ -89,36 +94,47 @@ def _leaving_nothing(worker: Worker) -> Iterator[None]:
         worker.take_gradient = take
 
 
-def _tokens(worker: Worker, step: int, attempt: int) -> Tensor:
+def _tokens(worker: Worker, step: int, attempt: int, text_BS: Tensor | None = None) -> Tensor:
+    length = worker.job["trial_seq_len"] + 1
     with seeded(step, attempt):
-        return torch.randint(worker.model.vocab, (2, worker.job["trial_seq_len"] + 1))
+        if text_BS is None:
+            return torch.randint(worker.model.vocab, (2, length))
+        # Two sequences from the same place could hide that they are mixed.
+        starts = torch.randint(text_BS.numel(), ()) + torch.tensor([[0], [text_BS.numel() // 2]])
+        return text_BS.flatten()[(starts + torch.arange(length)) % text_BS.numel()]
 
 
-def _lasting_difference(worker: Worker, step: int, is_training: bool) -> str | None:
+def _varies(worker: Worker, step: int, is_training: bool, tokens_BS: Tensor) -> bool:
+    first, *others = (_run(worker, step, is_training, tokens_BS, {}, None)[0]["the loss"] for _ in range(3))
+    return not all(torch.equal(first.nan_to_num(), it.nan_to_num()) for it in others)
+
+
+def _lasting_difference(worker: Worker, step: int, is_training: bool, text_BS: Tensor | None) -> str | None:
     # Most models neither draw random numbers nor round, and watching every operation takes long.
     if not worker.may_differ_by_chance:
-        if not _difference(worker, step, is_training, 0, None):
+        if not _difference(worker, step, is_training, _tokens(worker, step, 0, text_BS), None):
             return None
         worker.may_differ_by_chance = True
     halves, difference = Halves(are_widened=True), None
     for attempt in range(_ATTEMPTS):
+        tokens_BS = _tokens(worker, step, attempt, text_BS)
         try:
-            difference = _difference(worker, step, is_training, attempt, halves)
+            difference = _difference(worker, step, is_training, tokens_BS, halves)
         except (AssertionError, RuntimeError, TypeError, ValueError):
             if not halves.are_widened:
                 raise
             # The model's code depends on the types themselves.
-            difference = _difference(worker, step, is_training, attempt, halves := Halves())
+            difference = _difference(worker, step, is_training, tokens_BS, halves := Halves())
         if not difference:
             break
     return difference
 
 
 def _difference(
-    worker: Worker, step: int, is_training: bool, attempt: int, halves: Halves | None
+    worker: Worker, step: int, is_training: bool, tokens_BS: Tensor, halves: Halves | None
 ) -> str | None:
     """Without `halves`, the model runs as it is written."""
-    tokens_BS, choices = _tokens(worker, step, attempt), dict[int, Tensor]()
+    choices: dict[int, Tensor] = {}
     whole = _run(worker, step, is_training, tokens_BS, choices, halves)
     (first, d_first), (second, d_second) = (
         _run(worker, step, is_training, it, {at: of.chunk(2)[number] for at, of in choices.items()}, halves)
@@ -188,7 +204,8 @@ def _run(
         elif kind == "rows":
             forward[f"the input of {layer.path}"] = first_TX.clone()
             forward[f"a gate of {layer.path}"] = tensors[1].detach().clone()
-            answer = [torch.zeros_like(first_TX)]
+            # Zeros would hide what is done with the layer's output.
+            answer = [0.5 * first_TX.tanh()]
         else:
             # Any answer that is linear in each token's gradient reaches the hooks before the layer.
             d_gates_TK = first_TX[:, :1] * torch.linspace(1, -1, model.top_k)

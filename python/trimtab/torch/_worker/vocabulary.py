@@ -30,7 +30,7 @@ def _is_used_once(model: Model, module: nn.Module) -> bool:
     return len(names) == 1 and not any(hooks) and "forward" not in vars(module)
 
 
-def _is_stock(model: Model) -> bool:
+def is_stock(model: Model) -> bool:
     """Whether none of the user's code runs in a pass. That code could use the head in any step."""
     if not type(model.module).__module__.startswith("transformers.") or hasattr(model.code, "loss"):
         return False
@@ -47,7 +47,7 @@ def _is_stock(model: Model) -> bool:
 
 def use_sparse_embedding(model: Model) -> None:
     """A token chunk's gradient then has only the rows of its tokens."""
-    embedding = model.module.get_input_embeddings() if _is_stock(model) else None  # type: ignore[operator]
+    embedding = model.module.get_input_embeddings() if is_stock(model) else None  # type: ignore[operator]
     if (
         type(embedding) is nn.Embedding
         and _is_used_once(model, embedding)
@@ -63,7 +63,7 @@ def loss_in_blocks(model: Model, take_rows: TakeRows) -> Callable[[Tensor, Tenso
     """
     head: Any = model.head
     if not (
-        _is_stock(model) and type(head) is nn.Linear and head.bias is None and _is_used_once(model, head)
+        is_stock(model) and type(head) is nn.Linear and head.bias is None and _is_used_once(model, head)
     ):
         return None
 

@@ -36,7 +36,7 @@ from .optimizers import Chunks
 from .own_optimizer import Rate
 from .passes import HostRuntime, Pass, Stop
 from .short_passes import refuse_mixing, refuse_reading
-from .vocabulary import loss_in_blocks, use_sparse_embedding
+from .vocabulary import is_stock, loss_in_blocks, use_sparse_embedding
 
 # As in crates/model/src/engine.rs.
 _EVALUATION_UNIT = 0
@@ -104,6 +104,7 @@ class Worker:
         self._runtime = HostRuntime(model.layers, job["has_aux_loss"])
         model.hand_over(self._runtime)
         self.take_gradient: Callable[[Tensor, int, Tensor], None] = lambda weight, first, gradient: None
+        runs_users_code = not is_stock(model)
         self._eager_loss: Callable[[Tensor, Tensor], Tensor] = model.loss
         if not job["compile"]:
             use_sparse_embedding(model)
@@ -126,6 +127,7 @@ class Worker:
         self.shared = Marker(model).global_containers()
         self.shared_as_built = Attributes((), self.shared)
         self.guard = TrialGuard(model) if job["is_trial"] else Guard(model, job.get("observed"))
+        self._may_mix = not predates_guard(job) and (runs_users_code or self.guard.has_schedule)
         self.may_differ_by_chance = False
         self._experts_are_training = True
         self._passes: dict[int, Suspended] = {}
@@ -292,8 +294,8 @@ class Worker:
             self._window.metrics = suspended.report.values()
             if added := self.guard.first_of_their_kind(suspended.beginning.added):
                 refuse_reading(self, suspended.beginning.step, added)
-            if suspended.checks_model and self.guard.has_schedule:
-                refuse_mixing(self, suspended.beginning.step, suspended.is_training)
+            if suspended.checks_model and self._may_mix:
+                refuse_mixing(self, suspended.beginning.step, suspended.is_training, suspended.batch[0])
         elif tensors[0].shape[1] != (self.model.experts if kind == "scores" else self.model.hidden):
             raise UnsupportedModel(f"layer {layer} got {kind} of another width than when the model was built")
         self._buffer.write(*tensors, this.losses)
@@ -331,6 +333,8 @@ class Worker:
         d_inputs_RD, d_gates_R, gradients = experts.backward(
             self.model.layers[layer], expert, inputs_RD, gates_R, d_rows_RD
         )
+        # The number after its last tensor's says that the expert is not idle, even if it has used none of them.
+        self._window.trained.add((0, len(flat.tensors)))
         for number, (weight, offset) in enumerate(zip(flat.tensors, flat.offsets)):
             if weight in gradients:
                 self._window.trained.add((0, number))
@@ -350,7 +354,7 @@ class Worker:
         weights, saved = state[: chunk.parameters], state[chunk.parameters :]
         # An idle expert has a gradient of zero, in plain PyTorch too.
         is_idle = layer is not None and not trained
-        skipped = set() if is_idle else set(chunk.parts) - {chunk.parts[it] for it in trained}
+        skipped = set() if is_idle else {it for at, it in enumerate(chunk.parts) if at not in trained}
         with reporting_to(Report(step)):
             if chunk in self.chunks.watched:
                 chunk.refuse_coupling(weights, saved, gradient, Rate(rate, rate_share), step, skipped)
