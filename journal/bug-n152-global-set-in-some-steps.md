@@ -11,3 +11,5 @@ The refusal names an attribute or a variable that passes change. Before, a tempe
 **Tests.** `global_refreshed_on_some_steps` and `temperature_set_only_in_training` in `python/tests/test_research_schedules.py`.
 
 **Cost.** None that was measured. A global variable that every pass assigns, and that changes only in steps that the trial does not try, still fails the job there by name. The message now says to use a module's attribute.
+
+**Attack.** The same state in a class or a slot was [not seen](bug-n380-state-in-a-class.md).

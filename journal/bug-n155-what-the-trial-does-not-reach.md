@@ -33,3 +33,6 @@ Finding the steps at which the code behaves anew was considered and not built. A
 
 As with a global variable, the guard now stops a model that changes a closure's variable only in steps that the trial does not try, even if no result depends on it. In a fork of a job from before the guard,
 an optimizer's state of all zeros stands for none. What is still not seen is [N241](bug-n241-what-no-check-sees.md).
+
+**Attack.** Weights that steps and experts skip kept their digests on one host and three, with AdamW, Muon and an own optimizer under clipping, and in a fork; the last also with spill, a killed worker and a killed host.
+Its four models fail their tests on a program from before the fix. Neighbouring models found [N380](bug-n380-state-in-a-class.md), [N381, N382](bug-n381-n382-what-the-checks-of-each-step-missed.md), [N383](bug-n383-an-expert-that-uses-no-weight.md) and [N385](bug-n384-n385-correct-models-that-were-stopped.md).

@@ -379,3 +379,16 @@ Somebody who did not write it has checked its changes to tests.
 |---|---|
 | `aaadea3f` removes the case `N82` from `audit/known_issues/`, and adds `late_orders.rs`. | The old case was right, but it depended on a race. The new tests need none, cover six orders and a new leader, and the two that hold up an attempt fail on a program from before the fix. They cut no link, so that fault was tried again on real processes, and undid none of ten orders of five kinds. |
 | `a_stranger_can_do_nothing_and_a_user_nothing_to_anothers_job` adds `GET /v1/sequencer` to the routes that any user may call. | As strict. The route is new, shows nothing of any job, and is still refused to a stranger. |
+
+## The fix of N155
+
+Somebody who did not write it has checked its changes to tests. To see whether a new test can tell a skipped weight from one with a gradient of zero, its model was trained both ways in a plain loop.
+
+| Change | Verdict |
+|---|---|
+| `attention_dropped_on_some_steps` had to be stopped, and must now match plain PyTorch. | The old test held the job to a refusal that is no longer needed. The new one demands more, but its margin is thin: a gradient of zero is off by 0.35 of a tensor's move, and 0.3 is allowed. The next row's test is the sharp one. |
+| `IN_STEP_5["no_gradient"]` became `test_a_weight_that_a_schedule_detaches_is_skipped_in_those_steps`. | Stricter. It detaches the same scores in step 5 and three more, and allows 0.02. In a like model a gradient of zero was off by 0.33. |
+| `weight_that_a_schedule_detaches` went from the trial's refused models to its accepted ones. | Right, since a job now trains it as plain PyTorch does. By itself it checks no result, which the row above does. |
+| N155's four expected failures became cases of `LATE`, with the same code. Three may now be stopped by name. | The promise allows that, and the fourth must match. **But the check of a stopped job was weaker than it had to be.** It compared only the saved steps' losses, which do not show a wrong update in the last of them. **Closed:** the step that the reason names must not be saved. |
+
+The partial fix of [N241](bug-n241-what-no-check-sees.md) moved `sequences_mixed_on_some_data` to `LATE` as `sequences_mixed_on_text`, with the same code, and gave the expected failure a new model. Nobody else has checked that yet.

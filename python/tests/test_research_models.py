@@ -88,6 +88,9 @@ def assert_matches_or_is_stopped(case, folder, root, pool):
         return
     except trimtab.JobFailed as failure:
         assert case.cause and re.search(case.cause, failure.status.reason), failure
+        # A step's loss comes before its update, so the losses alone would not show that a wrong update was saved.
+        if step := re.search(r"in step (\d+)", failure.status.reason):
+            assert failure.status.saved_step < int(step[1])
         saved = list(job.steps().loss) if failure.status.saved_step else []
         assert saved == pytest.approx(expected[: len(saved)], abs=LOSS_TOLERANCE)
         return
