@@ -12,3 +12,5 @@ earlier commits.
 **Tests.** `a_host_that_is_wiped_while_it_runs_keeps_its_vote`, in `crates/chaos/tests/forgotten/`.
 
 **Cost.** One revision in each host's memory.
+
+**Attacked.** That test passes without the fix, so `an_idle_host_that_is_wiped_while_it_runs_keeps_its_vote` was added, which loses the store and a host in the instant of the wipe; the fix holds there.

@@ -11,3 +11,5 @@ The job is not shown until then. The first form of this lost the job's history, 
 **Test.** `a_commit_that_arrives_after_the_store_went_back_adds_no_step_to_a_paused_job`. The simulator's check that no swap lowers a record has [one exception](tests-replaced.md) for this.
 
 **Cost.** None in a pool whose store has not gone back.
+
+**Attacked.** It held with a cancel, a gradient log, `save.every`, kept steps, absent holders and a second loss at ten moments, but not once the next leader had begun a generation, so [N320](bug-n320-a-step-that-was-given-up.md) has widened the rule.

@@ -9,3 +9,5 @@
 **Tests.** `the_sweep_spares_a_fork_whose_record_arrives_while_it_waits`, in `crates/chaos/tests/forgotten/`.
 
 **Cost.** None.
+
+**Attacked.** It held when the leader died and the swap came after the sweep; if the store also went back, the unconfirmed fork appeared as stalled, as [forks.md](forks.md) describes.

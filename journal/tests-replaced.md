@@ -392,3 +392,19 @@ Somebody who did not write it has checked its changes to tests. To see whether a
 | N155's four expected failures became cases of `LATE`, with the same code. Three may now be stopped by name. | The promise allows that, and the fourth must match. **But the check of a stopped job was weaker than it had to be.** It compared only the saved steps' losses, which do not show a wrong update in the last of them. **Closed:** the step that the reason names must not be saved. |
 
 The partial fix of [N241](bug-n241-what-no-check-sees.md) moved `sequences_mixed_on_some_data` to `LATE` as `sequences_mixed_on_text`, with the same code, and gave the expected failure a new model. Nobody else has checked that yet.
+## Tests that changed with the fixes of N5 and L7
+
+Somebody who did not write these changes has run each with its fix disabled.
+
+| Change | Was the old one wrong? | Verdict |
+|---|---|---|
+| `c0366730` lets a swap take back a commit that a later generation had fenced. | Yes. No fence outlives a store that goes back, so the old check demanded N5. | **Weaker than it had to be.** It left it to the history's check that no client had seen the step, which scripts do not run. It also took any commit for fenced whose generation was below an earlier one's. **Closed,** see the next table. |
+| `5fc4b0da` judges `goes_on_without_the_store_and` by the job's status, and not by the newest record that a client has read. | Yes, for the wiped host. Old records can be on the two lost disks, and the reader then stops although the job goes on. | As strict about recovery, since the status must be current. It no longer shows that the history can be read. |
+| `a39f9e6` waits 3 s after the wipe, in place of 1 s. | Yes. After 1 s, one of the six cases has both copies of a shard on the two lost disks. | **The test does not show L7.** With either wait it gives the same outcomes without the fix, since the wipe begins a generation, whose revision restores the vote. **Closed** by `an_idle_host_that_is_wiped_while_it_runs_keeps_its_vote`, which does not wait, and fails without the fix. |
+
+The same reviewer made these changes, which nobody else has checked yet.
+
+| Change | Why |
+|---|---|
+| A swap may take back one commit only if the record has had a later generation at the step before, and the simulator checks at that instant that no client has seen the step. | It is stricter in those two respects. It newly allows the fence to come after the commit, and the same commit to be taken back after each loss, as [N320](bug-n320-a-step-that-was-given-up.md) needs. |
+| `revisions_that_only_one_disk_took_do_not_undo_a_later_drain` drains once, and also forgets a host. | It passed without the strides. Its client repeated the drain, and each repetition made a revision. It now fails without them. |

@@ -32,6 +32,8 @@ Each has tests in [`witnessed.rs`](../crates/chaos/tests/witnessed.rs).
 | Refused orders raised the version, and later undid a confirmed cancel. | An order is refused before its swap unless the last one is witnessed. |
 | An order that no disk could take hid the job. | Clients see the last witnessed submission meanwhile. After a change of leader the job has no status until there is room, since nothing then says whether the order was confirmed. |
 
+Later attacks slowed up to six idle disks, and found [N322](bug-n322-no-fast-third-disk.md). A job that was shown as done refused a pause and a cancel while both holders of its last step were away, with an old store or none.
+
 ## What it replaced
 
 The second opinion of a job's other hosts, the doubt about any step that had been begun, the wait of 15 s for a holder, the gradient log that was moved so that a

@@ -111,6 +111,7 @@ impl Term {
                 Task::ProbeJoining(job) => links::verify_joining(&self, &job).await,
                 Task::ProbeData(job, host, occasion) => hung_data::probe(&self, &job, &host, occasion).await,
                 Task::Checkups(case) => health::follow(&self, &case).await,
+                Task::TestLink(test) => test.run(&self).await,
             }
             Ok::<_, Deposed>(())
         };
@@ -150,6 +151,7 @@ impl Term {
                 listed_bytes: 0,
                 continuity: Continuity::default(),
                 fencing_token: 0,
+                is_unlisted: !host.is_listed,
                 is_sealed: false,
                 gone: session.gone.clone(),
             })
