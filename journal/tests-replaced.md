@@ -418,6 +418,18 @@ Somebody who did not write them has checked their changes to tests.
 | `77f3238f` changes 38 s to 39 s in two new tests of `cost.rs`, and `e084761e` adds a call to a third. | Sound. None had been merged. The rule of L17 finds a link that gets worse one second later than before, and the leader makes the same call. |
 | `48df969a` has `Cluster::join` send a whole `Hello`. | As strict. The old tuple is no longer a valid message, the new fields say what a host without a leader says, and no assertion has changed. |
 | `afc70d59` removes the case `K6` from `audit/known_issues/`. | Sound. The case was racy, so it could not fail `./test.sh` either way. `a_host_that_loses_packets_is_left_out_until_it_heals` is run by it, has the same loss, allows 20 s instead of 30, and fails when round trips give no symptom. It runs in the simulator, and not on real TCP. |
+## The fix of N155
+
+Somebody who did not write it has checked its changes to tests. To see whether a new test can tell a skipped weight from one with a gradient of zero, its model was trained both ways in a plain loop.
+
+| Change | Verdict |
+|---|---|
+| `attention_dropped_on_some_steps` had to be stopped, and must now match plain PyTorch. | The old test held the job to a refusal that is no longer needed. The new one demands more, but its margin is thin: a gradient of zero is off by 0.35 of a tensor's move, and 0.3 is allowed. The next row's test is the sharp one. |
+| `IN_STEP_5["no_gradient"]` became `test_a_weight_that_a_schedule_detaches_is_skipped_in_those_steps`. | Stricter. It detaches the same scores in step 5 and three more, and allows 0.02. In a like model a gradient of zero was off by 0.33. |
+| `weight_that_a_schedule_detaches` went from the trial's refused models to its accepted ones. | Right, since a job now trains it as plain PyTorch does. By itself it checks no result, which the row above does. |
+| N155's four expected failures became cases of `LATE`, with the same code. Three may now be stopped by name. | The promise allows that, and the fourth must match. **But the check of a stopped job was weaker than it had to be.** It compared only the saved steps' losses, which do not show a wrong update in the last of them. **Closed:** the step that the reason names must not be saved. |
+
+The partial fix of [N241](bug-n241-what-no-check-sees.md) moved `sequences_mixed_on_some_data` to `LATE` as `sequences_mixed_on_text`, with the same code, and gave the expected failure a new model. Nobody else has checked that yet.
 ## Tests that changed with the fixes of N5 and L7
 
 Somebody who did not write these changes has run each with its fix disabled.
