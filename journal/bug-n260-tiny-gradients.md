@@ -17,3 +17,5 @@ A gradient near it is still rounded coarsely: from `model.init_std = 0.002`, Muo
 
 **Cost.** A job with a smaller epsilon computes its first step twice. In steps 2 to 4 of all these jobs, a new row of the embedding can overflow, and that step is then redone.
 They get other bits, under version 6 of the arithmetic, which had not been released, so its golden digest for Muon was replaced.
+
+**Attack.** Somebody else found the same digests for Muon from small weights on one host, on four of which two were killed, and in a fork from step 2, and four redone steps in 30 with a vocabulary of 4,096, with Muon at `f32` and with a small epsilon at both precisions.

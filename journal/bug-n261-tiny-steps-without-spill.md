@@ -10,3 +10,5 @@ One had ten experts and two tokens a step, and over 100 steps the busier of its 
 **Test.** `a_dry_run_says_if_hosts_would_spill_although_the_job_turns_that_off` in `crates/cli/tests/end_to_end/run.rs` has such a job.
 
 **Cost.** Such jobs borrow weights although they asked not to. No bit changes.
+
+**Attack.** Two tokens a step now give level hosts, and so do sequences of one or two tokens, but tiny partitions of a larger step did not ([N420](bug-n420-tiny-partitions-without-spill.md)).

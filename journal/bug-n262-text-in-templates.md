@@ -17,3 +17,5 @@ Some differences remain in what no sound template prints: `range`, an undefined 
 **Tests.** `test_a_template_treats_text_as_python_does` and `test_a_template_that_would_give_another_text_than_in_python_is_refused` in `python/tests/test_data.py`.
 
 **Cost.** Such conversations get other tokens, so `docs/data.md` lists them among the data sets to prepare again. A template that adds to the result of `safe` is refused even if nothing would have been escaped.
+
+**Attack.** Somebody else compared about 130 more expressions with transformers, which found [N421](bug-n421-more-text-and-tokens-in-templates.md) and two more cases of [N264](bug-n264-rare-values-in-templates.md).

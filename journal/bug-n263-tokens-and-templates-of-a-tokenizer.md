@@ -10,3 +10,5 @@ A tokenizer with a template named `tool_use` had all its conversations rendered 
 **Test.** `test_all_of_a_tokenizers_special_tokens_and_its_template_for_tools_are_used` in `python/tests/test_data.py`, for both layouts of the files.
 
 **Cost.** `dataset.json` has two more keys, but only if they are needed. Such conversations get other tokens, so `docs/data.md` lists them among the data sets to prepare again.
+
+**Attack.** Somebody else compared twelve more layouts of the files, each with and without tools, and two gave other tokens ([N421](bug-n421-more-text-and-tokens-in-templates.md)).

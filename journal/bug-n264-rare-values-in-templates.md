@@ -2,6 +2,8 @@
 
 **This is open.** It is what the fix of [N262](bug-n262-text-in-templates.md) left: `range`, an undefined value or a map's method as text, unprintable characters in a list that the template itself has made, and the four digraphs that have a title case.
 
+An attack added two: `is sequence` of a slice, a sum of lists or the result of `map`, and `+` on the result of `safe` after a filter such as `upper`, which forgets the mark.
+
 **Cause.** minijinja follows Rust in these. No published template that we know of prints any of them.
 
 **What is left to try.** Each could get Python's rule, or be refused, in `python_text.rs`. That has not been tried.

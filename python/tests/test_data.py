@@ -411,6 +411,9 @@ TEXTS = ["\x1f it's a\u00a0b_c\r\n\nd\u2028e\u200b \x1c", "<\"&'>", "\u0301x\U00
         "text.split() | tojson ~ text.splitlines() | tojson ~ text.splitlines(true) | tojson",
         "text.title() ~ text | indent(2) ~ text | indent(first=true)",
         "text | e ~ text | safe | e ~ (text | safe == text) ~ ('<' in text | safe)",
+        "text | e | trim | e ~ text | e | indent | e ~ text | e | string | e",
+        "text | title ~ (text ~ 'a\\x1fb') | title",
+        "text.split(none) | tojson ~ text.split(none, 1) | tojson ~ text.split(none, -1) | tojson",
         "messages[0].texts ~ messages[0]",
         "[text is sequence, messages[0] is sequence, 1 is sequence]",
         "messages[0].map | dictsort ~ messages[0].map | sort",
@@ -427,12 +430,23 @@ def test_a_template_treats_text_as_python_does(tmp_path, chat_tokenizer, express
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="N264 in the README's known issues")
-@pytest.mark.parametrize("expression", ["range(2)", "'\u01c6'.title()"])
+@pytest.mark.parametrize(
+    "expression", ["range(2)", "'\u01c6'.title()", "messages[1:] is sequence", "text | safe | upper + '<'"]
+)
 def test_a_template_prints_a_range_and_a_digraph_as_python_does(tmp_path, chat_tokenizer, expression):
     test_a_template_treats_text_as_python_does(tmp_path, chat_tokenizer, expression)
 
 
-@pytest.mark.parametrize("expression", ["'a' | safe + '<'", "messages | pprint"])
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "'a' | safe + '<'",
+        "'a' | safe | trim + '<'",
+        "'a' | safe | string + '<'",
+        "['a'] | map('e') | first + '<'",
+        "messages | pprint",
+    ],
+)
 def test_a_template_that_would_give_another_text_than_in_python_is_refused(
     tmp_path, chat_tokenizer, expression
 ):
@@ -469,6 +483,26 @@ def test_all_of_a_tokenizers_special_tokens_and_its_template_for_tools_are_used(
     for theirs in map(AutoTokenizer.from_pretrained, [folder, tmp_path / "model"]):
         texts = [theirs.apply_chat_template(it["messages"], it["tools"], tokenize=False) for it in records]
         assert tokenizer.decode(stored.tolist()) == "".join(texts)
+
+
+def test_a_token_of_any_name_reaches_a_template_and_one_that_was_set_to_null_does_not(
+    tmp_path, tokenizer_file
+):
+    tokens = {"eos_token": "</s>", "pad_token": "<pad>", "extra_special_tokens": {"opening": "<open>"}}
+    tokenizer = PreTrainedTokenizerFast(tokenizer_file=str(tokenizer_file), **tokens)
+    tokenizer.chat_template = "{{ opening ~ pad_token }}" + CONTENTS + "{{ eos_token }}"
+    tokenizer.save_pretrained(folder := tmp_path / "tokenizer")
+    config = {"tokenizer_class": "PreTrainedTokenizerFast"} | tokens
+    (folder / "tokenizer_config.json").write_text(json.dumps(config))
+    (folder / "special_tokens_map.json").write_text(json.dumps({"pad_token": None}))
+    write_jsonl(tmp_path / "chat.jsonl", [{"messages": [QUESTION, ANSWER]}] * 40)
+    data = trimtab.prepare(tmp_path / "data", {"chat": tmp_path / "chat.jsonl"}, tokenizer=folder)["path"]
+    train_and_export(tmp_path, data)
+
+    stored = np.fromfile(tmp_path / "data/chat.tokens", "<u2") % len(tokenizer)
+    for theirs in map(AutoTokenizer.from_pretrained, [folder, tmp_path / "model"]):
+        text = theirs.apply_chat_template([QUESTION, ANSWER], tokenize=False)
+        assert tokenizer.decode(stored.tolist()) == 40 * text
 
 
 def test_the_export_of_one_expert_with_sigmoid_gates_runs_in_transformers_and_starts_a_job(tmp_path):

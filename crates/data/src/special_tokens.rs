@@ -72,7 +72,11 @@ impl SpecialTokens {
         for (key, value) in [("bos_token", &self.bos_token), ("chat_template", &self.chat_template)] {
             value.iter().for_each(|value| config[key] = json!(value));
         }
-        self.other_tokens.iter().for_each(|(name, text)| config[name] = json!(text));
+        for (name, text) in &self.other_tokens {
+            let place =
+                if name.ends_with("_token") { &mut config } else { &mut config["extra_special_tokens"] };
+            place[name] = json!(text);
+        }
         if let (Some(default), Some(tool_use)) = (&self.chat_template, &self.tool_use_template) {
             config["chat_template"] =
                 json!([{"name": "default", "template": default}, {"name": "tool_use", "template": tool_use}]);

@@ -76,6 +76,16 @@ fn jobs_that_once_were_not_level() {
     );
 }
 
+/// Each partition steers by its own counts, so it does not help that the whole step has enough.
+#[test]
+fn hosts_spill_if_a_partition_has_too_few_tokens_to_steer_by() {
+    let keys = "tokens_per_step=128 model.experts=4 model.top_k=1 balance.spill=false";
+    for (partition_tokens, is_forced) in [(32, true), (64, false)] {
+        let job = job(&format!("{keys} parallelism.partition_tokens={partition_tokens}"));
+        assert_eq!(spills(&job.spec, 4), is_forced, "{partition_tokens}");
+    }
+}
+
 #[test]
 fn random_jobs() {
     let count = std::env::var("TRIMTAB_JOBS").map_or(12, |count| count.parse().unwrap());

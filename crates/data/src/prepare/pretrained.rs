@@ -31,12 +31,15 @@ impl Pretrained {
             None => read_json(&path.with_file_name("special_tokens_map.json"))?,
             Some(_) => Value::Null,
         };
-        let places = [&config, &legacy]
-            .into_iter()
-            .flat_map(|file| [file, &file["model_specific_special_tokens"], &file["extra_special_tokens"]]);
-        let tokens = places.filter_map(Value::as_object).flatten().filter_map(|(name, token)| {
+        let places = [&config, &legacy].into_iter().flat_map(|file| {
+            let among_other_keys = entries(file).filter(|(name, _)| name.ends_with("_token"));
+            let own = ["model_specific_special_tokens", "extra_special_tokens"].map(|key| &file[key]);
+            among_other_keys.chain(own.into_iter().flat_map(entries))
+        });
+        // The last place that has a name counts, even if its token is null.
+        let tokens = BTreeMap::from_iter(places).into_iter().filter_map(|(name, token)| {
             let text = token.as_str().or(token["content"].as_str())?;
-            name.ends_with("_token").then(|| (name.clone(), text.to_owned()))
+            Some((name.clone(), text.to_owned()))
         });
         let templates = &config["chat_template"];
         let listed = |name: &str| {
@@ -54,6 +57,10 @@ impl Pretrained {
             };
         Ok(Self { tokens: tokens.collect(), chat_template, tool_use_template, path, json })
     }
+}
+
+fn entries(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
+    object.as_object().into_iter().flatten()
 }
 
 fn read_json(path: &Path) -> Result<Value, DataError> {

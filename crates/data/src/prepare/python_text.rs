@@ -11,8 +11,10 @@ use minijinja::{Environment, Error, ErrorKind, State, Value};
 pub(super) fn add_to(environment: &mut Environment) {
     environment.set_unknown_method_callback(method);
     environment.add_filter("trim", |value: Value, characters: Option<&str>| {
-        value.to_string().trim_matches(stripped(characters)).to_owned()
+        marked_like(&value, value.to_string().trim_matches(stripped(characters)).to_owned())
     });
+    environment.add_filter("string", |value: Value| marked_like(&value, value.to_string()));
+    environment.add_filter("title", title_filter);
     environment.add_filter("indent", indent);
     environment.add_filter("sort", sort);
     environment.add_filter("dictsort", dictsort);
@@ -33,7 +35,10 @@ fn method(state: &mut State, value: &Value, name: &str, arguments: &[Value]) -> 
         (Some(text), "lstrip", _) => text.trim_start_matches(strips()?).into(),
         (Some(text), "rstrip", _) => text.trim_end_matches(strips()?).into(),
         (Some(text), "isspace", []) => (!text.is_empty() && text.chars().all(is_space)).into(),
-        (Some(text), "split", []) => text.split(is_space).filter(|word| !word.is_empty()).collect(),
+        (Some(text), "split", _) if arguments.first().is_none_or(Value::is_none) => {
+            let (_, splits_max): (Option<Value>, Option<i64>) = from_args(arguments)?;
+            words(text, splits_max.and_then(|it| it.try_into().ok())).into_iter().collect()
+        }
         (Some(text), "splitlines", _) => {
             let (keeps_ends,): (Option<bool>,) = from_args(arguments)?;
             lines(text, keeps_ends.unwrap_or(false)).into_iter().collect()
@@ -51,6 +56,19 @@ fn stripped(characters: Option<&str>) -> impl Fn(char) -> bool {
     move |it| characters.map_or(is_space(it), |characters| characters.contains(it))
 }
 
+fn words(mut text: &str, splits_max: Option<usize>) -> Vec<&str> {
+    let mut words = Vec::new();
+    loop {
+        text = text.trim_start_matches(is_space);
+        let Some((word, rest)) = text.split_once(is_space).filter(|_| Some(words.len()) != splits_max) else {
+            words.extend((!text.is_empty()).then_some(text));
+            return words;
+        };
+        words.push(word);
+        text = rest;
+    }
+}
+
 fn lines(mut text: &str, keeps_ends: bool) -> Vec<&str> {
     let is_end = |it| matches!(it, '\n'..='\r' | '\x1c'..='\x1e' | '\u{85}' | '\u{2028}' | '\u{2029}');
     let mut lines = Vec::new();
@@ -65,12 +83,18 @@ fn lines(mut text: &str, keeps_ends: bool) -> Vec<&str> {
 
 /// A word starts at every letter that follows no other.
 fn title(text: &str) -> String {
-    let word = |word: &str| {
-        let mut characters = word.chars();
-        let first = characters.next().into_iter().flat_map(char::to_uppercase);
-        String::from_iter(first) + &characters.as_str().to_lowercase()
-    };
-    text.split_inclusive(|it: char| !it.is_lowercase() && !it.is_uppercase()).map(word).collect()
+    text.split_inclusive(|it: char| !it.is_lowercase() && !it.is_uppercase()).map(capitalized).collect()
+}
+
+/// Jinja's filter has another rule than Python's method.
+fn title_filter(value: Value) -> String {
+    value.to_string().split_inclusive(|it| is_space(it) || "-({[<".contains(it)).map(capitalized).collect()
+}
+
+fn capitalized(word: &str) -> String {
+    let mut characters = word.chars();
+    let first = characters.next().into_iter().flat_map(char::to_uppercase);
+    String::from_iter(first) + &characters.as_str().to_lowercase()
 }
 
 fn indent(
@@ -79,7 +103,7 @@ fn indent(
     first: Option<bool>,
     blank: Option<bool>,
     named: Kwargs,
-) -> Result<String, Error> {
+) -> Result<Value, Error> {
     const WIDTH_MAX: usize = 1024;
     let width = width.or(named.get("width")?).unwrap_or(4);
     let (first, blank) = (first.or(named.get("first")?), blank.or(named.get("blank")?));
@@ -92,7 +116,8 @@ fn indent(
             if index == 0 { first == Some(true) } else { blank == Some(true) || !line.is_empty() };
         " ".repeat(if is_indented { width } else { 0 }) + line
     };
-    Ok(Vec::from_iter(lines(&format!("{value}\n"), false).into_iter().enumerate().map(indented)).join("\n"))
+    let lines = Vec::from_iter(lines(&format!("{value}\n"), false).into_iter().enumerate().map(indented));
+    Ok(marked_like(&value, lines.join("\n")))
 }
 
 /// Jinja's order for texts, unless `named` asks for another. minijinja ignores the case of ASCII letters alone.
@@ -125,14 +150,26 @@ pub(super) fn refusing_sums_with_markup(
     environment: &Environment<'static>,
     source: &str,
 ) -> Option<Environment<'static>> {
-    let mut filters = source.split('|').skip(1).map(str::trim_start);
-    filters.any(|it| it.starts_with("safe") || it.starts_with('e')).then(|| {
-        let mut environment = environment.clone();
-        for name in ["safe", "escape", "e"] {
-            environment.add_filter(name, |value: Value| Value::from_object(Markup(value.to_string())));
-        }
-        environment
-    })
+    const FILTERS: [&str; 3] = ["safe", "escape", "e"];
+    // `map` takes a filter's name as a text, so every word counts.
+    source.split(|it: char| !it.is_alphanumeric() && it != '_').any(|word| FILTERS.contains(&word)).then(
+        || {
+            let mut environment = environment.clone();
+            for name in FILTERS {
+                environment.add_filter(name, |value: Value| Value::from_object(Markup(value.to_string())));
+            }
+            environment
+        },
+    )
+}
+
+/// `text`, which counts as escaped if the `original` that it was made from does.
+fn marked_like(original: &Value, text: String) -> Value {
+    match original.downcast_object_ref::<Markup>() {
+        Some(_) => Value::from_object(Markup(text)),
+        None if original.is_safe() => Value::from_safe_string(text),
+        None => text.into(),
+    }
 }
 
 struct Markup(String);

@@ -155,11 +155,12 @@ fn hosts_taking_turns_max(spec: &JobSpec) -> usize {
 /// Whether a job's hosts take over expert chunks from each other. Without `balance.spill`, they do so only where the load
 /// promise needs it: if nothing is sure to keep the experts level, or if so many hosts cannot hold about equally many.
 pub fn spills(spec: &JobSpec, hosts: usize) -> bool {
-    /// With fewer assignments for an expert, a step has too few to steer by.
+    /// With fewer assignments for an expert, a batch partition has too few to steer by.
     const STEERED_SHARE_MIN: usize = 16;
     let experts = spec.model.experts;
     let busiest = (experts.div_ceil(hosts) * hosts) as f64 / experts as f64;
+    let layout = spec.batch_layout();
     let is_steered = spec.balance.steers_unhindered()
-        && spec.batch_layout().tokens() * spec.model.top_k >= STEERED_SHARE_MIN * experts;
+        && layout.tokens() / layout.partitions * spec.model.top_k >= STEERED_SHARE_MIN * experts;
     spec.balance.spill || !is_steered || busiest > cost::PLANNED_LOAD_MAX
 }
