@@ -10,3 +10,5 @@ checkpoint is written after 256 of them.
 **Tests.** `the_oldest_of_many_jobs_is_reported_lost_and_not_denied`, in `crates/chaos/tests/forgotten/`.
 
 **Cost.** A new kind of file, with about 200 bytes for each job that the pool has ever had. Each new leader reads it once.
+
+**Attacked.** It held when two hosts had missed a checkpoint, with an old store or none, and when the only host with the newest checkpoint was away.

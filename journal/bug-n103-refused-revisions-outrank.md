@@ -11,3 +11,5 @@ A new leader passes over the stride in which the last one's attempts would be.
 **Test.** `revisions_that_only_one_disk_took_do_not_undo_a_later_drain`.
 
 **Cost.** The numbers in logs and in the names of files are longer. The format is the same, and old numbers are simply in the first stride.
+
+**Attacked.** Attempts of several leaders in a row still outrank a confirmed revision, outside the fault model; a cancel and its steps outlived that, and a drain does since [N321](bug-n321-drains-that-came-back.md).

@@ -11,3 +11,5 @@ That run logged no test's result, so this is by reading.
 **Test.** `a_processor_is_compared_with_the_healthy_ones_as_they_are_now` checks the limit. The round was not repeated at that load.
 
 **Cost.** While a host is out for its processor, a healthy one spins for 0.2 s in every 12 s.
+
+**Attacked.** It was only read, and no flaw was found; its test covers the limit, and not the running of the healthy host's test.
