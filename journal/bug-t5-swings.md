@@ -44,4 +44,4 @@ The three jobs with prompt counts are as they were. `balance.slices = 1` forbids
 **Tests.** `python/tests/test_swings.py` has the smaller job. `bursts_do_not_make_experts_swing_and_a_restored_layer_still_watches_for_them` in `crates/balance/tests/controllers.rs` also restores the state after each step.
 The case `T5` in `audit/known_issues/` is the job with 2,048 experts, and is expected to fail.
 
-**Attack.** Somebody else found the same digests with lags of 2 and `[2, 0, 1]` on one host, on four of which two were killed, in a fork and in `verify`; the same bits as before with prompt counts and with `pid`; the same export of a job of `4fcd48e`, whose forks agree on one host and two; and no swing in the Python package's controller with four lags, whose state fits its buffer and resumes exactly. The figures for loss were not measured again.
+**Attack.** Somebody else found the same digests with lags of 2 and `[2, 0, 1]` on one host, on four of which two were killed, in a fork and in `verify`; the same bits as before with prompt counts and with `pid`; the same export of a job of `4fcd48e`, whose forks agree on one host and two; and that the Python package's state fits its buffer with four lags and resumes exactly. The Rust test passed with the fix disabled, so it now also routes a single token, which swings 6 and 8 experts without the fix. With shares of 16, the same made-up scores still swing up to 4 experts, where it was up to 22. The figures for loss were not measured again.

@@ -387,6 +387,7 @@ Somebody who did not write them has checked their changes to tests. Their new Py
 | Change | Verdict |
 |---|---|
 | `b0b5bbf4` gives the case `T5` another seed and twice the experts. | Sound. The old job no longer swings, and is now an ordinary test in `test_swings.py` with the same seed, keys and limits, where the earlier program has 41 such experts. The new seed is the one of three that still swings, which is what a case that is expected to fail needs. It shows only what remains with late counts, and neither the jobs with prompt counts nor `balance.slices = 1`. |
+| `b0b5bbf4` adds `bursts_do_not_make_experts_swing_and_a_restored_layer_still_watches_for_them`. | **It passed with the fix disabled,** since its scores swing no expert anyway. **Closed:** it keeps those, and adds scores that do. Nobody else has checked that addition. |
 | `bec35b1b` replaces Muon's golden digest under version 6. | As strict. The fix must change those bits, the other eight digests are untouched, and `4fcd48e` has version 5, so no released program saved a job under 6. No golden job has late counts, so T5 changed their bits unnoticed; the same reasoning allows that. |
 | `83799c6b` adds a job to `a_dry_run_says_if_hosts_would_spill_although_the_job_turns_that_off`. | Stricter. It checks the decision alone, so the load of such a job was measured too, and is 1.00. |
 | `b7372dee` adds `==` and `in` to one expression of `test_a_template_treats_text_as_python_does`. | Stricter. Its other changes to tests only break lines. |

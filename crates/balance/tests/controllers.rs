@@ -142,11 +142,13 @@ fn a_layer_that_overflows_gets_more_dither_and_keeps_it_when_restored() {
     }
 }
 
-/// Each step has three tokens of its own, over and over, so no late count is of any use.
+/// Each step has a few tokens of its own, over and over, so no late count is of any use. Without the gain for bursts,
+/// the single token makes experts swing.
 #[test]
 fn bursts_do_not_make_experts_swing_and_a_restored_layer_still_watches_for_them() {
-    let few_tokens = |step, token, expert| 0.5 + 0.1 * draw(1, 3 * step + token % 3, expert);
-    for config in ["count_lag = 1", "count_lag = 2"] {
+    for (lag, tokens, spread) in [(1, 3, 0.1), (2, 3, 0.1), (1, 1, 0.5), (2, 1, 0.5)] {
+        let config = &format!("count_lag = {lag}");
+        let few_tokens = |step, token, expert| 0.5 + spread * draw(1, tokens * step + token % tokens, expert);
         let [mut steady, mut restored] = [(); 2].map(|()| Layer::new(config, 256, 1, 8192));
         let mut demands = Vec::new();
         for _ in 0..8 {
@@ -160,7 +162,7 @@ fn bursts_do_not_make_experts_swing_and_a_restored_layer_still_watches_for_them(
             let shares = || demands.iter().map(|demand| demand[expert] as f64 / 32.0);
             shares().any(|it| it >= 3.0) && shares().any(|it| it <= 0.2)
         };
-        assert_eq!((0..256).filter(swings).count(), 0, "{config}");
+        assert_eq!((0..256).filter(swings).count(), 0, "{config}, {tokens} tokens");
     }
 }
 
