@@ -10,5 +10,6 @@ No swap need be late: it is enough that the store is lost just after a commit, a
 After a loss, any job goes back one commit if the register shows that a later generation had fenced it, and no revision, commit file or later file knows of that step. One function writes that swap, and every other still may not lower a step.
 
 **Tests.** `a_late_commit_of_a_step_that_was_given_up_costs_the_job_nothing` and `a_store_that_goes_back_to_a_step_that_was_given_up_costs_the_job_nothing`. Both fail without either half of the fix.
+A first form removed the files even if no disk had taken the fence, and `a_step_is_not_given_up_while_no_disk_can_take_its_fence` then lost its job.
 
-**Cost.** After a change of leader, a job with unsaved files waits for one more revision. Each run has one more number. The files are removed even if no disk takes that revision, since that may be what makes room, and the job then lacks this protection.
+**Cost.** After a change of leader, a job with unsaved files waits for one more revision. Each run has one more number. While fewer than two disks take that revision, the files stay, even if removing them would make room.

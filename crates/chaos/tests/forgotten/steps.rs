@@ -468,6 +468,27 @@ fn a_late_commit_of_a_step_that_was_given_up_costs_the_job_nothing() {
     }
 }
 
+/// N320. The disks fill up just as the next leader begins a generation, so none takes the revision with its fence.
+#[test]
+fn a_step_is_not_given_up_while_no_disk_can_take_its_fence() {
+    run(HOSTS, &[], |cluster| {
+        let let_through = cluster.hold_next_swap("jobs/job");
+        let (step, leader, backup) = (cluster.committed_step().unwrap(), cluster.leader(), store(cluster));
+        let away = hide_the_next_manifest(cluster, step);
+        cluster.disrupt(&[leader, away], Disruption::Kill);
+        let has_begun = |it: &Scripted<'_>| Position::of(&store(it)["jobs/job"]).unwrap().generation > 1;
+        cluster.poll_until("a generation begins", 1, |it| has_begun(it));
+        (0..HOSTS).for_each(|host| cluster.set_full(host, true));
+        cluster.wait(WATCH_MS);
+        crash(cluster, backup);
+        let_through();
+        (0..HOSTS).for_each(|host| cluster.set_full(host, false));
+        start_all_but(cluster, &[]);
+        await_shown(cluster, step + 3);
+        assert_eq!(problems(cluster, "job"), [""; 0]);
+    });
+}
+
 /// N320. No swap is late. The store is lost just after a commit, and later goes back to that moment.
 #[test]
 fn a_store_that_goes_back_to_a_step_that_was_given_up_costs_the_job_nothing() {

@@ -112,18 +112,19 @@ impl Plan {
         let floor = term.state().register.floor_above(job, record).map_or(record.saved_step(), |it| it.step);
         let unsaved = |file: &&FileId| file.kind != Kind::Submission && file.step > floor;
         let is_first = term.state().jobs[job].live.last_commit.is_none();
+        let mut is_fenced = true;
         if is_first && inventory.files(job).any(|file| unsaved(&file)) {
             // An earlier term's commit of these files may yet turn up in a store that goes back.
             term.handle(Event::Register(Change::RaiseFloor(job)));
-            register::publish(term).await?;
+            is_fenced = register::publish_surely(term).await?;
         }
         // A holder that has returned keeps its manifest, because the lack of one would end the doubt.
         let may_go = |host: usize, file: &FileId| {
             let host = &inventory.hosts[host].peer.id;
             file.kind != Kind::Manifest || doubt.as_ref().is_none_or(|doubt| !doubt.holders.contains(host))
         };
-        term.unless_lapsed(inventory.remove_where(inventory.files(job).filter(unsaved).collect(), may_go))
-            .await;
+        let given_up = inventory.files(job).filter(unsaved).filter(|_| is_fenced);
+        term.unless_lapsed(inventory.remove_where(given_up.collect(), may_go)).await;
         let saved_at = recoveries::saved_at(term, job, &restored).await;
         let name = blake3::hash(format!("{} {job} {number}", term.id).as_bytes());
         let mesh_id = u128::from_le_bytes(*name.as_bytes().first_chunk().expect("a hash has 32 bytes"));
