@@ -185,6 +185,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [K3](bug-k3-recent-backup-of-a-member.md) | A backup of an etcd member's last two seconds could vote (fixed for folders; single files remain). |
 | [K4](bug-k4-only-256-jobs.md) | Only the 256 newest jobs were remembered when the store was lost. |
 | [K5](bug-k5-lines-of-an-unsaved-step.md) | A job's log showed what an unsaved step had printed. |
+| [K6](bug-k6-a-lossy-host.md) | A host that lost a quarter of its packets could stall a job for 40 s. |
 | [K7](bug-k7-checks-that-excused-too-much.md) | Two checks of the audit excused what they should find. |
 | [K8](bug-k8-fault-tests-in-one-group.md) | Some fault tests no longer exercised what they were written for. |
 | [K9](bug-k9-memory-of-a-killed-process.md) | A killed job's memory was not counted while a hung mount kept it. |
@@ -202,8 +203,11 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [L10](bug-l10-one-host-keeps-killing.md) | A PyTorch job failed because one machine kept killing its process. |
 | [L11](bug-l11-a-lost-host-waits-for-another-job.md) | A job that could not shrink waited minutes for a lost host. |
 | [L12](bug-l12-a-bystander-is-set-aside.md) | A healthy host was set aside in place of the sick one, which the job then had to use. |
+| [L13](bug-l13-long-steps.md) | With steps of several seconds, a slow part or a dead link uses up the 30 s. |
+| [L14](bug-l14-a-link-narrow-from-the-start.md) | A narrow link to a host that only kept copies was never found if it was narrow from the job's start. |
 | [L15](bug-l15-founding-member-killed.md) | Killing the member that began a new store wedged the pool. |
 | [L16](bug-l16-clock-set-back.md) | After the clock was set back, etcd's members took their own disks for copies. |
+| [L17](bug-l17-blamed-for-a-shared-slowdown.md) | A healthy machine was left out when all hosts slowed down alike. |
 | [L18](bug-l18-the-time-without-experts.md) | `status` understated how long experts were out of service. |
 | [N1, N2, N3](bug-n1-n2-n3-outside-the-fault-model.md) | Histories in which no leader can see that the store went back. |
 | [N4, N200](bug-n4-n200-drain-without-a-quorum.md) | A drain that was given without a quorum was in the store alone. |
@@ -246,13 +250,37 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N153](bug-n153-guard-stopped-a-weight-that-few-tokens-use.md) | The guard stopped a model whose weight only some tokens use. |
 | [N154](bug-n154-loss-divided-by-the-batchs-targets.md) | A loss that is divided by its batch's targets was trained with each chunk's. |
 | [N155](bug-n155-what-the-trial-does-not-reach.md) | What began after the trial's steps, or hid from the guard, was trained wrongly. |
-| [N170](bug-n170-the-wrong-server-leads.md) | A server that lacks hosts which a job needs can lead for as long as the cut lasts. |
-| [N171](bug-n171-a-new-leader-dates-the-fault.md) | After a change of leader, `serving_seconds` leaves out the time that the change took. |
+| [N170](bug-n170-the-wrong-server-leads.md) | A server that lacked hosts which a job needed led for as long as the cut lasted. |
+| [N171](bug-n171-a-new-leader-dates-the-fault.md) | After a change of leader, `serving_seconds` left out the time that the change took. |
+| [N201, N361](bug-n201-own-damaged-folder-refused.md) | A pool refused its own host if that had no sound identity and a damaged revision. |
 | [N240](bug-n240-a-long-log-failed-the-job.md) | A list that passes append to failed the job when it passed 1,024 items. |
-| [N241](bug-n241-what-no-check-sees.md) | A model that mixes sequences only on certain data is still trained wrongly. |
+| [N241](bug-n241-what-no-check-sees.md) | A model that mixes sequences only where no check looks is still trained wrongly. |
 | [N242](bug-n242-estimate-of-an-own-models-bytes.md) | The plan left out the finer sums of a user's own model. |
+| [N260](bug-n260-tiny-gradients.md) | Tiny gradients were still rounded away where the optimizer scales them up. |
+| [N261](bug-n261-tiny-steps-without-spill.md) | Without spill, hosts were not level if a step had too few tokens to steer by. |
+| [N262](bug-n262-text-in-templates.md) | A chat template treated some text otherwise than Python does. |
+| [N263](bug-n263-tokens-and-templates-of-a-tokenizer.md) | A tokenizer's template for tools, and most of its special tokens, were ignored. |
+| [N264](bug-n264-rare-values-in-templates.md) | A chat template still prints a few values otherwise than Python does. |
+| [N265](bug-n265-gradients-below-the-floor.md) | Muon still magnifies the rounding of gradients that are near the floor. |
 | [N300](bug-n300-a-late-swap.md) | An earlier leader's order could reach the store after a later one was confirmed. |
 | [N301, N302](bug-n301-n302-what-failed-requests-left.md) | Failed forks and refused submissions left keys behind without bound. |
+| [N320](bug-n320-a-step-that-was-given-up.md) | A job was lost to the commit of a step that had been given up. |
+| [N321](bug-n321-drains-that-came-back.md) | Drains came back or were undone after the fixes of N4 and N103. |
+| [N322](bug-n322-no-fast-third-disk.md) | A job on two hosts is slow if every other disk is. |
+| [N323](bug-n323-late-removal-of-an-adopted-step.md) | A late removal took the files of a step that the next leader had adopted. |
+| [N340](bug-n340-a-name-that-moves.md) | A late `cancel NAME` cancelled another job. |
+| [N341](bug-n341-a-starved-cancel.md) | An owner could starve the `cancel` of an administrator on a slow link. |
+| [N342](bug-n342-refused-jobs-are-remembered.md) | Refused submissions took the leader's memory without bound. |
+| [N343](bug-n343-no-sequencer.md) | A late attempt without a sequencer can undo a later order. |
+| [N360](bug-n360-a-late-swap-before-the-witness.md) | An order that found its job unwitnessed did not stop an earlier leader's swap. |
+| [N380](bug-n380-state-in-a-class.md) | State in a class, a slot or a function's first attribute was trained wrongly. |
+| [N381 and N382](bug-n381-n382-what-the-checks-of-each-step-missed.md) | The checks of each step missed late mixing of the experts' output, and a shared trust ratio. |
+| [N383](bug-n383-an-expert-that-uses-no-weight.md) | The weights of an expert that used none of them were decayed. |
+| [N384 and N385](bug-n384-n385-correct-models-that-were-stopped.md) | The guards stopped a model with a growing set, and one that samples. |
+| [N400 and N401](bug-n400-n401-needless-changes-of-leader.md) | A host that died or lost packets changed the leader. |
+| [N402](bug-n402-standing-still-for-disks-that-are-slow-alike.md) | Healthy hosts were left out when a job stood still for disks that were slow alike. |
+| [N420](bug-n420-tiny-partitions-without-spill.md) | Without spill, hosts were not level if a partition had too few tokens to steer by. |
+| [N421](bug-n421-more-text-and-tokens-in-templates.md) | A chat template still differed from transformers in a few filters and tokens. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
 | [S3, A3](bug-s3-a3-drain-forgotten.md) | A confirmed drain was undone when the store was lost. |
@@ -271,6 +299,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [T2](bug-t2-level-hosts.md) | Over 100 steps, the busiest host passed 1.3 times the mean. |
 | [T3](bug-t3-muon-rounding.md) | Muon's updates were largely made of rounding noise. |
 | [T4](bug-t4-numerics-version.md) | Bits changed under one version of the arithmetic. |
+| [T5](bug-t5-swings.md) | Experts' demand swings between 3 and 0.2 shares. |
 | [T6](bug-t6-aux-weight.md) | A loss mask multiplied the weight of the auxiliary loss. |
 | [T7](bug-t7-one-expert.md) | The export of a job with sigmoid gates and one expert crashed in transformers. |
 | [T8](bug-t8-stale-scales.md) | After the gradient had fallen, old scales inflated its norm. |
