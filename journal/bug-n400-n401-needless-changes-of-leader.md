@@ -11,6 +11,6 @@ Both came with [the fix of N170](bug-n170-the-wrong-server-leads.md), and need a
 **Fix.** The number of hosts that a standby must exceed includes those that the leader has heard in the last 6 s. A prompt standby counts a host without a leader only after eight calls that were at most 2 s apart.
 
 **Tests.** `a_host_that_dies_during_a_roll_call_does_not_change_the_leader` and `servers_do_not_take_turns_for_a_host_that_loses_most_packets` in `chaos/tests/liveness.rs`. Both scripts changed the leader before.
-Six runs of 300 s with losses of 50 to 80% now have no change.
+Six runs of 300 s with losses of 50 to 80% now have no change, and neither had one rerun of N400 on real processes.
 
 **Cost.** A leader whose connections are reset gives way up to 3 s later. A standby that is slow itself still counts single calls, since no host's calls reach it steadily.
