@@ -429,7 +429,8 @@ Somebody who did not write it has checked its changes to tests. To see whether a
 | `weight_that_a_schedule_detaches` went from the trial's refused models to its accepted ones. | Right, since a job now trains it as plain PyTorch does. By itself it checks no result, which the row above does. |
 | N155's four expected failures became cases of `LATE`, with the same code. Three may now be stopped by name. | The promise allows that, and the fourth must match. **But the check of a stopped job was weaker than it had to be.** It compared only the saved steps' losses, which do not show a wrong update in the last of them. **Closed:** the step that the reason names must not be saved. |
 
-The partial fix of [N241](bug-n241-what-no-check-sees.md) moved `sequences_mixed_on_some_data` to `LATE` as `sequences_mixed_on_text`, with the same code, and gave the expected failure a new model. Nobody else has checked that yet.
+The partial fix of [N241](bug-n241-what-no-check-sees.md) moved `sequences_mixed_on_some_data` to `LATE` as `sequences_mixed_on_text`, with the same code, and gave the expected failure a new model.
+Another reviewer has read both changes. The moved model must now be stopped before step 1 is saved, and the check of a stopped job only gained an assertion, so both are stricter.
 ## The fixes of T5 and N260 to N263
 
 Somebody who did not write them has checked their changes to tests. Their new Python tests all fail on a program from before the fixes.
@@ -437,7 +438,7 @@ Somebody who did not write them has checked their changes to tests. Their new Py
 | Change | Verdict |
 |---|---|
 | `b0b5bbf4` gives the case `T5` another seed and twice the experts. | Sound. The old job no longer swings, and is now an ordinary test in `test_swings.py` with the same seed, keys and limits, where the earlier program has 41 such experts. The new seed is the one of three that still swings, which is what a case that is expected to fail needs. It shows only what remains with late counts, and neither the jobs with prompt counts nor `balance.slices = 1`. |
-| `b0b5bbf4` adds `bursts_do_not_make_experts_swing_and_a_restored_layer_still_watches_for_them`. | **It passed with the fix disabled,** since its scores swing no expert anyway. **Closed:** it keeps those, and adds scores that do. Nobody else has checked that addition. |
+| `b0b5bbf4` adds `bursts_do_not_make_experts_swing_and_a_restored_layer_still_watches_for_them`. | **It passed with the fix disabled,** since its scores swing no expert anyway. **Closed:** it keeps those, and adds scores that do. Another reviewer found the old cases unchanged, so it is stricter. |
 | `bec35b1b` replaces Muon's golden digest under version 6. | As strict. The fix must change those bits, the other eight digests are untouched, and `4fcd48e` has version 5, so no released program saved a job under 6. No golden job has late counts, so T5 changed their bits unnoticed; the same reasoning allows that. |
 | `83799c6b` adds a job to `a_dry_run_says_if_hosts_would_spill_although_the_job_turns_that_off`. | Stricter. It checks the decision alone, so the load of such a job was measured too, and is 1.00. |
 | `b7372dee` adds `==` and `in` to one expression of `test_a_template_treats_text_as_python_does`. | Stricter. Its other changes to tests only break lines. |
@@ -457,3 +458,7 @@ The same reviewer made these changes, which nobody else has checked yet.
 |---|---|
 | A swap may take back one commit only if the record has had a later generation at the step before, and the simulator checks at that instant that no client has seen the step. | It is stricter in those two respects. It newly allows the fence to come after the commit, and the same commit to be taken back after each loss, as [N320](bug-n320-a-step-that-was-given-up.md) needs. |
 | `revisions_that_only_one_disk_took_do_not_undo_a_later_drain` drains once, and also forgets a host. | It passed without the strides. Its client repeated the drain, and each repetition made a revision. It now fails without them. |
+
+## The fix of N402
+
+The function `look` in the unit tests of `cost.rs` gives the new field `usual_disk_spell_s` the value 0, which leaves every limit as it was. Somebody who did not write that has checked it.
