@@ -537,3 +537,88 @@ fn an_idle_host_that_is_wiped_while_it_runs_keeps_its_vote() {
         await_shown(cluster, step + 2);
     });
 }
+
+/// N440. The commit lands after the next leader has rebuilt the store, and before it has begun a generation.
+#[test]
+fn a_late_commit_of_a_step_that_was_given_up_may_land_in_a_store_that_has_been_rebuilt() {
+    run(HOSTS, &[], |cluster| {
+        let let_through = cluster.hold_next_swap("jobs/job");
+        let (step, leader, backup) = (cluster.committed_step().unwrap(), cluster.leader(), store(cluster));
+        let away = hide_the_next_manifest(cluster, step);
+        cluster.disrupt(&[leader, away], Disruption::Kill);
+        await_removal_of_the_next_step(cluster, step);
+        crash(cluster, backup);
+        let register = cluster.record("register");
+        start_all_but(cluster, &[]);
+        cluster.poll_until("a revision is stored", 1, |it| it.record("register") != register);
+        let_through();
+        assert_eq!(cluster.committed_step(), Some(step + 1));
+        await_shown(cluster, step + 3);
+        assert_eq!(problems(cluster, "job"), [""; 0]);
+    });
+}
+
+/// N441. The leader dies when only one witness has its commit, and that host is away while the step is given up.
+#[test]
+fn a_commit_that_only_one_witness_took_does_not_bring_back_a_step_that_was_given_up() {
+    for goes_back in [false, true] {
+        run_on(8, 8, &[], |cluster| {
+            let step = cluster.committed_step().unwrap() + 1;
+            let is_commit = |file: &FileId| file.kind == Kind::Commit && file.step == step + 1;
+            let witness = |it: &Scripted<'_>| {
+                holders(it, is_commit).into_iter().find(|host| manifest_holders(it, step + 1).contains(host))
+            };
+            cluster.poll_until("a witness has the commit", 1, |it| witness(it).is_some());
+            let (backup, away) = (store(cluster), witness(cluster).unwrap());
+            crash(cluster, Files::new());
+            assert!(cluster.recorder().newest().unwrap().step <= step);
+            for host in (0..8).filter(|host| *host != away) {
+                unwrite(cluster, host, |it| is_commit(it) || it.kind == Kind::Manifest && it.step > step);
+            }
+            start_all_but(cluster, &[away]);
+            await_removal_of_the_next_step(cluster, step);
+            assert_eq!(cluster.committed_step(), Some(step));
+            let kept = store(cluster);
+            crash(cluster, if goes_back { backup } else { kept });
+            start_all_but(cluster, &[]);
+            await_shown(cluster, step + 3);
+            assert_eq!(problems(cluster, "job"), [""; 0]);
+        });
+    }
+}
+
+/// N442. A leader that still lacks another job fences a step, and the store is lost again before that step's files are removed.
+#[test]
+fn a_step_that_was_fenced_during_a_rebuild_is_not_adopted_and_taken_back_for_ever() {
+    run_on(8, 8, &[], |cluster| {
+        assert!(submit(cluster, "other", &[]) && order(cluster, "other", DesiredState::Pause));
+        cluster.wait(5000);
+        drop(cluster.hold_next_swap("jobs/job"));
+        let step = cluster.committed_step().unwrap();
+        crash(cluster, Files::new());
+        let away = hide_the_next_manifest(cluster, step);
+        let mut hidden = cluster.files(away);
+        for host in (0..8).filter(|host| *host != away) {
+            let is_others = |name: &str| FileId::parse(name).is_some_and(|file| file.job == id("other"));
+            let (moved, kept): (Files, Files) =
+                cluster.files(host).into_iter().partition(|it| is_others(&it.0));
+            hidden.extend(moved);
+            cluster.replace_files(host, kept);
+        }
+        cluster.replace_files(away, hidden);
+        start_all_but(cluster, &[away]);
+        let is_fence = |bytes: &[u8]| String::from_utf8_lossy(bytes).contains("\"fenced_below\":2");
+        cluster.poll_until("the store has the fence", 1, |it| {
+            it.record("register").is_some_and(|it| is_fence(&it))
+        });
+        cluster.poll_until("a disk has it", 1, |it| {
+            (0..8).any(|host| it.files(host).values().any(|it| is_fence(it)))
+        });
+        assert_eq!(cluster.committed_step(), Some(step));
+        crash(cluster, Files::new());
+        start_all_but(cluster, &[]);
+        assert!(status(cluster, "job").is_some(), "every host is here, and there is no status");
+        await_shown(cluster, step + 3);
+        assert_eq!(problems(cluster, "job"), [""; 0]);
+    });
+}

@@ -107,7 +107,10 @@ pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
 
 /// Takes back a step that was committed or adopted in a store which knew nothing of the generation that had fenced it.
 async fn withdraw_fenced_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<(), Deposed> {
-    let target = |record: &JobRecord| term.state().register.step_to_go_back_to(id, record, inventory);
+    let target = |record: &JobRecord| {
+        let state = term.state();
+        state.register.step_to_go_back_to(id, record, inventory).filter(|_| !state.jobs[id].live.is_current)
+    };
     let record = term.state().jobs[id].record.clone();
     let Some(before) = target(&record) else { return Ok(()) };
     let saved = match (before.clone(), record.stopped_at()) {

@@ -220,7 +220,8 @@ impl Register {
 
     /// The newest generation that this job's record is known to have had.
     pub fn generation(&self, id: &JobId) -> u64 {
-        self.runs.get(id).map_or(0, |run| run.generation).max(self.listed.generation(id))
+        let of_run = self.runs.get(id).map_or(0, |run| run.generation.max(run.fenced_below));
+        of_run.max(self.listed.generation(id))
     }
 
     /// Whether no order that `record` lacks can have cut off a step which is durable and not known to be committed.
@@ -246,20 +247,21 @@ impl Register {
     /// The manifest that `record` must go back to, or `Some(None)` for the job's start, if a store that went back has a commit
     /// that a later generation had fenced. Nobody has seen that step, and its files may have been removed.
     fn before_fenced_step(&self, id: &JobId, record: &JobRecord) -> Option<Option<FileId>> {
+        // The store need not be rewound any more, since the commit may have landed after it was rebuilt.
         let (before, generation) = match self.runs.get(id) {
             Some(run) => (run.floor.clone(), run.generation.max(run.fenced_below)),
             None => (self.listed.manifest(id), self.listed.generation(id)),
         };
         let step = before.as_ref().map_or(0, |manifest| manifest.step);
-        let is_fenced = self.is_rewound
-            && record.saved_position().1 < generation
+        let is_fenced = record.saved_position().1 < generation
             && record.may_go_back_to(step)
             && self.listed.order(id).is_some_and(|(version, _)| *version == record.submission.version)
             && self.listed.saved_step(id).max(self.heard.saved_step(id)) <= step;
         (self.has_quorum && is_fenced).then_some(before)
     }
 
-    /// The same, unless a file shows that a host has learned of that commit, or the step before it is gone.
+    /// The same, unless a later file shows that a host has built on that commit, or the step before it is gone. A commit file
+    /// shows nothing, since a leader may have died before all witnesses had it.
     pub fn step_to_go_back_to(
         &self,
         id: &JobId,
@@ -268,7 +270,6 @@ impl Register {
     ) -> Option<Option<FileId>> {
         self.before_fenced_step(id, record).filter(|before| {
             proven_step(inventory.files(id)) <= before.as_ref().map_or(0, |manifest| manifest.step)
-                && inventory.commits(id).all(|file| (file.step, file.generation) != record.saved_position())
                 && before.as_ref().is_none_or(|manifest| !inventory.is_lost(manifest))
         })
     }

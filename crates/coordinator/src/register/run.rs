@@ -58,11 +58,12 @@ impl Run {
         }
     }
 
-    /// The newest commit of its generation on the disks, if that is beyond the floor.
+    /// The newest commit of its generation on the disks, if that is beyond the floor and has not been given up.
     pub fn unread_commit<'a>(&self, job: &JobId, inventory: &'a Inventory) -> Option<&'a FileId> {
         let newest = inventory.commits(job).rfind(|file| file.generation == self.generation)?;
         let position = |file: &FileId| (file.step, file.generation);
-        (Some(position(newest)) > self.floor.as_ref().map(position)).then_some(newest)
+        let is_beyond = Some(position(newest)) > self.floor.as_ref().map(position);
+        (is_beyond && self.generation >= self.fenced_below).then_some(newest)
     }
 
     /// Takes in the witnesses that have restarted or lost files, for a `record` that is current. Each can vouch for the
