@@ -611,8 +611,9 @@ fn a_step_that_was_fenced_during_a_rebuild_is_not_adopted_and_taken_back_for_eve
         cluster.poll_until("the store has the fence", 1, |it| {
             it.record("register").is_some_and(|it| is_fence(&it))
         });
-        cluster.poll_until("a disk has it", 1, |it| {
-            (0..8).any(|host| it.files(host).values().any(|it| is_fence(it)))
+        let is_whole = |name: &str, bytes: &[u8]| FileId::parse(name).is_some() && is_fence(bytes);
+        cluster.poll_until("two disks have it", 1, |it| {
+            (0..8).filter(|host| it.files(*host).iter().any(|(name, it)| is_whole(name, it))).count() >= 2
         });
         assert_eq!(cluster.committed_step(), Some(step));
         crash(cluster, Files::new());
