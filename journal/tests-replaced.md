@@ -325,7 +325,7 @@ Somebody who did not write the first five changes has compared each with its for
 | `a_job_never_takes_up_the_steps_of_another_that_had_its_id` expects the submission to be refused. | That is stricter, but no longer reached the check of a job that was accepted. `another_job_never_takes_up_steps_that_return_without_their_record` now makes the old assertions. |
 | The planted bug `SweepsWithALapsedLease` also switches the hosts' fencing off. | Either guard now stops the sweep, so a bug must remove both to show. The test's script, seeds and demands on the system are unchanged. |
 | The 45 tests that came with the reports of S1 to S13 and W1 to W7 were renamed. | Each is there with the same body. Three helpers gained a parameter or were split. |
-| The helper of the simulator's `old_store.rs` crashes at the first step from 7 on that a client sees. | It waited for one exact step, which a busy client skips. The disk and the store still go back by exactly as many steps, and the seed and assertions are unchanged. On 12 other streams the fragile test passed, and in one of them the client skipped five steps. This change has yet to be checked. |
+| The helper of the simulator's `old_store.rs` crashes at the first step from 7 on that a client sees. | It waited for one exact step, which a busy client skips. The disk and the store still go back by exactly as many steps, and the seed and assertions are unchanged. On 12 other streams the fragile test passed, and in one of them the client skipped five steps. Somebody else has since read it, and finds it as strict. If the client skips no step, it takes the same copies at the same instants. Otherwise it still asserts that the one disk has the shown step and the other lacks it, and a missing copy fails the test. |
 ## Tests that changed with the fixes of hangs and stalls
 
 Somebody who wrote none of these changes compared each with its form at `4fcd48e`, or with its first form if it is newer.
@@ -361,9 +361,26 @@ A second auditor, who wrote none of these, checked each against the documents.
 
 The second auditor's own scenario `changed_data_is_never_trained_on` at first looked for a host's name in a job's log, and failed. P43 promises each start, which the log gives with its number of hosts, so it now looks for that.
 
+## Tests that changed after `570433e`
+
+Somebody who did not write these changes has compared each with its form at `570433e`.
+
+| Test | Was the old one wrong? | Verdict |
+|---|---|---|
+| The known issue `K3` copies only the `.wal` files. | No. It showed a bug that is now fixed. | As strict. The old case holds, and `a_backup_of_a_members_last_moment_cannot_outvote_a_confirmed_write` keeps it. The new case shows what remains. |
+| K2's `steps_survive_a_loss_of_power_in_the_moment_of_a_restore_under_running_hosts` | No, and it is unchanged. | It is still expected to fail. The simulator has no watch, so it says nothing about the fix. **No test showed that a host uses the watch. Closed** by `a_host_syncs_a_restored_file_without_being_asked`. |
+| N110's `a_folder_that_an_earlier_version_wrote_for_another_pool_brings_no_user_along` and N124's `a_rack_may_be_lost_two_seconds_after_another_has_returned` | No. | As strict. Each lost only its `should_panic`. |
+| The known issue `N145` became `a_link_that_is_changed_after_the_submission_leads_neither_a_host_nor_an_export_out_of_the_roots`. | No. The old case holds. | Stricter about reading, but **it no longer compared the refusals** for a file outside that exists and one that does not. **Closed** by `the_refusal_of_a_bound_job_does_not_tell_what_lies_outside`. |
+| `a_stranger_can_do_nothing_and_a_user_nothing_to_anothers_job` lets users call `GET /v1/sequencer`. | No. The route is new, and every user needs it for an order. | As strict. Strangers and forged or revoked tokens must still get 401 there, and no other route was opened. The answer has only the term's id and its clock. |
+| X12's `the_refusal_to_show_an_unconfirmed_job_does_not_quote_its_code` | The first case was right, and can no longer set its scene. | **Weaker,** since it marks the view itself and would miss a route that quotes the reason. **Closed** by `test_an_unconfirmed_job_shows_no_other_user_its_traceback`, which asks for the queue and the job over HTTP as another user. |
+| The known issue `N82` became the tests of `late_orders.rs`. | No, but it depended on a race. | Stricter about orders: six kinds are held up and then delivered, also to the next leader. A request through a standby is held up before that server, and no longer between it and the leader. |
+| The tests of N4, N5, N100 and N103 left `known_issues.rs`. | No. | As strict or stricter. Their scenes are the same. N4's now demands that the drain is confirmed, and N5's that the job is sound and goes on. The form with two old disks is new, and belongs to N1. |
+| A weight without a gradient in some steps: `no_gradient`, `weight_that_a_schedule_detaches`, and the case of `research_models.py` that had the cause `qkv.weight has a gradient`. | No. They demanded a refusal, and such weights are now supported. | As strict. Two must now match plain PyTorch. The third checks only that the trial accepts the model. |
+| N155's `test_what_the_trial_does_not_reach_matches_plain_pytorch` | No. | Stricter. Its cases are no longer expected to fail, and each must match or be stopped with its cause. |
+| `racing_writers.rs`, `fork.rs`, `import.rs`, the native engine's `Rig` and the coordinator's `Cluster` | No. | As strict. They pass new arguments, and the first tries one more kind of file. |
 ## The audit of 570433e
 
-The auditor changed one existing check, and corrected three new ones after their first run. **Nobody else has checked these four changes yet.**
+The auditor changed one existing check, and corrected three new ones after their first run. A later auditor's verdicts follow the table.
 
 | Check | What was wrong | Change |
 |---|---|---|
@@ -371,6 +388,16 @@ The auditor changed one existing check, and corrected three new ones after their
 | `nothing_is_read_outside_the_roots` | It demanded that a path which leaves the roots and comes back is refused. | That path must be accepted, whether or not the folder outside exists. |
 | `archive_makes_up_for_every_copy` | It demanded that `restore` exits with 0, although the step before the last is in no archive. `docs/scheduling.md` says that it then fails. | It demands the status 2, and as before that every reader gets the same answers. |
 | `new_mixtures_skip_no_sequence` | It took a step's shuffled sequences for their order in the source, and failed from step 1, before any fork. | It reads that order from steps of one sequence. The tolerance is the same. |
+
+The later auditor wrote none of these changes. The first forms of the new scenarios were never committed, so each is judged against its promise. The runs were on `19c6a7c`.
+
+| Check | Was the old one wrong? | Verdict |
+|---|---|---|
+| `ATTACK` | Yes. It attacked in the trial, so the refusal was right, and the pool was never tested. | As strict. Only the trial masks targets in these jobs, so the condition is the same in every step. In the recorded run each of the eight jobs failed with the reason of its own attack. No form of `survives` demands that reason. This verdict comes from reading. |
+| `nothing_is_read_outside_the_roots` | Yes. That path names data under a root, which P122 allows. | As strict. Five ways out must be refused, and all six answers must be the same whether or not the folder outside exists. It was run, and held. |
+| `archive_makes_up_for_every_copy` | Yes. The archive has no gradient log, nor the snapshot of step 11, and a status of 0 with files missing was [D11](bug-d11-restore-puts-files-back.md). A run showed that the error names just that. | **Weaker than it had to be.** It took any status 2, and left a job that fails `verify`, so nothing showed that the archive makes up for every copy. **Closed** by one added demand: `restore --id`, which the error prescribes, must give a job that passes `verify` and reads as before. It held. |
+| `new_mixtures_skip_no_sequence` | Yes. No page promises an order within a step. | As strict. In a run, one sequence was skipped or repeated in the expected order, for each source at each fork. All 18 moved a loss by 1.1e-3 or more, against a tolerance of 2e-5. The true order was within 4.2e-7. |
+| `changed_data_is_never_trained_on`, [above](#the-audits-own-changes-during-the-fixes-of-4fcd48e) | Yes, by P43, which promises no names. | As strict as P43. `docs/commands.md` says "each start and its hosts", and the log gives only their number. |
 ## The fix of N82
 
 Somebody who did not write it has checked its changes to tests.
@@ -379,6 +406,41 @@ Somebody who did not write it has checked its changes to tests.
 |---|---|
 | `aaadea3f` removes the case `N82` from `audit/known_issues/`, and adds `late_orders.rs`. | The old case was right, but it depended on a race. The new tests need none, cover six orders and a new leader, and the two that hold up an attempt fail on a program from before the fix. They cut no link, so that fault was tried again on real processes, and undid none of ten orders of five kinds. |
 | `a_stranger_can_do_nothing_and_a_user_nothing_to_anothers_job` adds `GET /v1/sequencer` to the routes that any user may call. | As strict. The route is new, shows nothing of any job, and is still refused to a stranger. |
+
+## The fixes of N170, L13, L17 and K6
+
+Somebody who did not write them has checked their changes to tests.
+
+| Change | Verdict |
+|---|---|
+| `64d10e2c` tells `a_host_that_stops_a_job_with_long_steps_goes_within_30_s` that the job stands still. | Stricter for a job that has stopped: it demands 5, 6 and 9 s for three lengths of step, where it had allowed 30 s for one. It fails without the fix. The old input also stood for a job that computes but saves nothing. That is not fixed, and seed 1500076 in the test of the known issue L13 shows it. |
+| `64d10e2c` passes the symptoms of `a_slightly_slow_link_is_not_blamed_when_all_hosts_slow_down_alike` through the new rule. | As strict, with the same pace and limit, and it fails without the rule. It would not notice if the leader stopped calling that rule, so a test in the simulator was added. |
+| `77f3238f` changes 38 s to 39 s in two new tests of `cost.rs`, and `e084761e` adds a call to a third. | Sound. None had been merged. The rule of L17 finds a link that gets worse one second later than before, and the leader makes the same call. |
+| `48df969a` has `Cluster::join` send a whole `Hello`. | As strict. The old tuple is no longer a valid message, the new fields say what a host without a leader says, and no assertion has changed. |
+| `afc70d59` removes the case `K6` from `audit/known_issues/`. | Sound. The case was racy, so it could not fail `./test.sh` either way. `a_host_that_loses_packets_is_left_out_until_it_heals` is run by it, has the same loss, allows 20 s instead of 30, and fails when round trips give no symptom. It runs in the simulator, and not on real TCP. |
+## The fix of N155
+
+Somebody who did not write it has checked its changes to tests. To see whether a new test can tell a skipped weight from one with a gradient of zero, its model was trained both ways in a plain loop.
+
+| Change | Verdict |
+|---|---|
+| `attention_dropped_on_some_steps` had to be stopped, and must now match plain PyTorch. | The old test held the job to a refusal that is no longer needed. The new one demands more, but its margin is thin: a gradient of zero is off by 0.35 of a tensor's move, and 0.3 is allowed. The next row's test is the sharp one. |
+| `IN_STEP_5["no_gradient"]` became `test_a_weight_that_a_schedule_detaches_is_skipped_in_those_steps`. | Stricter. It detaches the same scores in step 5 and three more, and allows 0.02. In a like model a gradient of zero was off by 0.33. |
+| `weight_that_a_schedule_detaches` went from the trial's refused models to its accepted ones. | Right, since a job now trains it as plain PyTorch does. By itself it checks no result, which the row above does. |
+| N155's four expected failures became cases of `LATE`, with the same code. Three may now be stopped by name. | The promise allows that, and the fourth must match. **But the check of a stopped job was weaker than it had to be.** It compared only the saved steps' losses, which do not show a wrong update in the last of them. **Closed:** the step that the reason names must not be saved. |
+
+The partial fix of [N241](bug-n241-what-no-check-sees.md) moved `sequences_mixed_on_some_data` to `LATE` as `sequences_mixed_on_text`, with the same code, and gave the expected failure a new model. Nobody else has checked that yet.
+## The fixes of T5 and N260 to N263
+
+Somebody who did not write them has checked their changes to tests. Their new Python tests all fail on a program from before the fixes.
+
+| Change | Verdict |
+|---|---|
+| `b0b5bbf4` gives the case `T5` another seed and twice the experts. | Sound. The old job no longer swings, and is now an ordinary test in `test_swings.py` with the same seed, keys and limits, where the earlier program has 41 such experts. The new seed is the one of three that still swings, which is what a case that is expected to fail needs. It shows only what remains with late counts, and neither the jobs with prompt counts nor `balance.slices = 1`. |
+| `b0b5bbf4` adds `bursts_do_not_make_experts_swing_and_a_restored_layer_still_watches_for_them`. | **It passed with the fix disabled,** since its scores swing no expert anyway. **Closed:** it keeps those, and adds scores that do. Nobody else has checked that addition. |
+| `bec35b1b` replaces Muon's golden digest under version 6. | As strict. The fix must change those bits, the other eight digests are untouched, and `4fcd48e` has version 5, so no released program saved a job under 6. No golden job has late counts, so T5 changed their bits unnoticed; the same reasoning allows that. |
+| `83799c6b` adds a job to `a_dry_run_says_if_hosts_would_spill_although_the_job_turns_that_off`. | Stricter. It checks the decision alone, so the load of such a job was measured too, and is 1.00. |
+| `b7372dee` adds `==` and `in` to one expression of `test_a_template_treats_text_as_python_does`. | Stricter. Its other changes to tests only break lines. |
 ## Tests that changed with the fixes of N5 and L7
 
 Somebody who did not write these changes has run each with its fix disabled.
