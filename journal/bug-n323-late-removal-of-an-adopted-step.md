@@ -9,3 +9,5 @@
 **Test.** `a_removal_that_the_network_holds_up_does_not_take_a_step_that_the_next_leader_adopts`.
 
 **Cost.** That listing waits for the removal of a file that is under way.
+
+**Attacked.** Its test fails without the fix. Somebody else has read the fix and found no way round it, but has scripted no further history.

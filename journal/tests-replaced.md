@@ -451,9 +451,9 @@ Somebody who did not write these changes has run each with its fix disabled.
 | `5fc4b0da` judges `goes_on_without_the_store_and` by the job's status, and not by the newest record that a client has read. | Yes, for the wiped host. Old records can be on the two lost disks, and the reader then stops although the job goes on. | As strict about recovery, since the status must be current. It no longer shows that the history can be read. |
 | `a39f9e6` waits 3 s after the wipe, in place of 1 s. | Yes. After 1 s, one of the six cases has both copies of a shard on the two lost disks. | **The test does not show L7.** With either wait it gives the same outcomes without the fix, since the wipe begins a generation, whose revision restores the vote. **Closed** by `an_idle_host_that_is_wiped_while_it_runs_keeps_its_vote`, which does not wait, and fails without the fix. |
 
-The same reviewer made these changes, which nobody else has checked yet.
+The same reviewer made these changes, and somebody else has checked them.
 
-| Change | Why |
-|---|---|
-| A swap may take back one commit only if the record has had a later generation at the step before, and the simulator checks at that instant that no client has seen the step. | It is stricter in those two respects. It newly allows the fence to come after the commit, and the same commit to be taken back after each loss, as [N320](bug-n320-a-step-that-was-given-up.md) needs. |
-| `revisions_that_only_one_disk_took_do_not_undo_a_later_drain` drains once, and also forgets a host. | It passed without the strides. Its client repeated the drain, and each repetition made a revision. It now fails without them. |
+| Change | Why | Verdict |
+|---|---|---|
+| A swap may take back one commit only if the record has had a later generation at the step before, and the simulator checks at that instant that no client has seen the step. | It is stricter in those two respects. It newly allows the fence to come after the commit, and the same commit to be taken back after each loss, as [N320](bug-n320-a-step-that-was-given-up.md) needs. | The old check was wrong, since it forbade the only way to save that job. By reading, the new one is as strict about what clients see. Like the check of the history, it knows only what they saw of the scenario's own job. |
+| `revisions_that_only_one_disk_took_do_not_undo_a_later_drain` drains once, and also forgets a host. | It passed without the strides. Its client repeated the drain, and each repetition made a revision. It now fails without them. | Stricter. It keeps its assertion and adds one. With the strides disabled it fails, because the forgotten host comes back. |
