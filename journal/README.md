@@ -282,6 +282,8 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N420](bug-n420-tiny-partitions-without-spill.md) | Without spill, hosts were not level if a partition had too few tokens to steer by. |
 | [N421](bug-n421-more-text-and-tokens-in-templates.md) | A chat template still differed from transformers in a few filters and tokens. |
 | [N440, N441 and N442](bug-n440-a-step-that-was-given-up-comes-back.md) | A step that had been given up came back. |
+| [N460](bug-n460-hosts-during-a-rebuild.md) | `hosts` shows a drained host as idle while a lost store waits to be rebuilt. |
+| [N461](bug-n461-two-faults-and-two-pauses.md) | A PyTorch job saved nothing for 30.8 s after two faults at once. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
 | [S3, A3](bug-s3-a3-drain-forgotten.md) | A confirmed drain was undone when the store was lost. |
