@@ -14,4 +14,6 @@ It saved nothing for 38.9 s, or 30.8 s without the pauses, against a limit of 30
 
 **Cause.** The log shows a second wait of 9 s for the same hung disk, and a start of 5 s that the second pause undid. Why the first timeout did not set the host aside has not been looked into.
 
-**What was tried.** No fix has been tried yet, and no test shows it.
+**What was tried.** No fix has been tried yet.
+
+**Test.** `a_job_that_was_paused_during_two_faults_does_not_wait_again_for_a_hung_disk` is expected to fail. It shows the repeated wait in the simulator, and not the whole stall.
