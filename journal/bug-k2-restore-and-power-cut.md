@@ -6,7 +6,7 @@
 But a restore of a job's files alone breaks no seal, and a leader may seal the folder again while the tool is still at work. The window was then ten seconds, and not the half second that we had stated.
 
 **Fix.** A host watches its folder with inotify ([`watch.rs`](../crates/checkpoint/src/files/watch.rs)). Its own files get their names by the rename of a partial file, so any other write is somebody else's, and is synced at once.
-It also watches the parent, in case the folder is replaced. The listings twice a second remain for a host that has no watch.
+It also watches the parent, in case the folder is replaced. A host that has no watch looks four times a second for files that it has not synced. Until `27ee6b4` it waited for the leader's next listing.
 
 | Files that survive, of 38 | `cp` over them | `rsync` | A new folder in its place |
 |---|---|---|---|
@@ -23,6 +23,7 @@ A restore therefore counts as the loss of that disk until it is synced. One at a
 
 **Tests.** `every_way_to_restore_a_file_is_noticed_and_the_hosts_own_writes_are_not`. `steps_survive_a_loss_of_power_in_the_moment_of_a_restore_under_running_hosts` shows the rest, and is expected to fail.
 
-**Cost.** One inotify instance for each host, and three events for each file that it writes. An account may have only 128 instances, so hosts with `--nice`, which share a crowded machine, do without.
+**Cost.** One inotify instance for each host, and three events for each file that it writes. An account may have only 128 instances, so hosts with `--nice`, which share a crowded machine, do without, and read their folder four times a second instead.
 
 **Attacked.** No test failed when hosts did not use the watch, so `a_host_syncs_a_restored_file_without_being_asked` now checks that on a real host. The power cuts were not repeated.
+That test could be satisfied by the scrubber, which opens each file every ten seconds, so it now demands 40 syncs within one wait. `so_does_a_host_of_a_crowded_machine_which_has_no_watch` does the same with `--nice`.

@@ -31,22 +31,6 @@ def K3():
         return ["it goes on with a disk that lacks a confirmed write"]
 
 
-@racy
-def N460():
-    """A host is drained, and the store is lost. The hosts' disks hang, so the leader cannot rebuild it yet."""
-    pool = start(store="embedded", hosts=5)
-    assert pool.ask("PUT", "hosts/h0/drain")[0] == 200
-    pool.store_goes_back(old=False)
-    for host in pool.hosts:
-        sh(f"touch {host.dir}.stall")
-    pool.start_store(old=False)
-    for _ in range(100):
-        status, hosts = pool.ask("GET", "hosts", patience=0)
-        if status == 200 and any(host["id"] == "h0" and host["state"] == "idle" for host in hosts):
-            return ["`hosts` shows a host as idle after its drain was confirmed"]
-        time.sleep(0.3)
-
-
 def run(case):
     isolate()
     return "; ".join(case() or [])

@@ -76,7 +76,7 @@ pub struct Submission {
     /// For a job with its own code, what its first hosts computed. Every later host must compute the same.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<SelfTest>,
-    /// The newest step that an earlier `save.keep_every` kept. If it is the saved step, no manifest lists it as kept yet, and
+    /// The newest step that an earlier `save.keep_every` kept, such as a parent's. If it is the saved step, no manifest lists it as kept yet, and
     /// the archive may lack it in any case.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_step: Option<u64>,

@@ -117,14 +117,14 @@ export function hostsPage(main) {
     hosts.sort((a, b) => a.id.localeCompare(b.id, "en", { numeric: true }));
     const [down, away] = [
       inState(hosts, "down"),
-      inState(hosts, "set_aside", "quarantined", "storage", "draining", "drained"),
+      inState(hosts, "set_aside", "quarantined", "storage", "draining", "drained", "unconfirmed"),
     ];
     const domains = new Set(hosts.map((host) => host.failure_domain).filter(Boolean));
     show(
       tiles,
       tile("Hosts", hosts.length, `in ${format.plural(domains.size, "failure domain")}`),
       tile("Busy", inState(hosts, "busy").length, `and ${inState(hosts, "idle").length} idle`),
-      tile("Set aside", away.length, "resting, draining or storage only"),
+      tile("Set aside", away.length, "resting, draining, unconfirmed or storage only"),
       tile("Down", down.length, "not connected", down.length > 0 && "bad"),
     );
     show(

@@ -409,6 +409,9 @@ pub struct HostStatus {
     pub state: HostState,
     /// Why it takes no work, if it does not.
     pub reason: Option<String>,
+    /// Present only while too few hosts have reported to the leader. The list of hosts may then lack some, or have forgotten ones.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_stale: bool,
     /// The job that it trains.
     pub job: Option<String>,
     /// Where other hosts reach it.

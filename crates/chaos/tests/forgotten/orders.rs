@@ -222,6 +222,29 @@ fn no_number_of_empty_disks_makes_a_pool_new_while_an_expected_host_is_away() {
     }
 }
 
+#[test]
+fn a_standby_does_not_wait_for_the_hosts_that_were_forgotten_after_it_had_started() {
+    run(2, &[], |cluster| {
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.expected_hosts = Some(HOSTS);
+        restart_all_but(cluster, &[]);
+        for host in 3..HOSTS {
+            assert!(drain(cluster, host, true));
+            cluster.wait(15_000);
+            cluster.disrupt(&[host], Disruption::Kill);
+            assert!(
+                cluster
+                    .ask(LIMIT_MS, move |leader| async move { leader.forget(&host_id(host)).await })
+                    .is_some()
+            );
+        }
+        cluster.wait(15_000);
+        let leader = cluster.leader();
+        cluster.disrupt(&[leader], Disruption::Kill);
+        assert!(matches!(status(cluster, "other"), Some(Err(LeaderError::NotFound(_)))));
+    });
+}
+
 /// The servers expect only the hosts that are empty, so they take the pool for new. Then the others return.
 #[test]
 fn of_two_jobs_with_one_id_that_which_has_saved_steps_keeps_it() {

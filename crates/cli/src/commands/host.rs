@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use rustix::thread::{CpuSet, sched_setaffinity};
-use trimtab_checkpoint::files::{BlobStore, FolderWatch, ForeignWrite, LocalDisk, Owner, Peer};
+use trimtab_checkpoint::files::{BlobStore, Disk, FileId, FolderWatch, ForeignWrite, LocalDisk, Owner, Peer};
 use trimtab_host as host;
 use trimtab_host::{HostConfig, Machine, PythonConfig};
 use trimtab_protocol::HostInfo;
@@ -22,7 +22,8 @@ use crate::launcher::process::{cgroup, machine_name, memory};
 
 /// A folder that is missing is about to be put back.
 const MISSING_FOLDER_POLL: Duration = Duration::from_millis(20);
-const WATCH_RETRY: Duration = Duration::from_secs(1);
+/// How often a host without a watch looks for files that it has not synced.
+const UNWATCHED_POLL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -134,6 +135,7 @@ async fn serve(args: Args) -> Outcome {
     let disk = Arc::new(disk.with_release(memory::release_thread_memory));
     let files = BlobStore::new(info.peer.id.clone(), disk.clone());
     let machine = Machine::REAL.with_nice(args.nice);
+    let polled = disk.clone();
     let config = HostConfig { info, servers: args.servers, endpoint, disk, machine, python, job_program };
     // A listing syncs the files that a restore has put in the place of durable ones.
     let sync = async || drop(files.listing(None).await);
@@ -141,12 +143,17 @@ async fn serve(args: Args) -> Outcome {
         () = host::serve(config, acceptor) => Ok(()),
         outcome = keep_folder(identity, sync) => outcome,
         // An account has as few as 128 inotify instances, which the hosts of a crowded machine must not use up.
-        never = on_foreign_writes(&args.daemon.dir, sync), if args.nice == 0 => match never {},
+        never = on_foreign_writes(&args.daemon.dir, &polled, args.nice == 0, sync) => match never {},
     }
 }
 
-/// Calls `sync` whenever somebody else may have written to `folder`.
-async fn on_foreign_writes(folder: &Path, sync: impl AsyncFn()) -> Infallible {
+/// Calls `sync` whenever somebody else may have written to `folder`, which is that of `disk`. Without a watch, it polls.
+async fn on_foreign_writes(
+    folder: &Path,
+    disk: &LocalDisk,
+    may_watch: bool,
+    sync: impl AsyncFn(),
+) -> Infallible {
     loop {
         let follow = async {
             let mut watch = FolderWatch::new(folder.to_owned()).await?;
@@ -156,11 +163,19 @@ async fn on_foreign_writes(folder: &Path, sync: impl AsyncFn()) -> Infallible {
             }
             Ok::<_, std::io::Error>(())
         };
-        if let Err(error) = follow.await {
+        if may_watch {
+            let Err(error) = follow.await else { continue };
             tracing::debug!("cannot watch {}: {error}", folder.display());
-            let is_missing = error.kind() == std::io::ErrorKind::NotFound;
-            tokio::time::sleep(if is_missing { MISSING_FOLDER_POLL } else { WATCH_RETRY }).await;
+            if error.kind() == std::io::ErrorKind::NotFound {
+                tokio::time::sleep(MISSING_FOLDER_POLL).await;
+                continue;
+            }
         }
+        let entries = disk.list().await.unwrap_or_default();
+        if entries.iter().any(|entry| !entry.is_synced && FileId::parse(&entry.name).is_some()) {
+            sync().await;
+        }
+        tokio::time::sleep(UNWATCHED_POLL).await;
     }
 }
 

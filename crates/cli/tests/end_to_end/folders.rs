@@ -401,6 +401,16 @@ fn disks_outside_the_folder_outlast_the_loss_of_its_control_folder() {
 /// The folder is sealed and no server asks for a listing, so only the watch can make the host open the file, as it must to sync it.
 #[test]
 fn a_host_syncs_a_restored_file_without_being_asked() {
+    restore_a_file_under_a_host(&[]);
+}
+
+#[test]
+fn so_does_a_host_of_a_crowded_machine_which_has_no_watch() {
+    restore_a_file_under_a_host(&["--nice", "1"]);
+}
+
+/// No server runs, so nobody asks the host for a listing.
+fn restore_a_file_under_a_host(flags: &[&str]) {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 2 --no-restart");
     workspace.run("submit job.toml --set steps=1 --dir pool");
@@ -410,19 +420,30 @@ fn a_host_syncs_a_restored_file_without_being_asked() {
     if let Some(place) = host.argv.iter().position(|word| word == "--nice") {
         host.argv.drain(place..place + 2);
     }
+    host.argv.extend(flags.iter().map(ToString::to_string));
     let _host = start_changed(&workspace, &host, &[]);
     let mut files = fs::read_dir(&host.dir).unwrap().map(|entry| entry.unwrap().path());
     let file = files.find(|path| path.extension().is_some_and(|kind| kind == "manifest")).unwrap();
-    // The host's start may account for the first time.
-    for _ in 0..3 {
-        let (copy, flags) =
-            (workspace.path("copy"), inotify::CreateFlags::NONBLOCK | inotify::CreateFlags::CLOEXEC);
-        let events = wait_for("an inotify instance that no other test has", || inotify::init(flags).ok());
-        fs::copy(&file, &copy).unwrap();
-        inotify::add_watch(&events, &copy, inotify::WatchFlags::OPEN).unwrap();
+    let flags = inotify::CreateFlags::NONBLOCK | inotify::CreateFlags::CLOEXEC;
+    let events = wait_for("an inotify instance that no other test has", || inotify::init(flags).ok());
+    let content = fs::read(&file).unwrap();
+    let restore = || {
+        let copy = workspace.path("copy");
+        fs::write(&copy, &content).unwrap();
+        inotify::add_watch(&events, &copy, inotify::WatchFlags::OPEN | inotify::WatchFlags::ONESHOT).unwrap();
         fs::rename(&copy, &file).unwrap();
-        wait_until("the host to open the file", || rustix::io::read(&events, &mut [0; 256]).is_ok());
-    }
+    };
+    // The scrubber opens it too, but only once in ten seconds, which is too seldom for this many in one wait.
+    let (mut opened, mut buffer) = (0, [std::mem::MaybeUninit::uninit(); 1024]);
+    let mut reader = inotify::Reader::new(&events, &mut buffer);
+    restore();
+    wait_until("the host to open each restored file", || {
+        if reader.next().is_ok_and(|event| event.events().contains(inotify::ReadFlags::OPEN)) {
+            opened += 1;
+            restore();
+        }
+        opened == 40
+    });
 }
 
 /// An upgraded pool waits for every host, so one that is refused stops it.

@@ -178,3 +178,14 @@ fn a_forks_own_command_finds_it_after_the_parent_has_trained_on() {
     assert_eq!(workspace.run(fork)[0]["id"], first["id"]);
     assert_ne!(workspace.run(&fork.replace("0.001", "0.002"))[0]["parent"], first["parent"]);
 }
+
+#[test]
+fn a_fork_keeps_the_kept_step_that_it_starts_from_whatever_else_it_keeps() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let parent = workspace.run(&format!("submit job.toml --dir pool --id parent {KEPT}"));
+    workspace.run("fork parent --dir pool --step 3 --id fork --set save.keep_every=5");
+    workspace.run("delete parent --dir pool");
+    assert_eq!(digests(&workspace.run("fork fork --dir pool --step 3 --id again")), digests(&parent));
+    assert_sound(&workspace, "fork --dir pool");
+}

@@ -6,10 +6,11 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{fs, thread};
 
+use rustix::process::Signal;
 use serde_json::json;
 
 use crate::security::{add_user, claim_id, next_status, open_request, status_of};
-use crate::support::{Workspace, wait_for};
+use crate::support::{Workspace, signal, wait_for};
 
 /// It asks for more hosts than there are, so it stays as the orders leave it.
 const SUBMIT: &str = "submit job.toml --no-wait --hosts 99 --set min_hosts=99";
@@ -126,6 +127,47 @@ fn every_server_keeps_a_plain_clients_request_that_was_held_up_from_undoing_its_
     }
 }
 
+/// The order lies unread in a frozen server, on a connection that is new or has been used, and that stays open.
+#[test]
+fn a_plain_clients_request_that_a_frozen_server_had_not_read_undoes_no_later_order() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --store etcd");
+    workspace.ask(&format!("{SUBMIT} --id a"));
+    let (token, servers) =
+        (workspace.listing("pool").token, ["s0", "s1"].map(|id| workspace.process("pool", id)));
+    let request = |line| format!("{line} HTTP/1.1\r\nHost: pool\r\nAuthorization: Bearer {token}\r\n\r\n");
+    let order = |server: &str, order| {
+        let status = || status_of(server, "POST", &format!("/v1/jobs/a/{order}"), &token, "");
+        wait_for("a leader", || (status() == 200).then_some(()));
+    };
+    // A server that has been frozen is a standby, and the other leads.
+    for (frozen, other, is_used) in [(0, 1, false), (0, 1, false), (0, 1, true), (1, 0, true)] {
+        let (frozen, other) = (&servers[frozen], &servers[other]);
+        order(&frozen.address, "resume");
+        let used = is_used.then(|| {
+            let mut stream = TcpStream::connect(&frozen.address).unwrap();
+            stream.write_all(request("HEAD /v1/health").as_bytes()).unwrap();
+            next_status(&mut stream);
+            stream
+        });
+        signal(frozen.pid, Signal::STOP);
+        let tasks = || fs::read_dir(format!("/proc/{}/task", frozen.pid)).unwrap().flatten();
+        let runs = |task: fs::DirEntry| {
+            fs::read_to_string(task.path().join("stat")).is_ok_and(|it| !it.contains(") T "))
+        };
+        wait_for("the server to stop", || (!tasks().any(runs)).then_some(()));
+        let mut held = used.unwrap_or_else(|| TcpStream::connect(&frozen.address).unwrap());
+        held.write_all(request("POST /v1/jobs/a/resume").as_bytes()).unwrap();
+        thread::sleep(Duration::from_millis(1100));
+        order(&other.address, "resume");
+        order(&other.address, "pause");
+        signal(frozen.pid, Signal::CONT);
+        // It answers, or closes a connection that it takes for idle.
+        let _ = held.read(&mut [0]);
+        assert_eq!(workspace.ask("status a")["state"], "paused", "{}, {is_used}", frozen.id);
+    }
+}
+
 #[test]
 fn concurrent_orders_of_different_users_on_one_job_all_succeed() {
     let mut workspace = Workspace::new();
@@ -202,6 +244,61 @@ fn an_owner_cannot_starve_the_cancel_of_an_administrator_on_a_slow_link() {
     });
     workspace.environment.extend([("TRIMTAB_URL", url), ("TRIMTAB_TOKEN", pool.token)]);
     assert_eq!(workspace.run("cancel a")[0]["state"], "cancelled");
+}
+
+/// Makes the job fail, and then keeps it from running, so that it cannot fail again.
+fn fail(workspace: &Workspace, id: &str) {
+    let submit = format!("submit job.toml --no-wait --id {id} --set optimizer.lr=1e30");
+    workspace.ask(&submit);
+    wait_for("the job to fail", || {
+        (workspace.ask(&format!("status {id}"))["state"] == "failed").then_some(())
+    });
+    workspace.ask(&format!("{submit} --hosts 99 --set min_hosts=99"));
+}
+
+#[test]
+fn a_failed_job_is_not_deleted_once_its_resume_is_under_way() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let (address, token) = (&workspace.process("pool", "s0").address, &workspace.listing("pool").token);
+    for delay_ms in [0, 1, 3, 10] {
+        let path = format!("/v1/jobs/j{delay_ms}");
+        fail(&workspace, &format!("j{delay_ms}"));
+        let statuses = thread::scope(|scope| {
+            let resume = scope.spawn(|| status_of(address, "POST", &format!("{path}/resume"), token, ""));
+            thread::sleep(Duration::from_millis(delay_ms));
+            (status_of(address, "DELETE", &path, token, ""), resume.join().unwrap())
+        });
+        assert_ne!(statuses, (204, 200));
+    }
+}
+
+#[test]
+fn a_store_that_has_gone_back_refuses_no_order_for_the_state_that_a_job_once_had() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 3 --no-restart");
+    workspace.ask(&format!("{SUBMIT} --id a"));
+    fail(&workspace, "b");
+    let (server, token) = (workspace.process("pool", "s0"), workspace.listing("pool").token);
+    let stop = |dir: &str| {
+        workspace.run("cluster down --dir pool");
+        let backup =
+            std::process::Command::new("cp").arg("-a").arg(&server.dir).arg(workspace.path(dir)).status();
+        assert!(backup.unwrap().success());
+    };
+    stop("old");
+    workspace.run("cluster up --dir pool --hosts 3 --no-restart");
+    ["cancel a", "resume b"].iter().for_each(|line| drop(workspace.ask(line)));
+    let server = workspace.process("pool", "s0");
+    stop("new");
+    fs::remove_dir_all(&server.dir).unwrap();
+    fs::rename(workspace.path("old"), &server.dir).unwrap();
+
+    let _server = server.start_by_hand(&workspace);
+    wait_for("the server", || TcpStream::connect(&server.address).ok());
+    let status = |method, path| status_of(&server.address, method, path, &token, "");
+    wait_for("it to lead", || (status("GET", "/v1/sequencer") == 200).then_some(()));
+    assert_eq!([status("DELETE", "/v1/jobs/a"), status("POST", "/v1/jobs/b/cancel")], [503; 2]);
 }
 
 /// Known issue N343. The attempt is what the program of an earlier version sends.

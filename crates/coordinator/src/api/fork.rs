@@ -120,7 +120,8 @@ impl Fork {
         let file = manifest.to_file(id.clone(), 0);
         leader.import_file(&file, copies).await?;
 
-        let submission = Submission::new(user, job, (leader.term.config.platform.unix_time_s)());
+        let mut submission = Submission::new(user, job, (leader.term.config.platform.unix_time_s)());
+        submission.kept_step = saved.is_kept().then_some(point.step);
         leader.import(submission, file.id(), &manifest, &lost, copies).await.map_err(|error| match error {
             // That was most likely a repeat of this request, which the next attempt finds out.
             LeaderError::Conflict(taken) => LeaderError::Unavailable(taken),

@@ -23,7 +23,7 @@ use crate::jobs::{records, restore};
 use crate::record::{DesiredState, JobRecord, Submission};
 use crate::register::register_id;
 use crate::register::witness::witness_again;
-use crate::term::{Copies, Event, State, Term};
+use crate::term::{Copies, Event, Term};
 use crate::{membership, register};
 
 /// Why a request was not carried out.
@@ -316,6 +316,24 @@ impl Leader {
         state.hosts.keys().map(|id| view::host(&state, id)).collect()
     }
 
+    /// The same, or an error if it would be empty only because the leader has yet to learn of the pool's hosts. Any other
+    /// list says whether it is current, and is given even if not, since it shows which hosts the leader waits for.
+    pub fn list_hosts(&self) -> Result<Vec<HostView>, LeaderError> {
+        if self.term.state().hosts.is_empty() {
+            self.check_quorum()?;
+        }
+        Ok(self.hosts())
+    }
+
+    /// Fails if the pool has no such host, or if the leader cannot tell yet.
+    pub(super) fn check_has_host(&self, id: &HostId) -> Result<(), LeaderError> {
+        let quorum = self.check_quorum();
+        if self.term.state().hosts.contains_key(id) {
+            return Ok(());
+        }
+        quorum.and(Err(LeaderError::NotFound(format!("there is no host {id}; `trimtab hosts` lists them"))))
+    }
+
     /// Adds a job. Repeating the call changes nothing, except that it takes up a new size, priority or
     /// other setting that does not affect the result.
     pub async fn submit(&self, id: &JobId, user: &str, job: Job) -> Result<JobView, LeaderError> {
@@ -358,12 +376,42 @@ impl Leader {
         id: &JobId,
         desired_state: DesiredState,
     ) -> Result<(), LeaderError> {
+        self.set_desired_state_if(id, desired_state, |_| Ok(())).await
+    }
+
+    /// Deletes a job, unless it has not ended, or has saved another step than the one that is `archived`. Both are judged
+    /// while its record is locked, since a job that has failed can be resumed at any moment.
+    pub async fn delete_ended(
+        &self,
+        id: &JobId,
+        deletion: DesiredState,
+        archived: Option<u64>,
+    ) -> Result<(), LeaderError> {
+        self.set_desired_state_if(id, deletion, |record| match record.submission.desired_state {
+            DesiredState::Run | DesiredState::Pause if !record.is_done() => Err(LeaderError::Conflict(
+                format!("job {id} has been resumed; run `trimtab cancel id:{id}` first"),
+            )),
+            _ if archived.is_some_and(|step| step != record.saved_step()) => Err(LeaderError::Unavailable(
+                format!("job {id} has saved a step since it was archived; ask again"),
+            )),
+            _ => Ok(()),
+        })
+        .await
+    }
+
+    async fn set_desired_state_if(
+        &self,
+        id: &JobId,
+        desired_state: DesiredState,
+        check: impl FnOnce(&JobRecord) -> Result<(), LeaderError>,
+    ) -> Result<(), LeaderError> {
         self.term.handle(Event::Release(id));
         if matches!(desired_state, DesiredState::Pause | DesiredState::Cancel) && self.is_catching_up(id) {
             self.status(id)?;
         }
         self.change(id, Subject::DesiredState, |record| {
             let record = record.ok_or_else(|| no_such_job(id))?;
+            check(record)?;
             let refuse =
                 |state| Err(LeaderError::Conflict(format!("job {id} is {state}; it can only be deleted")));
             match (&record.submission.desired_state, &desired_state) {
@@ -380,6 +428,9 @@ impl Leader {
                 (_, DesiredState::DeleteOnceArchived) => Ok(Some(record.with_desired_state(desired_state))),
                 _ if record.is_done() => refuse("done"),
                 (DesiredState::Cancel, _) => refuse("cancelled"),
+                (DesiredState::Fail(_), DesiredState::Pause | DesiredState::Cancel) => Err(
+                    LeaderError::Conflict(format!("job {id} has failed; it can only be resumed or deleted")),
+                ),
                 _ => Ok(Some(record.with_desired_state(desired_state))),
             }
         })
@@ -395,9 +446,7 @@ impl Leader {
 
     /// Starts or stops moving all work and copies off a host. `hosts` shows when it is drained.
     pub async fn drain(&self, id: &HostId, draining: bool) -> Result<(), LeaderError> {
-        if !self.term.state().hosts.contains_key(id) {
-            return Err(no_such_host(id));
-        }
+        self.check_has_host(id)?;
         let now_ms = ((self.term.config.platform.unix_time_s)() * 1e3) as u64;
         let is_safe = self.change_membership(id, Event::Drain { host: id, draining, now_ms }).await?
             || self.check_quorum().is_err() && register::drains::write(&self.term, id).await;
@@ -407,9 +456,8 @@ impl Leader {
 
     /// Forgets a host that is gone for good, so that no new leader waits for it.
     pub async fn forget(&self, id: &HostId) -> Result<(), LeaderError> {
-        let is_known = |state: &State| state.hosts.contains_key(id) || state.forgotten.contains_key(id);
-        if !is_known(&self.term.state()) {
-            return Err(no_such_host(id));
+        if !self.term.state().forgotten.contains_key(id) {
+            self.check_has_host(id)?;
         }
         if self.term.state().session(id).is_some() {
             return Err(LeaderError::Conflict(format!(
@@ -495,8 +543,4 @@ impl Leader {
 
 pub(super) fn too_few_disks() -> LeaderError {
     LeaderError::Unavailable(view::TOO_FEW_DISKS.into())
-}
-
-pub(crate) fn no_such_host(id: &HostId) -> LeaderError {
-    LeaderError::NotFound(format!("there is no host {id}; `trimtab hosts` lists them"))
 }

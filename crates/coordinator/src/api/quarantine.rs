@@ -2,7 +2,7 @@
 
 use trimtab_checkpoint::{HostId, JobId};
 
-use crate::api::leader::{Leader, LeaderError, no_such_host};
+use crate::api::leader::{Leader, LeaderError};
 use crate::api::sequencer::Subject;
 use crate::register::{CachedSuspects, Change, SuspectSteps};
 use crate::term::Event;
@@ -34,9 +34,7 @@ impl Leader {
     /// Lets a quarantined host train again. Repeating the call changes nothing.
     pub async fn readmit(&self, id: &HostId) -> Result<(), LeaderError> {
         self.check_quorum()?;
-        if !self.term.state().hosts.contains_key(id) {
-            return Err(no_such_host(id));
-        }
+        self.check_has_host(id)?;
         self.change_register(Subject::Host(id.clone()), || true, Change::Readmit(id)).await
     }
 }

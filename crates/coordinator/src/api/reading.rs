@@ -49,6 +49,11 @@ pub(crate) struct OpenedSteps(Mutex<VecDeque<Opened>>);
 type Opened = (Arc<Inventory>, FileId, Arc<Manifest>);
 
 impl SavedStep {
+    /// Whether its job keeps it for good.
+    pub(super) fn is_kept(&self) -> bool {
+        self.submission.keeps(self.id.step) || self.newest.iter().any(|newest| newest.kept.contains(&self.id))
+    }
+
     /// The job.
     pub fn job(&self) -> &Arc<Job> {
         &self.submission.job

@@ -97,6 +97,9 @@ pub struct Recovering {
     pub serving_seconds: Option<f64>,
 }
 
+const HOSTS_NOT_KNOWN_CURRENT: &str =
+    "too few hosts have reported to show which are drained or quarantined, and whether this list is complete";
+
 /// The state of a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, Display, VariantArray)]
 #[serde(rename_all = "snake_case")]
@@ -118,6 +121,8 @@ pub enum HostState {
     Drained,
     /// Not connected.
     Down,
+    /// Connected, but too few hosts have reported for the leader to know whether it is drained or quarantined.
+    Unconfirmed,
 }
 
 /// A host.
@@ -127,8 +132,10 @@ pub struct HostView {
     pub id: HostId,
     /// Where it stands.
     pub state: HostState,
-    /// Why it is set aside or quarantined.
+    /// Why it is set aside, quarantined or unconfirmed.
     pub reason: Option<String>,
+    /// Whether the leader knows the last orders for every host. If not, the list of hosts may also lack some.
+    pub is_current: bool,
     /// What it said of itself, if it is connected.
     pub info: Option<HostInfo>,
     /// The job that it trains.
@@ -264,7 +271,12 @@ pub(crate) fn host(state: &State, id: &HostId) -> HostView {
             )
         }
     });
+    let is_current = state.register.has_quorum();
+    // An order of this term outranks any that the leader has yet to find.
+    let is_known = is_current || host.has_drain_order && host.draining;
     let state = match session {
+        None if !is_known => HostState::Down,
+        _ if !is_known => HostState::Unconfirmed,
         _ if host.drained => HostState::Drained,
         None => HostState::Down,
         _ if host.draining => HostState::Draining,
@@ -277,7 +289,12 @@ pub(crate) fn host(state: &State, id: &HostId) -> HostView {
     HostView {
         id: id.clone(),
         state,
-        reason: quarantined_for.or(backoff.filter(|_| state == HostState::SetAside)),
+        reason: if is_current {
+            quarantined_for.or(backoff.filter(|_| state == HostState::SetAside))
+        } else {
+            Some(HOSTS_NOT_KNOWN_CURRENT.into())
+        },
+        is_current,
         info: session.map(|session| session.info.clone()),
         job,
         free_bytes: host.free_bytes,

@@ -368,6 +368,13 @@ async fn loadable(term: &Term, job: &Job, id: &FileId, inventory: &Inventory) ->
             id.step, manifest.numerics, id.job
         ));
     }
+    if manifest.fingerprint != job.fingerprint() {
+        return Err(format!(
+            "step {} was computed from another job file than the pool's record has, so that record is damaged; `trimtab \
+             export` still gives its weights",
+            id.step
+        ));
+    }
     with_every_chunk(term, job, manifest, id, inventory).await
 }
 

@@ -121,14 +121,11 @@ pub(crate) async fn await_hosts(term: &Term) {
     let mut changes = term.changes();
     let (mut most_present, mut last_arrival) = (0, Instant::now());
     loop {
-        let (present, known) = {
-            let state = term.state();
-            (state.hosts.values().filter(|host| host.session.is_some()).count(), state.hosts.len())
-        };
+        let present = term.state().hosts.values().filter(|host| host.session.is_some()).count();
         // A store with no hosts may have been lost, and then only `expected_hosts` says how many there are.
         let count_is_known =
             term.config.expected_hosts > 0 || term.store.lock(KEY).await.last_seen().is_some();
-        if count_is_known && present >= known.max(term.config.expected_hosts) {
+        if count_is_known && present >= term.known_hosts() {
             return;
         }
         if present > most_present {

@@ -236,8 +236,8 @@ impl State {
 
     /// Marks the jobs that an inventory of all jobs shows to be current.
     pub fn mark_current_jobs(&mut self, inventory: &Inventory) {
-        self.knows_every_job |= self.expected_hosts < self.hosts.len() + 2;
-        let expected_hosts = self.expected_hosts.saturating_sub(self.forgotten.len());
+        let expected_hosts = self.hosts_expected();
+        self.knows_every_job |= expected_hosts < self.hosts.len() + 2;
         let pool = snapshot(&self.hosts, &self.jobs, inventory, expected_hosts);
         if let Some(number) = self.register.lost_revision(&pool) {
             self.learn_from(Revision { number, resting: None, ..self.register.head.clone() });

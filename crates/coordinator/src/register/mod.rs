@@ -51,8 +51,15 @@ pub(crate) use self::sync::{load, observe, publish, publish_surely};
 use crate::inventory::Inventory;
 use crate::record::{DesiredState, JobRecord};
 
-/// The newest revision that this process has seen, whether or not it was the leader then.
-pub(crate) type Memory = Arc<Mutex<Revision>>;
+/// What this process has seen of the register, whether or not it was the leader then.
+pub(crate) type Memory = Arc<Mutex<Remembered>>;
+
+#[derive(Default)]
+pub(crate) struct Remembered {
+    newest: Revision,
+    /// The hosts that an earlier revision listed, and that were thus forgotten after this process had started.
+    departed: BTreeSet<HostId>,
+}
 
 /// The record of every job.
 type JobRecords<'a> = BTreeMap<&'a JobId, &'a JobRecord>;

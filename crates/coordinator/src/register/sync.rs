@@ -17,7 +17,7 @@ use tokio::{
 use crate::election::store::{Deposed, TermStore};
 use crate::metastore::{MetaStore, MetaStoreError, decode, encode};
 use crate::register::revision::Revision;
-use crate::register::{Change, Memory, Register};
+use crate::register::{Change, Memory, Register, Remembered};
 use crate::term::{Event, State, Term};
 
 const KEY: &str = "register";
@@ -41,7 +41,7 @@ pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), Met
     state.register.adopt(revision);
     state.register.is_rewound = is_rewound;
     state.add_hosts_of_revision(false);
-    let remembered = state.register.memory.lock().clone();
+    let remembered = state.register.memory.lock().newest.clone();
     state.learn_from(remembered);
     store.expect(KEY, bytes);
     Ok(())
@@ -71,9 +71,21 @@ pub(crate) async fn observe(store: &dyn MetaStore, memory: &Memory) -> Infallibl
 }
 
 fn remember(memory: &Memory, revision: &Revision) {
-    let mut newest = memory.lock();
+    let Remembered { newest, departed } = &mut *memory.lock();
     if revision.number >= newest.number {
+        departed.extend(newest.hosts().cloned());
+        departed.retain(|id| !revision.present.contains(id) && !revision.away.contains(id));
         newest.clone_from(revision);
+    }
+}
+
+impl State {
+    /// `--expect-hosts`, less the hosts that have been forgotten since this process was given that number.
+    pub fn hosts_expected(&self) -> usize {
+        let memory = self.register.memory.lock();
+        let is_gone = |id: &&_| !self.hosts.contains_key(*id) && !self.forgotten.contains_key(*id);
+        self.expected_hosts
+            .saturating_sub(self.forgotten.len() + memory.departed.iter().filter(is_gone).count())
     }
 }
 

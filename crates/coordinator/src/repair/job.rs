@@ -20,6 +20,7 @@ pub(super) struct JobFiles {
     pub snapshot: Snapshot,
     pub submission: File,
     manifests: Manifests,
+    copies: usize,
     /// The newest step and the kept ones, as far as they have a gradient log.
     pub logged_steps: Vec<LoggedStep>,
 }
@@ -40,7 +41,7 @@ pub(super) struct JobRepair<'a> {
 }
 
 impl JobFiles {
-    pub fn new(id: JobId, snapshot: Snapshot, manifests: Manifests) -> Self {
+    pub fn new(id: JobId, snapshot: Snapshot, manifests: Manifests, inventory: &Inventory) -> Self {
         let kept = manifests.first().and_then(|(_, newest)| newest.as_ref()).map_or(&[][..], |it| &it.kept);
         let logged = |(id, manifest): &(FileId, Option<Arc<Manifest>>)| {
             let is_kept = kept.binary_search(id).is_ok();
@@ -50,7 +51,14 @@ impl JobFiles {
         };
         let logged_steps = manifests.iter().filter_map(logged).collect();
         let submission = snapshot.record.submission.to_file(&id);
-        Self { submission, id, snapshot, manifests, logged_steps }
+        let record = &snapshot.record;
+        let mut copies = record.submission.job.spec.save.copies;
+        // Anybody can ask for more copies than the pool has hosts, and a deleted job's submission stays for good. Where no step is
+        // at stake, that must not keep hosts from being drained.
+        if record.saved.is_none() || record.submission.desired_state == DesiredState::Delete {
+            copies = copies.min(inventory.hosts.iter().filter(|host| !host.draining).count().max(2));
+        }
+        Self { submission, id, snapshot, manifests, copies, logged_steps }
     }
 
     pub fn whole_forms(&self) -> impl Iterator<Item = &FileId> {
@@ -58,7 +66,7 @@ impl JobFiles {
     }
 
     pub fn copies(&self) -> usize {
-        self.snapshot.record.submission.job.spec.save.copies
+        self.copies
     }
 
     pub fn newest(&self) -> Option<&Manifest> {

@@ -187,6 +187,7 @@ impl Repairer {
     /// Runs one pass over all jobs.
     async fn pass(&mut self) -> Result<Outlook, Deposed> {
         confirm_last_writes(&self.term).await?;
+        self.term.handle(Event::RepairBegins);
         let (snapshots, mut drained) = self.snapshot();
         let term = self.term.clone();
         let no_import = term.imports.try_write().ok().filter(|_| !term.state().register.imports().is_empty());
@@ -210,7 +211,7 @@ impl Repairer {
             let manifests = self.read_manifests(&snapshot.record, &inventory, &mut known).await;
             // Its state is not copied, and the pin would make its hosts keep old steps for as long as the pass lasts.
             snapshot.pin.take_if(|_| snapshot.is_short_lived);
-            files.push(JobFiles::new(id, snapshot, manifests));
+            files.push(JobFiles::new(id, snapshot, manifests, &inventory));
         }
         let mut jobs = Vec::from_iter(files.iter().map(|files| JobRepair::new(files, &inventory)));
         // A job that has just saved a step in too few racks may have saved the next there too.

@@ -88,6 +88,8 @@ pub(crate) enum Event<'a> {
     /// A job's newest records are not worth their memory.
     EvictRecords(&'a JobId),
     Counted(&'a JobId, (Copies, HolderSets)),
+    /// A repair pass is about to look at the pool.
+    RepairBegins,
     /// A repair pass has ended, and no file depends on these hosts.
     Repaired(&'a BTreeSet<HostId>),
 
@@ -153,6 +155,7 @@ impl State {
             Event::Adopted(job) => self.note_adoption(job),
             Event::EvictRecords(job) => self.job(job).live.recent.clear(),
             Event::Counted(job, copies) => self.job(job).live.copies = Some(copies),
+            Event::RepairBegins => self.draining_all_pass = self.hosts.keys().cloned().collect(),
             Event::Repaired(unneeded) => self.mark_drained(unneeded),
 
             Event::Drain { host, draining, now_ms } => self.drain(host, draining, now_ms),
@@ -164,6 +167,7 @@ impl State {
             Event::SuspectsFound(job, suspects) => self.job(job).live.suspects = Some(suspects),
             Event::Verifying(job, step) => self.job(job).live.verified_step = step,
         }
+        self.draining_all_pass.retain(|id| self.hosts.get(id).is_some_and(|host| host.draining));
         std::mem::take(&mut self.orders)
     }
 }

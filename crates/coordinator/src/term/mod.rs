@@ -157,8 +157,7 @@ impl Term {
             })
         });
         let mut inventory = Inventory::of_hosts(hosts.collect(), self.files.clone());
-        inventory.pool_size =
-            state.hosts.len().max(self.config.expected_hosts.saturating_sub(state.forgotten.len()));
+        inventory.pool_size = state.hosts.len().max(state.hosts_expected());
         inventory
     }
 
@@ -189,7 +188,8 @@ impl Term {
 
     /// How many hosts the pool should have.
     pub fn known_hosts(&self) -> usize {
-        self.state().hosts.len().max(self.config.expected_hosts)
+        let state = self.state();
+        state.hosts.len().max(state.hosts_expected())
     }
 
     /// Whether the lease has lapsed, and the hosts have not yet confirmed that no other server led meanwhile.

@@ -18,6 +18,8 @@ pub(crate) struct State {
     /// The hosts that an administrator has declared gone, each with the number of the newest revision at the
     /// time. A later revision that names the host shows that it came back.
     pub forgotten: BTreeMap<HostId, u64>,
+    /// The hosts that have been draining ever since the latest repair pass began. Any other may have got files that it missed.
+    pub(super) draining_all_pass: BTreeSet<HostId>,
     pub jobs: BTreeMap<JobId, JobEntry>,
     pub policy: Box<dyn Policy>,
     /// How often a host has connected.
@@ -41,6 +43,7 @@ impl State {
         Self {
             hosts: BTreeMap::new(),
             forgotten: BTreeMap::new(),
+            draining_all_pass: BTreeSet::new(),
             jobs: BTreeMap::new(),
             policy,
             arrivals: 0,

@@ -205,3 +205,18 @@ fn a_job_with_its_own_code_leaves_a_host_that_keeps_killing_it() {
     }
     assert_eq!(Vec::from_iter(state.jobs[&job()].live.left_out().into_keys()), [&host("a")]);
 }
+
+#[test]
+fn a_repair_pass_does_not_call_a_host_drained_that_was_back_in_the_pool_for_a_part_of_it() {
+    let (mut state, a) = (pool(), host("a"));
+    let unneeded = [a.clone()].into();
+    let drain = |draining| Event::Drain { host: &a, draining, now_ms: 0 };
+    for event in [drain(true), Event::RepairBegins, drain(false), drain(true), Event::Repaired(&unneeded)] {
+        state.handle(event);
+    }
+    assert!(!state.hosts[&a].drained);
+    for event in [Event::RepairBegins, drain(true), Event::Repaired(&unneeded)] {
+        state.handle(event);
+    }
+    assert!(state.hosts[&a].drained);
+}

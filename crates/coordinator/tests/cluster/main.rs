@@ -47,6 +47,8 @@ struct Cluster {
     processes: Vec<AbortOnDropHandle<()>>,
     starts: u64,
     server_address: String,
+    /// By default a server expects the hosts that start with it.
+    expected_hosts: Option<usize>,
 }
 
 impl Cluster {
@@ -58,6 +60,7 @@ impl Cluster {
             processes: Vec::new(),
             starts: 0,
             server_address: String::new(),
+            expected_hosts: None,
         }
     }
 
@@ -84,7 +87,7 @@ impl Cluster {
             server_id: "s0".into(),
             api_url: String::new(),
             nonce: self.starts,
-            expected_hosts: hosts.len(),
+            expected_hosts: self.expected_hosts.unwrap_or(hosts.len()),
             trains: true,
             data_roots: Default::default(),
             store,
@@ -256,6 +259,50 @@ async fn a_drained_host_can_leave_and_a_deleted_job_frees_its_space() {
 
     // The old disks still hold the whole job, and must not bring it back.
     assert!(cluster.start_without_store(&[0, 1, 2, 3]).await.jobs().is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_without_steps_that_wants_too_many_copies_keeps_no_host_from_being_drained() {
+    let mut cluster = Cluster::new();
+    let leader = cluster.start("store", &[0, 1, 2]).await;
+    let (mut job, mut greedy) = (cluster.job(0), cluster.job(0));
+    (job.spec.save.copies, greedy.spec.save.copies) = (3, 8);
+    leader.submit(&id(), "ada", job).await.unwrap();
+    job_when(&leader, |job| job.saved_step > 0).await;
+    leader.set_desired_state(&id(), DesiredState::Delete).await.unwrap();
+    leader.submit(&"waiting".parse().unwrap(), "bo", greedy).await.unwrap();
+    leader.set_desired_state(&"waiting".parse().unwrap(), DesiredState::Pause).await.unwrap();
+    leader.drain(&"h0".parse().unwrap(), true).await.unwrap();
+    until(async || leader.hosts()[0].state == HostState::Drained).await;
+}
+
+/// As if a bit had flipped in a record that has no checksum.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_does_not_go_on_under_another_job_file_than_its_steps_had() {
+    let mut cluster = Cluster::new();
+    let (mut job, store) =
+        (cluster.job(0), Arc::new(Embedded::open(&cluster.folder.path().join("store")).unwrap()));
+    (job.spec.steps, job.spec.optimizer.lr) = (1_000_000, 0.003);
+    let leader = cluster.start_on(store.clone(), &[0, 1]).await;
+    leader.submit(&id(), "ada", job).await.unwrap();
+    job_when(&leader, |job| job.saved_step > 0).await;
+    leader.set_desired_state(&id(), DesiredState::Pause).await.unwrap();
+    let paused_at = leader.job(&id()).unwrap().saved_step;
+    cluster.stop().await;
+    let key = format!("jobs/{}", id());
+    let sound = String::from_utf8(store.get(&key).await.unwrap().unwrap()).unwrap();
+    let damaged = sound.replace("lr = 0.003", "lr = 0.007");
+    assert!(
+        damaged != sound && store.swap(&key, Some(sound.as_bytes()), Some(damaged.as_bytes())).await.unwrap()
+    );
+
+    let leader = cluster.start_on(store, &[0, 1]).await;
+    until(async || leader.set_desired_state(&id(), DesiredState::Run).await.is_ok()).await;
+    let is_refused = |job: &JobView| job.reason.as_ref().is_some_and(|why| why.contains("another job file"));
+    assert_eq!(
+        job_when(&leader, |job| is_refused(job) || job.saved_step > paused_at).await.saved_step,
+        paused_at
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

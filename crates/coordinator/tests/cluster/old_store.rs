@@ -134,6 +134,37 @@ async fn a_leader_waits_for_half_the_hosts_unless_they_are_forgotten() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_has_heard_too_few_hosts_neither_denies_a_host_nor_shows_a_drained_one_as_idle() {
+    let mut cluster = Cluster::new();
+    let leader = cluster.start("store", &ALL).await;
+    cluster.await_revision(&ALL).await;
+    // This host misses the drain.
+    let before_the_drain = cluster.contents(0);
+    let (drained, absent) = ("h0".parse().unwrap(), "h5".parse().unwrap());
+    until(async || leader.drain(&drained, true).await.is_ok()).await;
+
+    cluster.expected_hosts = Some(ALL.len());
+    let leader = cluster.start_without_store(&[]).await;
+    assert!(is_withheld(leader.list_hosts()) && is_withheld(leader.drain(&absent, false).await));
+    assert!(is_withheld(leader.forget(&absent).await));
+
+    until(async || std::fs::remove_dir_all(cluster.disk(0)).is_ok()).await;
+    std::fs::create_dir_all(cluster.disk(0)).unwrap();
+    before_the_drain.into_iter().for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
+    cluster.start_host(0).await;
+    until(async || leader.hosts().len() == ALL.len()).await;
+    let hosts = leader.list_hosts().unwrap();
+    assert_eq!((hosts[0].state, hosts[5].state), (HostState::Unconfirmed, HostState::Down));
+    assert!(hosts.iter().all(|host| !host.is_current));
+
+    for host in &ALL[1..] {
+        cluster.start_host(*host).await;
+    }
+    until(async || leader.hosts()[0].is_current).await;
+    assert!(matches!(leader.hosts()[0].state, HostState::Draining | HostState::Drained));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_host_stays_forgotten_under_the_next_leader() {
     let mut cluster = Cluster::new();
     cluster.start("store", &ALL).await.submit(&id(), "ada", cluster.job(0)).await.unwrap();

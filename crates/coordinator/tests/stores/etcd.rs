@@ -1,5 +1,6 @@
 //! Records on three real etcd members: the contract, and members that freeze or die.
 
+use std::os::unix::fs::FileExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 
@@ -13,7 +14,7 @@ struct Cluster {
     members: Vec<Child>,
     urls: Vec<String>,
     _reserved_ports: Vec<TcpSocket>,
-    _folder: tempfile::TempDir,
+    folder: tempfile::TempDir,
 }
 
 impl Cluster {
@@ -43,14 +44,32 @@ impl Cluster {
                 .spawn()
                 .expect("etcd is on PATH; ./test.sh installs it")
         };
-        let cluster =
-            Self { members: (0..3).map(start).collect(), urls, _reserved_ports: ports, _folder: folder };
+        let cluster = Self { members: (0..3).map(start).collect(), urls, _reserved_ports: ports, folder };
         assert!(settled_swap(&cluster.store("other"), "ready", None, Some(b"yes")).await);
         cluster
     }
 
     fn store(&self, prefix: &str) -> Etcd {
         Etcd::new(self.urls.iter().map(|url| EtcdMember::new(url, None).unwrap()).collect(), prefix)
+    }
+
+    /// Changes `0.003` into `0.007` in a running member's file, once that has it.
+    async fn flip_a_bit(&self, member: usize) {
+        let path = self.folder.path().join(format!("e{member}.etcd/member/snap/db"));
+        let file = std::fs::File::options().write(true).open(&path).unwrap();
+        // A member serves a value from its memory until it has written a later one.
+        for (marker, store) in [("first marker", "first"), ("second marker", "second")] {
+            let (store, key) = (self.store(store), member.to_string());
+            let marker = format!("{marker} {member}");
+            assert!(settled_swap(&store, &key, None, Some(marker.as_bytes())).await);
+            while !std::fs::read(&path).unwrap().windows(marker.len()).any(|it| it == marker.as_bytes()) {
+                tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            }
+        }
+        let bytes = std::fs::read(&path).unwrap();
+        for (place, _) in bytes.windows(5).enumerate().filter(|(_, it)| it == b"0.003") {
+            file.write_all_at(b"7", place as u64 + 4).unwrap();
+        }
     }
 
     fn signal(&self, member: usize, signal: Signal) {
@@ -121,4 +140,50 @@ async fn a_cluster_that_was_full_takes_writes_again_once_it_has_compacted() {
         }
     }
     assert!(settled_swap(&store, "after", None, Some(b"there is room")).await);
+}
+
+async fn settled_get(store: &Etcd, key: &str) -> Vec<u8> {
+    loop {
+        if let Ok(value) = store.get(key).await {
+            return value.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_value_that_is_damaged_on_one_member_is_read_from_another_and_its_swap_is_not_denied() {
+    let (cluster, value) = (Cluster::start().await, br#"{"lr":0.003}"#);
+    assert!(settled_swap(&cluster.store("pool"), "job", None, Some(value)).await);
+    cluster.flip_a_bit(0).await;
+    // A new client begins with the first member.
+    assert_eq!(settled_get(&cluster.store("pool"), "job").await, value);
+    assert!(cluster.store("pool").list("").await.iter().flatten().all(|(_, listed)| listed == value));
+
+    let store = cluster.store("pool");
+    let _ = store.get("sound").await;
+    assert_ne!(store.swap("job", Some(value), Some(b"{}")).await, Ok(false));
+}
+
+#[tokio::test]
+async fn a_value_that_is_damaged_on_every_member_cannot_be_decoded_and_can_be_replaced() {
+    let cluster = Cluster::start().await;
+    let store = cluster.store("pool");
+    assert!(settled_swap(&store, "job", None, Some(br#"{"lr":0.003}"#)).await);
+    for member in 0..3 {
+        cluster.flip_a_bit(member).await;
+    }
+    let damaged = settled_get(&store, "job").await;
+    assert!(serde_json::from_slice::<serde_json::Value>(&damaged).is_err());
+    assert!(settled_swap(&store, "job", Some(&damaged), Some(b"{}")).await);
+}
+
+#[tokio::test]
+async fn a_value_that_an_earlier_version_stored_without_a_checksum_is_read_and_swapped() {
+    let cluster = Cluster::start().await;
+    let put =
+        || Command::new("etcdctl").args(["--endpoints", &cluster.urls[0], "put", "pool/job", "{}"]).output();
+    while !put().unwrap().status.success() {}
+    let store = cluster.store("pool");
+    assert_eq!(settled_get(&store, "job").await, b"{}");
+    assert!(settled_swap(&store, "job", Some(b"{}"), Some(b"[]")).await);
 }

@@ -19,9 +19,9 @@ use trimtab_model::weights::ExportFile;
 use self::transport::{Call, Transport};
 use crate::api::{
     Archived, Credentials, DeleteQuery, DropsPage, DropsQuery, EXPORTED_STEP_HEADER, Estimate, ExportQuery,
-    FieldsPage, FieldsQuery, ForkRequest, HostStatus, JobReport, JobStatus, LogsPage, LogsQuery, NewUser,
-    QueueEntry, ReroutedPage, RestoreQuery, Role, SpeedsQuery, StepsPage, StepsQuery, Submission, Ticket,
-    User, Verification, VerifyQuery, by_id,
+    FieldsPage, FieldsQuery, ForkRequest, HostStatus, JobReport, JobStatus, LogsPage, LogsQuery,
+    NewSequencer, NewUser, QueueEntry, ReroutedPage, RestoreQuery, Role, SpeedsQuery, StepsPage, StepsQuery,
+    Submission, Ticket, User, Verification, VerifyQuery, by_id,
 };
 use crate::token::{Token, random_hex};
 
@@ -187,6 +187,11 @@ impl Client {
     /// Starts moving work and copies off a host, or with `false` takes the host back in.
     pub async fn drain(&self, host: &str, drain: bool) -> Answer<HostStatus> {
         self.ask(if drain { Method::PUT } else { Method::DELETE }, &["hosts", host, "drain"], QUICK).await
+    }
+
+    /// Succeeds if a server leads, even one that knows too little to answer anything else.
+    pub async fn reach_leader(&self) -> Answer<()> {
+        self.ask::<NewSequencer>(Method::GET, &["sequencer"], QUICK).await.map(drop)
     }
 
     /// Lets a quarantined host train again.

@@ -16,6 +16,7 @@ impl From<HostView> for HostStatus {
             id: view.id.to_string(),
             state: view.state,
             reason: view.reason,
+            may_be_stale: !view.is_current,
             job: view.job.map(|job| job.to_string()),
             address: view.info.as_ref().map(|info| info.peer.address.to_string()),
             failure_domain: view.info.as_ref().map(|info| info.domain.clone()),
@@ -29,7 +30,7 @@ impl From<HostView> for HostStatus {
 /// List every host that the pool knows
 #[utoipa::path(get, path = "/v1/hosts", operation_id = "list_hosts", responses((status = OK, body = Vec<HostStatus>)))]
 pub(super) async fn list(State(server): State<Server>, _: User) -> Reply<Vec<HostStatus>> {
-    Ok(Json(server.leader()?.hosts().into_iter().map(HostStatus::from).collect()))
+    Ok(Json(server.leader()?.list_hosts()?.into_iter().map(HostStatus::from).collect()))
 }
 
 /// Start moving work and copies off a host (administrators only)

@@ -17,8 +17,8 @@ use super::error::{ApiError, Body, Path, Query, Reply};
 use super::lookup::{OwnJob, check_unambiguous, find, find_own};
 use super::users::authenticate;
 use crate::api::{
-    DeleteQuery, Estimate, ID_PREFIX, JobState, JobStatus, Parent, QueueEntry, SpeedsQuery, Submission,
-    UnconfirmedJob, UnconfirmedState, User, by_id,
+    DeleteQuery, Estimate, ID_PREFIX, JobStatus, Parent, QueueEntry, SpeedsQuery, Submission, UnconfirmedJob,
+    UnconfirmedState, User, by_id,
 };
 use crate::client::fresh_job_id;
 
@@ -178,18 +178,14 @@ async fn change(
     OwnJob { leader, caller, view }: OwnJob,
     desired_state: DesiredState,
 ) -> Reply<JobStatus> {
-    let JobView { id, state, .. } = view;
-    if state == JobState::Failed && desired_state != DesiredState::Run {
-        return Err(ApiError::conflict(format!("job {id} has failed; it can only be resumed or deleted")));
-    }
-    order(turn, &leader, &id, desired_state.clone()).await?;
+    let id = view.id;
+    let order = {
+        let (leader, id, desired_state) = (leader.clone(), id.clone(), desired_state.clone());
+        async move { leader.set_desired_state(&id, desired_state).await }
+    };
+    turn.detach(order).await??;
     tracing::info!(by = caller.user, job = %id, "asked to {}", format!("{desired_state:?}").to_lowercase());
     Ok(Json((&leader.status(&id)?).into()))
-}
-
-async fn order(turn: Turn, leader: &Leader, id: &JobId, desired_state: DesiredState) -> Result<(), ApiError> {
-    let (leader, id) = (leader.clone(), id.clone());
-    Ok(turn.detach(async move { leader.set_desired_state(&id, desired_state).await }).await??)
 }
 
 /// Forget a job that has ended, and free its space; a pool with an archive first brings that up to date
@@ -216,6 +212,7 @@ pub(super) async fn delete(
     check_unambiguous(&leader, &caller, &job, &view)?;
     let (id, state) = (view.id.clone(), view.state);
     if !state.has_ended() {
+        leader.check_current(&view)?;
         let job = by_id(id.as_str());
         return Err(ApiError::conflict(format!("job {id} is {state}; run `trimtab cancel {job}` first")));
     }
@@ -229,7 +226,12 @@ pub(super) async fn delete(
             || ApiError::unavailable(format!("job {id} is being archived before it is deleted; ask again"));
         return query.ticket.map(|_| StatusCode::ACCEPTED).ok_or_else(busy);
     };
-    order(turn, &leader, &id, deletion.clone()).await?;
+    let archived = (!query.force && server.archive.is_some()).then_some(view.saved_step);
+    let order = {
+        let (leader, id, deletion) = (leader.clone(), id.clone(), deletion.clone());
+        async move { leader.delete_ended(&id, deletion, archived).await }
+    };
+    turn.detach(order).await??;
     tracing::info!(by = caller.user, job = %id, "deleted");
     if deletion == DesiredState::DeleteOnceArchived {
         return Ok(StatusCode::OK);

@@ -60,6 +60,7 @@ pub(super) fn find(leader: &Leader, caller: &User, job: &str) -> Result<JobView,
         });
     }
     if named.len() > 1 {
+        leader.check_informed()?;
         let ids: Vec<&str> = named.iter().take(NAMESAKES_LISTED_MAX).map(|view| view.id.as_str()).collect();
         return Err(ApiError::conflict(format!(
             "{} jobs are named `{job}`; give an id, such as {}",
@@ -96,6 +97,7 @@ pub(super) fn check_unambiguous(
     }
     let is_an_id = job.parse().is_ok_and(|id| leader.job(&id).is_ok());
     if is_an_id || leader.jobs_named(job).len() > 1 {
+        leader.check_informed()?;
         return Err(ApiError::conflict(format!(
             "`{job}` also means another user's job; to delete your own, give `{}`",
             by_id(view.id.as_str())

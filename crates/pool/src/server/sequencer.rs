@@ -21,6 +21,10 @@ use crate::api::{NewSequencer, Role, SEQUENCER_HEADER, User};
 pub(super) const PATH: &str = "/v1/sequencer";
 const ANSWER_BYTES_MAX: usize = 1 << 10;
 
+/// When this machine received a request.
+#[derive(Clone, Copy)]
+pub(super) struct Received(pub Instant);
+
 /// When an order without a sequencer reached this server.
 #[derive(Clone, Copy)]
 pub(super) struct Arrival(Instant);
@@ -50,7 +54,8 @@ pub(super) async fn add_if_missing(mut request: Request, next: Next) -> Result<R
     if request.method().is_safe() || request.headers().contains_key(SEQUENCER_HEADER) {
         return Ok(next.run(request).await);
     }
-    request.extensions_mut().insert(Arrival(Instant::now()));
+    let received = request.extensions().get::<Received>().map_or_else(Instant::now, |it| it.0);
+    request.extensions_mut().insert(Arrival(received));
     let (parts, mut body) = request.into_parts();
     // A body is never held here.
     let can_repeat = body.is_end_stream();

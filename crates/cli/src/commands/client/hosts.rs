@@ -88,7 +88,11 @@ pub async fn drain(args: DrainArgs, output: Output) -> Outcome {
 async fn await_drained(client: &Client, mut host: HostStatus) -> Outcome<HostStatus> {
     while host.state == HostState::Draining {
         tokio::time::sleep(POLL_INTERVAL).await;
-        let found = client.hosts().await?.into_iter().find(|found| found.id == host.id);
+        let hosts = client.hosts().await?;
+        if hosts.iter().any(|host| host.may_be_stale) {
+            continue;
+        }
+        let found = hosts.into_iter().find(|found| found.id == host.id);
         host = found.ok_or_else(|| Failure::other(format!("the pool no longer knows host {}", host.id)))?;
     }
     if host.state != HostState::Drained {

@@ -25,6 +25,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 const TIMEOUT_WITH_A_QUEUE: Duration = Duration::from_secs(600);
 /// After this long without progress, the wait checks whether the missing processes are running at all.
 const LOOK_INTERVAL: Duration = Duration::from_secs(5);
+const QUORUM_WAIT: Duration = Duration::from_secs(5);
 
 impl Running {
     /// A client with the administrator's token, which it sends only to a server that has the cluster's certificate.
@@ -59,6 +60,7 @@ impl Running {
             if unanswered.is_none() {
                 self.is_untried = false;
                 if missing.is_empty() {
+                    self.await_quorum().await?;
                     return Ok(None);
                 } else if missing.len() < fewest {
                     (fewest, progress) = (missing.len(), Instant::now());
@@ -97,12 +99,27 @@ impl Running {
                     let joined = hosts.into_iter().filter(|host| host.state != HostState::Down);
                     return Ok(Ok(joined.map(|host| host.id).collect()));
                 }
+                // A leader with an empty store refuses the list until a host has joined.
+                Err(ClientError::Unavailable { .. }) if client.reach_leader().await.is_ok() => {
+                    return Ok(Ok(Vec::new()));
+                }
                 Err(ClientError::Unavailable { last, .. }) => unanswered = last,
                 Err(error @ ClientError::Settings(_)) => return Err(error).bad_input(),
                 Err(error) => unanswered = error.to_string(),
             }
         }
         Ok(Err(unanswered))
+    }
+
+    /// Gives the leader a moment to read its hosts' reports. It may also wait for hosts that this cluster no longer has.
+    async fn await_quorum(&self) -> Outcome {
+        let (client, start) = (self.client()?.with_timeout(Duration::ZERO), Instant::now());
+        while start.elapsed() < QUORUM_WAIT
+            && client.hosts().await.is_ok_and(|hosts| hosts.iter().any(|host| host.may_be_stale))
+        {
+            sleep(POLL).await;
+        }
+        Ok(())
     }
 
     /// Hosts and etcd members that have not joined, or that `cluster.json` does not show yet.

@@ -115,6 +115,10 @@ impl EtcdMember {
         self.change("/etcdserverpb.Cluster/MemberRemove", id).await
     }
 
+    pub(super) fn url(&self) -> &str {
+        &self.url
+    }
+
     pub(super) async fn range(&self, range: wire::Range) -> Result<wire::RangeResponse, MetaStoreError> {
         self.call("/etcdserverpb.KV/Range", range, CALL_TIMEOUT).await
     }

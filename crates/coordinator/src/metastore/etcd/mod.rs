@@ -7,11 +7,14 @@
 //!   entry, and recovery from one member's disk keeps only what that disk knows to be committed.
 //! - A list is read in pages, all at the revision of the first.
 //! - Once etcd has been full it refuses every write until somebody clears its alarm, so a swap that it refuses does that.
+//! - A member whose copy of a value fails its [`checksum`] is not believed. If every member's does, the record is lost.
 //! - Nothing rests on etcd's leases or watches.
 
+mod checksum;
 mod member;
 mod wire;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -73,11 +76,61 @@ impl Etcd {
         [self.prefix.as_bytes(), key.as_bytes()].concat()
     }
 
+    /// A checksum leaves out the prefix, so that a pool's keys can be moved.
+    fn own_key<'a>(&self, record: &'a wire::KeyValue) -> &'a str {
+        record.key.strip_prefix(&self.prefix).unwrap_or(&record.key)
+    }
+
+    fn shown(&self, record: &wire::KeyValue) -> Entry {
+        checksum::shown(self.own_key(record), &record.value)
+    }
+
+    fn check(&self, member: usize, record: &wire::KeyValue) -> Result<(), MetaStoreError> {
+        checksum::checked(self.own_key(record), &record.value).map(drop).ok_or_else(|| {
+            MetaStoreError(format!(
+                "the record {} is damaged on the etcd member {}; replace that member's disk with an empty one",
+                record.key,
+                self.members[member].url()
+            ))
+        })
+    }
+
+    /// Swaps on one member. An earlier version may have stored `expected` without a checksum.
+    async fn swap_on(
+        &self,
+        member: usize,
+        key: &str,
+        expected: Option<&[u8]>,
+        new: Option<&[u8]>,
+    ) -> Result<bool, MetaStoreError> {
+        let [first_try, new] = [expected, new].map(|value| value.map(|value| checksum::stored(key, value)));
+        let swap = async |stored: Option<&[u8]>| {
+            let txn = wire::Txn {
+                compare: wire::Compare::holds(self.full_key(key), stored),
+                success: wire::Operation::set(self.full_key(key), new.as_deref()),
+            };
+            let succeeded = self.members[member].txn(txn).await?.succeeded;
+            if succeeded {
+                self.members[member].write_nothing().await?;
+            }
+            Ok(succeeded)
+        };
+        if swap(first_try.as_deref()).await? {
+            return Ok(true);
+        }
+        match self.members[member].range(wire::Range::one(self.full_key(key))).await?.kvs.pop() {
+            Some(found) if expected == Some(&self.shown(&found)) => swap(Some(&found.value)).await,
+            // Each member compares with its own copy, so the others may have swapped.
+            Some(found) => self.check(member, &found).map(|()| false),
+            None => Ok(false),
+        }
+    }
+
     async fn read(&self, range: wire::Range) -> Result<wire::RangeResponse, MetaStoreError> {
         let mut turn = self.preferred.lock().member;
         let mut next_attempt = Instant::now();
         let deadline = next_attempt + CALL_TIMEOUT;
-        let mut attempts = FuturesUnordered::new();
+        let (mut attempts, mut damaged) = (FuturesUnordered::new(), BTreeSet::new());
         let mut failure = MetaStoreError(format!("no etcd member answered in {CALL_TIMEOUT:?}"));
         loop {
             if Instant::now() >= next_attempt {
@@ -89,6 +142,15 @@ impl Etcd {
                 biased;
                 Some((member, answer)) = attempts.next() => match answer {
                     Ok(answer) => {
+                        if let Err(error) = answer.kvs.iter().try_for_each(|record| self.check(member, record)) {
+                            if damaged.insert(member) {
+                                tracing::error!("{}", error.0);
+                            }
+                            if damaged.len() < self.members.len() {
+                                (failure, next_attempt) = (error, Instant::now() + PAUSE_AFTER_REFUSAL);
+                                continue;
+                            }
+                        }
                         let (raft_term, trusted_until) = (answer.header.raft_term, Instant::now() + TRUSTED_FOR);
                         *self.preferred.lock() = Preferred { member, raft_term, trusted_until };
                         return Ok(answer);
@@ -145,7 +207,7 @@ impl Etcd {
 impl MetaStore for Etcd {
     async fn get(&self, key: &str) -> Result<Option<Entry>, MetaStoreError> {
         let mut found = self.read(wire::Range::one(self.full_key(key))).await?;
-        Ok(found.kvs.pop().map(|record| record.value))
+        Ok(found.kvs.pop().map(|record| self.shown(&record)))
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<(String, Entry)>, MetaStoreError> {
@@ -173,8 +235,9 @@ impl MetaStore for Etcd {
                 next.revision = page.header.revision;
             }
         }
-        let ours =
-            |record: wire::KeyValue| Some((record.key.strip_prefix(&self.prefix)?.to_owned(), record.value));
+        let ours = |record: wire::KeyValue| {
+            Some((record.key.strip_prefix(&self.prefix)?.to_owned(), self.shown(&record)))
+        };
         Ok(found.into_iter().filter_map(ours).collect())
     }
 
@@ -188,21 +251,9 @@ impl MetaStore for Etcd {
             self.get(key).await?;
         }
         let preferred = *self.preferred.lock();
-        let txn = wire::Txn {
-            compare: wire::Compare::holds(self.full_key(key), expected),
-            success: wire::Operation::set(self.full_key(key), new),
-        };
-        let write = async {
-            let member = &self.members[preferred.member];
-            let answer = member.txn(txn).await?;
-            if answer.succeeded {
-                member.write_nothing().await?;
-            }
-            Ok(answer)
-        };
         let answer = tokio::select! {
             biased;
-            answer = write => answer,
+            answer = self.swap_on(preferred.member, key, expected, new) => answer,
             doubt = self.write_is_in_doubt(preferred) => Err(doubt),
         };
         if let Err(MetaStoreError(why)) = &answer {
@@ -212,6 +263,6 @@ impl MetaStore for Etcd {
             let member = (preferred.member + 1) % self.members.len();
             *self.preferred.lock() = Preferred { member, trusted_until: Instant::now(), ..preferred };
         }
-        answer.map(|answer| answer.succeeded)
+        answer
     }
 }

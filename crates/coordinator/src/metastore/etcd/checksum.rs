@@ -1,0 +1,57 @@
+//! A checksum on the JSON values in etcd, which has none of its own once a value has left its log.
+//!
+//! Invariants:
+//! - The checksum is written as white space after the value, so `etcdctl` and earlier versions still read JSON.
+//! - A value without one is taken as it is. An earlier version wrote it, or it is a file that a record names by its hash.
+//! - One damaged byte cannot make a value look as if it had none.
+
+const MARK: &[u8; 8] = b"\r\t\r\r\t\t\r\t";
+const DIGITS: &[u8; 4] = b" \t\n\r";
+/// Each has two bits.
+const SUM_DIGITS: usize = 32;
+/// Put before a value that fails its checksum, so that nobody can decode it.
+const DAMAGED: &[u8] = b"\0damaged\0";
+
+/// What etcd stores for `value`.
+pub(super) fn stored(key: &str, value: &[u8]) -> Vec<u8> {
+    match value.first() {
+        Some(b'{' | b'[') => [value, &trailer(key, value)].concat(),
+        _ => value.to_vec(),
+    }
+}
+
+/// The value that was written, or `None` if `stored` is damaged.
+pub(super) fn checked<'a>(key: &str, stored: &'a [u8]) -> Option<&'a [u8]> {
+    let (value, end) = stored.split_at(stored.len().saturating_sub(MARK.len() + SUM_DIGITS));
+    let has_checksum = MARK.iter().zip(end).filter(|(mark, byte)| mark == byte).count() + 1 >= MARK.len();
+    if has_checksum { (end == trailer(key, value)).then_some(value) } else { Some(stored) }
+}
+
+/// What a caller is given for `stored`.
+pub(super) fn shown(key: &str, stored: &[u8]) -> Vec<u8> {
+    checked(key, stored).map_or_else(|| [DAMAGED, stored].concat(), <[u8]>::to_vec)
+}
+
+fn trailer(key: &str, value: &[u8]) -> Vec<u8> {
+    let hash = blake3::keyed_hash(blake3::hash(key.as_bytes()).as_bytes(), value);
+    let digits = hash.as_bytes()[..SUM_DIGITS].iter().map(|byte| DIGITS[usize::from(byte & 3)]);
+    MARK.iter().copied().chain(digits).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_flipped_bit_is_caught_and_the_value_stays_json() {
+        let (value, sound) = (br#"{"lr":0.003}"#, stored("key", br#"{"lr":0.003}"#));
+        assert_eq!([checked("key", &sound), checked("key", value)], [Some(&value[..]); 2]);
+        assert!(serde_json::from_slice::<serde_json::Value>(&sound).is_ok());
+        assert_eq!(checked("kez", &sound), None);
+        for bit in 0..8 * sound.len() {
+            let mut damaged = sound.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(checked("key", &damaged), None);
+        }
+    }
+}
