@@ -1,6 +1,6 @@
 # N584: a fork lost the kept step that it had started from
 
-**How it showed.** An independent tester of the core found it. A fork from kept step 20 had `save.keep_every = 50`. Once its parent was deleted, nobody had step 20, though docs/forks.md says that the fork has.
+**How it showed.** Two independent testers found it, those of the core and of the operator's tools. A fork from kept step 20 had `save.keep_every = 50`. Once its parent was deleted, nobody had step 20, though docs/forks.md says that the fork has.
 
 **Cause.** The fork kept only the steps that its own `save.keep_every` divides.
 

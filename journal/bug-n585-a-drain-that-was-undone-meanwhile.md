@@ -1,6 +1,6 @@
 # N585: `drain` let hosts go that had every copy of a job
 
-**How it showed.** An independent tester of the operator's tools found it. During one long pass of the repairer, two drained hosts were taken back, saved a job, and were drained again.
+**How it showed.** Two independent testers found it, those of the operator's tools and of the core. During one long pass of the repairer, two drained hosts were taken back, saved a job, and were drained again.
 The command said at once that they might be stopped. Once they were, the job was lost. No fault was needed.
 
 **Cause.** A pass finds the hosts that are not needed from the inventory at its start. At its end it marked those of them that were draining then, whatever had happened in between.

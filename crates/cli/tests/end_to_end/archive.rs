@@ -427,3 +427,105 @@ fn restoring_a_job_replaces_files_whose_damage_no_host_has_noticed() {
     workspace.ask("restore done");
     workspace.ask("export done weights");
 }
+
+#[test]
+fn a_fork_of_another_parent_does_not_replace_one_with_the_same_id_and_job_file() {
+    let workspace = Workspace::new();
+    let train = |dir: &str, lr: &str| {
+        workspace.run(&format!("cluster up --dir {dir} --hosts 2 --archive archive"));
+        workspace.run(&format!("submit job.toml --id base --dir {dir} --set optimizer.lr={lr}"));
+        digests(
+            &workspace
+                .run(&format!("fork base --id final --dir {dir} --set steps=15 --set optimizer.lr=0.001")),
+        )
+    };
+    let first = train("old", "0.01");
+    workspace.run("delete final --dir old");
+    assert_ne!(train("pool", "0.02"), first);
+    assert_refused(&workspace, "archive final --dir pool", "a different job");
+    assert_refused(&workspace, "restore final --dir pool", "--id");
+    assert_eq!(workspace.ask("restore final --id again")["digest"], first[14]);
+}
+
+#[test]
+fn a_restore_is_not_taken_for_done_by_a_job_that_lacks_the_archives_kept_steps() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id kept --dir pool --set save.keep_every=4");
+    workspace.ask("delete kept");
+    workspace.run("submit job.toml --id again --dir pool");
+    assert_refused(&workspace, "restore kept --id again --dir pool", "--id");
+}
+
+#[test]
+fn a_job_that_is_deleted_by_force_frees_its_space_while_the_archive_hangs() {
+    let workspace = Workspace::new();
+    // Whoever opens a named pipe waits for ever.
+    fs::create_dir_all(workspace.path("archive/long")).unwrap();
+    for folder in ["archive", "archive/long"] {
+        fs::set_permissions(workspace.path(folder), fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    assert!(workspace.command("mkfifo", "archive/long/claim").status().unwrap().success());
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.ask("submit job.toml --id long --no-wait --set steps=20000 --set save.keep_every=4");
+    // The server closes the job's folder to others just before it reads the claim.
+    wait_until("an update", || {
+        fs::metadata(workspace.path("archive/long")).unwrap().permissions().mode() & 0o077 == 0
+    });
+    pause_after(&workspace, "long", workspace.saved_step("long"));
+    workspace.ask("cancel long");
+    workspace.ask("delete long --force");
+    wait_until("the job's files to go", || on_hosts(&workspace, "long.", ".shard").is_empty());
+}
+
+#[test]
+fn a_server_starts_while_its_archive_gives_errors_and_uses_it_once_it_works() {
+    let workspace = Workspace::new();
+    let up = "cluster up --dir pool --hosts 2 --archive archive --no-restart";
+    workspace.run(up);
+    let server = workspace.process("pool", "s0");
+    server.kill();
+    // A link to itself stands for a mount that has failed.
+    fs::remove_dir_all(workspace.path("archive")).unwrap();
+    std::os::unix::fs::symlink("archive", workspace.path("archive")).unwrap();
+    let _server = server.start_by_hand(&workspace);
+    workspace.run("submit job.toml --id done --dir pool");
+    fs::remove_file(workspace.path("archive")).unwrap();
+    assert_eq!(workspace.ask("archive done")["step"], 12);
+    assert_eq!(fs::metadata(workspace.path("archive")).unwrap().permissions().mode() & 0o777, 0o700);
+}
+
+#[test]
+fn a_fork_does_not_take_the_id_of_a_restore_that_is_under_way() {
+    let workspace = Workspace::new();
+    let (lease, _restore, mut restored) = hold_up_a_restore(&workspace);
+    workspace.run("submit job.toml --id parent --dir pool --set steps=20 --set save.keep_every=16");
+    let status = crate::fork::fork_parent_once(&workspace, &json!({"id": "again", "step": 16, "set": []}));
+    // The lease may have run out, and then the id is the restored job's.
+    assert!([503, 409].contains(&status), "{status}");
+    drop(lease);
+    assert_eq!(restored.next().unwrap()["saved_step"], 12);
+    assert_sound(&workspace, "again");
+}
+
+#[test]
+fn a_restore_is_refused_under_an_id_whose_later_step_is_there_only_in_part() {
+    let workspace = Workspace::new();
+    let up = "cluster up --dir pool --hosts 2 --archive archive";
+    workspace.run(up);
+    workspace.ask(&format!("submit job.toml --id lost --no-wait {ENDLESS}"));
+    let archived = pause_after(&workspace, "lost", 1);
+    workspace.ask("archive lost");
+    pause_after(&workspace, "lost", archived + 3);
+    let store = workspace.process("pool", "s0").dir;
+    workspace.run("cluster down --dir pool");
+    fs::remove_dir_all(store).unwrap();
+    [".card", ".manifest"]
+        .iter()
+        .flat_map(|end| on_hosts(&workspace, "lost.", end))
+        .for_each(|it| fs::remove_file(it).unwrap());
+
+    workspace.run(up);
+    assert_refused(&workspace, "restore lost --dir pool", "--id");
+    assert_eq!(workspace.ask("restore lost --id again")["saved_step"], archived);
+}

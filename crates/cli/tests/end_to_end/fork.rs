@@ -5,13 +5,22 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{Workspace, digests, is_alive, signal, wait_until};
+use crate::security::status_of;
+use crate::support::{Workspace, digests, is_alive, signal, wait_for, wait_until};
 
 /// Enough drops for the hosts to keep drop logs of their own.
 const KEPT: &str = "--set save.keep_every=3 --set balance.capacity_factor=0.8";
 
 fn assert_sound(workspace: &Workspace, job_and_dir: &str) {
     assert_eq!(workspace.run(&format!("verify {job_and_dir}"))[0]["problems"], json!([]));
+}
+
+/// The status of one attempt to fork the job `parent` in `pool`. The program would repeat it.
+pub fn fork_parent_once(workspace: &Workspace, request: &Value) -> u16 {
+    let (address, token) = (workspace.process("pool", "s0").address, workspace.listing("pool").token);
+    let ask =
+        || status_of(&address, "POST", "/v1/jobs/parent/fork?ticket=once", &token, &request.to_string());
+    wait_for("the fork's outcome", || Some(ask()).filter(|&status| status != 202))
 }
 
 /// The `trimtab fork` command that a refusal suggests.
@@ -188,4 +197,15 @@ fn a_fork_keeps_the_kept_step_that_it_starts_from_whatever_else_it_keeps() {
     workspace.run("delete parent --dir pool");
     assert_eq!(digests(&workspace.run("fork fork --dir pool --step 3 --id again")), digests(&parent));
     assert_sound(&workspace, "fork --dir pool");
+}
+
+#[test]
+fn a_fork_that_wants_more_copies_than_its_parent_has_them_when_it_is_confirmed() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run(&format!("submit job.toml --dir pool --id parent {KEPT}"));
+    let request = json!({"id": "fork", "step": 3, "set": ["save.copies=3", "hosts=3"]});
+    assert_eq!(fork_parent_once(&workspace, &request), 503, "no third host can have a copy");
+    workspace.run("cluster up --dir pool --hosts 3");
+    workspace.run("fork parent --dir pool --id third --step 3 --set save.copies=3 --hosts 3");
 }

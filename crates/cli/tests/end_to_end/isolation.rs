@@ -248,3 +248,20 @@ fn a_step_with_too_many_drops_to_sort_is_listed_whole_across_pages() {
     assert_eq!(listed.lines().count() as u64, dropped);
     assert_eq!(listed.lines().collect::<BTreeSet<_>>().len() as u64, dropped);
 }
+
+#[test]
+fn a_job_is_not_refused_for_the_disk_space_that_it_has_taken_itself() {
+    let workspace = Workspace::new();
+    let submit = "submit job.toml --id kept --dir pool --hosts 2 --set save.keep_every=1 --set steps=60";
+    let mut hosts = pool_with(&workspace, "--disk-mib 20");
+    hosts.truncate(2);
+    workspace.run(submit);
+    wait_until("the hosts to be too full for another such job", || {
+        workspace
+            .try_run(&format!("{} --dry-run", submit.replace("kept", "other")))
+            .stderr
+            .contains("does not fit")
+    });
+    workspace.run(submit);
+    workspace.ask("fork kept --id fork --step 50 --no-wait");
+}

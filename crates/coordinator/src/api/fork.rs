@@ -102,19 +102,18 @@ impl Fork {
     /// Adds `job`, which [`Job::fork`] has made from this fork's `parent` and `point`.
     pub async fn finish(self, user: &str, job: Job) -> Result<JobView, LeaderError> {
         assert_eq!(job.spec.fork.as_ref(), Some(&self.point));
-        let Self { leader, id, point, parent, step } = self;
+        let Self { leader, id, point, step, .. } = self;
         let Some(saved) = step else {
             check_present(&leader, &id, &point).await?;
             return leader.submit(&id, user, job).await;
         };
         let job = Arc::new(job);
         records::check_room(&leader.term, &id, &Submission::new(user, job.clone(), 0.0))?;
-        leader.check_no_leftovers_after(&id, point.step).await?;
+        let _reservation = leader.reserve_id(&id, &job, point.step).await?;
         leader.check_may_fork(&id, user)?;
         let _importing = leader.begin_import(&id).await?;
         leader.forkers.lock().insert(id.clone(), user.into());
-        // The repairer adds any further copies that the fork asks for.
-        let copies = job.spec.save.copies.min(parent.spec.save.copies);
+        let copies = job.spec.save.copies;
         let copier = Copier { saved: &saved, names: Names { job: &id, step: saved.manifest().step }, copies };
         let (manifest, lost) = copier.copy_step(&job).await?;
         let file = manifest.to_file(id.clone(), 0);

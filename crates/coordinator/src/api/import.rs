@@ -4,15 +4,19 @@
 //! - The job's record is created only once an inventory, taken after the last file was written, shows that every file has
 //!   all its copies on hosts that are not draining.
 //! - No host that has a file of an import is drained while that import runs.
-//! - No job begins under an id while the disks may have files of an import whose names would prove later steps of it.
+//! - No job begins under an id while the disks may have files of an import whose names would prove later steps of it. So
+//!   only one import at a time has an id.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tokio::sync::OwnedRwLockReadGuard;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
-use trimtab_checkpoint::saved::Manifest;
+use trimtab_checkpoint::saved::{Manifest, adoptable, proven_step};
+use trimtab_job::Job;
 
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::sequencer::Subject;
@@ -27,6 +31,18 @@ const FILES_AT_ONCE: usize = 64;
 
 /// While this lives, what an import has written so far stays on the disks.
 pub struct Importing(#[expect(dead_code, reason = "only its lifetime matters")] OwnedRwLockReadGuard<()>);
+
+/// The ids that imports have reserved.
+pub(super) type ReservedIds = Arc<Mutex<BTreeSet<JobId>>>;
+
+/// While this lives, no other import has the same id.
+pub struct Reservation(ReservedIds, JobId);
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.0.lock().remove(&self.1);
+    }
+}
 
 impl Leader {
     /// Whether no job, deleted or not, has had this id.
@@ -55,15 +71,38 @@ impl Leader {
         Ok(importing)
     }
 
-    /// Fails while an earlier import under this id has left files of steps after `step`, which another is to begin with.
-    pub async fn check_no_leftovers_after(&self, id: &JobId, step: u64) -> Result<(), LeaderError> {
-        if !self.term.state().register.imports().contains(id) {
-            return Ok(());
+    /// Reserves `id` for an import of `job` at `step`. Fails while another import has it, or while the disks have files under
+    /// it that would prove later steps, unless the job can go on from those.
+    pub async fn reserve_id(&self, id: &JobId, job: &Job, step: u64) -> Result<Reservation, LeaderError> {
+        if !self.reserved_ids.lock().insert(id.clone()) {
+            return Err(LeaderError::Unavailable(format!(
+                "a restore or a fork is under way with the id {id}"
+            )));
         }
+        let reservation = Reservation(self.reserved_ids.clone(), id.clone());
+        let inventory = self.term.inventory(Some(id)).await;
         // The files of a fork have generation 0, and prove nothing.
-        let is_later = |file: &FileId| file.step > step && file.generation > 0;
-        let has_leftovers = self.term.inventory(Some(id)).await.files(id).any(is_later);
-        if has_leftovers { self.check_no_import(id) } else { Ok(()) }
+        if inventory.files(id).any(|file| file.step > step && file.generation > 0) {
+            self.check_no_import(id)?;
+        }
+        let proven = proven_step(inventory.files(id));
+        if proven <= step {
+            return Ok(reservation);
+        }
+        let files = Vec::from_iter(inventory.files(id));
+        for name in adoptable(files.iter().copied(), step, 0) {
+            let is_whole =
+                |manifest: &Manifest| manifest.shard_files().all(|file| !inventory.sources(file).is_empty());
+            if read_manifest(&inventory, name)
+                .await
+                .is_ok_and(|it| it.fingerprint == job.fingerprint() && is_whole(&it))
+            {
+                return Ok(reservation);
+            }
+        }
+        Err(LeaderError::Conflict(format!(
+            "the hosts' disks have parts of a lost job with the id {id}, which had saved step {proven}; choose another id, with --id"
+        )))
     }
 
     /// Fails while an import under this id is running, or has been cut short and may still have files on some disk.

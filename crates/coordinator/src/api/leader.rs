@@ -67,6 +67,7 @@ pub struct Leader {
     pub(super) opened: Arc<OpenedSteps>,
     pub(super) recomputing: Arc<super::recompute::Turns>,
     pub(super) forkers: Arc<super::fork::Forkers>,
+    pub(super) reserved_ids: super::import::ReservedIds,
     sequence: Arc<Mutex<Sequence>>,
     attempt: Option<Attempt>,
     shows_deleted_jobs: bool,
@@ -74,7 +75,7 @@ pub struct Leader {
 
 impl Leader {
     pub(crate) fn new(term: Arc<Term>) -> Self {
-        let (segments, opened, recomputing, forkers) = Default::default();
+        let (segments, opened, recomputing, forkers, reserved_ids) = Default::default();
         let sequence = Arc::new(Sequence::new(term.id).into());
         Self {
             term,
@@ -82,6 +83,7 @@ impl Leader {
             opened,
             recomputing,
             forkers,
+            reserved_ids,
             sequence,
             attempt: None,
             shows_deleted_jobs: false,

@@ -6,11 +6,56 @@
 use std::fs::{self, DirBuilder, Permissions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::Duration;
 
-/// Creates the archive's folder if need be, and closes the jobs' folders that earlier versions left open.
-pub(super) fn open(root: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(root)?;
+/// How long a server that starts waits for the archive's folder.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Gives the folder's absolute path. It fails only if the path is wrong, since a mount that hangs or fails must not stop a pool.
+pub(super) fn open(root: &Path) -> io::Result<PathBuf> {
+    let ((report, outcomes), mut path) = (mpsc::channel(), std::path::absolute(root)?);
+    let root = path.clone();
+    std::thread::spawn(move || {
+        let found = || create(&root).and_then(|()| root.canonicalize());
+        let _ = report.send(found());
+        let _ = report.send(close_jobs(&root).and_then(|()| found()));
+    });
+    for _ in 0..2 {
+        use io::ErrorKind::{
+            AlreadyExists, NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem, TimedOut,
+        };
+        match outcomes.recv_timeout(OPEN_TIMEOUT).unwrap_or(Err(TimedOut.into())) {
+            Ok(found) => path = found,
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    NotFound | PermissionDenied | NotADirectory | AlreadyExists | ReadOnlyFilesystem
+                ) =>
+            {
+                return Err(error);
+            }
+            Err(error) => {
+                tracing::warn!("the archive {} cannot be used for now: {error}", path.display());
+                break;
+            }
+        }
+    }
+    Ok(path)
+}
+
+fn create(root: &Path) -> io::Result<()> {
+    match fs::metadata(root) {
+        Ok(found) if found.is_dir() => Ok(()),
+        // Creating it would hide the mount's error behind that of a name that is taken.
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => DirBuilder::new().recursive(true).mode(0o700).create(root),
+    }
+}
+
+/// Closes the jobs' folders that earlier versions left open.
+fn close_jobs(root: &Path) -> io::Result<()> {
     let is_a_job = |entry: &fs::DirEntry| {
         let prefix = format!("{}.", entry.file_name().to_string_lossy());
         let mut files = fs::read_dir(entry.path().join("files")).into_iter().flatten().flatten();
@@ -26,6 +71,7 @@ pub(super) fn open(root: &Path) -> io::Result<()> {
 pub(super) fn close_job(root: &Path, id: &str) {
     let (folder, mode) = (root.join(id), |path: &Path| fs::metadata(path).map(|it| it.permissions().mode()));
     let close = || {
+        create(root)?;
         if mode(root)? & 0o001 == 0 {
             return Ok(());
         }

@@ -15,7 +15,7 @@ use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_coordinator::{JobView, Leader, Submission};
 
-use super::{Archive, ArchiveError, index_path};
+use super::{Archive, ArchiveError, has_computed, index_path};
 
 const CHECKSUM_KEY: &str = "checksum";
 
@@ -119,10 +119,14 @@ impl Archive {
                 };
             }
         }
-        let ours = leader.open(&job.id, None).await?;
-        let identity = |manifest: &Manifest| (manifest.fingerprint, manifest.numerics);
+        if let Some((manifest, _)) = &newest_intact
+            && !has_computed(leader, &job.id, manifest)
+                .await?
+                .unwrap_or(job.submission.job.spec.fork.is_none())
+        {
+            return Ok(false);
+        }
         match newest_intact {
-            Some((manifest, _)) if identity(&manifest) != identity(ours.manifest()) => return Ok(false),
             Some((_, name)) if name.step == step => {
                 self.write_index(job.submission.clone(), &name, &BTreeSet::new()).await?
             }

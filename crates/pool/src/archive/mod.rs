@@ -45,6 +45,7 @@ use self::index::Index;
 use crate::api::Archived;
 
 const FILES_AT_ONCE: usize = 4;
+const DELETION_POLL: Duration = Duration::from_secs(1);
 
 /// Why a job could not be archived or restored.
 #[derive(Debug, thiserror::Error)]
@@ -92,8 +93,9 @@ impl Archive {
             return Err("give a folder, or s3://BUCKET/PREFIX".into());
         }
         let root = std::path::Path::new(place);
-        folder::open(root)?;
-        let objects = LocalFileSystem::new_with_prefix(root)?.with_fsync(true);
+        // A store with a root of its own would look at that now, and its mount may hang.
+        let prefix = Path::from_absolute_path(folder::open(root)?)?;
+        let objects = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
         Ok(Self { folder: Some(root.into()), ..Self::on(objects) })
     }
 
@@ -120,7 +122,30 @@ impl Archive {
     }
 
     /// Copies the files that the archive lacks, and those in `damaged`. It does not check the others.
+    ///
+    /// It gives up once the job is deleted, since it pins the job's files, and the archive may never answer.
     async fn update(
+        &self,
+        leader: &Leader,
+        id: &JobId,
+        damaged: &BTreeSet<FileId>,
+        leftovers_stay: Duration,
+    ) -> Result<Archived, ArchiveError> {
+        let deletion = async {
+            loop {
+                tokio::time::sleep(DELETION_POLL).await;
+                if let Err(error) = leader.with_deleted_jobs().job(id) {
+                    return Err(error.into());
+                }
+            }
+        };
+        tokio::select! {
+            outcome = self.copy_job(leader, id, damaged, leftovers_stay) => outcome,
+            outcome = deletion => outcome,
+        }
+    }
+
+    async fn copy_job(
         &self,
         leader: &Leader,
         id: &JobId,
@@ -178,16 +203,21 @@ impl Archive {
             return Err(ArchiveError::Ahead { id: id.clone(), archived, saved: ours.step });
         }
         let Some(index) = self.newest_index(id).await? else { return self.claim(job, ours).await };
-        let kept =
-            self.manifest_if_intact(&index.manifest_id()?).await?.map(|it| it.kept).unwrap_or_default();
-        match kept.iter().find(|theirs| !keeps(ours, theirs.step)) {
+        match self.step_kept_only_here(&index, ours).await? {
             None => Ok(()),
-            Some(FileId { step, .. }) => Err(LeaderError::Conflict(format!(
+            Some(step) => Err(LeaderError::Conflict(format!(
                 "the archive keeps step {step} of job {id}, from another pool, and this one does not; nothing was \
                  changed there. To archive this one, move the folder {id} out of the archive"
             ))
             .into()),
         }
+    }
+
+    /// A step that `index` keeps, and that the job whose newest manifest is `ours` does not.
+    async fn step_kept_only_here(&self, index: &Index, ours: &Manifest) -> Result<Option<u64>, ArchiveError> {
+        let kept =
+            self.manifest_if_intact(&index.manifest_id()?).await?.map(|it| it.kept).unwrap_or_default();
+        Ok(kept.iter().map(|theirs| theirs.step).find(|&step| !keeps(ours, step)))
     }
 
     async fn copy_missing(
@@ -285,16 +315,44 @@ impl Archive {
         Ok(self.steps(id).await?.last().copied().unwrap_or(0))
     }
 
-    /// The same job file gives different weights under another numerics version, which only the manifests
-    /// record.
     async fn is_same_job(&self, leader: &Leader, job: &JobView, index: &Index) -> Result<bool, ArchiveError> {
         if !index.has_job_file_of(job) {
             return Ok(false);
         }
         // Nothing can be restored without that manifest, and refusing here would prevent its repair.
         let Some(archived) = self.manifest_if_intact(&index.manifest_id()?).await? else { return Ok(true) };
-        Ok(archived.numerics == leader.open(&job.id, None).await?.manifest().numerics)
+        // This needs none of its history, which may be lost.
+        if index.submission.submitted_at == job.submission.submitted_at {
+            return Ok(archived.numerics == leader.open(&job.id, None).await?.manifest().numerics);
+        }
+        // A job that is behind the archive changes nothing there.
+        Ok(has_computed(leader, &job.id, &archived).await?.unwrap_or(true))
     }
+}
+
+/// Whether the `archived` step is one of job `id`, or `None` if that cannot be told before the job has reached it.
+///
+/// One job file can give different weights: under another numerics version, with another PyTorch, or as a fork of another parent.
+async fn has_computed(
+    leader: &Leader,
+    id: &JobId,
+    archived: &Manifest,
+) -> Result<Option<bool>, ArchiveError> {
+    let saved = leader.open(id, None).await?;
+    let ours = saved.manifest();
+    if (archived.fingerprint, archived.numerics) != (ours.fingerprint, ours.numerics) {
+        return Ok(Some(false));
+    }
+    if archived.step == ours.step {
+        return Ok(Some(archived.digest() == ours.digest()));
+    }
+    let record = match leader.steps(id, archived.step, 1).await {
+        Err(LeaderError::Lost(_)) if saved.job().spec.fork.is_none() && !saved.job().runs_code() => {
+            return Ok(Some(true));
+        }
+        records => records?.pop(),
+    };
+    Ok(record.map(|record| record.digest == archived.digest().to_string()))
 }
 
 /// What an update has done so far.

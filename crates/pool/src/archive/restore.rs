@@ -35,6 +35,10 @@ impl Archive {
                 self.put_back(leader, archived, &job, &index).await?;
                 if job.saved_step >= index.manifest_id()?.step
                     && self.is_same_job(leader, &job, &index).await?
+                    && self
+                        .step_kept_only_here(&index, leader.open(id, None).await?.manifest())
+                        .await?
+                        .is_none()
                 {
                     return Ok(leader.status(id)?);
                 }
@@ -44,7 +48,7 @@ impl Archive {
             return Err(LeaderError::Conflict(taken).into());
         }
 
-        leader.check_no_leftovers_after(id, index.manifest_id()?.step).await?;
+        let _reservation = leader.reserve_id(id, &index.submission.job, index.manifest_id()?.step).await?;
         let _importing = leader.begin_import(id).await?;
         let imported = Mutex::default();
         loop {

@@ -46,6 +46,7 @@ pub(super) fn admit(
     let upload = code.map(|code| Upload { code, is_trusted: caller.role == Role::Admin });
     spec.hosts.get_or_insert(trainers(leader).len().min(DEFAULT_HOSTS_MAX).max(spec.min_hosts()));
     let earlier = id.and_then(|id| leader.job(&id.try_into().ok()?).ok());
+    let saved_step = earlier.as_ref().map_or(0, |view| view.saved_step);
     let earlier = earlier.as_ref().map(|view| &*view.submission.job);
     let data = open_checked(&server.data_roots, &spec.data.path, earlier)?;
     if let Some(path) = spec.init.as_mut().map(|init| &mut init.path) {
@@ -56,7 +57,7 @@ pub(super) fn admit(
     }
     let job = Job { upload, ..Job::bind(spec, &data).map_err(ApiError::invalid)? };
     job.spec.init.iter().try_for_each(|init| check_bound(&server.data_roots, "init.path", &init.path))?;
-    check_fits(leader, &job)?;
+    check_fits(leader, &job, saved_step)?;
     let shapes = host_shapes(trainers(leader).iter().filter_map(|host| host.info.as_ref()));
     let estimate = estimate(&job, &data.source_names(), &shapes, speeds);
     Ok((job, estimate))
@@ -79,8 +80,8 @@ fn trainers(leader: &Leader) -> Vec<HostView> {
         .collect()
 }
 
-/// Refuses a job that does not suit this pool's hosts.
-pub(super) fn check_fits(leader: &Leader, job: &Job) -> Result<(), ApiError> {
+/// Refuses a job that does not suit this pool's hosts. It has `saved_step` on their disks already.
+pub(super) fn check_fits(leader: &Leader, job: &Job, saved_step: u64) -> Result<(), ApiError> {
     job.spec.check_cost().map_err(ApiError::invalid)?;
     let hosts = trainers(leader);
     // A disconnected host may come back, but a storage-only host never holds a copy of a new step.
@@ -91,7 +92,7 @@ pub(super) fn check_fits(leader: &Leader, job: &Job) -> Result<(), ApiError> {
         ));
     }
     check_can_run_code(job, &hosts)?;
-    check_room(job, &hosts)
+    check_room(job, saved_step, &hosts)
 }
 
 /// Refuses a job's own code if there are hosts, and none of them may run it.
@@ -197,12 +198,15 @@ fn plan(job: &Job, parallelism: Parallelism, memory_bytes: u64) -> ParallelPlan 
 }
 
 /// A job is refused if the hosts are too small for it, but not if there are too few, because more may join.
-/// Nor is it refused for the records of steps that it may never reach.
-fn check_room(job: &Job, hosts: &[HostView]) -> Result<(), ApiError> {
+/// Nor is it refused for the records of steps that it may never reach, or for the disk space that it has taken itself.
+fn check_room(job: &Job, saved_step: u64, hosts: &[HostView]) -> Result<(), ApiError> {
     let wanted = trimtab_coordinator::hosts_wanted(job);
-    let needs = footprint(job, wanted);
+    // A fork keeps none of its parent's earlier steps.
+    let mut own_steps = job.clone();
+    own_steps.spec.steps -= job.spec.fork.as_ref().map_or(0, |fork| fork.step.min(job.spec.steps - 1));
+    let needs = footprint(&own_steps, wanted);
     let memory = hosts.iter().filter_map(|host| Some(host.info.as_ref()?.memory_bytes)).max();
-    let disk = hosts.iter().filter_map(|host| host.free_bytes).max();
+    let disk = hosts.iter().filter_map(|host| host.free_bytes).max().filter(|_| saved_step == 0);
     let limits = [
         ("memory", needs.memory_bytes, memory, "lower `parallelism.microbatch_tokens`"),
         ("disk", needs.disk_bytes, disk, "raise `save.keep_every` or `balance.capacity_factor`"),

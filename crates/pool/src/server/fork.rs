@@ -59,7 +59,7 @@ async fn queue(
         // Forking another user's job does not vouch for its code.
         upload.is_trusted &= caller.role == Role::Admin;
     }
-    check_fits(&leader, &job)?;
+    check_fits(&leader, &job, leader.job(&id).map_or(0, |earlier| earlier.saved_step))?;
     // The caller can make the checks take long, and may have been revoked since.
     authenticate(&headers, &server)?;
 

@@ -1,0 +1,12 @@
+# N589, N590: an archive whose mount hung took the API down, and kept deleted jobs on the disks
+
+**How it showed.** An independent tester of the operator's tools restarted a server while its archive's mount hung. It took the lead and trained, but never opened its API, so no server could answer. If the mount gave errors, it exited with 2,
+after which systemd does not restart it (N589). A tester of the core found that `delete --force` freed nothing while the mount hung (N590).
+
+**Cause.** The server read the archive's folder before it listened, with no timeout, and took any error for a wrong setting. An update of the archive pins its step for as long as it lasts, and a pin keeps all of a job's files.
+
+**Fix.** The folder is opened on a thread of its own, for which the server waits four seconds at most. Only an error that shows the path to be wrong stops it. An update gives up once its job is deleted.
+
+**Tests.** `a_server_starts_while_its_archive_gives_errors_and_uses_it_once_it_works` and `a_job_that_is_deleted_by_force_frees_its_space_while_the_archive_hangs`. A mount that hangs at the start needs FUSE, so only the tester's script has shown that.
+
+**Cost.** None.

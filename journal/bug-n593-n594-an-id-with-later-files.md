@@ -1,0 +1,13 @@
+# N593, N594: a restored job or a fork had no status for good
+
+**How it showed.** Independent testers of the core and of the operator's tools let a fork or a second restore overlap a restore with the same id. The one that won was confirmed, and then answered 503 to everything, `delete --force` included (N593).
+The same followed when a job was restored after its store and two disks were lost, and a third disk still had shards of a later step (N594).
+
+**Cause.** The name of a file proves that the step before it was saved, so a job whose id has later files waits for that step. An import looked for such files once, while another could still write them, and only under ids that an import had left behind.
+
+**Fix.** An import reserves its id, and a second one gets 503 meanwhile. It then looks at all files under that id. If they prove a later step, it goes ahead only if that step is whole and of the same job, since the record then moves forward to it.
+Otherwise it asks for another id.
+
+**Tests.** `a_fork_does_not_take_the_id_of_a_restore_that_is_under_way` and `a_restore_is_refused_under_an_id_whose_later_step_is_there_only_in_part`.
+
+**Cost.** One more inventory for each import. A job that was lost in that way is restored under another id.
