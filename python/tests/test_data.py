@@ -429,7 +429,6 @@ def test_a_template_treats_text_as_python_does(tmp_path, chat_tokenizer, express
     assert text == wanted + "<|im_end|>"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N264 in the README's known issues")
 @pytest.mark.parametrize(
     "expression", ["range(2)", "'\u01c6'.title()", "messages[1:] is sequence", "text | safe | upper + '<'"]
 )
@@ -444,9 +443,13 @@ def test_a_template_prints_a_range_and_a_digraph_as_python_does(tmp_path, chat_t
         "'a' | safe | trim + '<'",
         "'a' | safe | string + '<'",
         "['a'] | map('e') | first + '<'",
-        "messages | pprint",
     ],
 )
+def test_text_that_a_template_adds_to_safe_text_is_escaped(tmp_path, chat_tokenizer, expression):
+    test_a_template_treats_text_as_python_does(tmp_path, chat_tokenizer, expression)
+
+
+@pytest.mark.parametrize("expression", ["messages | pprint"])
 def test_a_template_that_would_give_another_text_than_in_python_is_refused(
     tmp_path, chat_tokenizer, expression
 ):

@@ -3,8 +3,9 @@
 //! A conversation is tokenized whole. A token is a target if any of its bytes is the assistant's.
 
 use super::files::{InputFile, OnRead};
+use super::jinja::Rendered;
 use super::records::{self, Conversation, Record};
-use super::template::{ChatTemplate, Rendered};
+use super::template::ChatTemplate;
 use super::tokenizer::{OffsetTokenizer, Tokenizer};
 use crate::DataError;
 
@@ -47,8 +48,11 @@ impl ChatFormat {
                     .into(),
             )
         })?;
-        let template = ChatTemplate::new(source, special_tokens)
-            .map_err(|error| refuse(format!("is not valid Jinja ({error}); give another")))?;
+        let template = ChatTemplate::new(source, special_tokens).map_err(|error| {
+            refuse(format!(
+                "is not valid Jinja, or not such as trimtab renders exactly ({error}); give another"
+            ))
+        })?;
         Ok(Self { template, separator: separator.to_owned() })
     }
 

@@ -6,10 +6,9 @@
 
 mod chat;
 mod files;
+mod jinja;
 mod pieces;
 mod pretrained;
-mod python_json;
-mod python_text;
 mod records;
 mod sample;
 mod source;

@@ -5,30 +5,19 @@
 //! - The assistant's parts are the template's `{% generation %}` blocks, if it has any. Otherwise each runs from
 //!   the end of the generation prompt to the end of that turn. A template that leaves this unclear is refused.
 
-use std::fmt::Write;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use minijinja::syntax::SyntaxConfig;
-use minijinja::{Environment, Error, ErrorKind, Value, context};
-
-use super::python_text::printed_as_in_python;
+use super::jinja::{self, Error, Rendered, Template, Value};
 use super::records::{Conversation, TOOLS_FIELD};
-use super::{python_json, python_text};
 use crate::SpecialTokens;
 
-const NAME: &str = "chat_template";
-/// The template for conversations with tools.
-const TOOL_USE_NAME: &str = "tool_use";
-/// 1 January 2026.
-const TODAY_UNIX_S: i64 = 1_767_225_600;
-/// Unicode noncharacters, which are reserved for such use.
-const GENERATION_MARKS: [char; 2] = ['\u{fdd0}', '\u{fdd1}'];
-
 pub(super) struct ChatTemplate {
-    environment: Environment<'static>,
-    /// A conversation is refused if this one cannot render it.
-    stricter: Option<Environment<'static>>,
-    with_generation_blocks: Vec<&'static str>,
+    usual: Template,
+    /// The template for conversations with tools.
+    tool_use: Option<Template>,
+    /// The special tokens, by the names that a template knows them by.
+    named_tokens: BTreeMap<String, String>,
     tokens: Delimiters,
 }
 
@@ -45,118 +34,88 @@ impl Delimiters {
     }
 }
 
-/// A conversation's text, and the assistant's byte ranges in it, in order.
-pub(super) struct Rendered {
-    pub text: String,
-    pub assistant: Vec<Range<usize>>,
-}
-
 impl ChatTemplate {
     pub fn new(source: &str, special_tokens: &SpecialTokens) -> Result<Self, Error> {
-        let mut environment = Environment::new();
-        environment.set_syntax(SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?);
-        environment.add_function("raise_exception", |message: String| {
-            Err::<(), _>(Error::new(ErrorKind::InvalidOperation, message))
-        });
-        environment.add_function("strftime_now", strftime_now);
-        python_text::add_to(&mut environment);
-        python_json::add_to(&mut environment);
-        let [open, close] = GENERATION_MARKS;
-        environment.add_filter("mark_generation", move |text: String| format!("{open}{text}{close}"));
-        if let Some(text) = special_tokens.eos_token() {
-            environment.add_global("eos_token", text.to_owned());
-        }
-        if let Some(text) = &special_tokens.bos_token {
-            environment.add_global("bos_token", text.clone());
-        }
-        for (name, text) in &special_tokens.other_tokens {
-            environment.add_global(name.clone(), text.clone());
-        }
-        environment.add_global("documents", ());
-        let mut with_generation_blocks = Vec::new();
-        let tool_use = special_tokens.tool_use_template.as_deref().unwrap_or(source);
-        for (name, source) in [(NAME, source), (TOOL_USE_NAME, tool_use)] {
-            // Jinja reads every kind of line end as a newline.
-            let source = source.replace("\r\n", "\n").replace('\r', "\n");
-            let marked = generation_blocks_as_filters(&source);
-            with_generation_blocks.extend((marked != source).then_some(name));
-            environment.add_template_owned(name, marked)?;
-        }
-        let tokens = Delimiters {
-            bos: special_tokens.bos_token.clone().unwrap_or_default(),
-            eos: special_tokens.eos_token().unwrap_or_default().to_owned(),
-        };
-        let stricter = python_text::refusing_sums_with_markup(&environment, &[source, tool_use].concat());
-        Ok(Self { environment, stricter, with_generation_blocks, tokens })
+        let (bos, eos) = (special_tokens.bos_token.as_deref(), special_tokens.eos_token());
+        let delimiters = [("bos_token", bos), ("eos_token", eos)].into_iter();
+        let delimiters = delimiters.filter_map(|(name, text)| Some((name.into(), text?.into())));
+        Ok(Self {
+            usual: Template::parse(source)?,
+            tool_use: special_tokens.tool_use_template.as_deref().map(Template::parse).transpose()?,
+            named_tokens: delimiters.chain(special_tokens.other_tokens.clone()).collect(),
+            tokens: Delimiters { bos: bos.unwrap_or_default().into(), eos: eos.unwrap_or_default().into() },
+        })
     }
 
     /// An error completes a sentence that starts with the record's place.
     pub fn render(&self, conversation: &Conversation) -> Result<Rendered, String> {
-        let record = python_json::parse(&conversation.json).map_err(|error| error.to_string())?;
-        let field = |name: &str| record.get_attr(name).ok().filter(|value| !value.is_undefined());
-        let messages: Vec<Value> = field(&conversation.field)
-            .and_then(|list| Some(list.try_iter().ok()?.map(normalized).collect()))
-            .unwrap_or_default();
+        let refusal = |error| format!("is refused by the chat template ({error}); repair or remove it");
+        let record = jinja::parse_json(&conversation.json).map_err(refusal)?;
+        let messages = match record.field(&conversation.field) {
+            Some(Value::List(messages)) => {
+                messages.iter().map(normalized).collect::<Result<_, _>>().map_err(refusal)?
+            }
+            _ => Vec::new(),
+        };
         if messages.iter().any(|message| role(message).is_none()) {
             return Err(
                 r#"has a message with no role; write each as {"role": "user", "content": "..."}"#.into()
             );
         }
-        let tools = field(TOOLS_FIELD).unwrap_or(Value::from(()));
-        let name = if tools.is_none() { NAME } else { TOOL_USE_NAME };
-        let render = |messages: &[Value], add_generation_prompt: bool| {
-            let messages = printed_as_in_python(messages.to_vec().into());
-            let variables = context! { messages, tools => tools.clone(), add_generation_prompt };
-            let render_in =
-                |environment: &Environment| environment.get_template(name)?.render(variables.clone());
-            let text =
-                self.stricter.as_ref().map(render_in).transpose().and_then(|_| render_in(&self.environment));
-            text.map_err(|error| format!("is refused by the chat template ({error}); repair or remove it"))
+        let tools = record.field(TOOLS_FIELD).unwrap_or(&Value::None);
+        let template =
+            self.tool_use.as_ref().filter(|_| !matches!(tools, Value::None)).unwrap_or(&self.usual);
+        let render = |messages: &[_], add_generation_prompt: bool| {
+            let tokens = self.named_tokens.iter().map(|(name, text)| (name.as_str(), text.as_str().into()));
+            let variables = [
+                ("messages", Value::List(messages.into())),
+                ("tools", tools.clone()),
+                ("documents", Value::None),
+                ("add_generation_prompt", add_generation_prompt.into()),
+            ];
+            template.render(tokens.chain(variables).collect()).map_err(refusal)
         };
-        let text = render(&messages, false)?;
-        if self.with_generation_blocks.contains(&name) {
-            return Ok(remove_marks(&text));
+        let whole = render(&messages, false)?;
+        if template.has_generation_blocks {
+            return Ok(whole);
         }
-        let turns = (0..messages.len()).filter(|turn| role(&messages[*turn]).as_deref() == Some("assistant"));
-        let assistant = turns.map(|turn| find_turn(&text, &messages[..=turn], &self.tokens, &render));
-        Ok(Rendered { assistant: assistant.collect::<Result<_, _>>()?, text })
+        let text_of = |messages: &[_], prompts| render(messages, prompts).map(|it| it.text);
+        let turns = (0..messages.len()).filter(|turn| role(&messages[*turn]) == Some("assistant"));
+        let assistant = turns.map(|turn| find_turn(&whole.text, &messages[..=turn], &self.tokens, &text_of));
+        Ok(Rendered { assistant: assistant.collect::<Result<_, _>>()?, text: whole.text })
     }
 }
 
 /// A message as transformers hands it to a template: without the keys that are null, as Parquet's absent ones are, and
 /// with its reasoning under the names that templates read.
-fn normalized(message: Value) -> Value {
-    let present = |key: Value| {
-        let value = message.get_item(&key).ok()?;
-        (!value.is_none() && !value.is_undefined()).then_some((key, value))
-    };
-    let reasoning =
-        ["reasoning_content", "thinking", "reasoning"].into_iter().find_map(|key| present(key.into()));
-    let alias = |key: &str| reasoning.as_ref().map(|(_, text)| (Value::from(key), text.clone()));
-    let own = message.try_iter().into_iter().flatten().filter_map(present);
-    // As in Python, a key that comes twice has its first place and its last value.
-    printed_as_in_python(Value::from_pairs(
-        alias("thinking").into_iter().chain(own).chain(alias("reasoning_content")),
-    ))
+fn normalized<'t>(message: &Value<'t>) -> Result<Value<'t>, Error> {
+    let Value::Map(pairs) = message else { return Ok(Value::None) };
+    let is_present = |value: &&Value| !matches!(value, Value::None);
+    let reasoning = ["reasoning_content", "thinking", "reasoning"]
+        .into_iter()
+        .find_map(|key| message.field(key).filter(is_present));
+    let alias = |key: &str| reasoning.map(|text| (key.into(), text.clone()));
+    let own = pairs.iter().filter(|(_, value)| is_present(&value)).cloned();
+    Value::map(alias("thinking").into_iter().chain(own).chain(alias("reasoning_content")))
 }
 
-fn role(message: &Value) -> Option<String> {
-    message.get_attr("role").ok()?.as_str().map(str::to_owned)
+fn role<'a>(message: &'a Value) -> Option<&'a str> {
+    message.field("role")?.as_text()
 }
 
 /// Where the last of `messages`, which is the assistant's, lies in the `whole` conversation's text.
-fn find_turn(
+fn find_turn<'t>(
     whole: &str,
-    messages: &[Value],
+    messages: &[Value<'t>],
     tokens: &Delimiters,
-    render: &impl Fn(&[Value], bool) -> Result<String, String>,
+    render: &impl Fn(&[Value<'t>], bool) -> Result<String, String>,
 ) -> Result<Range<usize>, String> {
     let unclear = || {
         "has a turn whose text depends on later turns, so the loss mask cannot be worked out; give a \
          --chat-template that marks the assistant's text with {% generation %}"
             .to_owned()
     };
-    let user = context! { role => "user", content => "?" };
+    let user = Value::Map(vec![("role".into(), "user".into()), ("content".into(), "?".into())].into());
     let end = end_of_turn(whole, messages, tokens, &user, render)?.ok_or_else(unclear)?;
     let before = &messages[..messages.len() - 1];
     let prompt = if before.is_empty() {
@@ -174,12 +133,12 @@ fn find_turn(
 }
 
 /// Where the last of `messages` ends in `whole`, or `None` if that is unclear.
-fn end_of_turn(
+fn end_of_turn<'t>(
     whole: &str,
-    messages: &[Value],
+    messages: &[Value<'t>],
     tokens: &Delimiters,
-    user: &Value,
-    render: &impl Fn(&[Value], bool) -> Result<String, String>,
+    user: &Value<'t>,
+    render: &impl Fn(&[Value<'t>], bool) -> Result<String, String>,
 ) -> Result<Option<usize>, String> {
     let as_prefix = |text: &str| whole.starts_with(text).then_some(text.len());
     if let Some(end) = as_prefix(&render(messages, false)?) {
@@ -200,10 +159,10 @@ fn end_of_turn(
 }
 
 /// The text before an answer that opens a conversation, given the text up to that answer's end.
-fn opening_prompt(
+fn opening_prompt<'t>(
     text: &str,
-    user: &Value,
-    render: &impl Fn(&[Value], bool) -> Result<String, String>,
+    user: &Value<'t>,
+    render: &impl Fn(&[Value<'t>], bool) -> Result<String, String>,
 ) -> Option<String> {
     // Many templates cannot render an empty conversation. Their generation prompt is what they add to another.
     render(&[], true).ok().or_else(|| {
@@ -211,36 +170,4 @@ fn opening_prompt(
         let prompt = with.as_ref()?.strip_prefix(&without?).filter(|prompt| !prompt.is_empty())?;
         Some(text[..text.find(prompt)? + prompt.len()].to_owned())
     })
-}
-
-/// `{% generation %}` is an extension of transformers'. A filter block has the same effect on white space.
-fn generation_blocks_as_filters(source: &str) -> String {
-    let rewrite = |after_opening: &str| {
-        let tag = after_opening.split_once("%}").map(|(tag, _)| tag.trim_matches(['-', '+']).trim());
-        match tag {
-            Some("generation") => after_opening.replacen("generation", "filter mark_generation", 1),
-            Some("endgeneration") => after_opening.replacen("endgeneration", "endfilter", 1),
-            _ => after_opening.to_owned(),
-        }
-    };
-    source.split("{%").map(rewrite).collect::<Vec<_>>().join("{%")
-}
-
-fn remove_marks(marked: &str) -> Rendered {
-    let (mut text, mut assistant, mut start) = (String::with_capacity(marked.len()), Vec::new(), 0);
-    for character in marked.chars() {
-        match GENERATION_MARKS.iter().position(|mark| *mark == character) {
-            Some(0) => start = text.len(),
-            Some(_) => assistant.push(start..text.len()),
-            None => text.push(character),
-        }
-    }
-    Rendered { text, assistant }
-}
-
-fn strftime_now(format: &str) -> Result<String, Error> {
-    let (today, mut text) =
-        (chrono::DateTime::from_timestamp(TODAY_UNIX_S, 0).unwrap_or_default(), String::new());
-    write!(text, "{}", today.format(format))?;
-    Ok(text)
 }
