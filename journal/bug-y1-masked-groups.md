@@ -17,3 +17,4 @@ each family's published routing.
 
 **The table.** All 63 classes were run again. Qwen4Moe keeps its earlier row: this time its third loss differed from the plain loop's by 4e-4, with the same digits under `4fcd48e`, so its other
 two tests did not run. In that step two of a token's scores lie 3e-8 apart, which rounding can reorder. With those two swapped, the plain loop has the job's loss to 6e-7. It passes the trial.
+[N501](bug-n501-plain-pytorch-differs-from-itself.md) has since confirmed the tie.

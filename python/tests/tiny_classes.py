@@ -44,6 +44,8 @@ _SPECIAL = {
     "MiMoV2Flash": dict(num_key_value_heads=1, head_dim=24),
     "NemotronH": dict(mamba_num_heads=4, mamba_head_dim=16),
     "Qwen4Exp": dict(indexer_kv_heads=1, indexer_budget=16, indexer_compress_ratio=4),
+    # With the usual weights two scores of a token tie, and plain PyTorch itself gives another loss on other kernels.
+    "Qwen4Moe": dict(initializer_range=0.09),
     "Zaya": dict(num_experts_per_tok=1),
 }
 
