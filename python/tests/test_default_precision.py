@@ -229,9 +229,29 @@ def test_tiny_gradients_that_the_optimizer_scales_up_are_not_rounded_away(data, 
     compare_second_update(data, tmp_path, TINY_GRADIENTS[name], starts_at_zero=name == "muon-from-zero")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N265 in the README's known issues")
-def test_muon_is_not_fed_rounding_however_small_its_weights_are(data, tmp_path):
-    compare_second_update(data, tmp_path, MUON | {"model.init_std": 0.001})
+@pytest.mark.parametrize("std, precision", [(0.001, "int8"), (0.002, "f32"), (0.0001, "int8")])
+def test_muon_is_not_fed_rounding_however_small_its_weights_are(data, tmp_path, std, precision):
+    compare_second_update(data, tmp_path, MUON | {"model.init_std": std, "exchange.precision": precision})
+
+
+def from_unannounced_small_weights(data, folder):
+    """The keys of a job with Muon whose initial weights are far smaller than their configuration says."""
+    folder.mkdir()
+    keys = BASE | MUON | {"data.path": str(data), "model.top_k": 2, "model.init_std": 0.001, "steps": 1}
+    train(folder, keys, [1])
+    config = json.loads((file := folder / "1" / "config.json").read_text())
+    file.write_text(json.dumps(config | {"initializer_range": 0.02}))
+    return MUON | {"init.path": str(folder / "1")}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N500 in the README's known issues")
+def test_muon_is_not_fed_rounding_by_small_weights_that_no_key_announces(data, tmp_path):
+    compare_second_update(data, tmp_path, from_unannounced_small_weights(data, tmp_path / "start"))
+
+
+def test_any_job_can_ask_for_the_integers_that_tiny_gradients_need(data, tmp_path):
+    keys = from_unannounced_small_weights(data, tmp_path / "start")
+    compare_second_update(data, tmp_path, keys | {"numerics.tiny_gradients": True})
 
 
 def compare_second_update(data, tmp_path, keys, starts_at_zero=False):

@@ -39,6 +39,9 @@ impl Job {
         spec.own_model()?;
         spec.data.check_sources(data)?;
         spec.init = spec.init.as_ref().map(|init| init.bind(&spec, data)).transpose()?;
+        if spec.expects_tiny_gradients() {
+            spec.numerics.tiny_gradients.get_or_insert(true);
+        }
         spec.check_storable()?;
         Ok(Self { spec, vocab: data.vocab(), data_digest: data.digest(), upload: None })
     }

@@ -70,6 +70,10 @@ pub struct JobSpec {
     pub retired: toml::Table,
 }
 
+const USUAL_EPSILON: f64 = 1e-8;
+/// The gradients of attention's queries and keys fall with the fourth power of smaller weights.
+const USUAL_INIT_STD_MIN: f64 = 0.005;
+
 fn default_name() -> String {
     "job".to_owned()
 }
@@ -98,6 +102,7 @@ impl JobSpec {
             ..self.clone()
         };
         spec.balance.spill = true;
+        spec.numerics.tiny_gradients.take_if(|is_set| !*is_set);
         let ParallelismConfig { microbatch_tokens, partition_tokens, .. } = self.parallelism;
         spec.parallelism = ParallelismConfig { microbatch_tokens, partition_tokens, ..Default::default() };
         spec.paths_mut().for_each(|(_, path)| path.clear());
@@ -126,6 +131,15 @@ impl JobSpec {
     pub fn may_magnify_rounding(&self) -> bool {
         self.optimizer.kind == trimtab_model::OptimizerKind::Muon
             || self.probe().is_some_and(|probe| probe.has_own_optimizer)
+    }
+
+    /// Whether the optimizer makes full updates of gradients below AdamW's usual epsilon.
+    pub fn small_gradients_count(&self) -> bool {
+        self.may_magnify_rounding() || self.optimizer.eps < USUAL_EPSILON
+    }
+
+    pub(crate) fn expects_tiny_gradients(&self) -> bool {
+        self.small_gradients_count() && self.model.init_std < USUAL_INIT_STD_MIN
     }
 
     /// The folders that the job reads, each with its key.
@@ -178,6 +192,9 @@ pub struct ParallelismConfig {
 pub struct NumericsConfig {
     /// Overrides [`JobSpec::factors`].
     pub factors: Option<Precision>,
+    /// Whether gradients far below the usual ones get finer integers. [`Job::bind`](crate::Job::bind) sets it for a job
+    /// that draws small weights. A job that was saved without it keeps its bits.
+    pub tiny_gradients: Option<bool>,
 }
 
 /// The `[save]` section. Never changes the result.

@@ -78,6 +78,22 @@ fn one_routing_round_uses_no_counts_of_its_own_step() {
 }
 
 #[test]
+fn a_job_that_was_saved_without_finer_integers_is_not_taken_for_one_with_them() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let data = trimtab_data::write_synthetic(folder.path(), 300, &[("prose", 100_000)]).unwrap();
+    let bound = |keys: &[&str]| Job::bind(parse(LEAST, keys).unwrap(), &data).unwrap();
+    let (muon, small) = ("optimizer.kind=muon", "model.init_std=0.002");
+    for usual in [&[muon][..], &[small], &[muon, "model.init_std=0.005"]] {
+        assert_eq!(bound(usual).spec.numerics.tiny_gradients, None, "{usual:?}");
+    }
+    let mut saved = bound(&[muon, small]);
+    assert_eq!(saved.spec.numerics.tiny_gradients.take(), Some(true));
+    assert_eq!(serde_json::from_str::<Job>(&serde_json::to_string(&saved).unwrap()).unwrap(), saved);
+    assert_ne!(bound(&[muon, small]).fingerprint(), saved.fingerprint());
+    assert_eq!(bound(&[muon, small, "numerics.tiny_gradients=false"]).fingerprint(), saved.fingerprint());
+}
+
+#[test]
 fn the_fingerprint_covers_what_changes_the_result_and_nothing_else() {
     let plain = job(&[]);
     let harmless =

@@ -30,6 +30,11 @@ pub trait Engine: Send + Sync {
     /// The name of the tensor that holds a chunk's parameter at `offset`, for messages.
     fn tensor_name(&self, chunk: ChunkId, offset: usize) -> String;
 
+    /// Whether a chunk is known to hold rows of the vocabulary, whose gradients can return after any time.
+    fn holds_embedding(&self, _chunk: ChunkId) -> bool {
+        false
+    }
+
     /// Draws a chunk's weights from the job's seed.
     fn initial_weights(&self, chunk: ChunkId, weights: &mut [f32]) -> Result<(), EngineError>;
 

@@ -152,7 +152,7 @@ fn working_copy(
     step: u64,
     state: &[f32],
 ) -> Arc<WorkingCopy> {
-    let exponents = scales.exponents(id, step, &engine.gradient_rms(id, step, state));
+    let exponents = scales.exponents(engine, id, step, state);
     let weights = &state[..engine.description().size_of(id).parameters];
     Arc::new(WorkingCopy::new(weights, &exponents, scales.has_exact_weights))
 }

@@ -11,7 +11,7 @@
 use std::ops::RangeInclusive;
 
 use trimtab_job::Job;
-use trimtab_model::{ChunkGradient, ChunkId, SCALE_BLOCK};
+use trimtab_model::{ChunkGradient, ChunkId, Engine, SCALE_BLOCK};
 use trimtab_numerics::power_of_two;
 
 /// One step of the integers, times the square root of the number of units, is at most this part of the gradient's root
@@ -29,12 +29,15 @@ const RMS_SHARE_MIN_EXACT: f32 = 1.0 / 16.0;
 /// The finest step, as a mean over the batch. It is a tenth of AdamW's usual epsilon, and leaves a range of 2.
 const STEP_MIN: f64 = 1.0 / (1u64 << 30) as f64;
 const STEP_MIN_EXACT: f64 = STEP_MIN / 64.0;
-const USUAL_EPSILON: f64 = 1e-8;
 /// The finest step if smaller gradients count too, as with Muon or a smaller epsilon. It is for blocks with a history,
 /// since every new row of the embedding could otherwise overflow.
 const STEP_MIN_FINE: f64 = STEP_MIN / 256.0;
 /// After these steps it is for all blocks. Behind a matrix that starts at zero, the first gradient comes late and is tiny.
 const EARLY_STEPS: RangeInclusive<u64> = 1..=3;
+/// With `numerics.tiny_gradients`, the finest step is at most this part of the largest root mean square in its chunk.
+const STEP_MIN_SHARE: f64 = 1.0 / (1u64 << 16) as f64;
+/// Even then no step is finer than this. Muon scales a gradient up by less than 2^33, and so this to 2^-29 of an update.
+const STEP_MIN_TINY: f64 = STEP_MIN_FINE / (1u64 << 24) as f64;
 /// A step is redone if the resolution that its whole gradient really got is coarser than this. Rounding therefore adds
 /// at most 4% to the variance, and 2% to the norm, even if the gradient is far smaller than the recent ones.
 const RESOLUTION_TOLERATED: f64 = 1.0 / 2.0;
@@ -56,15 +59,15 @@ pub(crate) struct GradientScales {
     /// The units that add to one chunk.
     dense_units: f64,
     expert_units: f64,
-    /// Whether the optimizer makes full updates of gradients below [`USUAL_EPSILON`].
     small_gradients_count: bool,
+    has_tiny_gradients: bool,
 }
 
 impl GradientScales {
     pub fn new(job: &Job) -> Self {
         let (layout, model, is_exact) = (job.batch_layout(), &job.spec.model, job.spec.rounds_nothing());
         let is_muon = job.spec.may_magnify_rounding();
-        let small_gradients_count = is_muon || job.spec.optimizer.eps < USUAL_EPSILON;
+        let small_gradients_count = job.spec.small_gradients_count();
         let resolution = match layout.partitions {
             // In a user's own model, a block may hold small tensors whose gradients differ by any factor.
             _ if job.spec.has_exact_weights() => RESOLUTION_EXACT,
@@ -84,6 +87,7 @@ impl GradientScales {
             dense_units: layout.token_chunks() as f64,
             expert_units: expert_units as f64,
             small_gradients_count,
+            has_tiny_gradients: job.spec.numerics.tiny_gradients == Some(true),
         }
     }
 
@@ -91,16 +95,20 @@ impl GradientScales {
         if matches!(chunk, ChunkId::Expert { .. }) { self.expert_units } else { self.dense_units }
     }
 
-    /// The exponent of each block's step if all tokens have a loss, given the root mean square of its recent gradients
-    /// after `steps_done`.
-    pub fn exponents(&self, chunk: ChunkId, steps_done: u64, gradient_rms: &[f32]) -> Vec<i16> {
+    /// The exponent of each block's step if all tokens have a loss, given the chunk's `state` after `steps_done`.
+    pub fn exponents(&self, engine: &dyn Engine, chunk: ChunkId, steps_done: u64, state: &[f32]) -> Vec<i16> {
+        let gradient_rms = engine.gradient_rms(chunk, steps_done, state);
         // From a root mean square of mean gradients to the step of their sums.
         let factor = self.tokens * self.resolution / self.units(chunk).sqrt();
-        let rms_min = RMS_SHARE_MIN_EXACT * gradient_rms.iter().copied().fold(0.0, f32::max);
+        let rms_max = gradient_rms.iter().copied().fold(0.0, f32::max);
+        let rms_min = RMS_SHARE_MIN_EXACT * rms_max;
+        let is_fine = |rms| self.small_gradients_count && (rms > 0.0 || EARLY_STEPS.contains(&steps_done));
+        let is_tiny = self.has_tiny_gradients && is_fine(rms_max) && !engine.holds_embedding(chunk);
+        let step_min_tiny = (f64::from(rms_max) * STEP_MIN_SHARE).clamp(STEP_MIN_TINY, STEP_MIN_FINE);
         let exponent = |&rms: &f32| {
-            let is_fine = self.small_gradients_count && (rms > 0.0 || EARLY_STEPS.contains(&steps_done));
             let (rms, step_min) = match self.is_exact {
-                _ if is_fine => (rms, STEP_MIN_FINE),
+                _ if is_tiny && step_min_tiny < STEP_MIN_FINE => (rms, step_min_tiny),
+                _ if is_fine(rms) => (rms, STEP_MIN_FINE),
                 true => (rms.max(rms_min), STEP_MIN_EXACT),
                 false => (rms, STEP_MIN),
             };

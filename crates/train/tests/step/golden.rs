@@ -24,6 +24,10 @@ const DIGESTS: &[(u32, &[&str])] = &[
     ),
 ];
 
+/// The same for the jobs of [`late_counts_and_tiny_gradients`], which were added after version 6 was released.
+const LATER_DIGESTS: &[(u32, &[&str])] =
+    &[(6, &["b8d01f63676a8975", "7420dd3fe56cb12e", "b56a8620035c910e", "931dba37de5f63bd"])];
+
 #[tokio::test]
 async fn digests() {
     let in_partitions = |more: &[&'static str]| [&PARTITIONS, more].concat();
@@ -54,4 +58,23 @@ async fn digests() {
     assert!(DIGESTS.is_sorted_by(|older, newer| older.0 < newer.0));
     let digests = Vec::from_iter(digests.iter().map(String::as_str));
     assert_eq!((NUMERICS_VERSION, &digests[..]), DIGESTS[DIGESTS.len() - 1]);
+}
+
+#[tokio::test]
+async fn late_counts_and_tiny_gradients() {
+    let from_small_weights = ["optimizer.kind='muon'", "model.init_std=0.001"];
+    let fixtures = [
+        Fixture::new(&["balance.count_lag=2", "balance.group_tokens=400", "steps=6"]),
+        // It routes a single token, so experts are at the ends of a swing and the dither has a gain within the step.
+        Fixture::repetitive(&["balance.count_lag=[2, 1]", "balance.group_tokens=900", "steps=6"]),
+        // As it was saved before there was such a key.
+        Fixture::new(&[&from_small_weights[..], &["numerics.tiny_gradients=false"]].concat()),
+        Fixture::new(&from_small_weights),
+    ];
+    let mut digests = Vec::new();
+    for fixture in fixtures {
+        digests.push(fixture.last_step(3).await.state_digest());
+    }
+    let digests = Vec::from_iter(digests.iter().map(String::as_str));
+    assert_eq!((NUMERICS_VERSION, &digests[..]), LATER_DIGESTS[LATER_DIGESTS.len() - 1]);
 }

@@ -84,6 +84,14 @@ impl Fixture {
         Self::on(folder, writer.finish().unwrap(), overrides)
     }
 
+    /// The same on data that repeats one token.
+    fn repetitive(overrides: &[&str]) -> Self {
+        let folder = TempDir::new().unwrap();
+        let mut writer = DatasetWriter::create(folder.path(), 300, b"{}").unwrap();
+        writer.add_masked_source("one", [Ok(vec![(7, true); 400_000])]).unwrap();
+        Self::on(folder, writer.finish().unwrap(), overrides)
+    }
+
     fn on(folder: TempDir, data: Dataset, overrides: &[&str]) -> Self {
         let overrides: Vec<String> = overrides.iter().map(|&text| text.to_owned()).collect();
         let job = Arc::new(Job::bind(JobSpec::parse(JOB, &overrides).unwrap(), &data).unwrap());
