@@ -67,20 +67,33 @@ async fn up(folder: Folder, settings: Settings, output: Output) -> Outcome {
     };
     // Hosts may wait long in Slurm's or Ray's queue, and `cluster down` should not have to.
     drop(lock);
-    let trouble =
-        cluster.ready().await.and_then(|missing| missing.map_or(Ok(()), |text| Err(Failure::other(text))));
-    if trouble.is_err() {
-        if is_new {
-            cluster.stop(&ClusterLock::open(&folder)?)?;
+    // Once a server answers, jobs may be running, so nothing that is missing is a reason to stop the rest.
+    let hosts = match cluster.ready().await {
+        Ok(None) => settings.hosts,
+        Ok(Some(missing)) => {
+            let text = format!(
+                "{}\nThe rest of the pool is running, and takes in whatever comes up later. If a host's machine is gone \
+                 for good: trimtab drain HOST --forget --dir {dir}",
+                missing.text
+            );
+            if !missing.is_tolerable {
+                return Err(Failure::other(text));
+            }
+            output.note(format_args!("warning: {text}"));
+            missing.ready_hosts
         }
-        return trouble;
-    }
+        Err(failure) => {
+            if is_new {
+                cluster.stop(&ClusterLock::open(&folder)?)?;
+            }
+            return Err(failure);
+        }
+    };
     if settings.data_roots.is_empty() {
         output.note("warning: with no --data-root, jobs may read any prepared data that this account can");
     }
-    let summary =
-        json!({ "url": cluster.layout.api_urls()[0], "dir": folder.path(), "hosts": settings.hosts });
-    output.result(&summary, format_args!("{} hosts are ready", settings.hosts))?;
+    let summary = json!({ "url": cluster.layout.api_urls()[0], "dir": folder.path(), "hosts": hosts });
+    output.result(&summary, format_args!("{hosts} hosts are ready"))?;
     output.note(format_args!(
         "dashboard:   {}\nqueue a job: trimtab submit JOB.toml --dir {dir}\n\
          add a user:  trimtab user add NAME --dir {dir}\nstop:        trimtab cluster down --dir {dir}",

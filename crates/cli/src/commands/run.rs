@@ -1,7 +1,8 @@
 //! `trimtab run`: one job on a local cluster of its own, from wherever it left off.
 //!
 //! - Everything that can be wrong with the input is found before anything is started or written.
-//! - A folder holds one job, whose id follows from its fingerprint, so submitting it again resumes it.
+//! - A folder holds one job, whose id follows from its fingerprint, so submitting it again resumes it. Once that job
+//!   is deleted, the folder takes any job.
 //! - The cluster ends with this command, however this command ends.
 
 use std::fs;
@@ -13,8 +14,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use trimtab_data::{Dataset, Opener};
 use trimtab_job::{Change, Job, JobSpec, Upload};
 use trimtab_numerics::NUMERICS_VERSION;
-use trimtab_pool::Client;
-use trimtab_pool::api::{JobState, JobStatus, LogsQuery, Submission};
+use trimtab_pool::api::{JobState, JobStatus, LogsQuery, Submission, by_id};
+use trimtab_pool::{Client, ClientError};
 
 use super::client::{DryRun, JobFile, default_folder, describe_estimate, until_done};
 use super::data::failure as data_failure;
@@ -48,6 +49,38 @@ struct Recorded {
     job: Job,
     /// Version 1 did not say.
     numerics: Option<u32>,
+    #[serde(default)]
+    is_deleted: bool,
+}
+
+fn first_id(job: &Job) -> String {
+    format!("run-{:.10}", job.fingerprint().to_hex())
+}
+
+/// Frees the folder for another job, if `id` is that of its own.
+pub(super) fn note_deletion(folder: &Folder, id: &str) -> Outcome {
+    let Some(own) = recorded(folder).filter(|own| id.starts_with(&first_id(&own.job))) else { return Ok(()) };
+    Ok(write_private(&folder.job(), serde_json::to_vec(&Recorded { is_deleted: true, ..own })?)?)
+}
+
+/// Calls `create` with the first of the ids `first`, `first-2`, `first-3` and so on that no deleted job has used up.
+pub(super) async fn past_deleted_ids(
+    client: &Client,
+    first: &str,
+    create: impl AsyncFn(String) -> Result<JobStatus, ClientError>,
+) -> Result<JobStatus, ClientError> {
+    let (mut id, mut number) = (first.to_owned(), 1);
+    loop {
+        let answer = create(id.clone()).await;
+        let is_taken = matches!(&answer, Err(ClientError::Refused { message, .. }) if message.contains("belongs to another job"));
+        if !is_taken
+            || !matches!(client.status(&by_id(&id)).await, Err(ClientError::Refused { status: 404, .. }))
+        {
+            return answer;
+        }
+        number += 1;
+        id = format!("{first}-{number}");
+    }
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
@@ -98,7 +131,7 @@ pub(super) async fn with_cluster(
     let mut cluster = lock.start(layout)?;
     let work = async {
         if let Some(missing) = cluster.ready().await? {
-            output.note(format_args!("warning: {missing}"));
+            output.note(format_args!("warning: {}", missing.text));
         }
         work(&mut cluster, lock).await
     };
@@ -143,11 +176,11 @@ fn load(file: &JobFile, cluster: &LocalSettings, dir: Option<&Path>) -> Outcome<
 }
 
 fn recorded(folder: &Folder) -> Option<Recorded> {
-    serde_json::from_slice(&fs::read(folder.job()).ok()?).ok()
+    serde_json::from_slice(&fs::read(folder.job()).ok()?).ok().filter(|it: &Recorded| !it.is_deleted)
 }
 
 fn check_same_job(folder: &Folder, job: &Job) -> Outcome {
-    let Some(Recorded { job: saved, numerics }) = recorded(folder) else { return Ok(()) };
+    let Some(Recorded { job: saved, numerics, .. }) = recorded(folder) else { return Ok(()) };
     let (dir, changes, numerics) =
         (folder.path().display(), saved.spec.changes(&job.spec), numerics.unwrap_or(1));
     let fork = fork_command(folder, &saved.spec, &changes);
@@ -248,15 +281,18 @@ pub(super) async fn follow(cluster: &mut Running, status: &JobStatus, output: Ou
 
 async fn submit(client: &Client, folder: &Folder, job: &Job) -> Outcome<JobStatus> {
     // Written first, so that no crash leaves a job in the folder unrecorded.
-    let is_first = !folder.job().exists();
-    let recorded = Recorded { job: job.clone(), numerics: Some(NUMERICS_VERSION) };
+    let (is_first, earlier) = (recorded(folder).is_none(), fs::read(folder.job()));
+    let recorded = Recorded { job: job.clone(), numerics: Some(NUMERICS_VERSION), is_deleted: false };
     write_private(&folder.job(), serde_json::to_vec(&recorded)?)?;
-    let id = format!("run-{:.10}", job.fingerprint().to_hex());
     let code = job.upload.clone().map(|upload| upload.code);
-    match client.submit(Submission::new(Some(id), &job.spec, code)).await {
+    let submit = async |id| client.submit(Submission::new(Some(id), &job.spec, code.clone())).await;
+    match past_deleted_ids(client, &first_id(job), submit).await {
         Ok(status) if status.state == JobState::Paused => Ok(client.resume(&status.id).await?),
         Err(refusal) if is_first && refusal.is_bad_input() => {
-            fs::remove_file(folder.job())?;
+            match earlier {
+                Ok(earlier) => write_private(&folder.job(), earlier)?,
+                Err(_) => fs::remove_file(folder.job())?,
+            }
             Err(refusal.into())
         }
         answer => Ok(answer?),

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
 
-use crate::support::{Background, Workspace, digests, is_alive, signal, wait_until};
+use crate::support::{Background, PROGRAM, Workspace, digests, is_alive, signal, wait_until};
 
 #[test]
 fn a_pool_restarts_what_dies_and_grows_while_it_runs() {
@@ -142,4 +142,59 @@ fn the_pids_of_another_namespace_are_never_signalled() {
     fs::write(&path, true_text).unwrap();
     assert!(is_alive(bystander.0.id()));
     assert!(ended.status == Some(2) && ended.stderr.contains("pid namespace"), "{ended:?}");
+}
+
+#[test]
+fn a_host_that_cannot_start_leaves_the_others_running() {
+    let workspace = Workspace::new();
+    let up = |hosts| workspace.try_run(&format!("cluster up --dir pool --hosts {hosts} --json"));
+    let break_disk = |id: &str| {
+        let disk = workspace.path("pool/hosts").join(id);
+        let _ = fs::remove_dir_all(&disk);
+        std::os::unix::fs::symlink("/dev/null/unmounted", disk).unwrap();
+    };
+    assert_eq!(up(3).status, Some(0));
+    let expected = digests(&workspace.run("submit job.toml --dir pool --hosts 3"));
+    workspace.run("cluster down --dir pool");
+
+    break_disk("h2");
+    let ended = up(3);
+    assert!(ended.status == Some(0) && ended.stderr.contains("h2 did not come up"), "{ended:?}");
+    assert_eq!(ended.records()[0]["hosts"], 2);
+    assert_eq!(digests(&workspace.run("submit job.toml --dir pool --hosts 2")), expected);
+    workspace.run("cluster down --dir pool");
+
+    // A host that has never joined is a failure of the command, but not of the pool.
+    break_disk("h4");
+    let ended = up(5);
+    assert!(ended.status == Some(1) && ended.stderr.contains("h4 did not come up"), "{ended:?}");
+    assert!(["s0", "h0", "h1", "h3"].iter().all(|id| is_alive(workspace.process("pool", id).pid)));
+}
+
+/// Trains a job on a disk of `mib`, stops its cluster, and fills the disk before each of the `commands`.
+fn on_a_full_disk(store: &str, mib: u32, commands: &[&str]) {
+    let workspace = Workspace::new();
+    let commands =
+        commands.iter().map(|line| format!("cat /dev/zero >> disk/fill || $1 {line} --dir disk/run\n"));
+    let script = format!(
+        "set -e\nmkdir disk\nmount -t tmpfs -o size={mib}m none disk\n\
+         $1 run job.toml --dir disk/run --hosts 3 --store {store}\n{}",
+        String::from_iter(commands)
+    );
+    fs::write(workspace.path("script"), script).unwrap();
+    let mut unshare =
+        workspace.command("unshare", "--map-root-user --mount --pid --fork --mount-proc sh script");
+    let output = unshare.arg(PROGRAM).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
+fn a_stopped_cluster_on_a_full_disk_can_be_read_and_freed() {
+    on_a_full_disk("embedded", 60, &["status small", "export small weights", "delete small"]);
+}
+
+#[test]
+#[should_panic(expected = "no server is ready")]
+fn a_stopped_cluster_with_etcd_on_a_full_disk_can_be_read() {
+    on_a_full_disk("etcd", 1000, &["status small"]);
 }

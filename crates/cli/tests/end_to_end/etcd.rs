@@ -105,6 +105,55 @@ fn a_job_goes_on_while_each_server_and_member_dies() {
 }
 
 #[test]
+fn a_setting_that_etcd_rejects_costs_no_member_its_disk() {
+    let mut workspace = Workspace::new();
+    workspace.run(&format!("{UP} --no-restart"));
+    workspace.run("user add witness --dir pool");
+    let (before, all) = (voters(&workspace), members(&workspace));
+    all.iter().for_each(Process::kill);
+    wait_until("the wrappers to end", || workspace.survivors("pool/etcd").is_empty());
+    let fail = |workspace: &Workspace, member: &Process, flags: &[&str]| {
+        let mut command = workspace.command("timeout", "100");
+        let stderr = command.args(&member.argv).args(flags).output().unwrap().stderr;
+        let stderr = String::from_utf8_lossy(&stderr);
+        assert!(stderr.contains("even on an empty disk") && !stderr.contains("giving up"), "{stderr}");
+    };
+    fail(&workspace, &all[0], &["--", "--heartbeat-interval=500"]);
+    fail(&workspace, &all[1], &["--", "--peer-key-file=job.toml"]);
+    // etcd refuses a variable that one of its flags would override.
+    workspace.environment.insert("ETCD_SNAPSHOT_COUNT", "5".into());
+    fail(&workspace, &all[2], &[]);
+
+    let _all = all.each_ref().map(|member| member.start_by_hand(&workspace));
+    assert_eq!(voters(&workspace), before);
+    assert_eq!(users(&workspace), ["witness"]);
+}
+
+#[test]
+fn a_member_that_is_no_longer_listed_loses_its_vote_once_it_has_stopped() {
+    let workspace = Workspace::new();
+    workspace.run(&format!("{UP} --no-restart"));
+    workspace.run("user add witness --dir pool");
+    let before = voters(&workspace);
+    let [mut first, second, unlisted] = members(&workspace);
+    first.kill();
+    wait_until("the wrapper to end", || workspace.survivors("pool/etcd/e0").is_empty());
+    let list = first.argv.iter_mut().find(|word| word.starts_with("e0=")).unwrap();
+    *list = format!("e0={},e1={}", first.address, second.address);
+    let _first = first.start_by_hand(&workspace);
+    let log = || fs::read_to_string(workspace.path("pool/logs/e0.log")).unwrap();
+    wait_until("the warning", || log().contains("is not in --members"));
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert_eq!(voters(&workspace), before);
+
+    unlisted.kill();
+    let ids = || Some(Vec::from_iter(member_list(&workspace, &second)?.iter().map(|member| member.id)));
+    let left = wait_for("the removal", || ids().filter(|ids| ids.len() == 2));
+    assert!(left.contains(&before[0]) && left.contains(&before[1]));
+    assert_eq!(users(&workspace), ["witness"]);
+}
+
+#[test]
 fn members_that_all_crash_just_after_a_write_come_back_by_themselves() {
     let workspace = Workspace::new();
     workspace.run(&format!("{UP} --no-restart"));

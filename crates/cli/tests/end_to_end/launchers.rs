@@ -6,10 +6,12 @@ use std::fs;
 use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::process::Stdio;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use rustix::process::{Pid, Signal, kill_process_group};
+use serde_json::Value;
 
-use crate::support::{Background, Workspace, digests, wait_until};
+use crate::support::{Background, Workspace, digests, is_alive, wait_until};
 
 /// One of a backend's daemons. Dropping it ends every process that it started.
 struct Daemon(Background);
@@ -60,12 +62,31 @@ fn train_through(workspace: &Workspace, backend: &str, placed: impl Fn() -> usiz
     assert_eq!(digests(&workspace.run("steps small --dir pool")), expected);
 }
 
-#[test]
-#[ignore = "needs Slurm"]
-fn slurm_places_the_hosts() {
-    let mut workspace = Workspace::new();
+/// Starts a stopped pool one of whose hosts has its disk on the machine `gone`, which is down.
+fn start_without_a_machine(workspace: &Workspace, backend: &str) {
+    let up = format!("cluster up --dir pool --hosts 3 --on {backend} --host-disks disks");
+    workspace.run(&up);
+    let expected = workspace.run("submit job.toml --dir pool --hosts 3");
+    let disk = workspace.process("pool", "h1").dir;
+    workspace.run("cluster down --dir pool");
+    fs::remove_dir_all(disk).unwrap();
+    let presence = r#"{"pid": 1, "holder_pid": 1, "machine": "gone", "address": ""}"#;
+    fs::write(workspace.path("pool/control/live/h1"), presence).unwrap();
+
+    assert_eq!(workspace.run("steps small --dir pool"), expected);
+    assert_eq!(workspace.run(&up)[0]["hosts"], 2);
+    assert_eq!(workspace.listing("pool").processes.len(), 3);
+    workspace.run("drain h1 --forget --dir pool");
+    let is_back = |host: &Value| host["id"] == "h1" && host["state"] != "down";
+    wait_until("the host to start elsewhere", || workspace.run("hosts --dir pool").iter().any(is_back));
+    assert_eq!(workspace.run(&up)[0]["hosts"], 3);
+    workspace.run("cluster down --dir pool");
+}
+
+/// Slurm with one node of four cores, and the `others`, which have no daemon.
+fn start_slurm(workspace: &mut Workspace, others: &str) -> [Daemon; 3] {
     let root = workspace.path("backend").display().to_string();
-    let (user, machine) = (output(&workspace, "id", "-un"), output(&workspace, "hostname", "-s"));
+    let (user, machine) = (output(workspace, "id", "-un"), output(workspace, "hostname", "-s"));
     let (user, machine, controller_port, node_port) = (user.trim(), machine.trim(), free_port(), free_port());
     // The node claims more cores than a small machine has.
     let configuration = format!(
@@ -75,27 +96,61 @@ fn slurm_places_the_hosts() {
          StateSaveLocation={root}\nSlurmdSpoolDir={root}\nSlurmctldPidFile={root}/controller.pid\n\
          SlurmdPidFile={root}/node.pid\nProctrackType=proctrack/linuxproc\nTaskPlugin=task/none\nMpiDefault=none\n\
          SelectType=select/cons_tres\nSelectTypeParameters=CR_CPU\nSlurmdParameters=config_overrides\n\
-         NodeName={machine} NodeAddr=127.0.0.1 CPUs=4\nPartitionName=all Nodes=ALL Default=YES State=UP\n"
+         NodeName={machine} NodeAddr=127.0.0.1 CPUs=4\n{others}PartitionName=all Nodes=ALL Default=YES State=UP\n"
     );
     fs::create_dir(&root).unwrap();
     fs::write(format!("{root}/slurm.conf"), configuration).unwrap();
     workspace.environment.insert("SLURM_CONF", format!("{root}/slurm.conf"));
-    output(&workspace, "mungekey", &format!("--create --keyfile={root}/key"));
+    output(workspace, "mungekey", &format!("--create --keyfile={root}/key"));
     let files =
         format!("--socket={root}/munge --key-file={root}/key --pid-file={root}/pid --seed-file={root}/seed");
-    let _munge = Daemon::start(&workspace, "munged", &format!("--foreground --force {files}"));
+    let munge = Daemon::start(workspace, "munged", &format!("--foreground --force {files}"));
     wait_until("munge", || workspace.path("backend/munge").exists());
-    let _controller = Daemon::start(&workspace, "slurmctld", "-D");
-    let _node = Daemon::start(&workspace, "slurmd", "-D");
-    wait_until("Slurm", || output(&workspace, "sinfo", "--noheader --format=%T").trim() == "idle");
+    let controller = Daemon::start(workspace, "slurmctld", "-D");
+    let node = Daemon::start(workspace, "slurmd", "-D");
+    wait_until("Slurm", || {
+        output(workspace, "sinfo", "--noheader --format=%T").lines().any(|it| it == "idle")
+    });
+    [node, controller, munge]
+}
 
+#[test]
+#[ignore = "needs Slurm"]
+fn slurm_places_the_hosts() {
+    let mut workspace = Workspace::new();
+    let _slurm = start_slurm(&mut workspace, "");
     train_through(&workspace, "slurm", || output(&workspace, "squeue", "--noheader").lines().count());
 }
 
 #[test]
-#[ignore = "needs Ray"]
-fn ray_places_the_hosts() {
+#[ignore = "needs Slurm"]
+fn hosts_on_slurm_return_with_their_failed_node() {
     let mut workspace = Workspace::new();
+    let _slurm = start_slurm(&mut workspace, "");
+    workspace.run("cluster up --dir pool --hosts 2 --on slurm --host-disks disks");
+    let hosts = ["h0", "h1"].map(|id| workspace.process("pool", id));
+    output(&workspace, "scontrol", "update node=ALL state=down reason=test");
+    wait_until("the hosts to end", || !hosts.iter().any(|host| is_alive(host.pid)));
+    output(&workspace, "scontrol", "update node=ALL state=resume");
+    hosts.iter().for_each(|host| drop(workspace.successor("pool", host)));
+    assert_eq!(workspace.run("submit job.toml --dir pool --hosts 2").len(), 12);
+    workspace.run("cluster down --dir pool");
+}
+
+#[test]
+#[ignore = "needs Slurm"]
+fn a_pool_on_slurm_starts_without_a_machine_that_is_gone() {
+    let mut workspace = Workspace::new();
+    let _slurm = start_slurm(&mut workspace, "NodeName=gone NodeAddr=127.0.0.1 Port=1 CPUs=1 State=DOWN\n");
+    start_without_a_machine(&workspace, "slurm");
+}
+
+/// Two Rays on one machine would compete for their default ports.
+static ONE_RAY: Mutex<()> = Mutex::new(());
+
+/// Ray with one node of four cores.
+fn start_ray(workspace: &mut Workspace) -> (Daemon, MutexGuard<'static, ()>) {
+    let turn = ONE_RAY.lock().unwrap_or_else(PoisonError::into_inner);
     let port = free_port();
     workspace.environment.insert("RAY_ADDRESS", format!("127.0.0.1:{port}"));
     workspace.environment.insert("RAY_AUTH_TOKEN", trimtab_net::Secret::generate().expose());
@@ -106,13 +161,50 @@ fn ray_places_the_hosts() {
          --object-store-memory=100000000 --include-dashboard=false --disable-usage-stats",
         workspace.path("r").display()
     );
-    let _head = Daemon::start(&workspace, "ray", &line);
-    let cores_in_use = || {
-        let status = output(&workspace, "ray", "status");
-        Some(status.lines().find_map(|line| line.trim().strip_suffix("/4.0 CPU"))?.parse::<f64>().ok()?
-            as usize)
-    };
-    wait_until("Ray", || cores_in_use().is_some());
+    let head = Daemon::start(workspace, "ray", &line);
+    wait_until("Ray", || cores_in_use(workspace, 4).is_some());
+    (head, turn)
+}
 
-    train_through(&workspace, "ray", || cores_in_use().unwrap_or(usize::MAX));
+/// `None` unless Ray has `total` cores.
+fn cores_in_use(workspace: &Workspace, total: usize) -> Option<usize> {
+    let (status, suffix) = (output(workspace, "ray", "status"), format!("/{total}.0 CPU"));
+    Some(status.lines().find_map(|line| line.trim().strip_suffix(&suffix))?.parse::<f64>().ok()? as usize)
+}
+
+#[test]
+#[ignore = "needs Ray"]
+fn ray_places_the_hosts() {
+    let mut workspace = Workspace::new();
+    let _ray = start_ray(&mut workspace);
+    train_through(&workspace, "ray", || cores_in_use(&workspace, 4).unwrap_or(usize::MAX));
+}
+
+#[test]
+#[ignore = "needs Ray"]
+fn a_pool_on_ray_starts_without_a_machine_that_is_gone() {
+    let mut workspace = Workspace::new();
+    let _ray = start_ray(&mut workspace);
+    start_without_a_machine(&workspace, "ray");
+}
+
+#[test]
+#[ignore = "needs Ray"]
+fn hosts_return_to_a_machine_that_has_two_ray_nodes() {
+    let mut workspace = Workspace::new();
+    let _ray = start_ray(&mut workspace);
+    let line = format!(
+        "start --block --node-ip-address=127.0.0.2 --address={} --num-cpus=4 --object-store-memory=100000000",
+        workspace.environment["RAY_ADDRESS"].replace("127.0.0.1", "0.0.0.0")
+    );
+    // Ray takes no second node otherwise. It would then replace 127.0.0.1 with this machine's outer address.
+    workspace.environment.insert("RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER", "1".into());
+    let _second = Daemon::start(&workspace, "ray", &line);
+    workspace.environment.insert("RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER", "0".into());
+    for _ in 0..2 {
+        wait_until("two idle nodes", || cores_in_use(&workspace, 8) == Some(0));
+        let up = workspace.run("cluster up --dir pool --hosts 2 --threads 3 --on ray --host-disks disks");
+        assert_eq!(up[0]["hosts"], 2);
+        workspace.run("cluster down --dir pool");
+    }
 }

@@ -27,3 +27,38 @@ fn readers_of_a_log_never_stop_the_leader() {
     assert!(readers.iter_mut().all(|reader| reader.0.try_wait().unwrap().is_none()));
     assert!(workspace.run("logs j --dir pool").len() > 10);
 }
+
+fn says(workspace: &Workspace, words: &str) -> bool {
+    workspace.run("logs j --dir pool").iter().any(|line| line["message"].as_str().unwrap().contains(words))
+}
+
+#[test]
+fn the_line_of_a_confirmed_order_outlives_the_leader() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let orders = [
+        ("submit job.toml --id j --no-wait --set steps=100000", "submitted by=admin"),
+        ("pause j", "asked to pause by=admin"),
+        ("resume j", "asked to run by=admin"),
+        ("cancel j", "asked to cancel by=admin"),
+    ];
+    for (order, line) in orders {
+        let server = workspace.process("pool", "s0");
+        workspace.run(&format!("{order} --dir pool"));
+        server.kill();
+        workspace.successor("pool", &server);
+        assert!(says(&workspace, line), "{line}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the line is lost")]
+fn the_line_of_a_confirmed_order_outlives_the_store() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("submit job.toml --id j --dir pool");
+    assert!(says(&workspace, "submitted by=admin"));
+    workspace.run("cluster down --dir pool");
+    std::fs::remove_dir_all(workspace.path("pool/servers/s0")).unwrap();
+    assert!(says(&workspace, "submitted by=admin"), "the line is lost");
+}

@@ -219,3 +219,24 @@ fn a_dry_run_says_if_hosts_would_spill_although_the_job_turns_that_off() {
         assert_eq!(ended.stdout.contains("would spill although"), is_forced, "{keys}: {ended:?}");
     }
 }
+
+#[test]
+fn a_folder_takes_any_job_or_fork_once_its_own_is_deleted() {
+    let workspace = Workspace::new();
+    let (run, fork) =
+        ("run job.toml --dir run --hosts 2", "fork small --dir run --set name=longer --set steps=14");
+    let first = digests(&workspace.run(run));
+    for _ in 0..2 {
+        assert_eq!(workspace.run(fork).last().unwrap()["step"], 14);
+        workspace.run("delete longer --dir run");
+    }
+    workspace.run("delete small --dir run");
+    for _ in 0..2 {
+        assert_eq!(digests(&workspace.run(run)), first);
+    }
+    assert_eq!(workspace.run("queue --dir run").len(), 1);
+    let other = format!("{run} --set seed=2");
+    assert!(workspace.try_run(&other).stderr.contains("holds a different job"));
+    workspace.run("delete small --dir run");
+    assert_ne!(digests(&workspace.run(&other)), first);
+}

@@ -66,6 +66,7 @@ async fn queue(
     let step = fork.point.step;
     let view = fork.finish(&caller.user, job).await?;
     tracing::info!(by = caller.user, job = %id, "forked from step {step} of job {}", parent.id);
+    server.flush_log(&leader, &id).await;
     leader.check_current(&view)?;
     Ok((&view).into())
 }

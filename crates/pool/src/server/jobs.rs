@@ -111,6 +111,7 @@ pub(super) async fn submit(
     };
     let view = queueing.await??;
     tracing::info!(by = caller.user, job = %id, "submitted");
+    server.flush_log(&leader, &id).await;
     leader.check_current(&view)?;
     Ok(Json((&view).into()))
 }
@@ -157,23 +158,36 @@ pub(super) async fn status(
 
 /// Hold a job at its saved step, and free its hosts
 #[utoipa::path(post, path = "/v1/jobs/{job}/pause", params(("job" = String, Path)), responses((status = OK, body = JobStatus)))]
-pub(super) async fn pause(OrderTurn(turn): OrderTurn, job: OwnJob) -> Reply<JobStatus> {
-    change(turn, job, DesiredState::Pause).await
+pub(super) async fn pause(
+    State(server): State<Server>,
+    OrderTurn(turn): OrderTurn,
+    job: OwnJob,
+) -> Reply<JobStatus> {
+    change(&server, turn, job, DesiredState::Pause).await
 }
 
 /// Queue a paused or failed job again
 #[utoipa::path(post, path = "/v1/jobs/{job}/resume", params(("job" = String, Path)), responses((status = OK, body = JobStatus)))]
-pub(super) async fn resume(OrderTurn(turn): OrderTurn, job: OwnJob) -> Reply<JobStatus> {
-    change(turn, job, DesiredState::Run).await
+pub(super) async fn resume(
+    State(server): State<Server>,
+    OrderTurn(turn): OrderTurn,
+    job: OwnJob,
+) -> Reply<JobStatus> {
+    change(&server, turn, job, DesiredState::Run).await
 }
 
 /// Stop a job for good; no step is saved after this has answered
 #[utoipa::path(post, path = "/v1/jobs/{job}/cancel", params(("job" = String, Path)), responses((status = OK, body = JobStatus)))]
-pub(super) async fn cancel(OrderTurn(turn): OrderTurn, job: OwnJob) -> Reply<JobStatus> {
-    change(turn, job, DesiredState::Cancel).await
+pub(super) async fn cancel(
+    State(server): State<Server>,
+    OrderTurn(turn): OrderTurn,
+    job: OwnJob,
+) -> Reply<JobStatus> {
+    change(&server, turn, job, DesiredState::Cancel).await
 }
 
 async fn change(
+    server: &Server,
     turn: Turn,
     OwnJob { leader, caller, view }: OwnJob,
     desired_state: DesiredState,
@@ -185,7 +199,9 @@ async fn change(
     };
     turn.detach(order).await??;
     tracing::info!(by = caller.user, job = %id, "asked to {}", format!("{desired_state:?}").to_lowercase());
-    Ok(Json((&leader.status(&id)?).into()))
+    let status = leader.status(&id);
+    server.flush_log(&leader, &id).await;
+    Ok(Json((&status?).into()))
 }
 
 /// Forget a job that has ended, and free its space; a pool with an archive first brings that up to date

@@ -32,6 +32,7 @@ mod users;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use admission::estimate;
 pub use listener::TlsFiles;
@@ -39,6 +40,7 @@ pub use routes::openapi;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
+use trimtab_checkpoint::JobId;
 use trimtab_coordinator::metastore::MetaStore;
 use trimtab_coordinator::{Leader, Role};
 use trimtab_data::DataRoots;
@@ -51,6 +53,8 @@ use crate::archive::Archive;
 use crate::client::transport::http_client;
 use crate::job_log::JobLogs;
 
+/// Less than a client waits for an answer.
+const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 const BODY_BYTES_MAX: usize = 2 << 20;
 
 /// How a server's API is set up.
@@ -105,6 +109,12 @@ impl Server {
             Role::Leading(leader) => Ok(leader.clone()),
             _ => Err(ApiError::unavailable("no server leads yet, or the metadata store is out of reach")),
         }
+    }
+
+    /// Writes a job's log before an order is answered, so that the line which says who gave it outlives this server. The
+    /// order has taken effect, so it is confirmed even if that fails, and the line is then written later.
+    async fn flush_log(&self, leader: &Leader, id: &JobId) {
+        let _ = tokio::time::timeout(LOG_FLUSH_TIMEOUT, self.logs.update(leader, id)).await;
     }
 }
 

@@ -3,16 +3,14 @@
 //! In a pool it behaves as `submit` does. In the stopped folder of a `trimtab run` it behaves as `run` does: it starts
 //! the cluster, trains the fork and stops the cluster, and the same command resumes it after an interruption.
 
-use std::time::Duration;
-
 use crate::launcher::cluster::{self, ClusterLock, Folder, Layout, Lifetime, Running};
 use crate::launcher::failure::Outcome;
 use trimtab_pool::Client;
-use trimtab_pool::api::{ForkRequest, JobState, JobStatus, LogsQuery, QueueEntry, by_id};
+use trimtab_pool::api::{ForkRequest, JobState, JobStatus, QueueEntry, by_id};
 
 use super::submit::show_queued;
 use super::{Pool, Target};
-use crate::commands::run::{check_free, follow, with_cluster};
+use crate::commands::run::{check_free, follow, past_deleted_ids, with_cluster};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -47,24 +45,25 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         let request = format!("{} {step} {:?}", parent.id, args.sets);
         format!("fork-{:.10}", blake3::hash(request.as_bytes()).to_hex())
     };
-    let mut id = args.id;
-    if id.is_none() && run_folder.is_some() {
+    let set =
+        Vec::from_iter(args.sets.iter().cloned().chain(args.hosts.map(|hosts| format!("hosts={hosts}"))));
+    let fork_as = async |id| {
+        session.client.fork(&parent.id, ForkRequest { id, step: args.step, set: set.clone() }).await
+    };
+    let fork = if args.id.is_none() && run_folder.is_some() {
         // The parent may have trained on since this command made its fork.
         let unfinished = |entry: &QueueEntry| match entry {
             QueueEntry::Confirmed(job) if !job.state.has_ended() => {
-                job.parent.as_ref().map(|it| it.step).filter(|&step| repeatable_id(step) == job.id)
+                job.parent.as_ref().map(|it| it.step).filter(|&step| job.id.starts_with(&repeatable_id(step)))
             }
             _ => None,
         };
         let step = args.step.or(session.client.queue().await?.iter().rev().find_map(unfinished));
-        id = Some(repeatable_id(step.unwrap_or(parent.saved_step)));
-    }
-    let set = args.sets.into_iter().chain(args.hosts.map(|hosts| format!("hosts={hosts}"))).collect();
-    let fork = session.client.fork(&parent.id, ForkRequest { id, step: args.step, set }).await?;
-    if session.stopped {
-        // Asking makes the server write the fork's first log line, which it would lose when the cluster stops.
-        let _ = session.client.with_timeout(Duration::ZERO).logs(&fork.id, LogsQuery::default()).await;
-    }
+        let first = repeatable_id(step.unwrap_or(parent.saved_step));
+        past_deleted_ids(&session.client, &first, async |id| fork_as(Some(id)).await).await?
+    } else {
+        fork_as(args.id).await?
+    };
     let Some(folder) = run_folder.filter(|_| !args.no_wait) else {
         return show_queued(session, &pool, &fork, args.no_wait, output).await;
     };

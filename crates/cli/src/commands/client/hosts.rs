@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use indicatif::HumanBytes;
 use serde_json::json;
-use trimtab_pool::Client;
 use trimtab_pool::api::{HostState, HostStatus};
+use trimtab_pool::{Client, ClientError};
 
 use super::Pool;
 use super::table::columns;
@@ -61,7 +61,14 @@ pub async fn drain(args: DrainArgs, output: Output) -> Outcome {
     let session = args.pool.connect().await?;
     if args.forget {
         for id in &args.hosts {
-            session.client.forget_host(id).await?;
+            match session.client.forget_host(id).await {
+                // It was forgotten before, but not through the cluster's folder.
+                Err(ClientError::Refused { status: 404, .. }) if session.unpin(id)? => {}
+                outcome => {
+                    outcome?;
+                    session.unpin(id)?;
+                }
+            }
             output.result(&json!({ "id": id, "forgotten": true }), format_args!("{id} is forgotten"))?;
         }
         return Ok(());

@@ -11,12 +11,12 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 
 use super::backend::sweep;
-use super::certificates;
 use super::folder::{Folder, create_private};
 use super::home::Home;
 use super::layout::{Layout, Lifetime};
 use super::processes::Role;
 use super::settings::Store;
+use super::{ballast, certificates};
 use crate::launcher::failure::{Failure, Outcome};
 use crate::launcher::process::presence::{self, Claim, Presence};
 use crate::launcher::process::{exists, machine_name, signal};
@@ -87,6 +87,7 @@ impl ClusterLock {
         layout.check_name_is_known(&folder)?;
         self.let_clients_finish()?;
         self.stop()?;
+        ballast::release_if_needed(&folder);
         let is_untried = !folder.layout().exists();
         home.settle(&folder, &mut layout)?;
         let _ = fs::remove_file(folder.listing());
@@ -156,7 +157,9 @@ impl ClusterLock {
         let layout = Layout::read(&self.folder).unwrap_or_default();
         // The Slurm jobs that have a copy's name are its original's.
         let is_copy = Home::read(&self.folder).original(&self.folder, &layout.name).is_some();
-        sweep(&self.folder, &if is_copy { Layout::default() } else { layout })
+        sweep(&self.folder, &if is_copy { Layout::default() } else { layout })?;
+        ballast::refill(&self.folder);
+        Ok(())
     }
 }
 

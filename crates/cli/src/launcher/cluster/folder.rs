@@ -4,7 +4,7 @@
 //! cluster.json                     the URL, the token and the processes, for scripts
 //! hosts/h0  servers/s0  etcd/e0    each process's own disk
 //! logs/h0.log
-//! control/                         identity, layout, secrets and locks
+//! control/                         identity, layout, secrets, locks and ballast
 //! ```
 //!
 //! Nothing that a process needs in order to start lies on its own disk, so any of those may be wiped.

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::folder::{Folder, write_private};
 use super::processes::Process;
 
-/// Appears once every process has started, and is replaced whole whenever one changes.
+/// Appears once every local process has started, and is replaced whole whenever one changes. A host on Slurm or Ray is
+/// listed once it has been placed.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Listing {
     /// A server that is alive, if any is.

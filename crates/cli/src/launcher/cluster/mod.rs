@@ -6,6 +6,7 @@
 //! must survive a power cut anyway.
 
 mod backend;
+mod ballast;
 mod certificates;
 mod control;
 mod folder;

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use trimtab_coordinator::metastore::EtcdMember;
-use trimtab_pool::api::HostState;
+use trimtab_pool::api::{HostState, HostStatus};
 use trimtab_pool::{Client, ClientConfig, ClientError, Token};
 
+use super::backend::are_all_stranded;
 use super::certificates;
 use super::control::Running;
 use super::layout::{Layout, Lifetime};
@@ -26,6 +27,16 @@ const TIMEOUT_WITH_A_QUEUE: Duration = Duration::from_secs(600);
 /// After this long without progress, the wait checks whether the missing processes are running at all.
 const LOOK_INTERVAL: Duration = Duration::from_secs(5);
 const QUORUM_WAIT: Duration = Duration::from_secs(5);
+
+/// What a cluster whose server answers has to do without.
+pub struct Missing {
+    /// Names the processes, and says why the first is missing.
+    pub text: String,
+    /// How many of the hosts that train have joined.
+    pub ready_hosts: usize,
+    /// Most hosts have joined, and every other one that trains has done so before. The pool is made to survive that.
+    pub is_tolerable: bool,
+}
 
 impl Running {
     /// A client with the administrator's token, which it sends only to a server that has the cluster's certificate.
@@ -47,17 +58,18 @@ impl Running {
     }
 
     /// Waits until every process has joined. Fails if no server answers; if others do not, says which and why.
-    pub async fn ready(&mut self) -> Outcome<Option<String>> {
+    pub async fn ready(&mut self) -> Outcome<Option<Missing>> {
         let (mut fewest, mut progress, mut last_look) = (usize::MAX, Instant::now(), Instant::now());
         let mut has_explained = false;
         loop {
             self.check_supervisor()?;
             self.layout = Layout::read(&self.folder)?;
-            let (missing, unanswered) = match self.joined_hosts().await? {
-                Ok(hosts) => (self.missing(hosts).await, None),
-                Err(unanswered) => (self.absent(Role::Server, []), Some(unanswered)),
+            let known = self.known_hosts().await?;
+            let missing = match &known {
+                Ok(hosts) => self.missing(hosts).await,
+                Err(_) => self.absent(Role::Server, []),
             };
-            if unanswered.is_none() {
+            if known.is_ok() {
                 self.is_untried = false;
                 if missing.is_empty() {
                     self.await_quorum().await?;
@@ -66,39 +78,55 @@ impl Running {
                     (fewest, progress) = (missing.len(), Instant::now());
                 }
             }
-            let is_queued = self.layout.settings.on != Backend::Local && unanswered.is_none();
+            let is_queued = self.layout.settings.on != Backend::Local && known.is_ok();
             let mut is_hopeless = progress.elapsed() > if is_queued { TIMEOUT_WITH_A_QUEUE } else { TIMEOUT };
             if last_look.max(progress).elapsed() > LOOK_INTERVAL {
+                is_hopeless |= match is_queued {
+                    true => are_all_stranded(&self.folder, &self.layout, &missing).await,
+                    false => self.are_all_dead(&missing),
+                };
                 last_look = Instant::now();
-                is_hopeless |= !is_queued && self.are_all_dead(&missing);
                 if is_queued && !std::mem::replace(&mut has_explained, true) {
                     tracing::info!("waiting for {}; {}", missing.join(", "), self.log_tail(&missing[0]));
                 }
             }
             if is_hopeless {
                 let log = self.log_tail(&missing[0]);
-                return match unanswered {
-                    Some(unanswered) => {
+                return match known {
+                    Err(unanswered) => {
                         Err(Failure::other(format!("no server is ready ({unanswered}); {log}")))
                     }
-                    None => Ok(Some(format!("{} did not come up; {log}", missing.join(", ")))),
+                    Ok(known) => {
+                        self.await_quorum().await?;
+                        Ok(Some(self.judge(&missing, &known, &log)))
+                    }
                 };
             }
             sleep(POLL * (1 + self.layout.disks as u32 / HOSTS_PER_POLL)).await;
         }
     }
 
-    /// The hosts that have joined the leader, or the reason that no server answers. Fails if waiting cannot
+    fn judge(&self, missing: &[String], known: &[HostStatus], log: &str) -> Missing {
+        let missing_of =
+            |count| (0..count).map(|index| Role::Host.id(index)).filter(|id| missing.contains(id));
+        let (training, all) = (self.layout.settings.hosts, self.layout.count(Role::Host));
+        Missing {
+            text: format!("{} did not come up; {log}", missing.join(", ")),
+            ready_hosts: training - missing_of(training).count(),
+            is_tolerable: missing_of(training).next().is_none()
+                || 2 * missing_of(all).count() < all
+                    && missing_of(training).all(|id| known.iter().any(|host| host.id == id)),
+        }
+    }
+
+    /// The hosts that the leader knows, or the reason that no server answers. Fails if waiting cannot
     /// help.
-    async fn joined_hosts(&self) -> Outcome<Result<Vec<String>, String>> {
+    async fn known_hosts(&self) -> Outcome<Result<Vec<HostStatus>, String>> {
         let client = self.client()?.with_timeout(Duration::ZERO);
         let mut unanswered = String::new();
         for _ in 0..self.layout.count(Role::Server) {
             match client.hosts().await {
-                Ok(hosts) => {
-                    let joined = hosts.into_iter().filter(|host| host.state != HostState::Down);
-                    return Ok(Ok(joined.map(|host| host.id).collect()));
-                }
+                Ok(hosts) => return Ok(Ok(hosts)),
                 // A leader with an empty store refuses the list until a host has joined.
                 Err(ClientError::Unavailable { .. }) if client.reach_leader().await.is_ok() => {
                     return Ok(Ok(Vec::new()));
@@ -123,8 +151,9 @@ impl Running {
     }
 
     /// Hosts and etcd members that have not joined, or that `cluster.json` does not show yet.
-    async fn missing(&self, joined_hosts: Vec<String>) -> Vec<String> {
-        let mut missing = self.absent(Role::Host, joined_hosts);
+    async fn missing(&self, known: &[HostStatus]) -> Vec<String> {
+        let joined = known.iter().filter(|host| host.state != HostState::Down);
+        let mut missing = self.absent(Role::Host, joined.map(|host| host.id.clone()));
         if self.layout.lifetime != Lifetime::Visit {
             missing.extend(self.absent(Role::Etcd, self.voting_members().await));
         }

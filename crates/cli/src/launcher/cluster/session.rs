@@ -12,6 +12,7 @@ use trimtab_pool::Client;
 use super::control::{ClusterLock, Running};
 use super::folder::Folder;
 use super::layout::{Layout, Lifetime};
+use super::processes::Role;
 use crate::launcher::failure::Outcome;
 use crate::launcher::process::presence;
 
@@ -37,7 +38,7 @@ pub async fn connect(dir: Option<&Path>) -> Outcome<Session> {
         None => {
             let mut running = lock.start(Layout::read(&folder)?.for_visit()?)?;
             if let Some(missing) = running.ready().await? {
-                tracing::warn!("{missing}");
+                tracing::warn!("{}", missing.text);
             }
             running
         }
@@ -49,6 +50,19 @@ pub async fn connect(dir: Option<&Path>) -> Outcome<Session> {
 }
 
 impl Session {
+    /// The folder of the pool, if it was reached through one.
+    pub fn folder(&self) -> Option<&Folder> {
+        self.local.as_ref().map(|(running, _)| &running.folder)
+    }
+
+    /// Lets a host that is bound to a machine start on any. Says whether it was bound.
+    pub fn unpin(&self, host: &str) -> Outcome<bool> {
+        let Some((Running { folder, layout, .. }, _)) = &self.local else { return Ok(false) };
+        let is_placed = layout.settings.host_disks.is_some() && !layout.is_local(Role::Host);
+        let is_its_host = (0..layout.count(Role::Host)).any(|index| Role::Host.id(index) == host);
+        Ok(is_placed && is_its_host && presence::clear(&folder.presences().join(host))?)
+    }
+
     /// Does `work`, unless the cluster was that of a `trimtab run` which ends first. The session then reaches the folder
     /// anew, and the result is `None`.
     pub async fn unless_run_ends<T>(&mut self, work: impl Future<Output = Outcome<T>>) -> Outcome<Option<T>> {

@@ -168,7 +168,9 @@ impl Supervisor {
             self.start_or_adopt(part, restart);
         }
         self.point_to_a_live_server();
-        if self.listing_is_stale && self.parts.iter().all(|part| part.process.pid.is_some()) {
+        let is_awaited =
+            |Part { process, .. }: &Part| process.pid.is_none() && self.layout.is_local(process.role);
+        if self.listing_is_stale && !self.parts.iter().any(is_awaited) {
             // On a full disk this is tried again at the next tick.
             self.listing_is_stale = self.listing().write(&self.folder).is_err();
         }
@@ -211,6 +213,7 @@ impl Supervisor {
                     self.parts[part].after(&Ending::Failed(1), true);
                 }
             },
+            State::Launched(_) => self.launcher.follow_pin(&process.id),
             _ => {}
         }
     }
@@ -228,7 +231,8 @@ impl Supervisor {
 
     fn listing(&self) -> Listing {
         let urls = self.layout.api_urls();
-        let processes = self.parts.iter().map(|part| part.process.clone()).collect();
+        let processes =
+            self.parts.iter().map(|part| part.process.clone()).filter(|it| it.pid.is_some()).collect();
         Listing { url: urls[self.server].clone(), urls, token: self.token.expose().to_owned(), processes }
     }
 }
@@ -242,7 +246,6 @@ impl Part {
             Ending::Failed(_) if !ran_long => (self.restart_delay * 2).min(RESTART_DELAY_MAX),
             _ => RESTART_DELAY_MIN,
         };
-        let is_wanted = restart && *ending != Ending::Finished;
-        self.state = if is_wanted { State::Due(Instant::now() + self.restart_delay) } else { State::Ended };
+        self.state = if restart { State::Due(Instant::now() + self.restart_delay) } else { State::Ended };
     }
 }

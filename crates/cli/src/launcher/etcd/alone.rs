@@ -1,21 +1,26 @@
 //! Starts a data directory as a cluster of one, on sockets that only we can reach, to ask etcd what it holds.
 //!
 //! Invariant: such a cluster never serves the pool, and its data directory can never vote again.
+//!
+//! A disk is blamed for a failure of etcd only if etcd runs on an empty one with the same settings.
 
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use tokio::process::Command;
 use trimtab_coordinator::metastore::EtcdMember;
 
 use super::Config;
-use super::process::etcd_command;
-use crate::launcher::failure::Outcome;
+use super::process::{add_settings, check_can_run, etcd_command};
+use crate::launcher::failure::{Failure, Outcome};
 
 /// etcd wants a port even in the name of a Unix socket. The names are relative to the scratch folder.
 pub const CLIENT_URL: &str = "unix://client:0";
 const PEER_URL: &str = "unix://peer:0";
+/// With this, etcd loads its certificates.
+const TLS_PEER_URL: &str = "unixs://peer:0";
 /// There is nobody to wait for in an election.
 const QUICK_ELECTION: [&str; 2] = ["--heartbeat-interval=20", "--election-timeout=200"];
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -41,10 +46,59 @@ pub async fn run<T>(
     data: &Path,
     ask: impl AsyncFnOnce(EtcdMember) -> Outcome<T>,
 ) -> Outcome<Option<T>> {
-    let mut command = etcd_command(config, &std::path::absolute(data)?);
-    command.current_dir(scratch(config)).args(["--force-new-cluster", "--listen-peer-urls", PEER_URL]);
+    let on = |data: &Path| {
+        let mut command = etcd_command(config, &std::path::absolute(data)?);
+        command.current_dir(scratch(config)).args(["--force-new-cluster", "--listen-peer-urls", PEER_URL]);
+        command.args(["--listen-client-urls", CLIENT_URL, "--advertise-client-urls", CLIENT_URL]);
+        command.args(QUICK_ELECTION);
+        std::io::Result::Ok(command)
+    };
+    let answer = serve(config, on(data)?, ask).await?;
+    if answer.is_none() {
+        check_serves(config, on(&empty_disk(config))?).await?;
+    }
+    Ok(answer)
+}
+
+/// Fails if etcd cannot run with the member's settings even on an empty disk. It checks their values only as it starts.
+pub async fn check_settings(config: &Config) -> Outcome {
+    check_can_run(config)?;
+    clear_scratch(config)?;
+    let data = std::path::absolute(empty_disk(config))?;
+    let mut command = etcd_command(config, &data);
+    add_settings(config, &mut command);
+    // The last value of a flag counts, so none of the operator's leads to the member's files or addresses.
+    command.arg("--data-dir").arg(&data);
+    if config.flags.iter().any(|flag| flag.contains("-wal-dir")) {
+        command.arg("--wal-dir=");
+    }
+    command.args(["--listen-peer-urls", if config.tls.is_some() { TLS_PEER_URL } else { PEER_URL }]);
     command.args(["--listen-client-urls", CLIENT_URL, "--advertise-client-urls", CLIENT_URL]);
-    let mut etcd = command.args(QUICK_ELECTION).spawn()?;
+    command.current_dir(scratch(config));
+    let outcome = check_serves(config, command).await;
+    discard_scratch(config);
+    outcome
+}
+
+fn empty_disk(config: &Config) -> PathBuf {
+    scratch(config).join("empty")
+}
+
+async fn check_serves(config: &Config, command: Command) -> Outcome {
+    serve(config, command, async |_| Ok(())).await?.ok_or_else(|| {
+        Failure::other(
+            "etcd cannot run even on an empty disk, so this one is kept; see its message above, and correct its flags, \
+             certificates or ETCD_ variables",
+        )
+    })
+}
+
+async fn serve<T>(
+    config: &Config,
+    mut command: Command,
+    ask: impl AsyncFnOnce(EtcdMember) -> Outcome<T>,
+) -> Outcome<Option<T>> {
+    let mut etcd = command.spawn()?;
     // A socket's path may have only 107 bytes, so the folder is named by a descriptor.
     let folder = File::open(scratch(config))?;
     let url = CLIENT_URL.replace("//", &format!("///proc/self/fd/{}/", folder.as_raw_fd()));

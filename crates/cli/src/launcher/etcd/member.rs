@@ -52,10 +52,12 @@ impl Member {
 
     /// Whether its etcd has started, with or without a majority.
     pub async fn is_listening(&self) -> bool {
-        let connected =
-            tokio::time::timeout(Duration::from_secs(1), TcpStream::connect(self.client_address())).await;
-        matches!(connected, Ok(Ok(_)))
+        is_listening(&self.client_address()).await
     }
+}
+
+pub async fn is_listening(address: &str) -> bool {
+    matches!(tokio::time::timeout(Duration::from_secs(1), TcpStream::connect(address)).await, Ok(Ok(_)))
 }
 
 impl Config {

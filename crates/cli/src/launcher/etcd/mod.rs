@@ -22,6 +22,7 @@ mod process;
 mod raft_index;
 mod snapshot;
 mod standby;
+mod unlisted;
 
 use std::time::Duration;
 
@@ -88,7 +89,7 @@ pub async fn run(config: Config) -> Outcome {
             ending = etcd.ended() => match ending? {
                 // By itself: it has found its disk damaged, or its membership gone.
                 ending if ending.code().is_some() && (has_voted || !is_fresh) => {
-                    check_can_run(&config)?;
+                    alone::check_settings(&config).await?;
                     tracing::warn!("etcd failed ({ending}); giving up this disk");
                 }
                 ending => {
@@ -99,6 +100,7 @@ pub async fn run(config: Config) -> Outcome {
             reason = wrapper.watch(is_alone, &mut has_voted) => tracing::warn!("{}; giving up this disk", reason?),
             never = wrapper.renew_seals() => never,
             never = raft_index::follow(&wrapper.me, &wrapper.disk) => never,
+            never = unlisted::remove(&config, &wrapper.me, &wrapper.others) => never,
         }
         wrapper.disk.unseal()?;
         etcd.stop(&config).await?;

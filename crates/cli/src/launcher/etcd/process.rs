@@ -54,15 +54,7 @@ impl Etcd {
         command.args(["--advertise-client-urls", &me.client_url(config)]);
         command.args(["--initial-advertise-peer-urls", &me.peer_url(config)]);
         command.args(cluster_flags(config, start)?);
-        if let Some(tls) = &config.tls {
-            for side in ["--", "--peer-"] {
-                command.arg(format!("{side}client-cert-auth"));
-                command.arg(format!("{side}trusted-ca-file")).arg(&tls.authority);
-                command.arg(format!("{side}cert-file")).arg(&tls.certificate);
-                command.arg(format!("{side}key-file")).arg(&tls.key);
-            }
-        }
-        command.args(&config.flags);
+        add_settings(config, &mut command);
         let child = command.spawn()?;
         if let (Some(claim), Some(pid)) = (&config.claim, child.id()) {
             claim.announce(pid, &me.client_address())?;
@@ -103,7 +95,20 @@ pub fn etcd_command(config: &Config, data: &Path) -> tokio::process::Command {
     command
 }
 
-/// Fails if etcd could not run on any disk, so that a sound one is never given up for such a reason.
+/// Adds the certificates, and the operator's own flags.
+pub fn add_settings(config: &Config, command: &mut tokio::process::Command) {
+    if let Some(tls) = &config.tls {
+        for side in ["--", "--peer-"] {
+            command.arg(format!("{side}client-cert-auth"));
+            command.arg(format!("{side}trusted-ca-file")).arg(&tls.authority);
+            command.arg(format!("{side}cert-file")).arg(&tls.certificate);
+            command.arg(format!("{side}key-file")).arg(&tls.key);
+        }
+    }
+    command.args(&config.flags);
+}
+
+/// Fails if etcd is missing, does not know a flag, or has no room.
 pub fn check_can_run(config: &Config) -> Outcome {
     let trial = Command::new("etcd").args(FLAGS).args(&config.flags).arg("--version").output();
     let trial =

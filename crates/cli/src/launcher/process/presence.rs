@@ -68,6 +68,23 @@ pub fn is_taken(file: &Path) -> bool {
     open_if_held(file).is_some()
 }
 
+/// Erases where the last holder of `file` ran, and says whether it had one. Fails if a process holds it.
+pub fn clear(file: &Path) -> io::Result<bool> {
+    if Presence::last(file).is_none() {
+        return Ok(false);
+    }
+    let held = File::options().write(true).open(file)?;
+    fcntl_lock(&held, FlockOperation::NonBlockingLockExclusive).map_err(|_| {
+        io::Error::other(format!("{} is still locked; stop its process, and try again", file.display()))
+    })?;
+    held.set_len(0).and_then(|()| held.sync_all()).map(|()| true)
+}
+
+/// Whether `file` is as [`clear`] has left it, as opposed to unreadable.
+pub fn is_cleared(file: &Path) -> bool {
+    fs::read(file).is_ok_and(|text| text.is_empty())
+}
+
 fn open_if_held(file: &Path) -> Option<File> {
     let file = File::open(file).ok()?;
     fcntl_getlk(&file, &FlockType::WriteLock.into()).ok()?.map(|_| file)

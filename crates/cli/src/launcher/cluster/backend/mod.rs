@@ -25,12 +25,11 @@ use crate::launcher::process::{exists, parent_watch, signal};
 /// This is long, because Slurm is slow to cancel a job, and the kernel is slow to end a process with much
 /// memory.
 const STOP_TIMEOUT: Duration = Duration::from_secs(60);
+const ASK_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// How a process ended.
+/// How a process ended. None ends because its work is done, whatever its status: `srun` exits with 0 when its node fails.
 #[derive(Debug, PartialEq)]
 pub enum Ending {
-    /// It exited successfully.
-    Finished,
     /// It exited with this status.
     Failed(i32),
     /// It was killed by a signal, or its machine went down.
@@ -41,8 +40,7 @@ impl Ending {
     /// Backends report a signal as a status that is negative, or above 128.
     fn of_status(status: Option<i32>) -> Self {
         match status {
-            Some(0) => Self::Finished,
-            Some(status @ 1..=128) => Self::Failed(status),
+            Some(status @ 0..=128) => Self::Failed(status),
             _ => Self::Killed,
         }
     }
@@ -51,8 +49,7 @@ impl Ending {
 impl fmt::Display for Ending {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Finished => write!(formatter, "finished"),
-            Self::Failed(status) => write!(formatter, "failed with exit status {status}; see its log"),
+            Self::Failed(status) => write!(formatter, "ended with exit status {status}; see its log"),
             Self::Killed => write!(formatter, "was killed"),
         }
     }
@@ -66,6 +63,8 @@ pub struct Launcher {
     /// For each child's pid: the id of the process that it is (or, for `srun`, stands for), and the signal
     /// that stops it.
     children: HashMap<u32, (String, Signal)>,
+    /// The machine that each host's last `srun` has asked for.
+    pins: HashMap<String, String>,
     ray: Option<Ray>,
 }
 
@@ -73,19 +72,14 @@ impl Launcher {
     pub fn new(folder: Folder, layout: Layout, threads: usize) -> io::Result<Self> {
         // An etcd whose `trimtab etcd` was killed becomes our child, and so leaves no zombie.
         rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
-        Ok(Self { folder, layout, threads, children: HashMap::new(), ray: None })
+        Ok(Self { folder, layout, threads, children: HashMap::new(), pins: HashMap::new(), ray: None })
     }
 
     /// Starts a process, and gives its pid if that is known yet.
     pub fn start(&mut self, process: &Process) -> io::Result<Option<u32>> {
-        let settings = &self.layout.settings;
-        // A host whose disk is on its own machine must restart on that machine.
-        let last = settings
-            .host_disks
-            .as_ref()
-            .and_then(|_| Presence::last(&self.folder.presences().join(&process.id)));
-        let machine = last.as_ref().map(|last| last.machine.as_str());
-        match if self.layout.is_local(process.role) { Backend::Local } else { settings.on } {
+        let pin = pin(&self.folder, &self.layout, &process.id);
+        let machine = pin.as_deref();
+        match if self.layout.is_local(process.role) { Backend::Local } else { self.layout.settings.on } {
             Backend::Local => {
                 let mut command = Command::new(&process.argv[0]);
                 if self.layout.lifetime != Lifetime::UntilDown {
@@ -95,6 +89,8 @@ impl Launcher {
             }
             Backend::Slurm => {
                 let mut srun = slurm::srun(&self.layout, process, self.threads, machine);
+                self.pins.remove(&process.id);
+                self.pins.extend(pin.map(|machine| (process.id.clone(), machine)));
                 self.spawn(&process.id, &mut srun, Signal::TERM).map(|_| None)
             }
             Backend::Ray => {
@@ -104,6 +100,15 @@ impl Launcher {
                 };
                 ray.run(process, &self.folder.log(&process.id), self.threads, machine).map(|()| None)
             }
+        }
+    }
+
+    /// Ends an `srun` that waits for a machine to which its host is no longer bound. Ray never waits for one that is down.
+    pub fn follow_pin(&mut self, id: &str) {
+        if self.pins.contains_key(id) && presence::is_cleared(&self.folder.presences().join(id)) {
+            self.pins.remove(id);
+            let sruns = self.children.iter().filter(|(_, (child, _))| child == id);
+            sruns.for_each(|(&pid, &(_, stop))| signal(pid, stop));
         }
     }
 
@@ -145,6 +150,35 @@ impl Launcher {
         }
         outcome
     }
+}
+
+/// The machine that has a host's disk, and on which it must therefore restart.
+fn pin(folder: &Folder, layout: &Layout, host: &str) -> Option<String> {
+    layout.settings.host_disks.as_ref()?;
+    Presence::last(&folder.presences().join(host)).map(|last| last.machine)
+}
+
+/// Whether each of these `hosts` is bound to a machine that the backend knows to be down.
+pub async fn are_all_stranded(folder: &Folder, layout: &Layout, hosts: &[String]) -> bool {
+    let pins = Option::<Vec<_>>::from_iter(hosts.iter().map(|host| pin(folder, layout, host)));
+    let Some(pins) = pins else { return false };
+    match layout.settings.on {
+        Backend::Local => false,
+        Backend::Slurm => ask(slurm::list_nodes())
+            .await
+            .is_some_and(|nodes| !pins.iter().any(|machine| slurm::is_up(&nodes, machine))),
+        Backend::Ray => ask(ray::list_live_machines())
+            .await
+            .is_some_and(|live| !live.lines().any(|line| pins.iter().any(|machine| machine == line))),
+    }
+}
+
+/// What a backend's command prints, if it succeeds in time.
+async fn ask(command: Command) -> Option<String> {
+    let mut command = tokio::process::Command::from(command);
+    let output = command.stdin(Stdio::null()).kill_on_drop(true).output();
+    let output = tokio::time::timeout(ASK_TIMEOUT, output).await.ok()?.ok()?;
+    String::from_utf8(output.stdout).ok().filter(|_| output.status.success())
 }
 
 /// Ends every process of the folder's cluster, and waits until they are gone. It needs no supervisor.

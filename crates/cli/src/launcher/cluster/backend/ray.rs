@@ -14,6 +14,22 @@ use super::Ending;
 use crate::launcher::cluster::layout::find_program;
 use crate::launcher::cluster::processes::Process;
 
+fn driver() -> Command {
+    // The Python that has Ray is the one installed beside the `ray` program.
+    let beside_ray =
+        find_program("ray").and_then(|ray| ray.canonicalize().ok()).map(|ray| ray.with_file_name("python3"));
+    let mut python = Command::new(beside_ray.filter(|python| python.exists()).unwrap_or("python3".into()));
+    python.args(["-c", include_str!("ray_driver.py")]);
+    python
+}
+
+/// Prints the name of each machine that is up.
+pub fn list_live_machines() -> Command {
+    let mut driver = driver();
+    driver.arg("machines");
+    driver
+}
+
 /// A running driver.
 pub struct Ray {
     requests: ChildStdin,
@@ -24,17 +40,7 @@ pub struct Ray {
 
 impl Ray {
     pub fn start(log: File) -> io::Result<Self> {
-        // The Python that has Ray is the one installed beside the `ray` program.
-        let beside_ray = find_program("ray")
-            .and_then(|ray| ray.canonicalize().ok())
-            .map(|ray| ray.with_file_name("python3"));
-        let mut driver =
-            Command::new(beside_ray.filter(|python| python.exists()).unwrap_or("python3".into()))
-                .args(["-c", include_str!("ray_driver.py")])
-                .stdin(Stdio::piped())
-                .stdout(Stdio::piped())
-                .stderr(log)
-                .spawn()?;
+        let mut driver = driver().stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).spawn()?;
         let (requests, answers) = driver.stdin.take().zip(driver.stdout.take()).expect("both were piped");
         let (sender, endings) = mpsc::sync_channel(1024);
         std::thread::spawn(move || {

@@ -1,6 +1,7 @@
 """Runs trimtab hosts as Ray tasks, for ray.rs.
 
 Reads one request a line: {"id", "argv", "log", "cpus", "machine"}. Writes [id, exit status] when a host ends.
+With the argument `machines`, it only prints the name of each machine that is up.
 """
 
 import json
@@ -9,7 +10,7 @@ import subprocess
 import sys
 
 import ray
-from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+from ray.util.scheduling_strategies import In, NodeAffinitySchedulingStrategy, NodeLabelSchedulingStrategy
 
 
 @ray.remote(max_retries=0)  # Whether to restart is the supervisor's decision.
@@ -27,10 +28,13 @@ def placement(machine):
     """Any machine, spread out so that copies have somewhere to go; or the named one; or None if that is down."""
     if machine is None:
         return "SPREAD"
-    for node in ray.nodes():
-        if node["Alive"] and node["NodeManagerHostname"] == machine:
-            return NodeAffinitySchedulingStrategy(node["NodeID"], soft=False)
-    return None
+    nodes = [node for node in ray.nodes() if node["Alive"] and node["NodeManagerHostname"] == machine]
+    ids = [node["NodeID"] for node in nodes]
+    if len(ids) <= 1:
+        return NodeAffinitySchedulingStrategy(ids[0], soft=False) if ids else None
+    # Any node of the machine that has room will do. Versions of Ray differ in what they call the label with a node's id.
+    label = next(label for label, value in nodes[0]["Labels"].items() if value == ids[0])
+    return NodeLabelSchedulingStrategy(hard={label: In(*ids)})
 
 
 def submit(request):
@@ -51,5 +55,8 @@ def submit(request):
 
 
 ray.init(address=os.environ.get("RAY_ADDRESS", "auto"), log_to_driver=False)
+if sys.argv[1:] == ["machines"]:
+    print(*(node["NodeManagerHostname"] for node in ray.nodes() if node["Alive"]), sep="\n")
+    sys.exit()
 for line in sys.stdin:
     submit(json.loads(line))

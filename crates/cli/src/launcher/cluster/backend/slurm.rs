@@ -14,10 +14,29 @@ pub fn srun(layout: &Layout, host: &Process, threads: usize, machine: Option<&st
         .arg(format!("--job-name={}", layout.name))
         .arg(format!("--comment={}", host.id))
         .arg(format!("--cpus-per-task={threads}"))
-        .args(machine.and_then(|name| name.split('.').next()).map(|name| format!("--nodelist={name}")))
+        .args(machine.map(|name| format!("--nodelist={}", short_name(name))))
         .args(&layout.settings.srun_args)
         .args(&host.argv);
     srun
+}
+
+fn short_name(machine: &str) -> &str {
+    machine.split_once('.').map_or(machine, |(name, _)| name)
+}
+
+/// Prints each node's state and its two names.
+pub fn list_nodes() -> Command {
+    let mut sinfo = Command::new("sinfo");
+    sinfo.args(["--noheader", "--all", "--Node", "--format=%T %N %n"]);
+    sinfo
+}
+
+/// Whether `machine` takes jobs, by the output of [`list_nodes`]. A star marks a node that does not respond.
+pub fn is_up(nodes: &str, machine: &str) -> bool {
+    nodes.lines().filter_map(|line| line.split_once(' ')).any(|(state, names)| {
+        let is_out = state.ends_with('*') || ["down", "drain", "fail"].iter().any(|it| state.starts_with(it));
+        !is_out && names.split(' ').any(|name| short_name(name) == short_name(machine))
+    })
 }
 
 /// Cancels the cluster's jobs, whether they run or wait.
