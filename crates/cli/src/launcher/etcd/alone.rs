@@ -98,6 +98,10 @@ async fn serve<T>(
     mut command: Command,
     ask: impl AsyncFnOnce(EtcdMember) -> Outcome<T>,
 ) -> Outcome<Option<T>> {
+    // An etcd that has crashed leaves its sockets behind, and the next could not listen.
+    for (_, socket) in [CLIENT_URL, PEER_URL].iter().filter_map(|url| url.split_once("://")) {
+        let _ = fs::remove_file(scratch(config).join(socket));
+    }
     let mut etcd = command.spawn()?;
     // A socket's path may have only 107 bytes, so the folder is named by a descriptor.
     let folder = File::open(scratch(config))?;
