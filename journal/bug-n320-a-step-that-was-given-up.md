@@ -15,3 +15,5 @@ A first form removed the files even if no disk had taken the fence, and `a_step_
 **Cost.** After a change of leader, a job with unsaved files waits for one more revision. Each run has one more number. While fewer than two disks take that revision, the files stay, even if removing them would make room.
 
 **Attacked.** It held with a pause and a resume after the step was given up, and no history was found that takes back a step which a client has seen. A later commit, a commit file on one witness and a fence during a rebuild broke it: see [N440 to N442](bug-n440-a-step-that-was-given-up-comes-back.md).
+
+**Attacked again.** The test of the last change fails without it. A step that was saved again, and orders that the register lacks or has overtaken, broke the fix: see [N560 to N563](bug-n560-more-ways-back-for-a-step-that-was-given-up.md).

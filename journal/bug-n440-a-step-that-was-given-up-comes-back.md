@@ -20,3 +20,5 @@ nor prevents that. The leader that set the fence had heard enough witnesses, so 
 
 **A seed that fails, by the fault of its check.** Seed 5164 of `no_answer_goes_back_whatever_was_ordered_and_whichever_processes_live_on` reports a removal that left one copy. The repairer had made and checked a third copy at 96.99 s,
 the script emptied a disk at 97.16 s, and the removal came at 97.34 s. The check of removals allows for the copies that the nemesis destroys, but not for those that a script does. It has not been changed.
+
+**Attacked.** The fence did not yet decide alone: see [N560 to N563](bug-n560-more-ways-back-for-a-step-that-was-given-up.md).

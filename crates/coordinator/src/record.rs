@@ -242,11 +242,18 @@ impl JobRecord {
         self.submission.stop_marker.as_ref().is_some_and(|marker| marker.saved != self.saved)
     }
 
-    /// Whether its last commit could be taken back to `step`. Nothing may have been built on it, not even a stop.
-    pub fn may_go_back_to(&self, step: u64) -> bool {
+    /// Whether its last commit could be taken back to `step`, at which generation `fence` had fenced it. Nothing may have been
+    /// built on that commit, not even a stop. The marker of an earlier stop may have raised the record's generation to the fence.
+    pub fn may_go_back_to(&self, step: u64, fence: u64) -> bool {
+        let has_no_sequel = match self.submission.stop_marker {
+            Some(_) => self.is_past_its_stop_marker(),
+            None => self.generation <= fence,
+        };
         self.saved.as_ref().is_some_and(|Saved { manifest, .. }| {
             (manifest.previous_saved_step()..manifest.step).contains(&step)
-                && (manifest.generation == self.generation || self.is_past_its_stop_marker())
+                && manifest.generation < fence
+                && has_no_sequel
+                && self.saved != self.submission.initial_step
                 && self.submission.desired_state != DesiredState::Delete
         })
     }

@@ -644,3 +644,100 @@ fn a_step_that_was_fenced_during_a_rebuild_is_not_adopted_and_taken_back_for_eve
         assert_eq!(problems(cluster, "job"), [""; 0]);
     });
 }
+
+/// Has the next leader give up the step after the committed one. Returns the committed step, the host that keeps the next
+/// one's manifest, and what kills every process and leaves the store with the commit of that step.
+fn give_up_a_step(cluster: &mut Scripted<'_>) -> (u64, Node, impl FnOnce(&mut Scripted<'_>) + use<>) {
+    let let_through = cluster.hold_next_swap("jobs/job");
+    let (step, leader, backup) = (cluster.committed_step().unwrap(), cluster.leader(), store(cluster));
+    let away = hide_the_next_manifest(cluster, step);
+    cluster.disrupt(&[leader, away], Disruption::Kill);
+    await_removal_of_the_next_step(cluster, step);
+    let go_back = move |cluster: &mut Scripted<'_>| {
+        crash(cluster, backup);
+        let_through();
+    };
+    (step, away, go_back)
+}
+
+fn assert_goes_on_whole(cluster: &mut Scripted<'_>, step: u64) {
+    start_all_but(cluster, &[]);
+    cluster.wait(5000);
+    assert_eq!(problems(cluster, "job"), [""; 0]);
+    assert!(order(cluster, "job", DesiredState::Run));
+    await_shown(cluster, step + 4);
+}
+
+/// N560. The store names the step that was given up, and the hosts with the manifest of the one that replaced it are away.
+#[test]
+fn the_files_of_a_step_that_was_computed_again_are_not_taken_for_garbage() {
+    run_on(8, 8, &[], |cluster| {
+        let (step, away, go_back) = give_up_a_step(cluster);
+        cluster.poll_until("the step after it is being saved", 1, |it| {
+            holders(it, |file| file.kind == Kind::Shard && file.step > step + 1).len() > 2
+        });
+        go_back(cluster);
+        let mut late = manifest_holders(cluster, step + 1);
+        late.retain(|host| *host != away);
+        start_all_but(cluster, &late);
+        cluster.wait(15_000);
+        assert_goes_on_whole(cluster, step);
+    });
+}
+
+/// N561. As before, but one of those hosts is here and has lost that manifest, so enough of them have answered.
+#[test]
+fn a_step_that_was_computed_again_is_not_forgotten_while_its_manifest_is_away() {
+    run_on(8, 8, &[], |cluster| {
+        let (step, away, go_back) = give_up_a_step(cluster);
+        await_shown(cluster, step + 1);
+        go_back(cluster);
+        let mut late = manifest_holders(cluster, step + 1);
+        late.retain(|host| *host != away);
+        unwrite(cluster, late.pop().unwrap(), |file| file.kind == Kind::Manifest && file.step > step);
+        start_all_but(cluster, &late);
+        cluster.wait(15_000);
+        assert_goes_on_whole(cluster, step);
+    });
+}
+
+/// N562. The leader that gave the step up dies when a pause or a resume is on the disks, and no revision lists that order.
+#[test]
+fn an_order_that_was_never_confirmed_does_not_bring_back_a_step_that_was_given_up() {
+    for wish in [DesiredState::Pause, DesiredState::Run] {
+        run(HOSTS, &[], |cluster| {
+            let (step, _, go_back) = give_up_a_step(cluster);
+            assert!(wish == DesiredState::Pause || order(cluster, "job", DesiredState::Pause));
+            let version = if wish == DesiredState::Pause { 2 } else { 3 };
+            cluster.begin_request(move |leader| {
+                let wish = wish.clone();
+                async move { leader.set_desired_state(&id("job"), wish).await }
+            });
+            cluster.poll_until("two disks have the order", 1, |it| {
+                holders(it, |file| file.kind == Kind::Submission && file.step == version).len() >= 2
+            });
+            cluster.give_up_request();
+            assert_eq!(cluster.committed_step(), Some(step));
+            go_back(cluster);
+            assert_goes_on_whole(cluster, step);
+        });
+    }
+}
+
+/// N563. The first host to return has the pause, and has missed the resume.
+#[test]
+fn a_pause_that_is_found_before_its_resume_does_not_bring_back_a_step_that_was_given_up() {
+    run_on(8, 8, &[], |cluster| {
+        let (step, _, go_back) = give_up_a_step(cluster);
+        assert!(order(cluster, "job", DesiredState::Pause));
+        let is_version = |version| move |file: &FileId| file.kind == Kind::Submission && file.step == version;
+        let first = holders(cluster, is_version(2))[0];
+        cluster.disrupt(&[first], Disruption::Kill);
+        assert!(order(cluster, "job", DesiredState::Run));
+        assert_eq!(cluster.committed_step(), Some(step));
+        go_back(cluster);
+        start_all_but(cluster, &holders(cluster, is_version(3)));
+        cluster.wait(15_000);
+        assert_goes_on_whole(cluster, step);
+    });
+}

@@ -253,9 +253,9 @@ impl Register {
             None => (self.listed.manifest(id), self.listed.generation(id)),
         };
         let step = before.as_ref().map_or(0, |manifest| manifest.step);
-        let is_fenced = record.saved_position().1 < generation
-            && record.may_go_back_to(step)
-            && self.listed.order(id).is_some_and(|(version, _)| *version == record.submission.version)
+        // The record's order may be earlier than the listed one, or later if its leader died before confirming it.
+        let is_fenced = record.may_go_back_to(step, generation)
+            && self.listed.order(id).is_some_and(|(_, wish)| *wish != DesiredState::Delete)
             && self.listed.saved_step(id).max(self.heard.saved_step(id)) <= step;
         (self.has_quorum && is_fenced).then_some(before)
     }

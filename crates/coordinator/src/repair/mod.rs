@@ -3,6 +3,7 @@
 //! Invariants:
 //! - Only files that [`Needs`] calls garbage are removed, which is safe however stale this leader's view is,
 //!   provided that the saved step stays saved. While it [may be given up](may_be_given_up), nothing of the job is removed.
+//!   Nor is anything while a later generation may have saved that step again, with other files.
 //! - Only `spread` removes a copy of a file that is needed.
 //! - A pass counts the copies before it makes any, and stops making them after a while, so it soon sees a new loss.
 //! - A host is drained only once each of its files has enough copies elsewhere, or belongs to no saved step.
@@ -63,6 +64,8 @@ struct Snapshot {
     /// Whether somebody is reading an older step.
     in_use: bool,
     may_be_given_up: bool,
+    /// Whether a later generation may have committed steps that the record lacks.
+    may_be_behind: bool,
     pin: Option<Pin>,
 }
 
@@ -286,6 +289,8 @@ impl Repairer {
                 is_short_lived: is_about_to_save(entry, now - seen.1),
                 in_use,
                 may_be_given_up: may_be_given_up(entry),
+                may_be_behind: !entry.live.is_current
+                    || state.register.floor_above(id, &entry.record).is_some(),
                 pin: Some(entry.pin()),
             };
             snapshots.push((id.clone(), snapshot));

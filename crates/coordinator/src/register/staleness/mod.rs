@@ -110,9 +110,10 @@ impl Register {
     fn has_taken_its_floor(&self, id: &JobId, pool: &Snapshot<'_>) -> bool {
         let record = pool.records[id];
         let Some(floor) = self.floor_above(id, record) else { return true };
+        // If a later generation has saved the record's own step again, the record's files may have been given up.
+        let can_compute_it = record.wants_hosts() && floor.step > record.saved_step();
         record.submission.desired_state == DesiredState::Delete
-            || pool.inventory.holders(&floor).intact.is_empty()
-                && (record.wants_hosts() || pool.absent.is_empty())
+            || pool.inventory.holders(&floor).intact.is_empty() && (can_compute_it || pool.absent.is_empty())
     }
 
     /// Whether half of the hosts have listed their revisions, and none has one that another term wrote after the head.
