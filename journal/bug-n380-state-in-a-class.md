@@ -10,3 +10,5 @@ So did one that used a dataclass with slots, and one that gave a function its fi
 **Tests.** `state_in_a_class`, `state_in_a_slot` and `first_attribute_of_a_function` in `python/tests/test_research_late.py`. In `test_trial.py`, `schedule_in_a_class_that_the_experts_read` and `classes_of_every_kind_and_a_cache_in_one`.
 
 **Cost.** Every model now pays for the collection that N155 measured at 0.4 s when it is built. The marks in each pass were not timed. An `Enum` class is not looked into, and nor is a local class that no closure names.
+
+**Attacked.** It held for a module's own class, a class's tensor that is changed in place, and a harmless counter and cache, but not for [a function](bug-n564-n565-a-function-in-a-class-and-a-zero-expert.md).

@@ -9,3 +9,5 @@
 **Test.** `expert_that_uses_none_of_its_weights` in `python/tests/test_research_late.py`.
 
 **Cost.** Two bytes in an expert's gradient on the wire.
+
+**Attacked.** An expert that returns zeros was [refused](bug-n564-n565-a-function-in-a-class-and-a-zero-expert.md).

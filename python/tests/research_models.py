@@ -572,6 +572,31 @@ LATE = {
                     Settings.scale = 3.0
                 return Settings.scale * super().forward(tokens)
         """, cause=r"variable Settings\['scale'\] changes in step 4"),
+    "function_in_a_class": Case("""
+        class Settings:
+            sharpen = lambda logits: logits
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                if current_step() == 4:
+                    Settings.sharpen = lambda logits: 3 * logits
+                return Settings.sharpen(super().forward(tokens))
+        """, cause=r"variable Settings\['sharpen'\] changes in step 4"),
+    "expert_that_returns_zeros": Case("""
+        class MyExpert(SwiGlu):
+            is_zero = False
+
+            def forward(self, rows):
+                return torch.zeros_like(rows) if self.is_zero else super().forward(rows)
+
+        class MyMoe(Moe):
+            def __init__(self):
+                super().__init__()
+                self.experts[0].is_zero = True
+
+        def optimizer(named):
+            return torch.optim.AdamW([it for _, it in named], 3e-3, eps=1e-3, weight_decay=1.0)
+        """),
     "state_in_a_slot": Case("""
         class Settings:
             __slots__ = ("scale",)

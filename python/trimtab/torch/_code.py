@@ -140,7 +140,7 @@ class Cell(MutableMapping[str, object]):
 
 
 class Members(MutableMapping[str, object]):
-    """The attributes of a class that hold values, or the slots of an object, as a dictionary."""
+    """The attributes of a class, among them its methods, or the slots of an object, as a dictionary."""
 
     def __init__(self, owner: object) -> None:
         self.owner = owner
@@ -148,7 +148,7 @@ class Members(MutableMapping[str, object]):
     def copy(self) -> dict[str, object]:
         if isinstance(owner := self.owner, type):
             values = ((name, it) for name, it in vars(owner).items() if not name.startswith("__"))
-            return {name: it for name, it in values if not hasattr(type(it), "__get__")}
+            return dict(values)
         slots = {}
         for base in (it for it in type(owner).__mro__ if "__slots__" in vars(it)):
             for name, it in vars(base).items():

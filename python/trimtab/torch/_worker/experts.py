@@ -60,6 +60,8 @@ def backward(
             # It may change its input in place, which autograd does not allow for a leaf.
             gated, d_gated = expert(inputs_RD.requires_grad_().clone()), d_outputs_RD
             d_gates_R = (gated.detach() * d_gated).sum(1)
+            # An expert that returns a constant is in no graph.
+            gated = gated if gated.requires_grad else gated.detach().requires_grad_()
         # In plain PyTorch, a stacked tensor gets a gradient as a whole.
         d_inputs_RD, *rest = torch.autograd.grad(
             gated,

@@ -23,6 +23,7 @@ from .._code import Cell, Members
 from .._model import Model
 
 GLOBAL, CLOSURE = "the global variable ", "the variable "
+_METHODS = (staticmethod, classmethod)
 # What the names of the values begin with that all the passes of a process share.
 SHARED = GLOBAL, CLOSURE
 OF_EVERY_MODULE = set(vars(nn.Module()))
@@ -183,5 +184,8 @@ def _mark(value: Any) -> object:
         return value.shape, zlib.crc32(value.flat[:: value.size // _VALUES_MAX | 1].tobytes())
     if isinstance(value, _MUTABLE):
         return len(value)
-    # Functions and classes have names. Of anything else, only the kind counts.
+    if isinstance(function := value.__func__ if isinstance(value, _METHODS) else value, FunctionType):
+        # Two lambdas have the same name.
+        return function.__qualname__, function.__code__.co_firstlineno
+    # Other functions and classes have names. Of anything else, only the kind counts.
     return type(value).__name__, getattr(value, "__qualname__", None) if callable(value) else None
