@@ -12,3 +12,5 @@
 3.156. The fork's export has the fork's.
 
 **Cost.** One more key in such exports. In such a fork the bias may still send a token outside its best groups, as it did in the parent. A new job from the export, with `init.path`, has the true limit.
+
+**Check.** With the fix switched off, the fork's test and that of the parent's export fail. That of the fork's export passes.

@@ -12,3 +12,5 @@ AdamW then divides each value by its own size, so a tensor with a small gradient
 
 **Cost.** By its bits, a gradient takes up to three bytes a value between hosts, in place of one. `examples/models/handwritten` on two hosts, with 2,048 tokens a step, sent a median of 1.52 MB
 a step, and 1.47 MB before. The share grows with the parameters for each token. Such jobs get other bits.
+
+**Check.** Its test fails with the fix switched off.

@@ -13,3 +13,5 @@ The refusal names an attribute or a variable that passes change. Before, a tempe
 **Cost.** None that was measured. A global variable that every pass assigns, and that changes only in steps that the trial does not try, still fails the job there by name. The message now says to use a module's attribute.
 
 **Attack.** The same state in a class or a slot was [not seen](bug-n380-state-in-a-class.md).
+
+With the fix switched off, `global_refreshed_on_some_steps` fails. `temperature_set_only_in_training` fails without the new words of the refusal.

@@ -9,3 +9,5 @@
 **Test.** `test_a_loss_that_is_divided_by_its_batchs_targets_fails_the_job_on_chat_data` in `python/tests/test_own_models_at_length.py`.
 
 **Cost.** Two more short passes in the trial of a model with a `loss()`.
+
+**Check.** Its test fails with the fix switched off.

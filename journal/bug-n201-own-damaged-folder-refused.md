@@ -12,3 +12,5 @@ Likewise one flipped bit in a revision stopped the upgrade of a pool of `4fcd48e
 **Test.** `a_damaged_revision_does_not_keep_a_folder_with_no_identity_out_of_its_own_pool` replaces the case `N201` that was expected to fail. That case and the upgrade were run again, and held. The three seeds were not.
 
 **Cost.** None.
+
+**Attack on N361.** A real pool of `4fcd48e` was upgraded with empty revisions on one host, and truncated revisions and submissions on another. All hosts joined, and the job was whole.

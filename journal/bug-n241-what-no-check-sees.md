@@ -13,3 +13,5 @@ A difference must also show in eight batches in a row, so rare data escapes. Lik
 **Cost.** What N155 measured for a model that calls `current_step`, about the dense part of one more token chunk in each step or three under dropout, is now paid by all but the untouched classes of transformers.
 
 **Tests.** `sequences_mixed_on_text` in `python/tests/test_research_late.py` shows the part that is fixed. `test_what_neither_the_trial_nor_the_guard_sees_matches_plain_pytorch` there is expected to fail.
+
+**Attacked.** A model that mixes sequences only on text and only in an evaluation was stopped.

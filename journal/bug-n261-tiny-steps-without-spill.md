@@ -12,3 +12,5 @@ One had ten experts and two tokens a step, and over 100 steps the busier of its 
 **Cost.** Such jobs borrow weights although they asked not to. No bit changes.
 
 **Attack.** Two tokens a step now give level hosts, and so do sequences of one or two tokens, but tiny partitions of a larger step did not ([N420](bug-n420-tiny-partitions-without-spill.md)).
+
+Its test fails with the fix switched off.

@@ -11,3 +11,5 @@ forgotten was drained again when it rejoined, and the file was never removed. An
 `revisions_of_many_leaders_that_only_one_disk_took_do_not_undo_a_later_drain`.
 
 **Cost.** The store's list of hosts has a new form of entry, and the old forms are still read. A revision keeps a time for up to 1,024 forgotten hosts.
+
+**Attacked.** Each of its three tests fails with its own part of the fix switched off. Somebody else has read the fix, and has scripted no further history.

@@ -10,3 +10,5 @@ The late attempt then cancelled the second job. An administrator's could likewis
 **Test.** `an_attempt_that_gave_a_name_hits_no_job_that_the_name_has_come_to_mean`.
 
 **Cost.** A deletion or a rename looks at every job once. A concurrent order on a namesake may have to be repeated.
+
+**Attacked.** On real processes a late `cancel` got 412 after two jobs had swapped names, after another user had taken the name, after the name had become an id, and among three namesakes.

@@ -11,3 +11,5 @@ The overtaken attempt is still refused, so the protection is no weaker. An attem
 **Tests.** `an_owner_cannot_starve_the_cancel_of_an_administrator_on_a_slow_link`, and `only_an_overtaken_administrator_reserves_a_subject_and_only_until_the_repeat_or_for_a_while`.
 
 **Cost.** A late attempt that its administrator never repeats delays others' orders on that one job, host or user by 10 s.
+
+**Attacked.** On real processes, with attempts that took 4 s and an owner who gave ten orders a second through both servers, the administrator's second attempt succeeded.

@@ -9,3 +9,5 @@
 **Tests.** `output_of_the_experts_mixed_in_some_steps` and `optimizer_that_shares_a_trust_ratio_later` in `python/tests/test_research_late.py`.
 
 **Cost.** One `tanh` for each layer of a short pass.
+
+**Attacked.** A maximum over the batch of the experts' output, and the least of the trust ratios, were both stopped.

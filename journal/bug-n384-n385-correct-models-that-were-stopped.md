@@ -9,3 +9,5 @@
 **Tests.** `set_that_grows_large` and `tokens_drawn_in_some_steps` in `python/tests/test_research_late.py`.
 
 **Cost.** A change of such a set's size is no longer noticed. `randperm` is left as it is, because the identity would hide a shuffle of the batch, so a model that permutes each sequence's positions anew may still be told that it mixes sequences.
+
+**Attacked.** A growing set in a class, and draws from `Categorical`, both matched plain PyTorch.

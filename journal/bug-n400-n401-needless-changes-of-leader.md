@@ -14,3 +14,5 @@ Both came with [the fix of N170](bug-n170-the-wrong-server-leads.md), and need a
 Six runs of 300 s with losses of 50 to 80% now have no change, and neither had one rerun of N400 on real processes.
 
 **Cost.** A leader whose connections are reset gives way up to 3 s later. A standby that is slow itself still counts single calls, since no host's calls reach it steadily.
+
+**Attacked.** Each test fails with its own part of the fix switched off. On real processes a host that froze, and one that crashed four times in a row, changed no leader, but [one that thawed did](bug-n566-a-host-that-thaws-changes-the-leader.md).

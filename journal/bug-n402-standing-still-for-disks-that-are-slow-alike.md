@@ -12,3 +12,5 @@ instead of 240, and in 200 s another saved none instead of 80.
 **Test.** `a_job_that_stands_still_for_disks_that_are_slow_alike_keeps_its_hosts` in `chaos/tests/liveness.rs`. Both of its scripts lost hosts before.
 
 **Cost.** Where healthy disks are busy for over 3 s with each save, a slow one is given up later than after 8 s, and at the latest when it was before the fix of L13.
+
+**Attacked.** Its test fails with the fix switched off. No further history was tried.

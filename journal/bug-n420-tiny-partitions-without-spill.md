@@ -10,3 +10,5 @@ no capacity and `balance.spill = false`. Over 100 steps the busiest of its four 
 **Test.** `hosts_spill_if_a_partition_has_too_few_tokens_to_steer_by` in `crates/job/tests/level_hosts.rs`.
 
 **Cost.** Such jobs borrow weights although they asked not to. No bit changes, and a job with the default partitions is not affected.
+
+**Attacked.** Four jobs on two real hosts, with shares of 16 and 32 assignments in a partition, had at most 1.03 times the mean.

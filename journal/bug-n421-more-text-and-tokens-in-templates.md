@@ -18,3 +18,5 @@
 
 **What is refused, although transformers renders it.** Since N262, the length, a slice or a method of the result of `safe`. Also a tokenizer whose only template is `tool_use`, whose default one is in `additional_chat_templates`,
 whose templates are a map, or whose `tool_use` template is not valid. Each ends with an error, and `--chat-template` gets past the last four.
+
+**Attacked.** Of 18 more expressions with `e`, `split` and `title`, 16 gave the text of transformers, and two were refused: `e | reverse | e` and `rsplit`.

@@ -13,3 +13,5 @@ That run logged no test's result, so this is by reading.
 **Cost.** While a host is out for its processor, a healthy one spins for 0.2 s in every 12 s.
 
 **Attacked.** It was only read, and no flaw was found; its test covers the limit, and not the running of the healthy host's test.
+
+Its test fails with the fix switched off, in a copy of that function alone.

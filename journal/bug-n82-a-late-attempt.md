@@ -25,3 +25,6 @@ Clients and servers of the earlier version work with these, without the protecti
 
 **Attack.** Somebody else tried five orders over plain HTTP through a frozen and a cut-off standby, both versions of the program against a frozen standby, a frozen leader and a cut link, stale forks, restores and readmissions,
 forged sequencers, a new term, servers of both versions together, twelve clients at once and `fuzz/api.sh`, and found [N340](bug-n340-a-name-that-moves.md), [N341](bug-n341-a-starved-cancel.md), [N342](bug-n342-refused-jobs-are-remembered.md) and N343.
+
+**A gap in its tests.** With the standby's own sequencer switched off, which brings back the case that first showed the bug, all those tests passed.
+`a_plain_clients_request_that_is_held_up_between_a_standby_and_the_leader_undoes_no_later_one` now holds a request there, and fails then.

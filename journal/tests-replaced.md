@@ -466,3 +466,7 @@ The function `look` in the unit tests of `cost.rs` gives the new field `usual_di
 |---|---|---|
 | A swap may take back one commit only if the record has had a later generation at the step before, and the simulator checks at that instant that no client has seen the step. | It is stricter in those two respects. It newly allows the fence to come after the commit, and the same commit to be taken back after each loss, as [N320](bug-n320-a-step-that-was-given-up.md) needs. | The old check was wrong, since it forbade the only way to save that job. By reading, the new one is as strict about what clients see. Like the check of the history, it knows only what they saw of the scenario's own job. |
 | `revisions_that_only_one_disk_took_do_not_undo_a_later_drain` drains once, and also forgets a host. | It passed without the strides. Its client repeated the drain, and each repetition made a revision. It now fails without them. | Stricter. It keeps its assertion and adds one. With the strides disabled it fails, because the forgotten host comes back. |
+
+## A second look at the tests of N82
+
+The tests that replaced the case `N82` were **weaker** in one respect: all passed when a standby added no sequencer to what it forwards. A new test closes that, and no existing one was changed.

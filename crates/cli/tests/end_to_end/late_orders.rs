@@ -126,6 +126,67 @@ fn every_server_keeps_a_plain_clients_request_that_was_held_up_from_undoing_its_
     }
 }
 
+/// Starts a link to a server, which passes on every question, and hands over each order in place of delivering it.
+fn link_that_holds_orders(address: String, hold: mpsc::Sender<(String, Vec<u8>)>) -> String {
+    let link = TcpListener::bind("127.0.0.1:0").unwrap();
+    let entrance = link.local_addr().unwrap().to_string();
+    thread::spawn(move || {
+        for mut client in link.incoming().flatten() {
+            // A standby may hang up on a connection that it has not used.
+            if !client.peek(&mut [0]).is_ok_and(|bytes| bytes > 0) {
+                continue;
+            }
+            let request = String::from_utf8(read_request(&mut BufReader::new(&client))).unwrap();
+            if !request.starts_with("GET") {
+                let _ = hold.send((address.clone(), request.into_bytes()));
+            } else if let Ok(mut server) = TcpStream::connect(&address) {
+                let _ = server.write_all(request.replacen("\r\n", "\r\nconnection: close\r\n", 1).as_bytes());
+                let _ = std::io::copy(&mut server, &mut client);
+            }
+        }
+    });
+    entrance
+}
+
+#[test]
+fn a_plain_clients_request_that_is_held_up_between_a_standby_and_the_leader_undoes_no_later_one() {
+    let mut workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --store etcd --no-restart");
+    workspace.ask(&format!("{SUBMIT} --id a"));
+    let (pool, (hold, held)) = (workspace.listing("pool"), mpsc::channel());
+    let mut servers = Vec::from_iter(pool.processes.into_iter().filter(|process| process.role == "server"));
+    for server in &mut servers {
+        server.kill();
+        let link = link_that_holds_orders(server.address.clone(), hold.clone());
+        // Without its certificate, key and authority, it speaks plain HTTP to the other server.
+        let tls = server.argv.iter().position(|flag| flag == "--tls-certificate").unwrap();
+        let end = server.argv.iter().position(|flag| flag == "--tls-optional").unwrap();
+        server.argv.splice(tls..=end, [format!("--advertise-api={link}")]);
+    }
+    let _servers = Vec::from_iter(servers.iter().map(|server| server.start_by_hand(&workspace)));
+    let order = |address: &str, order: &str| {
+        // A server that is starting may refuse or reset the connection.
+        let (mut stream, mut start) = (TcpStream::connect(address).ok()?, [0; "HTTP/1.1 200".len()]);
+        let headers = format!("Host: pool\r\nAuthorization: Bearer {}\r\nContent-Length: 0", pool.token);
+        write!(stream, "POST /v1/jobs/a/{order} HTTP/1.1\r\n{headers}\r\n\r\n").ok()?;
+        stream.read_exact(&mut start).ok()?;
+        str::from_utf8(&start[9..]).ok()?.parse::<u16>().ok()
+    };
+    let (leader, attempt) = wait_for("a standby to pass an order on", || {
+        servers.iter().for_each(|server| _ = order(&server.address, "resume"));
+        held.try_recv().ok()
+    });
+    wait_for("a pause", || servers.iter().find(|server| order(&server.address, "pause") == Some(200)));
+
+    let mut stream = TcpStream::connect(&leader).unwrap();
+    stream.write_all(&attempt).unwrap();
+    assert!([412, 503].contains(&next_status(&mut stream)));
+    workspace
+        .environment
+        .extend([("TRIMTAB_URL", format!("http://{leader}")), ("TRIMTAB_TOKEN", pool.token)]);
+    assert_eq!(workspace.run("status a")[0]["state"], "paused");
+}
+
 #[test]
 fn concurrent_orders_of_different_users_on_one_job_all_succeed() {
     let mut workspace = Workspace::new();
