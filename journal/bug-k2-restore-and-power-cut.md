@@ -26,4 +26,4 @@ A restore therefore counts as the loss of that disk until it is synced. One at a
 **Cost.** One inotify instance for each host, and three events for each file that it writes. An account may have only 128 instances, so hosts with `--nice`, which share a crowded machine, do without, and read their folder four times a second instead.
 
 **Attacked.** No test failed when hosts did not use the watch, so `a_host_syncs_a_restored_file_without_being_asked` now checks that on a real host. The power cuts were not repeated.
-That test could be satisfied by the scrubber, which opens each file every ten seconds, so it now demands 40 syncs within one wait. `so_does_a_host_of_a_crowded_machine_which_has_no_watch` does the same with `--nice`.
+That test could be satisfied by the scrubber, which opens each file every ten seconds, so it now demands 100 syncs within one wait. `so_does_a_host_of_a_crowded_machine_which_has_no_watch` does the same with `--nice`.

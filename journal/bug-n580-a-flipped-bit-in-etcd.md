@@ -13,3 +13,5 @@ A job also refuses to go on from a step with another fingerprint. That guards th
 **Tests.** `a_value_that_is_damaged_on_one_member_is_read_from_another_and_its_swap_is_not_denied` and the two after it, and `a_job_does_not_go_on_under_another_job_file_than_its_steps_had`.
 
 **Cost.** 40 bytes for each value, and one more read after a swap that fails. A damaged member stays so until its disk is replaced.
+
+**Attacked.** A second tester found that the fix had caused a bug. A long job file has a key of its own that names its hash, and a server of `27ee6b4` hashed the checksum too, and set the job's record aside. Those values now get none.

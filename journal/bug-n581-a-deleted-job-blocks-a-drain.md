@@ -10,3 +10,5 @@ A deleted job with three copies likewise kept a pool from shrinking to two hosts
 **Test.** `a_job_without_steps_that_wants_too_many_copies_keeps_no_host_from_being_drained`.
 
 **Cost.** None.
+
+**Attacked.** A second tester showed that one full disk still kept a drain from ending. A deleted job now wants two copies at most, and a drain waits for no more than two of a job without steps. The test has such a disk.

@@ -10,3 +10,5 @@ after which systemd does not restart it (N589). A tester of the core found that 
 **Tests.** `a_server_starts_while_its_archive_gives_errors_and_uses_it_once_it_works` and `a_job_that_is_deleted_by_force_frees_its_space_while_the_archive_hangs`. A mount that hangs at the start needs FUSE, so only the tester's script has shown that.
 
 **Cost.** None.
+
+**Attacked.** A second tester found that a path with `..` still stopped the server. That is fixed, and the first test has such a path.

@@ -11,3 +11,6 @@ Otherwise it asks for another id.
 **Tests.** `a_fork_does_not_take_the_id_of_a_restore_that_is_under_way` and `a_restore_is_refused_under_an_id_whose_later_step_is_there_only_in_part`.
 
 **Cost.** One more inventory for each import. A job that was lost in that way is restored under another id.
+
+**Attacked.** A second tester reached N594's state by submitting the job again, and by restoring it while the host with the later shards was away. That state now has an end. Once every host has answered or is forgotten,
+and none can complete the step, requests for the job answer `data was lost` (410), and `delete id:JOB --force` removes it. The second test covers that too.

@@ -466,3 +466,8 @@ The function `look` in the unit tests of `cost.rs` gives the new field `usual_di
 |---|---|---|
 | A swap may take back one commit only if the record has had a later generation at the step before, and the simulator checks at that instant that no client has seen the step. | It is stricter in those two respects. It newly allows the fence to come after the commit, and the same commit to be taken back after each loss, as [N320](bug-n320-a-step-that-was-given-up.md) needs. | The old check was wrong, since it forbade the only way to save that job. By reading, the new one is as strict about what clients see. Like the check of the history, it knows only what they saw of the scenario's own job. |
 | `revisions_that_only_one_disk_took_do_not_undo_a_later_drain` drains once, and also forgets a host. | It passed without the strides. Its client repeated the drain, and each repetition made a revision. It now fails without them. | Stricter. It keeps its assertion and adds one. With the strides disabled it fails, because the forgotten host comes back. |
+
+**`a_host_syncs_a_restored_file_without_being_asked` (K2).** It waited up to 240 s for each of three opens of a file, which the scrubber alone satisfies. It now demands many within one wait, and fails without the watch.
+An independent tester judged the old test wrong and the new one stricter, and asked for 100 opens in place of 40, which it has.
+
+**The case `N460` in `audit/known_issues/`** was expected to fail, and a Rust test has taken its place. The same tester ran the old case on the fixed build, where it holds, and accepted that. At their request a test now also reads `may_be_stale` over HTTP.

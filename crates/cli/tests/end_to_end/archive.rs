@@ -483,8 +483,10 @@ fn a_server_starts_while_its_archive_gives_errors_and_uses_it_once_it_works() {
     let workspace = Workspace::new();
     let up = "cluster up --dir pool --hosts 2 --archive archive --no-restart";
     workspace.run(up);
-    let server = workspace.process("pool", "s0");
+    let mut server = workspace.process("pool", "s0");
     server.kill();
+    let flag = server.argv.iter().position(|word| word == "--archive").unwrap();
+    server.argv[flag + 1] = workspace.path("pool/../archive").to_str().unwrap().into();
     // A link to itself stands for a mount that has failed.
     fs::remove_dir_all(workspace.path("archive")).unwrap();
     std::os::unix::fs::symlink("archive", workspace.path("archive")).unwrap();
@@ -528,4 +530,14 @@ fn a_restore_is_refused_under_an_id_whose_later_step_is_there_only_in_part() {
     workspace.run(up);
     assert_refused(&workspace, "restore lost --dir pool", "--id");
     assert_eq!(workspace.ask("restore lost --id again")["saved_step"], archived);
+
+    // A job that gets that id all the same says what it lacks, and can be deleted.
+    workspace.try_run(&format!("submit job.toml --id lost --no-wait --dir pool {ENDLESS}"));
+    let (address, token) = (workspace.process("pool", "s0").address, workspace.listing("pool").token);
+    wait_until("the loss to be told", || {
+        crate::security::status_of(&address, "GET", "/v1/jobs/lost", &token, "") == 410
+    });
+    assert!(workspace.try_run("status lost --dir pool").stderr.contains("delete id:lost --force"));
+    workspace.ask("delete id:lost --force");
+    wait_until("its files to go", || on_hosts(&workspace, "lost.", ".shard").is_empty());
 }

@@ -442,7 +442,7 @@ fn restore_a_file_under_a_host(flags: &[&str]) {
             opened += 1;
             restore();
         }
-        opened == 40
+        opened == 100
     });
 }
 

@@ -299,6 +299,11 @@ fn a_store_that_has_gone_back_refuses_no_order_for_the_state_that_a_job_once_had
     let status = |method, path| status_of(&server.address, method, path, &token, "");
     wait_for("it to lead", || (status("GET", "/v1/sequencer") == 200).then_some(()));
     assert_eq!([status("DELETE", "/v1/jobs/a"), status("POST", "/v1/jobs/b/cancel")], [503; 2]);
+
+    let (mut stream, mut hosts) = (TcpStream::connect(&server.address).unwrap(), String::new());
+    write!(stream, "GET /v1/hosts HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
+    stream.read_to_string(&mut hosts).unwrap();
+    assert_eq!(hosts.matches(r#""may_be_stale":true"#).count(), 3, "{hosts}");
 }
 
 /// Known issue N343. The attempt is what the program of an earlier version sends.

@@ -15,14 +15,14 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedRwLockReadGuard;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
-use trimtab_checkpoint::saved::{Manifest, adoptable, proven_step};
+use trimtab_checkpoint::saved::{Manifest, proven_step};
 use trimtab_job::Job;
 
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::sequencer::Subject;
 use crate::api::view::JobView;
 use crate::jobs::records;
-use crate::jobs::restore::read_manifest;
+use crate::jobs::restore::{may_have_a_later_step, read_manifest};
 use crate::record::{JobRecord, Saved, Submission};
 use crate::register::{self, Change};
 use crate::term::Event;
@@ -86,19 +86,8 @@ impl Leader {
             self.check_no_import(id)?;
         }
         let proven = proven_step(inventory.files(id));
-        if proven <= step {
+        if proven <= step || may_have_a_later_step(id, job, step, &inventory).await {
             return Ok(reservation);
-        }
-        let files = Vec::from_iter(inventory.files(id));
-        for name in adoptable(files.iter().copied(), step, 0) {
-            let is_whole =
-                |manifest: &Manifest| manifest.shard_files().all(|file| !inventory.sources(file).is_empty());
-            if read_manifest(&inventory, name)
-                .await
-                .is_ok_and(|it| it.fingerprint == job.fingerprint() && is_whole(&it))
-            {
-                return Ok(reservation);
-            }
         }
         Err(LeaderError::Conflict(format!(
             "the hosts' disks have parts of a lost job with the id {id}, which had saved step {proven}; choose another id, with --id"

@@ -23,7 +23,7 @@ use crate::jobs::{records, restore};
 use crate::record::{DesiredState, JobRecord, Submission};
 use crate::register::register_id;
 use crate::register::witness::witness_again;
-use crate::term::{Copies, Event, Term};
+use crate::term::{Copies, Event, JobEntry, Term};
 use crate::{membership, register};
 
 /// Why a request was not carried out.
@@ -240,7 +240,16 @@ impl Leader {
         }
         self.check_known_current(&view.id)?;
         let why = view.public_reason.as_deref().unwrap_or("its record is being rebuilt");
-        Err(LeaderError::Unavailable(format!("job {}: {why}", view.id)))
+        let error =
+            if self.has_lost_its_step(&view.id) { LeaderError::Lost } else { LeaderError::Unavailable };
+        Err(error(format!("job {}: {why}", view.id)))
+    }
+
+    /// Whether the job has saved a later step than its record names, and that is lost. It can then neither go on nor be shown.
+    pub fn has_lost_its_step(&self, id: &JobId) -> bool {
+        let is_lost =
+            |job: &JobEntry| job.live.is_step_lost && job.live.proven_step > job.record.saved_step();
+        self.term.state().jobs.get(id).is_some_and(is_lost)
     }
 
     /// Fails until enough hosts have reported. Before that, an empty or old store could go unnoticed.
@@ -390,9 +399,11 @@ impl Leader {
         archived: Option<u64>,
     ) -> Result<(), LeaderError> {
         self.set_desired_state_if(id, deletion, |record| match record.submission.desired_state {
-            DesiredState::Run | DesiredState::Pause if !record.is_done() => Err(LeaderError::Conflict(
-                format!("job {id} has been resumed; run `trimtab cancel id:{id}` first"),
-            )),
+            DesiredState::Run | DesiredState::Pause if !record.is_done() && !self.has_lost_its_step(id) => {
+                Err(LeaderError::Conflict(format!(
+                    "job {id} has been resumed; run `trimtab cancel id:{id}` first"
+                )))
+            }
             _ if archived.is_some_and(|step| step != record.saved_step()) => Err(LeaderError::Unavailable(
                 format!("job {id} has saved a step since it was archived; ask again"),
             )),

@@ -64,15 +64,21 @@ pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
         !is_deleted && (is_unsure || doubt.is_some())
     });
     term.handle(Event::AwaitsAdoption(id, pending.is_some()));
+    let job = &record.submission.job;
+    let is_step_lost = proven > record.saved_step()
+        && !is_deleted
+        && pending.is_none()
+        && inventory.hosts.len() >= inventory.pool_size
+        && term.state().register.is_settled()
+        && !may_have_a_later_step(id, job, record.saved_step(), &inventory).await;
+    term.handle(Event::StepLost(id, is_step_lost));
     let loadable = match (pending, &record.saved) {
         _ if is_deleted => Ok(None),
         (Some(step), _) => Err(format!(
             "step {step} may have been saved, and some of its files cannot be read or given all their copies now; make \
              room on the disks, or add a host"
         )),
-        _ if proven > record.saved_step() => {
-            Err(why_behind(id, &record.submission.job, proven, &inventory).await)
-        }
+        _ if proven > record.saved_step() => Err(why_behind(id, job, proven, is_step_lost, &inventory).await),
         (_, Some(saved)) => {
             loadable(term, &record.submission.job, &saved.manifest, &inventory).await.map(Some)
         }
@@ -171,10 +177,32 @@ async fn another_jobs_steps(id: &JobId, job: &Job, inventory: &Inventory) -> Opt
     })
 }
 
+/// Whether the present hosts may have the whole state of a step after `step`, to which a record of `job` could move.
+pub(crate) async fn may_have_a_later_step(id: &JobId, job: &Job, step: u64, inventory: &Inventory) -> bool {
+    let files = Vec::from_iter(inventory.files(id));
+    for name in adoptable(files.iter().copied(), step, 0) {
+        let is_whole = |manifest: Manifest| {
+            let manifest = prefer_whole_forms(manifest, name, inventory);
+            manifest.fingerprint == job.fingerprint()
+                && manifest.shard_files().all(|file| !inventory.sources(file).is_empty())
+        };
+        if read_manifest(inventory, name).await.map_or(!inventory.holders(name).intact.is_empty(), is_whole) {
+            return true;
+        }
+    }
+    false
+}
+
 /// Why the record cannot be moved to the step that the disks prove.
-async fn why_behind(id: &JobId, job: &Job, proven: u64, inventory: &Inventory) -> String {
+async fn why_behind(id: &JobId, job: &Job, proven: u64, is_lost: bool, inventory: &Inventory) -> String {
     if let Some(why) = another_jobs_steps(id, job, inventory).await {
         return why;
+    }
+    if is_lost {
+        return format!(
+            "data was lost: step {proven} or the next was saved, and no host has all of it; bring back a disk that has the \
+             rest, or `trimtab delete id:{id} --force`, and restore or submit the job under another id"
+        );
     }
     format!(
         "the metadata store has gone back: step {proven} or the next was saved, and the present hosts lack part of it; \

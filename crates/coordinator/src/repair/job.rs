@@ -55,7 +55,9 @@ impl JobFiles {
         let mut copies = record.submission.job.spec.save.copies;
         // Anybody can ask for more copies than the pool has hosts, and a deleted job's submission stays for good. Where no step is
         // at stake, that must not keep hosts from being drained.
-        if record.saved.is_none() || record.submission.desired_state == DesiredState::Delete {
+        if record.submission.desired_state == DesiredState::Delete {
+            copies = copies.min(2);
+        } else if record.saved.is_none() {
             copies = copies.min(inventory.hosts.iter().filter(|host| !host.draining).count().max(2));
         }
         Self { submission, id, snapshot, manifests, copies, logged_steps }
@@ -160,6 +162,9 @@ impl<'a> JobRepair<'a> {
         let id = &self.files.id;
         let known_step = term.state().jobs[id].known_step();
         let in_doubt = inventory.files(id).filter(move |file| self.needs.is_in_doubt(file, known_step));
-        self.short().map(|(wanted, _)| wanted.file).chain(in_doubt)
+        // A submission alone is no reason to wait for a third disk, which may be full.
+        let has_steps = self.files.snapshot.record.saved.is_some();
+        let short = self.short().filter(move |(_, holders)| has_steps || holders.len() < 2);
+        short.map(|(wanted, _)| wanted.file).chain(in_doubt)
     }
 }

@@ -83,6 +83,8 @@ pub(crate) enum Event<'a> {
     Blocked(&'a JobId, Option<String>),
     /// Whether a job must wait for a later step on the disks, which clients may have seen.
     AwaitsAdoption(&'a JobId, bool),
+    /// Whether the step that the disks prove is whole on none of them, though every host has answered.
+    StepLost(&'a JobId, bool),
     /// A job's record has been moved forward to a step on the disks.
     Adopted(&'a JobId),
     /// A job's newest records are not worth their memory.
@@ -152,6 +154,7 @@ impl State {
             Event::CaughtUp(inventory) => self.mark_current_jobs(inventory),
             Event::Blocked(job, why) => self.block(job, why),
             Event::AwaitsAdoption(job, awaits) => self.job(job).live.awaits_adoption = awaits,
+            Event::StepLost(job, is_lost) => self.job(job).live.is_step_lost = is_lost,
             Event::Adopted(job) => self.note_adoption(job),
             Event::EvictRecords(job) => self.job(job).live.recent.clear(),
             Event::Counted(job, copies) => self.job(job).live.copies = Some(copies),

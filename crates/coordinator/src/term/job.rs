@@ -83,6 +83,8 @@ pub(crate) struct Live {
     pub over_limit_at: Option<Instant>,
     /// The newest step that the disks have proved to be committed.
     pub proven_step: u64,
+    /// Whether the record is short of that step, and no host can bring it there.
+    pub is_step_lost: bool,
     /// The newest step that the record has been moved to from the disks, with no regard for pins.
     pub adopted_step: u64,
     /// Whether the record is known not to have gone back. See [`crate::register`].

@@ -265,6 +265,9 @@ async fn a_drained_host_can_leave_and_a_deleted_job_frees_its_space() {
 async fn a_job_without_steps_that_wants_too_many_copies_keeps_no_host_from_being_drained() {
     let mut cluster = Cluster::new();
     let leader = cluster.start("store", &[0, 1, 2]).await;
+    let full = Arc::new(LocalDisk::new(cluster.disk(3)).with_capacity(Some(0)));
+    cluster.start_odd_host(3, |config| (config.disk, config.info.threads) = (full, 0)).await;
+    until(async || leader.hosts().len() == 4).await;
     let (mut job, mut greedy) = (cluster.job(0), cluster.job(0));
     (job.spec.save.copies, greedy.spec.save.copies) = (3, 8);
     leader.submit(&id(), "ada", job).await.unwrap();

@@ -6,7 +6,7 @@
 use std::fs::{self, DirBuilder, Permissions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -42,7 +42,16 @@ pub(super) fn open(root: &Path) -> io::Result<PathBuf> {
             }
         }
     }
-    Ok(path)
+    // The object store takes no `..`, and only the folder's mount could tell where a link before one leads.
+    let mut plain = PathBuf::new();
+    for part in path.components() {
+        if part == Component::ParentDir {
+            plain.pop();
+        } else {
+            plain.push(part);
+        }
+    }
+    Ok(plain)
 }
 
 fn create(root: &Path) -> io::Result<()> {

@@ -211,7 +211,8 @@ pub(super) async fn delete(
     let view = find_own(&leader, &caller, &job)?;
     check_unambiguous(&leader, &caller, &job, &view)?;
     let (id, state) = (view.id.clone(), view.state);
-    if !state.has_ended() {
+    let is_given_up = query.force && leader.has_lost_its_step(&id);
+    if !state.has_ended() && !is_given_up {
         leader.check_current(&view)?;
         let job = by_id(id.as_str());
         return Err(ApiError::conflict(format!("job {id} is {state}; run `trimtab cancel {job}` first")));

@@ -35,8 +35,8 @@ pub struct DeleteArgs {
 pub async fn delete(DeleteArgs { target, force }: DeleteArgs, output: Output) -> Outcome {
     let session = target.connect().await?;
     let id = match (session.client.status(&target.job).await, target.job.strip_prefix(ID_PREFIX)) {
-        // It may be deleted already, and wait to be archived.
-        (Err(ClientError::Refused { status: 404, .. }), Some(id)) if force => id.to_owned(),
+        // It may be deleted already, and wait to be archived. Or it has lost its step, and has no status.
+        (Err(ClientError::Refused { status: 404 | 410, .. }), Some(id)) if force => id.to_owned(),
         (status, _) => status?.id,
     };
     // A cluster that runs only for this command would stop before it has removed anything.

@@ -12,10 +12,13 @@ const SUM_DIGITS: usize = 32;
 /// Put before a value that fails its checksum, so that nobody can decode it.
 const DAMAGED: &[u8] = b"\0damaged\0";
 
+/// Each of these keys ends in the hash of its value, which earlier versions take over all of its bytes.
+const JOB_FILES: &str = "job-files/";
+
 /// What etcd stores for `value`.
 pub(super) fn stored(key: &str, value: &[u8]) -> Vec<u8> {
     match value.first() {
-        Some(b'{' | b'[') => [value, &trailer(key, value)].concat(),
+        Some(b'{' | b'[') if !key.starts_with(JOB_FILES) => [value, &trailer(key, value)].concat(),
         _ => value.to_vec(),
     }
 }
@@ -48,6 +51,7 @@ mod tests {
         assert_eq!([checked("key", &sound), checked("key", value)], [Some(&value[..]); 2]);
         assert!(serde_json::from_slice::<serde_json::Value>(&sound).is_ok());
         assert_eq!(checked("kez", &sound), None);
+        assert_eq!(stored("job-files/job/1.1.0/hash", value), value);
         for bit in 0..8 * sound.len() {
             let mut damaged = sound.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
