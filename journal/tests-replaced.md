@@ -470,3 +470,7 @@ The function `look` in the unit tests of `cost.rs` gives the new field `usual_di
 ## A second look at the tests of N82
 
 The tests that replaced the case `N82` were **weaker** in one respect: all passed when a standby added no sequencer to what it forwards. A new test closes that, and no existing one was changed.
+**`a_host_syncs_a_restored_file_without_being_asked` (K2).** It waited up to 240 s for each of three opens of a file, which the scrubber alone satisfies. It now demands many within one wait, and fails without the watch.
+An independent tester judged the old test wrong and the new one stricter, and asked for 100 opens in place of 40, which it has.
+
+**The case `N460` in `audit/known_issues/`** was expected to fail, and a Rust test has taken its place. The same tester ran the old case on the fixed build, where it holds, and accepted that. At their request a test now also reads `may_be_stale` over HTTP.
