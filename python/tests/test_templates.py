@@ -91,6 +91,8 @@ def test_floats_are_read_and_printed_as_in_python(texts):
         # Python prints an address.
         "{{ messages[0].items }}",
         "{{ messages | map('string') }}",
+        # A place with a width is no name.
+        "{{ '{a:3}'.format(a=1, **{'a:3': 2}) }}",
         # Its newer versions print this emoji as it is, and its older ones escape it.
         "{{ ['\U0001fae8'] }}",
         "{% set roles = messages | map(attribute='role') %}{{ roles | first }}{{ roles | first }}",

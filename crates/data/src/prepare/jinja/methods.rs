@@ -239,6 +239,8 @@ fn formatted(mut format: &str, Given { positional, named }: Given) -> Result<Str
             [digit @ b'0'..=b'9'] => {
                 positional.get(usize::from(digit - b'0')).inspect(|_| is_numbered = true)
             }
+            [b'0'..=b'9', ..] => None,
+            _ if place.contains(['.', '[', '!', ':', '{']) => None,
             _ => named.iter().find(|(name, _)| *name == place).map(|(_, value)| value),
         };
         let value = value.filter(|_| !is_numbered || next == 0);
