@@ -16,6 +16,21 @@ Biases were not centred, and the routing bias made up for earlier rounds only wh
 The looser the target, the nearer the loss is to that of no balancing. So the even load is not what costs loss on this job, and the build was not kept. No other job was tried.
 The runs are in `bench/records/accuracy-other-rivals.jsonl`.
 
+**A second attempt closed about half of the gap on that job, and is what is left to try.** The auxiliary loss also gives the router a gradient, which `steer` does not. In a trial build, `aux_coefficients` in
+`crates/train/src/routing/leader.rs` returned `-weight * experts * bias[e]` under `steer`, so that the router learns what the bias does for it. The job was again `top-1-fast`, on a newer release of the corpus's `code` alone.
+
+| Weight | Seeds | Held-out loss against `steer` as it is |
+|---|---|---|
+| 0.003 | 1 to 6 | −1.8% ± 0.9 |
+| 0.003, after it had been chosen | 7 to 12 | −1.1% ± 0.5 |
+| 0.01 | 1 to 6 | −1.5% ± 0.8 |
+| 0.03 | 1 to 6 | −1.0% ± 0.7 |
+| 0.3 | 1 to 3 | +0.3% ± 0.9 |
+| The auxiliary loss, with no capacity | 1 to 6 | −2.1% ± 0.8 |
+
+The build was not kept: no other job was run, it would change the bits of every job with default keys, and the gradient would no longer be that of the job's loss alone.
+The next step is to run `wide`, `sharp` and `long` with it.
+
 **Test.** We looked for a job that shows the gap in seconds, with three seeds and two weights of the rival each. Seven shapes of 100 to 300 steps on this journal's text, six of them top-1, were within 0.3% of the better rival.
 A top-1 job of 400 steps at rate 0.01 on Python's library was 0.4% above it, which is less than its seeds differ. So the case `K10` in `audit/known_issues/` trains nothing.
 It judges the newest runs in `bench/records/accuracy.jsonl`, and fails while a job there is over 1% above its best rival.

@@ -45,3 +45,6 @@ The three jobs with prompt counts are as they were. `balance.slices = 1` forbids
 The case `T5` in `audit/known_issues/` is the job with 2,048 experts, and is expected to fail.
 
 **Attack.** Somebody else found the same digests with lags of 2 and `[2, 0, 1]` on one host, on four of which two were killed, in a fork and in `verify`; the same bits as before with prompt counts and with `pid`; the same export of a job of `4fcd48e`, whose forks agree on one host and two; and that the Python package's state fits its buffer with four lags and resumes exactly. The Rust test passed with the fix disabled, so it now also routes a single token, which swings 6 and 8 experts without the fix. With shares of 16, the same made-up scores still swing up to 4 experts, where it was up to 22. The figures for loss were not measured again.
+
+**What is left to try.** For prompt counts, the gain above cures the swings, and its cost was too noisy to tell from zero. Some tens of seeds of jobs 31, 97 and 149 would settle that. They have not been run, and taking it would need a new version of the arithmetic.
+We know of nothing for `balance.slices = 1`. The golden jobs of `late_counts_and_tiny_gradients` now hold the bits of late counts.
