@@ -26,7 +26,7 @@ const DIGESTS: &[(u32, &[&str])] = &[
 
 /// The same for the jobs of [`late_counts_and_tiny_gradients`], which were added after version 6 was released.
 const LATER_DIGESTS: &[(u32, &[&str])] =
-    &[(6, &["b8d01f63676a8975", "7420dd3fe56cb12e", "b56a8620035c910e", "931dba37de5f63bd"])];
+    &[(6, &["b8d01f63676a8975", "c633b5461ef034c6", "b56a8620035c910e", "931dba37de5f63bd"])];
 
 #[tokio::test]
 async fn digests() {
@@ -66,7 +66,13 @@ async fn late_counts_and_tiny_gradients() {
     let fixtures = [
         Fixture::new(&["balance.count_lag=2", "balance.group_tokens=400", "steps=6"]),
         // It routes a single token, so experts are at the ends of a swing and the dither has a gain within the step.
-        Fixture::repetitive(&["balance.count_lag=[2, 1]", "balance.group_tokens=900", "steps=6"]),
+        Fixture::repetitive(&[
+            "balance.count_lag=2",
+            "model.experts=64",
+            "model.top_k=1",
+            "steps=6",
+            "tokens_per_step=7200",
+        ]),
         // As it was saved before there was such a key.
         Fixture::new(&[&from_small_weights[..], &["numerics.tiny_gradients=false"]].concat()),
         Fixture::new(&from_small_weights),
