@@ -130,6 +130,29 @@ fn a_setting_that_etcd_rejects_costs_no_member_its_disk() {
 }
 
 #[test]
+fn a_disk_on_which_etcd_crashes_late_is_given_up() {
+    let mut workspace = Workspace::new();
+    let (path, crashed) = (std::env::var("PATH").unwrap(), workspace.path("crashed"));
+    // The first etcd that checks a copy of a disk gets as far as its socket.
+    let script = format!(
+        r#"#!/bin/sh
+case "$*" in */e2/recovery/copy*) if mkdir {crashed:?}; then touch client:0; exit 2; fi; esac
+PATH={path:?} exec etcd "$@"
+"#
+    );
+    fs::write(workspace.path("script"), script).unwrap();
+    assert!(workspace.command("install", "-D script bin/etcd").status().unwrap().success());
+    workspace.environment.insert("PATH", format!("{}:{path}", workspace.path("bin").display()));
+    workspace.run(UP);
+    let (before, [.., member]) = (voters(&workspace), members(&workspace));
+    await_notes(&member);
+    member.kill();
+    workspace.successor("pool", &member);
+    assert_ne!(voters(&workspace)[2], before[2]);
+    assert!(crashed.exists());
+}
+
+#[test]
 fn a_member_that_is_no_longer_listed_loses_its_vote_once_it_has_stopped() {
     let workspace = Workspace::new();
     workspace.run(&format!("{UP} --no-restart"));
