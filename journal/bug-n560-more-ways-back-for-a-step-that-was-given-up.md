@@ -17,6 +17,7 @@ the new one, or every host has answered. The fence decides whatever the order is
 
 **Tests.** In `chaos/tests/forgotten/steps.rs`: `the_files_of_a_step_that_was_computed_again_are_not_taken_for_garbage`, `a_step_that_was_computed_again_is_not_forgotten_while_its_manifest_is_away`,
 `an_order_that_was_never_confirmed_does_not_bring_back_a_step_that_was_given_up` and `a_pause_that_is_found_before_its_resume_does_not_bring_back_a_step_that_was_given_up`. Each fails without its fix.
+The two cases on real processes were run again with the fix, and both jobs were sound.
 
 **Cost.** A job that is not current, or is in doubt, may keep its garbage until that ends. A job whose step was saved twice has no status while only absent hosts have the later manifest, even if the earlier one is whole.
 
