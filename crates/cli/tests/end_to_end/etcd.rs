@@ -448,30 +448,71 @@ fn a_member_keeps_its_id_only_if_its_disk_is_beyond_doubt() {
     assert_eq!(users(&workspace), ["witness"]);
 }
 
+/// Has the workspace's members run these shell `commands` before each etcd, with its arguments.
+fn before_each_etcd(workspace: &mut Workspace, commands: &str) {
+    let path = std::env::var("PATH").unwrap();
+    let script = format!("#!/bin/sh\n{commands}\nPATH={path:?} exec etcd \"$@\"\n");
+    fs::write(workspace.path("script"), script).unwrap();
+    // A file that this process has written may still be open in another test's child, and could not be run.
+    assert!(workspace.command("install", "-D script bin/etcd").status().unwrap().success());
+    workspace.environment.insert("PATH", format!("{}:{path}", workspace.path("bin").display()));
+}
+
 #[test]
 fn the_member_that_begins_the_store_may_be_killed_before_it_has_a_log() {
     let mut workspace = Workspace::new();
-    let (path, killed) = (std::env::var("PATH").unwrap(), workspace.path("killed"));
+    let killed = workspace.path("killed");
     // The first etcd that begins a store gets as far as its folder.
-    let script = format!(
-        r#"#!/bin/sh
-case "$*" in *--initial-cluster-token*)
+    let commands = format!(
+        r#"case "$*" in *--initial-cluster-token*)
     if mkdir {killed:?}; then
         while [ "$1" != --data-dir ]; do shift; done
         mkdir -p "$2/member/snap"
         kill -9 $$
     fi
-esac
-PATH={path:?} exec etcd "$@"
-"#
+esac"#
     );
-    fs::write(workspace.path("script"), script).unwrap();
-    // A file that this process has written may still be open in another test's child, and could not be run.
-    assert!(workspace.command("install", "-D script bin/etcd").status().unwrap().success());
-    workspace.environment.insert("PATH", format!("{}:{path}", workspace.path("bin").display()));
+    before_each_etcd(&mut workspace, &commands);
     workspace.run(UP);
     assert!(killed.exists());
     voters(&workspace);
+}
+
+#[test]
+fn a_member_that_is_cut_off_while_it_joins_tries_again() {
+    let mut workspace = Workspace::new();
+    let cuts = workspace.path("cuts");
+    // Once for each line of that file, etcd finds nobody at the other members' addresses. Its name is its second argument.
+    let commands = format!(
+        r#"case "$*" in *--initial-cluster=*,*)
+    if [ -s {cuts:?} ]; then
+        sed -i 1d {cuts:?}
+        own=$(echo "$*" | sed 's/.*--initial-advertise-peer-urls \([^ ]*\).*/\1/')
+        set -- "$@" "--initial-cluster=$2=$own,other=https://127.0.0.1:1"
+    fi
+esac"#
+    );
+    before_each_etcd(&mut workspace, &commands);
+    workspace.run(&format!("{UP} --no-restart"));
+    workspace.run("user add witness --dir pool");
+    let before = voters(&workspace);
+    let [.., joiner] = members(&workspace);
+    joiner.kill();
+    erase(&workspace, &joiner);
+    fs::write(&cuts, "first\nsecond\n").unwrap();
+
+    let log = workspace.path("joiner.log");
+    let mut command = workspace.command(&joiner.argv[0], "");
+    command.args(&joiner.argv[1..]).stderr(fs::File::create(&log).unwrap());
+    let mut wrapper = Background(command.spawn().unwrap());
+    let log = || fs::read_to_string(&log).unwrap();
+    wait_until("the member to vote", || {
+        assert_eq!(wrapper.0.try_wait().unwrap(), None, "it has given up: {}", log());
+        member_list(&workspace, &joiner).is_some()
+    });
+    assert_eq!(log().matches("cannot fetch cluster info from peer urls").count(), 2, "{}", log());
+    assert_eq!(voters(&workspace)[..2], before[..2]);
+    assert_eq!(users(&workspace), ["witness"]);
 }
 
 /// Shows files' times as the kernel would have stamped them, had the clock been set back by an hour when the file `STEP`

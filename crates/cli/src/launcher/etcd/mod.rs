@@ -48,6 +48,9 @@ const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
 const VOTER_POLL: Duration = Duration::from_secs(1);
 /// With some member on standby, a majority that has been away for this long is taken to be lost if an operator says so.
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The pause after a join has failed doubles up to the second, which gives another member time to take the learner's place.
+const JOIN_PAUSE_FIRST: Duration = Duration::from_millis(500);
+const JOIN_PAUSE_MAX: Duration = Duration::from_secs(16);
 const SEAL_RENEWAL: Duration = Duration::from_millis(500);
 const MAJORITY_LOST: &str = "etcd has lost its majority: too many disks are empty, copies or moved. \
     Run `trimtab recover-etcd --dir DIR` on one member, as docs/operations.md describes";
@@ -65,7 +68,7 @@ pub struct Config {
     pub claim: Option<Claim>,
 }
 
-/// Runs the member until etcd is killed, or cannot start even with an empty disk.
+/// Runs the member until etcd is killed, or cannot start a new cluster.
 pub async fn run(config: Config) -> Outcome {
     let connect =
         |member: &Member| EtcdMember::new(&member.client_url(&config), config.tls.as_ref()).bad_input();
@@ -76,18 +79,19 @@ pub async fn run(config: Config) -> Outcome {
         config: &config,
     };
     check_can_run(&config)?;
+    let mut join_pause = JOIN_PAUSE_FIRST;
     loop {
         let Some(start) = wrapper.prepare().await? else { continue };
-        let (is_fresh, is_alone) =
-            (!matches!(start, Start::Resume { .. }), matches!(start, Start::New | Start::Restored));
+        let (is_joining, is_alone) =
+            (matches!(start, Start::Join { .. }), matches!(start, Start::New | Start::Restored));
         // Otherwise a crash just after the start would leave files that are much newer than the seals.
         (0..2).try_for_each(|turn| wrapper.disk.renew_seal(turn))?;
         let mut etcd = Etcd::start(&config, &wrapper.disk.data(), start)?;
         let mut has_voted = false;
         tokio::select! {
             ending = etcd.ended() => match ending? {
-                // By itself: it has found its disk damaged, or its membership gone.
-                ending if ending.code().is_some() && (has_voted || !is_fresh) => {
+                // By itself: it has found its disk damaged, or its membership gone, or could not reach the others to join them.
+                ending if ending.code().is_some() && (has_voted || !is_alone) => {
                     check_can_run(&config)?;
                     tracing::warn!("etcd failed ({ending}); giving up this disk");
                 }
@@ -102,6 +106,12 @@ pub async fn run(config: Config) -> Outcome {
         }
         wrapper.disk.unseal()?;
         etcd.stop(&config).await?;
+        if has_voted {
+            join_pause = JOIN_PAUSE_FIRST;
+        } else if is_joining {
+            sleep(join_pause).await;
+            join_pause = JOIN_PAUSE_MAX.min(2 * join_pause);
+        }
     }
 }
 
