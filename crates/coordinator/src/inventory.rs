@@ -22,7 +22,7 @@ use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::{Manifest, repair_targets};
 use trimtab_checkpoint::{HostId, JobId};
 
-const TIMEOUT: Duration = Duration::from_secs(8);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
 /// The timeout for a host that is already in backoff, which must not delay every recovery.
 const TIMEOUT_IN_BACKOFF: Duration = Duration::from_secs(2);
 /// A host that has been asked removes the files whether or not the answer is awaited.
@@ -58,6 +58,8 @@ pub(crate) struct Inventory {
     pub hosts: Vec<HostInventory>,
     /// The hosts that are connected but did not answer.
     pub unanswered: Vec<HostId>,
+    /// Those of them that were given the full time.
+    pub overdue: Vec<HostId>,
     pub jobs: BTreeMap<JobId, BTreeMap<FileId, Holders>>,
     /// The files of [`Kind::Commit`], which are part of no step.
     pub commits: BTreeMap<JobId, BTreeMap<FileId, Holders>>,
@@ -75,10 +77,11 @@ pub(crate) struct Inventory {
 impl Inventory {
     /// An inventory of `hosts`, sorted by id, that lists no files yet.
     pub fn of_hosts(hosts: Vec<HostInventory>, client: FileClient) -> Self {
-        let (unanswered, jobs, commits, job_lists, drains, added_bytes) = Default::default();
+        let (unanswered, overdue, jobs, commits, job_lists, drains, added_bytes) = Default::default();
         Self {
             hosts,
             unanswered,
+            overdue,
             jobs,
             commits,
             job_lists,
@@ -89,14 +92,15 @@ impl Inventory {
         }
     }
 
-    /// Asks the hosts for the files of one job, or of all. Unless it `is_patient`, hosts in backoff get less time.
+    /// Asks the hosts for the files of one job, or of all. A host in backoff gets less time, unless it `is_needed`.
     /// If it `fences`, no removal that was decided from an earlier inventory takes a file that this one lists. A host's first
     /// listing always fences, since a step may be adopted from it.
-    pub async fn fill(self, job: Option<&JobId>, is_patient: bool, fences: bool) -> Self {
+    pub async fn fill(self, job: Option<&JobId>, is_needed: impl Fn(&HostId) -> bool, fences: bool) -> Self {
         let mut inventory = self;
         let asked = std::mem::take(&mut inventory.hosts);
+        let is_hurried = |host: &HostInventory| host.in_backoff && !is_needed(&host.peer.id);
         let answers = join_all(asked.iter().map(|host| {
-            let limit = if host.in_backoff && !is_patient { TIMEOUT_IN_BACKOFF } else { TIMEOUT };
+            let limit = if is_hurried(host) { TIMEOUT_IN_BACKOFF } else { TIMEOUT };
             let listing = inventory.client.listing(&host.peer, job, fences || host.is_unlisted);
             host.gone.run_until_cancelled(timeout(limit, listing))
         }))
@@ -104,7 +108,10 @@ impl Inventory {
 
         for (mut host, answer) in asked.into_iter().zip(answers) {
             let Some(Ok(Ok(listing))) = answer else {
-                inventory.unanswered.extend(Some(host.peer.id).filter(|_| !host.gone.is_cancelled()));
+                if !host.gone.is_cancelled() {
+                    inventory.overdue.extend((!is_hurried(&host)).then(|| host.peer.id.clone()));
+                    inventory.unanswered.push(host.peer.id);
+                }
                 continue;
             };
             host.free_bytes = listing.free_bytes;

@@ -202,6 +202,16 @@ impl SaveConfig {
         next_multiple(self.every).min(next_multiple(self.keep_every)).min(steps).max(step + 1)
     }
 
+    /// The mean number of steps from one save to the next. Kept steps are saved too, so those differ.
+    pub fn mean_interval_steps(&self) -> f64 {
+        let (mut divisor, mut rest) = (self.every, self.keep_every);
+        while rest > 0 {
+            (divisor, rest) = (rest, divisor % rest);
+        }
+        let (every, keep_every) = (self.every as f64, self.keep_every as f64);
+        if self.keep_every == 0 { every } else { every * keep_every / (every + keep_every - divisor as f64) }
+    }
+
     /// Whether `step` stays after later ones are saved.
     pub fn keeps(&self, step: u64) -> bool {
         self.keep_every > 0 && step.is_multiple_of(self.keep_every)

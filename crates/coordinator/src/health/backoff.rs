@@ -10,6 +10,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
 
+pub(crate) const DISK_IS_HUNG: &str = "it does not say what its disk holds";
 const FLAP_PENALTY: Duration = Duration::from_secs(1);
 const PENALTY_MAX: Duration = Duration::from_secs(600);
 /// A host that is saving steps this long after its last trouble starts with a clean record.
@@ -32,6 +33,8 @@ pub(crate) struct Backoff {
     pub slow: Option<String>,
     /// When that last happened, and for how long it must pass its tests if it is soon slow again.
     pub taken_back: Option<(Instant, Duration)>,
+    /// Whether it is in backoff until it lists its files. See `hung_disks`.
+    pub has_hung_disk: bool,
 }
 
 impl Backoff {
@@ -79,7 +82,8 @@ impl Backoff {
     /// Ends its backoff for being slow, and for the heartbeats and links that failed meanwhile.
     pub fn healed(&mut self, now: Instant, well_for_next_time: Duration) {
         if self.slow.is_some() {
-            *self = Self { dead_links: std::mem::take(&mut self.dead_links), ..Self::default() };
+            let dead_links = std::mem::take(&mut self.dead_links);
+            *self = Self { dead_links, has_hung_disk: self.has_hung_disk, ..Self::default() };
         }
         self.taken_back = Some((now, well_for_next_time));
     }
@@ -106,8 +110,11 @@ impl Backoff {
     }
 
     /// Until when the host is in backoff and why, if it is. Nobody knows when a dead link will work or a slow host
-    /// heal, so those count as longest.
+    /// heal, so those count as long. No job can even start on a hung disk, so that counts as longest.
     pub fn active(&self, now: Instant) -> Option<(Instant, &str)> {
+        if self.has_hung_disk {
+            return Some((now + 2 * PENALTY_MAX, self.slow.as_deref().unwrap_or(DISK_IS_HUNG)));
+        }
         if let Some(why) = self.slow.as_ref().filter(|_| self.dead_links.is_empty()) {
             return Some((now + PENALTY_MAX / 2, why));
         }

@@ -2,6 +2,7 @@
 //!
 //! Invariants:
 //! - Only the time between two commits of one generation counts, so pauses and recoveries do not.
+//! - That time is scaled to the job's mean number of steps in a save, so a save that came early does not set the pace.
 //! - The usual time is a median over at least half a minute, so it follows only a lasting change.
 
 use std::{collections::VecDeque, time::Duration};
@@ -37,7 +38,7 @@ struct Run {
 /// The run that is being timed.
 struct OpenRun {
     began_at: Instant,
-    steps: u32,
+    saves: f64,
     computed_s: f64,
 }
 
@@ -53,18 +54,19 @@ impl Pace {
         self.open_run = None;
     }
 
-    /// Takes the seconds for which the hosts computed the steps that were committed.
-    pub fn note_commit(&mut self, now: Instant, computed_s: f64, hosts: usize) {
+    /// Takes the seconds for which the hosts computed the steps that were committed, and how many mean `saves`
+    /// those steps make.
+    pub fn note_commit(&mut self, now: Instant, saves: f64, computed_s: f64, hosts: usize) {
         let Some(run) = &mut self.open_run else {
-            self.open_run = Some(OpenRun { began_at: now, steps: 0, computed_s: 0.0 });
+            self.open_run = Some(OpenRun { began_at: now, saves: 0.0, computed_s: 0.0 });
             return;
         };
-        (run.steps, run.computed_s) = (run.steps + 1, run.computed_s + computed_s);
+        (run.saves, run.computed_s) = (run.saves + saves, run.computed_s + computed_s);
         if now - run.began_at >= RUN_MIN || self.runs.is_empty() {
             // A commit that follows a late one comes sooner than any step can be computed.
-            let step_s = (now - run.began_at).as_secs_f64().max(run.computed_s) / f64::from(run.steps);
+            let step_s = (now - run.began_at).as_secs_f64().max(run.computed_s) / run.saves;
             self.add_run(now, step_s, hosts);
-            self.open_run = Some(OpenRun { began_at: now, steps: 0, computed_s: 0.0 });
+            self.open_run = Some(OpenRun { began_at: now, saves: 0.0, computed_s: 0.0 });
         }
     }
 
@@ -98,8 +100,8 @@ mod tests {
     #[test]
     fn a_step_that_was_computed_during_a_late_save_does_not_make_the_next_look_slow() {
         let (mut pace, now) = (Pace::default(), Instant::now());
-        pace.note_commit(now, 25.0, 16);
-        pace.note_commit(now + Duration::from_secs(5), 20.0, 16);
+        pace.note_commit(now, 1.0, 25.0, 16);
+        pace.note_commit(now + Duration::from_secs(5), 1.0, 20.0, 16);
         assert_eq!([16, 8, 32].map(|hosts| pace.usual_s(hosts)), [20.0, 40.0, 20.0].map(Some));
     }
 }

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::vitals::Load;
+use super::vitals::{Load, SPELLS_KEPT_FOR};
 
 /// The share of the time for which a part must be busy beyond the median host's.
 const EXCESS_SHARE_MIN: f64 = 0.15;
@@ -188,13 +188,51 @@ fn slow_processors(hosts: &[Reading], compares_machines: bool) -> ByRank {
     })
 }
 
-fn slow_disks(hosts: &[Reading]) -> ByRank {
-    let usual_busy = median(hosts.iter().map(|host| host.disk.busy_share)).unwrap_or(0.0);
+fn usual_disk_call_s(hosts: &[Reading]) -> f64 {
     let call_s = |host: &Reading| match host.disk.peak_seconds_per_call {
         peak_s if peak_s >= SLOW_DISK_CALL_S => peak_s,
         _ => host.disk.seconds_per_call,
     };
-    let usual_s = median(hosts.iter().map(call_s)).unwrap_or(0.0);
+    median(hosts.iter().map(call_s)).unwrap_or(0.0)
+}
+
+/// How slow most of a job's disks have lately been. While they wait for the few that write a manifest they are idle, which
+/// does not show that they would be any faster.
+#[derive(Default)]
+pub(super) struct SlowAlike {
+    call_s: f64,
+    age_s: f64,
+}
+
+impl SlowAlike {
+    /// Removes the symptoms of the disks that are no slower than that, and whose longest busy `spells_s` are not much
+    /// longer than the others'.
+    pub fn excuse(
+        &mut self,
+        found: &mut BTreeMap<usize, Vec<Symptom>>,
+        hosts: &[Reading],
+        spells_s: &[f64],
+        elapsed_s: f64,
+    ) {
+        let call_s = usual_disk_call_s(hosts);
+        self.age_s += elapsed_s;
+        if call_s >= self.call_s || self.age_s > SPELLS_KEPT_FOR.as_secs_f64() {
+            *self = Self { call_s, age_s: 0.0 };
+        }
+        let usual_spell_s = median(spells_s.iter().copied()).unwrap_or(0.0);
+        found.retain(|&rank, symptoms| {
+            let is_alike = self.call_s >= SLOW_DISK_CALL_S
+                && hosts[rank].disk.seconds_per_call < DISK_SLOWER_MIN * self.call_s
+                && spells_s[rank] < DISK_SLOWER_MIN * usual_spell_s;
+            symptoms.retain(|symptom| symptom.part != Part::Disk || !is_alike);
+            !symptoms.is_empty()
+        });
+    }
+}
+
+fn slow_disks(hosts: &[Reading]) -> ByRank {
+    let usual_busy = median(hosts.iter().map(|host| host.disk.busy_share)).unwrap_or(0.0);
+    let usual_s = usual_disk_call_s(hosts);
     each(hosts, |host| {
         let Load { busy_share, seconds_per_call, .. } = host.disk;
         let excess = busy_share - usual_busy;

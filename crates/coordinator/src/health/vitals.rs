@@ -16,7 +16,7 @@ const BLOCKED_BELOW: f64 = 0.05;
 
 /// A disk that is busy for more of one measurement than this has had no break in it.
 const BUSY_THROUGHOUT: f64 = 0.85;
-const SPELLS_KEPT_FOR: Duration = Duration::from_secs(60);
+pub(super) const SPELLS_KEPT_FOR: Duration = Duration::from_secs(60);
 
 /// Values with the times at which they arrived.
 pub(super) struct Recent<T>(VecDeque<(Instant, T)>);

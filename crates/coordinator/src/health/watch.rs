@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_job::{Job, StepRecord};
+use trimtab_job::{Job, SaveConfig, StepRecord};
 use trimtab_protocol::vitals::{VITALS_EVERY, Vitals};
 use trimtab_protocol::{Assignment, Fault, Report};
 
@@ -17,7 +17,7 @@ use super::cost::{self, Harmless, Look, Suspect};
 use super::deadline::{self, Patience, Stall, Waiting};
 use super::outside_holders;
 use super::pace::{Pace, StepTime};
-use super::symptoms::{self, Part, Reading};
+use super::symptoms::{self, Part, Reading, SlowAlike};
 use super::vitals::Work;
 use crate::jobs::suitability::{can_do_without, spare_trainers};
 use crate::term::{Interruption, JobEntry, Order, State, Task};
@@ -50,6 +50,7 @@ pub(crate) struct JobHealth {
     times_stuck: u32,
     pub(super) suspects: BTreeMap<HostId, Suspect>,
     harmless: Harmless,
+    slow_alike: SlowAlike,
     pub(super) link_tests: outside_holders::LinkTests,
     /// The hosts without which it was no faster.
     tolerated: BTreeMap<HostId, Tolerated>,
@@ -110,9 +111,10 @@ impl JobHealth {
         }
     }
 
-    pub fn note_commit(&mut self, now: Instant, records: &[Arc<StepRecord>]) {
+    pub fn note_commit(&mut self, now: Instant, records: &[Arc<StepRecord>], save: &SaveConfig) {
         let computed_s = records.iter().map(|record| record.seconds.total()).sum();
-        self.pace.note_commit(now, computed_s, self.members.len());
+        let saves = records.len() as f64 / save.mean_interval_steps();
+        self.pace.note_commit(now, saves, computed_s, self.members.len());
         self.commits_since_look += 1;
         self.served_at = Some(now);
         (self.has_committed, self.waited_s, self.times_stuck, self.stall) = (true, 0.0, 0, None);
@@ -212,26 +214,28 @@ fn readings(state: &State, job: &JobId, now: Instant) -> Vec<Reading> {
     live.health.members.iter().zip(&live.health.work).map(read).collect()
 }
 
-/// The longest time for which the median host's disk has lately been busy without a break.
-fn usual_disk_spell_s(state: &State, job: &JobId, now: Instant) -> f64 {
+/// The longest time for which each host's disk has lately been busy without a break, by rank.
+fn disk_spells_s(state: &State, job: &JobId, now: Instant) -> Vec<f64> {
     let JobHealth { members, work, .. } = &state.jobs[job].live.health;
     let spells_s = members.iter().zip(work).map(|((id, _), work)| {
         let of_host = state.hosts.get(id).map(|host| host.pulses.disk_spells.longest(now));
         work.disk_spells.longest(now).max(of_host.unwrap_or_default()).as_secs_f64()
     });
-    symptoms::median(spells_s).unwrap_or(0.0)
+    spells_s.collect()
 }
 
 /// Returns the seconds that the job's suspects have cost it.
 fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64) -> f64 {
     let readings = readings(state, job, now);
     let mut found = symptoms::find(&readings);
+    let disk_spells_s = disk_spells_s(state, job, now);
+    state.job(job).live.health.slow_alike.excuse(&mut found, &readings, &disk_spells_s, elapsed_s);
     let health = &state.jobs[job].live.health;
     found.retain(|&rank, _| !health.tolerates(now, &health.members[rank].0));
     let mut holders = outside_holders::symptoms(state, job, &readings, now);
     holders.retain(|(id, _)| !health.tolerates(now, id));
     let spares = if found.is_empty() { 0 } else { spare_trainers(state, job, now) };
-    let usual_disk_spell_s = usual_disk_spell_s(state, job, now);
+    let usual_disk_spell_s = symptoms::median(disk_spells_s).unwrap_or(0.0);
     let JobHealth { pace, members, work, suspects, harmless, commits_since_look, .. } =
         &mut state.job(job).live.health;
     let usual_s = pace.usual_s(members.len());

@@ -9,6 +9,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::StepRecord;
 use trimtab_protocol::{self as protocol, CommitAck, Fault};
 
+use crate::health::backoff::DISK_IS_HUNG;
 use crate::jobs::blame::{Suspicion, Verdict};
 use crate::jobs::generation::{Ending, Generation};
 use crate::jobs::hung_data::Occasion;
@@ -52,7 +53,7 @@ impl State {
         let entry = self.job(&generation.id.job);
         let (commit_ack, live) =
             (CommitAck { step, pinned: entry.pinned_steps().collect() }, &mut entry.live);
-        live.health.note_commit(now, &steps);
+        live.health.note_commit(now, &steps, &entry.record.submission.job.spec.save);
         (live.failures, live.suspicion.refusals, live.strikes.kills, live.trail, live.trouble) =
             Default::default();
         live.awaits_first_step = false;
@@ -81,7 +82,7 @@ impl State {
             Ending::Dismissed => return,
             Ending::Unformed(why) | Ending::Deadlock(why) => (why, false),
             Ending::Unlisted(hosts) => {
-                let why = "it does not say what its disk holds";
+                let why = DISK_IS_HUNG;
                 for host in self.jobs[job].live.grant.clone().into_iter().filter(|id| hosts.contains(id)) {
                     self.apply(job, Verdict::SetAside { host, penalty: UNLISTED_PENALTY, why: why.into() });
                 }

@@ -73,6 +73,17 @@ impl Plan {
     /// Finds the saved step, fences the old generation, and plans a new one on the granted hosts.
     pub async fn make(term: &Arc<Term>, job: &JobId) -> Result<Result<Self, Ending>, Deposed> {
         let Some(restored) = restore(term, job).await? else { return Ok(Err(Ending::Dismissed)) };
+        let overdue = restored.inventory.overdue.clone();
+        let plan = Self::fence_and_plan(term, job, restored).await;
+        term.handle(Event::ListingsOverdue(job, overdue));
+        plan
+    }
+
+    async fn fence_and_plan(
+        term: &Arc<Term>,
+        job: &JobId,
+        restored: Restored,
+    ) -> Result<Result<Self, Ending>, Deposed> {
         let Restored { record, inventory, .. } = &restored;
         if !term.state().jobs[job].live.is_witnessed() {
             return Ok(Err(Ending::Dismissed));

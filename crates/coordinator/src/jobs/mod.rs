@@ -8,6 +8,7 @@
 //! `conclusion` decides what follows from a commit or from the end of a generation. It asks `blame` whom to leave out, or
 //! `health` if a link was the cause, and `own_code` before either for a job with its own code, which `uploads` stores.
 //! `following` stops a job whose fault moves with it from host to host, and `hung_data` finds out when it has healed.
+//! `hung_disks` keeps all jobs from waiting twice for a host that does not list its files.
 //! `recoveries` notes what that cost, and `handover` passes the grants on to the next leader.
 
 mod adoption;
@@ -20,6 +21,7 @@ pub(crate) mod full_disks;
 pub(crate) mod generation;
 pub(crate) mod handover;
 pub(crate) mod hung_data;
+pub(crate) mod hung_disks;
 mod job_files;
 pub(crate) mod output;
 pub(crate) mod own_code;

@@ -23,7 +23,7 @@ use trimtab_numerics::NUMERICS_VERSION;
 use crate::election::store::Deposed;
 use crate::inventory::Inventory;
 use crate::jobs::adoption::Adoption;
-use crate::jobs::{adoption, records};
+use crate::jobs::{adoption, hung_disks, records};
 use crate::membership;
 use crate::record::{DesiredState, JobRecord, Saved, Submission};
 use crate::register::{Change, witness};
@@ -42,9 +42,26 @@ pub(crate) struct Restored {
 }
 
 /// Takes an inventory of a job, brings its record up to date, and blocks or unblocks it. Returns `None` if it
-/// is blocked.
+/// is blocked, which it is only after every host has had the full time to list its files.
 pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Restored>, Deposed> {
-    let inventory = term.inventory(Some(id)).await;
+    let needed = hung_disks::worth_waiting_for(&term.state(), id);
+    let inventory = term.inventory_that_needs(id, &needed).await;
+    let (unanswered, was_hurried) = (inventory.unanswered.clone(), inventory.unanswered != inventory.overdue);
+    let mut restored = restore_from(term, id, inventory).await?;
+    if restored.is_err() && was_hurried {
+        let inventory = term.inventory_that_needs(id, &[needed, unanswered].concat()).await;
+        restored = restore_from(term, id, inventory).await?;
+    }
+    term.handle(Event::Blocked(id, restored.as_ref().err().cloned()));
+    Ok(restored.ok())
+}
+
+/// The inner error says why the saved step cannot be loaded.
+async fn restore_from(
+    term: &Arc<Term>,
+    id: &JobId,
+    inventory: Inventory,
+) -> Result<Result<Restored, String>, Deposed> {
     adopt_submission(term, id, &inventory).await?;
     withdraw_fenced_step(term, id, &inventory).await?;
     witness::read_commits(term, &inventory).await;
@@ -101,8 +118,7 @@ pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
         }
     };
     let loadable = loadable.and_then(|manifest| Ok((manifest, shown_records?)));
-    term.handle(Event::Blocked(id, loadable.as_ref().err().cloned()));
-    Ok(loadable.ok().map(|(manifest, shown_records)| Restored { record, inventory, manifest, shown_records }))
+    Ok(loadable.map(|(manifest, shown_records)| Restored { record, inventory, manifest, shown_records }))
 }
 
 /// Takes back a step that was committed or adopted in a store which knew nothing of the generation that had fenced it.

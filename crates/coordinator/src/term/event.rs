@@ -47,6 +47,8 @@ pub(crate) enum Event<'a> {
     Register(register::Change<'a>),
 
     // From a job's driver, in the order of a generation's life.
+    /// These hosts did not list the job's files in all the time that a listing may take.
+    ListingsOverdue(&'a JobId, Vec<HostId>),
     Planned(Box<Plan>),
     /// Every expert has processed tokens.
     Serving(&'a JobId),
@@ -71,6 +73,7 @@ pub(crate) enum Event<'a> {
     /// A read of its data has hung on a host on which the job got stuck.
     DataHung(&'a JobId),
     DataProbeEnded(&'a JobId, &'a HostId),
+    DiskProbeEnded(&'a HostId),
 
     // From restore and repair.
     /// The disks have listed the files of one job, or of all.
@@ -130,6 +133,7 @@ impl State {
             }
             Event::Register(change) => self.change_register(change),
 
+            Event::ListingsOverdue(job, hosts) => self.start_disk_probes(job, hosts),
             Event::Planned(plan) => self.start_generation(*plan),
             Event::Serving(job) => self.note_serving(job),
             Event::Committed(generation, steps, recovery) => self.note_commit(generation, steps, recovery),
@@ -144,6 +148,7 @@ impl State {
             Event::DataUnread(job, host, why) => self.job(job).live.note_unread_data(host, why),
             Event::DataHung(job) => self.probe_data_on_other_hosts(job),
             Event::DataProbeEnded(job, host) => drop(self.job(job).live.data_probes.remove(host)),
+            Event::DiskProbeEnded(host) => self.end_disk_probe(host),
 
             Event::Inventoried(inventory, job) => self.note_disk_use(inventory, job.is_none()),
             Event::StepsFound(inventory) => self.note_proven_steps(inventory),

@@ -22,9 +22,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
-use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{Continuity, FileClient};
 use trimtab_checkpoint::sabotage::{Bug, planted};
+use trimtab_checkpoint::{HostId, JobId};
 
 pub(crate) use self::event::Event;
 pub(crate) use self::host::{HostEntry, Session};
@@ -37,7 +37,7 @@ use crate::election::store::{Deposed, POLL, TermStore};
 use crate::election::{self, Tenure};
 use crate::health::{self, links};
 use crate::inventory::{HostInventory, Inventory};
-use crate::jobs::{driver, hung_data};
+use crate::jobs::{driver, hung_data, hung_disks};
 
 pub(crate) struct Term {
     pub id: u128,
@@ -110,6 +110,7 @@ impl Term {
                 Task::Drive(job) => driver::drive(&self, &job).await?,
                 Task::ProbeJoining(job) => links::verify_joining(&self, &job).await,
                 Task::ProbeData(job, host, occasion) => hung_data::probe(&self, &job, &host, occasion).await,
+                Task::ProbeDisk(job, host) => hung_disks::probe(&self, &job, &host).await,
                 Task::Checkups(case) => health::follow(&self, &case).await,
                 Task::TestLink(test) => test.run(&self).await,
             }
@@ -164,19 +165,30 @@ impl Term {
 
     /// Asks every connected host for the files of one job, or of all, and notes how full its disk is.
     pub async fn inventory(self: &Arc<Self>, job: Option<&JobId>) -> Inventory {
-        self.take_inventory(job, false).await
+        self.take_inventory(job, &[], false).await
+    }
+
+    /// The same, for a job that cannot start without these `hosts`, so that they get the full time even in backoff.
+    pub async fn inventory_that_needs(self: &Arc<Self>, job: &JobId, hosts: &[HostId]) -> Inventory {
+        self.take_inventory(Some(job), hosts, false).await
     }
 
     /// The same, for a caller that will rely on the copies that it counts. No removal that was decided earlier, by this leader
     /// or another, can take any of them.
     pub async fn fencing_inventory(self: &Arc<Self>, job: Option<&JobId>) -> Inventory {
-        self.take_inventory(job, true).await
+        self.take_inventory(job, &[], true).await
     }
 
-    async fn take_inventory(self: &Arc<Self>, job: Option<&JobId>, fences: bool) -> Inventory {
+    async fn take_inventory(
+        self: &Arc<Self>,
+        job: Option<&JobId>,
+        needed: &[HostId],
+        fences: bool,
+    ) -> Inventory {
         // A slow host may have the only copy of what a blocked job lacks.
         let is_patient = self.state().jobs.values().any(|entry| entry.live.blocked.is_some());
-        let inventory = self.present_hosts().fill(job, is_patient, fences).await;
+        let inventory =
+            self.present_hosts().fill(job, |host| is_patient || needed.contains(host), fences).await;
         self.handle(Event::Inventoried(&inventory, job));
         inventory
     }

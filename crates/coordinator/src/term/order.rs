@@ -34,6 +34,8 @@ pub(crate) enum Task {
     ProbeJoining(JobId),
     /// Find out whether a job's data can be read on a host.
     ProbeData(JobId, HostId, Occasion),
+    /// Ask a host for a job's files until it lists them.
+    ProbeDisk(JobId, HostId),
     /// Test slow hosts until they can be taken back.
     Checkups(Case),
     /// Find out whether the link of a host that keeps a job's copies is narrow.
