@@ -86,6 +86,11 @@ impl JobHealth {
         self.work.iter().map(|work| work.worked_at).min().flatten().max(self.served_at)
     }
 
+    /// Whether none of its hosts has computed or written for so long. A host that has stopped reporting does not become idle.
+    pub fn has_been_idle_for(&self, time: Duration) -> bool {
+        !self.work.is_empty() && self.work.iter().all(|work| work.has_begun && work.idle_for >= time)
+    }
+
     pub fn end_generation(&mut self) {
         self.pace.interrupt();
         self.served_at = self.served_until();

@@ -68,13 +68,17 @@ impl Driver<'_> {
         let Self { term, job, .. } = *self;
         match duty {
             Duty::Watch(mut generation) => {
-                let members = generation.members.clone();
+                let (members, mut early_probes) = (generation.members.clone(), None);
                 let ending = tokio::select! {
                     biased;
                     ending = self.watch(&mut generation) => ending?,
                     never = links::probe_when_overdue(term, job, &members) => match never {},
+                    never = links::probe_when_idle(term, job, &members, &mut early_probes) => match never {},
                 };
-                return Ok(term.handle(Event::Ended(job, Some(&generation), ending)));
+                let duties = term.handle(Event::Ended(job, Some(&generation), ending));
+                self.investigation.early_probes =
+                    early_probes.filter(|_| matches!(duties[..], [Duty::Investigate(..)]));
+                return Ok(duties);
             }
             Duty::Investigate(reported, faults, began_at) => {
                 let hosts = term.state().jobs[job].live.grant.clone();

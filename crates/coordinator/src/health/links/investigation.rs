@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
+use futures::future::{BoxFuture, FutureExt, OptionFuture, Shared};
 use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::{HostId, JobId};
 
@@ -14,12 +15,72 @@ use crate::term::{Event, Live, Term};
 const OVERDUE_SLACK: Duration = Duration::from_secs(5);
 /// Stands in for the usual time of a job whose steps have not been timed yet.
 const STEP_TIME_UNKNOWN: Duration = Duration::from_secs(5);
+/// Hosts report a dead link after 6 s, and probes take 3 s. If they begin once all hosts have been idle this long, both end together.
+const IDLE_MIN: Duration = Duration::from_millis(1500);
+/// A job with shorter steps has time to probe after the report.
+const LONG_STEP: Duration = Duration::from_secs(3);
+/// Older probes may have missed a link that has died since.
+const EARLY_PROBES_HOLD_FOR: Duration = Duration::from_secs(7);
+/// Long transfers make healthy hosts idle too, so a generation waits twice as long before each further round.
+const EARLY_PROBES_APART_AT_FIRST: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(500);
 
 /// What a job's driver remembers from one investigation to the next, until a step is saved.
 #[derive(Default)]
 pub(crate) struct Investigation {
     was_inconclusive: bool,
+    /// Those of the generation that has just ended.
+    pub early_probes: Option<EarlyProbes>,
+}
+
+/// Probes that began before any host had reported a dead link. Nobody is left out for them unless one then does.
+pub(crate) struct EarlyProbes {
+    began_at: Instant,
+    round: Arc<ProbeRound>,
+    dead: Shared<BoxFuture<'static, DeadLinks>>,
+}
+
+impl EarlyProbes {
+    /// What they have found, if that is recent and has all the `reported` links.
+    async fn confirm(self, reported: &[(HostId, HostId)]) -> Option<(Arc<ProbeRound>, DeadLinks)> {
+        let Self { round, dead, .. } =
+            Some(self).filter(|it| it.began_at.elapsed() < EARLY_PROBES_HOLD_FOR)?;
+        let dead = dead.await;
+        let is_found = |(one, other): &(HostId, HostId)| {
+            round
+                .index(one)
+                .zip(round.index(other))
+                .is_some_and(|(from, to)| dead.peers(from).any(|peer| peer == to))
+        };
+        let all_stayed = round.ids().iter().all(|id| round.index(id).is_some());
+        (all_stayed && reported.iter().all(is_found)).then_some((round, dead))
+    }
+}
+
+/// Probes the `members` of a generation with long steps when all of them have been idle for a while, and keeps that in `latest`.
+pub(crate) async fn probe_when_idle(
+    term: &Arc<Term>,
+    job: &JobId,
+    members: &[HostId],
+    latest: &mut Option<EarlyProbes>,
+) -> Infallible {
+    let is_due = || {
+        let live = &term.state().jobs[job].live;
+        usual_step_time(live) >= LONG_STEP && live.health.has_been_idle_for(IDLE_MIN)
+    };
+    let mut pause = EARLY_PROBES_APART_AT_FIRST;
+    loop {
+        while !is_due() {
+            sleep(POLL).await;
+        }
+        let round = Arc::new(ProbeRound::of(term, members, &[]));
+        let (term, probed) = (term.clone(), round.clone());
+        let dead = async move { probed.run(&term, Timeout::Short).await }.boxed().shared();
+        *latest = Some(EarlyProbes { began_at: Instant::now(), round, dead: dead.clone() });
+        dead.await;
+        sleep(pause).await;
+        pause = pause.saturating_mul(2);
+    }
 }
 
 impl Investigation {
@@ -28,9 +89,17 @@ impl Investigation {
     pub async fn run(&mut self, term: &Arc<Term>, hosts: &[HostId], reported: &[(HostId, HostId)]) {
         let ends = reported.iter().flat_map(|(reporter, peer)| [reporter, peer]);
         let hosts = Vec::from_iter(hosts.iter().chain(ends).cloned().collect::<BTreeSet<_>>());
-        let round = ProbeRound::of(term, &hosts, &[]);
         let timeout = if self.was_inconclusive { Timeout::Long } else { Timeout::Short };
-        let mut dead = round.run(term, timeout).await;
+        let early = self.early_probes.take().filter(|_| timeout == Timeout::Short);
+        let (round, mut dead) = match OptionFuture::from(early.map(|it| it.confirm(reported))).await.flatten()
+        {
+            Some(confirmed) => confirmed,
+            None => {
+                let round = Arc::new(ProbeRound::of(term, &hosts, &[]));
+                let dead = round.run(term, timeout).await;
+                (round, dead)
+            }
+        };
 
         let indices = |(reporter, peer): &(HostId, HostId)| round.index(reporter).zip(round.index(peer));
         let reported: Vec<(usize, usize)> = reported.iter().filter_map(indices).collect();

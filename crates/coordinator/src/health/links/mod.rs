@@ -24,7 +24,7 @@ use trimtab_protocol::Assignment;
 
 use crate::health::links::cover::{Cover, DeadLinks};
 
-pub(crate) use self::investigation::{Investigation, probe_when_overdue};
+pub(crate) use self::investigation::{Investigation, probe_when_idle, probe_when_overdue};
 use self::round::{ProbeRound, Timeout};
 use crate::term::{Event, HostEntry, Interruption, Order, State, Term};
 
