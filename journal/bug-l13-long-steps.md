@@ -19,6 +19,16 @@ another dead link for a second restart in seed 1500223 with `--dead-links --grad
 and a real pool on busy cores kept its four hosts for 150 s. `two_dead_links_cost_one_restart_although_an_end_of_one_looks_slow` scripts seed 1500223, and the first version of the rule takes two restarts in it.
 So does the present one if that end has been slow at three looks, with a wait of 17 s.
 
+## Two later fixes
+
+**Dead links.** Hosts report a dead link after 6 s, and the probes that find the others took 3 s more. A job with saves 3 s apart or more is now probed as soon as all its hosts have been idle for 1.5 s, which a frozen host never is.
+The result is used only if a host then reports a link that it has too, so nobody is left out on less evidence than before. In `a_job_with_long_steps_has_probed_its_links_by_the_time_that_one_is_reported`, experts serve after 7.1 s
+instead of 10.1 s, and seed 1208381 passes. The cost is a needless round of probes where long transfers keep all hosts idle. A generation waits 10 s before the second, and then twice as long each time.
+
+**A host that stops only while it computes** is lost, rejoins, and kept the job waiting for another 9 to 11 s. It now goes as soon as its process has stopped severely, and for 2 s, in a generation soon after its loss.
+The test is `a_host_that_stops_again_just_after_it_was_lost_goes_at_once_and_another_stays`. The cost is that two unrelated stops of a host within about 20 s keep it out until it has passed its tests.
+Making every lost host wait for a second saved step was not built, since that would keep healthy hosts out and only put off the same loss.
+
 ## What is open
 
 A seed demands two saved steps in 30 s. Two steps of 9 s leave 12 s to find the fault and restart, and two of 13 s leave less than the timeout for a silent host. `jobs_with_long_steps_save_twice_within_30_s`
@@ -27,5 +37,5 @@ in `chaos/tests/simulator.rs` is expected to fail.
 | Seed | What happens | Why it stays |
 |---|---|---|
 | 1207621 | A host whose process stops only while it computes passes its tests, rejoins, and is lost again. Experts serve after 6.5 s, and steps are saved 13 s apart. | No test of an idle host shows that fault. |
-| 1208381 | Finding several dead links takes 10 s, and experts serve after 13 s. | Probing beside the timeout would save about 3 s. It would also probe every pair of hosts whenever a job stands still for 2 s, as after any frozen host, so it was not built. |
+| 1303299 | Several dead links are found after 7.5 s, and two saved steps on the other hosts take over 22 s. | A shorter timeout for a link would end generations for passing delays. |
 | 1500076 | A slow disk is left out after 13 s, of which the job stands still for few. Experts serve 3 s later, and no step is saved in the next 13 s. | Leaving a host out while the job still computes would cost restarts for every passing delay. |

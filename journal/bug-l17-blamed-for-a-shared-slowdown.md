@@ -17,8 +17,13 @@ link move from host to host. The tests after it show that a part which gets wors
 **Limits.** A symptom that first appears together with a shared slowdown cannot be told from its cause, as in the second case of [N12](bug-n12-disks-slow-alike.md). The job then tries without that host, and takes it back if it is no faster.
 Regrouping is still assumed to take 4 s, and hosts still return machine by machine.
 
-**Second look.** The unit tests fail without the rule, and so does the new `a_delay_that_the_job_has_borne_is_not_blamed_for_a_shared_slowdown` in `chaos/tests/liveness.rs`, which runs the whole leader. Two tests after it are expected to fail.
+**Second look.** The unit tests fail without the rule, and so does the new `a_delay_that_the_job_has_borne_is_not_blamed_for_a_shared_slowdown` in `chaos/tests/liveness.rs`, which runs the whole leader. Two tests after it were expected to fail.
 - A delay of 30 ms, which alone costs no host its place, is blamed when all disks slow down with it. It is also blamed if it began a minute earlier in a running job, in which it cost about 5% of the pace.
 - When every sync of a job with short steps begins to take 3 s, the hosts that write the manifest are left out again and again. It saved 3 steps in 200 s, with and without the fix of L13.
 
-No fix was tried. The first needs a measure of what a symptom can explain, and the second a test of another host's disk before one is left out.
+**The second is fixed.** The other disks were idle only because they waited for the manifest. A job now remembers for a minute how slow the calls of most of its disks have been. If they took 0.2 s or more, a disk has no symptom
+unless its calls, or its spells without a break, are three times as long. `a_job_with_short_steps_keeps_its_hosts_when_all_syncs_begin_to_take_seconds` passes. The minutes that its restarts took were [N522](bug-n521-n522-listings-of-hosts-in-backoff.md).
+The cost is that a disk which stays slow after all have been is found later, by up to a minute.
+
+**The first is open,** and `a_delay_that_begins_with_a_shared_slowdown_is_not_blamed_for_it` is expected to fail. It needs a measure of what a symptom can explain. Dropping mild symptoms whenever most disks have become busier was considered
+and not built: every save of a job with a long `save.every` would then acquit a slow processor.

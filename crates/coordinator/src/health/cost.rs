@@ -66,6 +66,11 @@ impl Suspect {
         self.choked_looks >= CHOKED_LOOKS_MIN
     }
 
+    /// Whether its process has just been stopped for most of the time.
+    pub fn stops_severely(&self) -> bool {
+        self.looks_missed == 0 && self.symptoms.iter().any(|it| it.part == Part::Process && it.is_severe)
+    }
+
     /// Greater for a likelier culprit.
     pub fn guilt(&self) -> (bool, bool) {
         (self.is_choked(), self.is_severe())

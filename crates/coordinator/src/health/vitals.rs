@@ -187,6 +187,10 @@ impl Work {
         }))
     }
 
+    pub fn stopped_for(&self, now: Instant) -> Duration {
+        self.recent.iter(now).map(|vitals| vitals.stopped).filter(|late| *late >= STOP_MIN).sum()
+    }
+
     pub fn processor_s(&self, now: Instant) -> f64 {
         self.recent.iter(now).map(|vitals| vitals.processor.as_secs_f64()).sum()
     }

@@ -30,6 +30,8 @@ const STATE_BYTES_PER_PARAMETER: u64 = 12;
 /// After a trial that gained nothing, a job must be this much slower again before it next suspects those hosts.
 const SLOWER_THAN_TOLERATED: f64 = 1.5;
 const TOLERATED_FOR: Duration = Duration::from_secs(300);
+/// Only a generation's own vitals count for this, since heartbeats may still show the stop for which the host was lost.
+const SECOND_STOP_MIN: Duration = Duration::from_secs(2);
 const INHERITED_RUNS: usize = 12;
 
 /// What is known of how one job advances.
@@ -184,9 +186,14 @@ fn look_at(state: &mut State, job: &JobId, now: Instant) {
     if !live.health.work.is_empty() {
         let cost_s = charge_suspects(state, job, now, VITALS_EVERY.as_secs_f64());
         outside_holders::test_links(state, job, now);
-        if !end_if_stuck(state, job) && is_worth_regrouping(&state.jobs[job], cost_s) {
-            cost::acquit_bystanders(&mut state.job(job).live.health.suspects);
-            leave_out_suspects(state, job, now);
+        if !end_if_stuck(state, job) {
+            if is_worth_regrouping(&state.jobs[job], cost_s) {
+                cost::acquit_bystanders(&mut state.job(job).live.health.suspects);
+                leave_out_suspects(state, job, now);
+            } else if let Some(host) = stops_again(state, job, now) {
+                state.job(job).live.health.suspects.retain(|id, _| *id == host);
+                leave_out_suspects(state, job, now);
+            }
         }
     }
     let stall = stall(&state.jobs[job], now);
@@ -196,6 +203,26 @@ fn look_at(state: &mut State, job: &JobId, now: Instant) {
     {
         *shown = stall;
     }
+}
+
+/// A host that has only just come back from being lost, whose process stops again, and that the job can do without. Its
+/// loss has already cost a restart, so the job does not wait for it a second time.
+fn stops_again(state: &State, job: &JobId, now: Instant) -> Option<HostId> {
+    let live = &state.jobs[job].live;
+    let has_relapsed = |(id, suspect): &(&HostId, &Suspect)| {
+        suspect.stops_severely()
+            && live
+                .health
+                .ranks
+                .get(*id)
+                .is_some_and(|&rank| live.health.work[rank].stopped_for(now) >= SECOND_STOP_MIN)
+            && state
+                .hosts
+                .get(*id)
+                .is_some_and(|it| it.backoff.was_lost_lately() && it.backoff.slow.is_none())
+            && can_do_without(state, job, &[id], now)
+    };
+    live.health.suspects.iter().find(has_relapsed).map(|(id, _)| id.clone())
 }
 
 /// For a generation that has failed because of the `silent` hosts. Those that were choked are left out at once, since
