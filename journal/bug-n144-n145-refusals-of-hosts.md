@@ -18,7 +18,7 @@ The roots are not stored with a job, so they also bind old and restored jobs. A 
 
 **Cost.** Three messages have one more field. In a pool with roots, a data set that was moved outside them and replaced by a link is now missing, and so is a host's own copy behind such a link. Add its place as a root.
 
-**What remains.** By reading, a user who exchanges a link in the microseconds between its resolution and the opening of the file can still learn whether a folder outside exists. That was not tried.
+**What remains.** By reading, a user who exchanges a link in the microseconds between its resolution and the opening of the file can still learn whether a folder outside exists. That was since shown and fixed, as [N544](bug-n544-a-link-during-a-look-up.md).
 
 **Attacked.** Each file of a data set, and its folder, was exchanged for a link to a file, a folder and nothing outside the roots, and `verify` and `export` each gave the same last lines for all three. Links within and between roots, a root that is a link,
 initial weights behind links, forks, a restore, a change of the roots and a job of `4fcd48e` all still worked. Data on S3 was not run; it does not pass through the opener.

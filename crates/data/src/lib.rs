@@ -31,7 +31,7 @@ pub use encoding::NO_LOSS;
 pub use error::DataError;
 pub use heldout::Heldout;
 pub use manifest::{TOKENIZER_FILE, VOCAB_MAX};
-pub use roots::{DataRoots, Opener, follow_links, is_private};
+pub use roots::{DataRoots, Opener, follow_links, is_private, name_of, open_without_links};
 pub use s3::{canonical_s3_url, is_s3};
 pub use special_tokens::{SpecialTokens, Token};
 pub use staging::StagedFolder;

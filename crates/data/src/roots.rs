@@ -3,16 +3,19 @@
 //! Invariants:
 //! - Users can exchange names at any moment, so what counts is where each file lies once it is open.
 //! - A file outside the roots is treated as missing, so no refusal tells whether it exists.
+//! - The kernel follows no link for us. One that appeared just then could lead through a folder outside, if that exists.
 
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::s3::{canonical_s3_url, is_s3};
@@ -20,6 +23,7 @@ use crate::s3::{canonical_s3_url, is_s3};
 /// As in Linux.
 const LINKS_MAX: usize = 40;
 const PATH_BYTES_MAX: usize = 4096;
+const HANDLE_FLAGS: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 /// Where earlier versions exported users' weights for `init.job`. Only the pool's own account can read it.
 const PRIVATE_EXPORTS: &str = ".trimtab-init";
 
@@ -107,9 +111,9 @@ struct Confinement {
 impl Confinement {
     /// A handle that gives no access, so it neither waits for a pipe nor wakes a device.
     fn find(&self, path: &Path) -> Option<File> {
-        let flags = OFlags::PATH | OFlags::CLOEXEC;
-        let handle = File::from(rustix::fs::open(follow_links(path)?, flags, Mode::empty()).ok()?);
-        let is_plain = self.roots.is_empty() || handle.metadata().ok()?.is_file();
+        let handle = open_without_links(&follow_links(path)?).ok()?;
+        let kind = handle.metadata().ok()?.file_type();
+        let is_plain = kind.is_file() || self.roots.is_empty() && !kind.is_symlink();
         (is_plain && self.allows(&fs::read_link(name_of(&handle)).ok()?)).then_some(handle)
     }
 
@@ -129,7 +133,33 @@ fn is_the_pools_own(link: &Path) -> bool {
     fs::symlink_metadata(link).is_ok_and(|it| [0, rustix::process::geteuid().as_raw()].contains(&it.uid()))
 }
 
-fn name_of(handle: &File) -> String {
+/// A handle that gives no access, to what is at an absolute path, even if that is a link. It fails if a folder on the way is one.
+pub fn open_without_links(real: &Path) -> io::Result<File> {
+    match rustix::fs::openat2(CWD, real, HANDLE_FLAGS, Mode::empty(), ResolveFlags::NO_SYMLINKS) {
+        // Linux before 5.6 lacks the call, and some containers forbid it.
+        Err(Errno::NOSYS | Errno::PERM) => open_part_by_part(real),
+        handle => Ok(handle?.into()),
+    }
+}
+
+fn open_part_by_part(real: &Path) -> io::Result<File> {
+    let mut handle = rustix::fs::open("/", HANDLE_FLAGS, Mode::empty())?;
+    let mut parts = real.iter().peekable();
+    while let Some(part) = parts.next() {
+        // Asking for a folder also mounts one that is mounted on demand.
+        let kind = if parts.peek().is_some() { OFlags::DIRECTORY } else { OFlags::empty() };
+        handle = rustix::fs::openat(&handle, part, HANDLE_FLAGS | kind, Mode::empty())?;
+    }
+    Ok(handle.into())
+}
+
+fn read_link(path: &Path) -> io::Result<PathBuf> {
+    let target = rustix::fs::readlinkat(open_without_links(path)?, "", Vec::new())?;
+    Ok(OsString::from_vec(target.into_bytes()).into())
+}
+
+/// A path to what was opened, whatever has happened to its name since.
+pub fn name_of(handle: &File) -> String {
     format!("/proc/self/fd/{}", handle.as_raw_fd())
 }
 
@@ -156,7 +186,7 @@ fn follow_links_if(path: &Path, may_follow: fn(&Path) -> bool) -> Option<PathBuf
                 Component::ParentDir => drop(real.pop()),
                 Component::CurDir => {}
                 _ if real.as_os_str().len() > PATH_BYTES_MAX => return None,
-                _ => match fs::read_link(real.join(part)) {
+                _ => match read_link(&real.join(part)) {
                     Ok(_) if !may_follow(&real.join(part)) => return None,
                     Ok(target) => {
                         rest = links.next().map(|_| target.join(parts.as_path()))?;
@@ -221,5 +251,31 @@ mod tests {
             }
             fs::remove_file(at("root/data/dataset.json")).unwrap();
         }
+    }
+
+    #[test]
+    fn a_link_that_appears_during_a_look_up_does_not_lead_it_through_a_folder_outside() {
+        let top = tempfile::tempdir().unwrap();
+        let at = |path: &str| top.path().canonicalize().unwrap().join(path);
+        for folder in ["root/folder", "root/deep/end", "private/there"] {
+            fs::create_dir_all(at(folder)).unwrap();
+        }
+        symlink(at("private/there/../../root/deep/end"), at("root/link")).unwrap();
+        symlink("../file", at("root/deep/end/name")).unwrap();
+        for open in [open_without_links, open_part_by_part] {
+            assert!(open(&at("root/deep/end/name")).is_ok() && open(&at("root/link/name")).is_err());
+        }
+        let (folder, link) = (at("root/folder"), at("root/link"));
+        std::thread::scope(|scope| {
+            // That path comes only from taking it for a folder, and then passing through it as a link.
+            let looking = scope.spawn(|| {
+                let telling = Some(at("root/file"));
+                assert!((0..50_000).all(|_| follow_links(&folder.join("name")) != telling));
+            });
+            while !looking.is_finished() {
+                rustix::fs::renameat_with(CWD, &folder, CWD, &link, rustix::fs::RenameFlags::EXCHANGE)
+                    .unwrap();
+            }
+        });
     }
 }

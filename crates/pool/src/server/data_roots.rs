@@ -9,7 +9,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use trimtab_data::{DataRoots, canonical_s3_url, follow_links, is_s3};
+use trimtab_data::{DataRoots, canonical_s3_url, follow_links, is_s3, name_of, open_without_links};
 
 use super::error::ApiError;
 
@@ -47,7 +47,7 @@ pub(super) fn check_bound(roots: &DataRoots, key: &str, real: &Path) -> Result<(
 
 fn inside(roots: &DataRoots, path: &Path) -> Option<PathBuf> {
     let real = if is_s3(path) { canonical_s3_url(path) } else { follow_links(path) };
-    real.filter(|real| roots.contain(real) && (is_s3(real) || real.exists()))
+    real.filter(|real| roots.contain(real) && (is_s3(real) || open_without_links(real).is_ok()))
 }
 
 fn check_entries(roots: &DataRoots, key: &str, folder: &Path) -> Result<(), ApiError> {
@@ -55,8 +55,12 @@ fn check_entries(roots: &DataRoots, key: &str, folder: &Path) -> Result<(), ApiE
         ApiError::invalid(format!("`{key}`: {} {problem}", path.display()))
     };
     let unreadable = |error| refuse(folder, &format_args!("cannot be read: {error}"));
-    for (count, entry) in fs::read_dir(folder).map_err(unreadable)?.enumerate() {
-        let path = entry.map_err(unreadable)?.path();
+    let handle = open_without_links(folder).map_err(unreadable)?;
+    if !handle.metadata().map_err(unreadable)?.is_dir() {
+        return Err(unreadable(std::io::ErrorKind::NotADirectory.into()));
+    }
+    for (count, entry) in fs::read_dir(name_of(&handle)).map_err(unreadable)?.enumerate() {
+        let path = folder.join(entry.map_err(unreadable)?.file_name());
         if count >= ENTRIES_MAX {
             return Err(refuse(folder, &"has too many files to be a data set or a model"));
         }
@@ -67,7 +71,8 @@ fn check_entries(roots: &DataRoots, key: &str, folder: &Path) -> Result<(), ApiE
             ));
         };
         // Opening a pipe would wait for ever.
-        if !real.is_file() && !real.is_dir() {
+        if !open_without_links(&real).and_then(|it| it.metadata()).is_ok_and(|it| it.is_file() || it.is_dir())
+        {
             return Err(refuse(&path, &"is not a plain file; remove it"));
         }
     }
@@ -186,6 +191,26 @@ mod tests {
             at("none"),
         ] {
             assert!(resolve(&roots, "data.path", &named).is_err(), "{named:?}");
+        }
+    }
+
+    #[test]
+    fn a_folder_that_becomes_a_link_after_it_was_found_lists_no_name_from_outside() {
+        let top = tempfile::tempdir().unwrap();
+        let at = |path: &str| top.path().canonicalize().unwrap().join(path);
+        ["root", "private/inner/secret"]
+            .map(at)
+            .iter()
+            .for_each(|folder| fs::create_dir_all(folder).unwrap());
+        let roots = DataRoots::new(&[at("root")]).unwrap();
+        for (target, found) in [("inner", "root/mine"), ("", "root/mine/inner")] {
+            let [there, missing] = ["private", "missing"].map(|outside| {
+                symlink(at(outside).join(target), at("root/mine")).unwrap();
+                let refusal = format!("{:?}", check_entries(&roots, "data.path", &at(found)).unwrap_err());
+                fs::remove_file(at("root/mine")).unwrap();
+                refusal
+            });
+            assert_eq!(there, missing);
         }
     }
 }
