@@ -6,7 +6,7 @@
 //! Invariants:
 //! - A sequencer holds only in the term that issued it. Nothing is stored, so a store that goes back changes nothing.
 //! - An order is checked and noted in the same critical section in which it takes effect.
-//! - Orders on different subjects never refuse each other.
+//! - Orders on different subjects never refuse each other, unless an attempt is older than half of all the notes there is room for.
 //! - Nobody can starve an administrator's order, since one that another user has overtaken reserves its subject.
 
 use std::collections::BTreeMap;
@@ -23,6 +23,8 @@ use crate::api::leader::LeaderError;
 const PROMPT_US: u64 = 1_000_000;
 /// How long other users' orders wait for an administrator to repeat one that they have overtaken.
 const RESERVATION_US: u64 = 10_000_000;
+/// With so many notes of a user's order on a subject, the older half is forgotten.
+const NOTES_MAX: usize = 1 << 16;
 
 /// An attempt's place among the orders of one term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,6 +87,9 @@ pub(super) struct Sequence {
     issued_us: u64,
     /// The newest with which each user has given an order.
     newest_us: BTreeMap<Subject, BTreeMap<String, u64>>,
+    notes: usize,
+    /// The newest in a note that was forgotten. Every user counts as having given an order with it on every subject.
+    forgotten_us: u64,
     /// For which administrator each is reserved, and until when.
     reservations: BTreeMap<Subject, (String, u64)>,
 }
@@ -96,6 +101,8 @@ impl Sequence {
             began: Instant::now(),
             issued_us: 0,
             newest_us: BTreeMap::new(),
+            notes: 0,
+            forgotten_us: 0,
             reservations: BTreeMap::new(),
         }
     }
@@ -149,7 +156,12 @@ impl Sequence {
     }
 
     fn own_us(&self, subject: &Subject, user: &str) -> u64 {
-        self.newest_us.get(subject).and_then(|newest| newest.get(user)).copied().unwrap_or(0)
+        self.newest_us
+            .get(subject)
+            .and_then(|newest| newest.get(user))
+            .copied()
+            .unwrap_or(0)
+            .max(self.forgotten_us)
     }
 
     /// Fails if `attempt` could undo a later order.
@@ -166,12 +178,30 @@ impl Sequence {
         }
         let overtakes =
             |(other, &us): (&String, &u64)| us > issued_us && (other == user || age_us >= PROMPT_US);
-        if newest.into_iter().flatten().any(overtakes) { Err(LeaderError::Overtaken) } else { Ok(()) }
+        if own_us > issued_us || newest.into_iter().flatten().any(overtakes) {
+            Err(LeaderError::Overtaken)
+        } else {
+            Ok(())
+        }
     }
 
     fn note(&mut self, subject: Subject, Attempt { user, sequencer, .. }: &Attempt) {
         let newest_us = self.newest_us.entry(subject).or_default().entry(user.clone()).or_default();
-        *newest_us = sequencer.issued_us.max(*newest_us);
+        self.notes += usize::from(*newest_us == 0);
+        *newest_us = sequencer.issued_us.max(*newest_us).max(1);
+        if self.notes >= NOTES_MAX {
+            self.forget_older_half();
+        }
+    }
+
+    fn forget_older_half(&mut self) {
+        let mut all_us = Vec::from_iter(self.newest_us.values().flat_map(BTreeMap::values).copied());
+        self.forgotten_us = self.forgotten_us.max(*all_us.select_nth_unstable(self.notes / 2).1);
+        self.newest_us.retain(|_, newest| {
+            newest.retain(|_, us| *us > self.forgotten_us);
+            !newest.is_empty()
+        });
+        self.notes = self.newest_us.values().map(BTreeMap::len).sum();
     }
 }
 
@@ -258,5 +288,22 @@ mod tests {
         for other in [Sequencer { term_id: 8, ..issued }, Sequencer { issued_us: u64::MAX, ..issued }] {
             assert_eq!(sequence.check_issued(other), Err(LeaderError::Overtaken));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_notes_are_bounded_and_one_that_is_forgotten_still_refuses_a_late_attempt() {
+        let sequence = &mut Sequence::new(7);
+        let [own, others, later] = ["ada", "bo", "ada"].map(|user| attempt(sequence, user));
+        sequence.admit(job("a"), &later, || true).unwrap();
+        for number in 0..3 * NOTES_MAX {
+            let revocation = attempt(sequence, "admin");
+            sequence.admit(Subject::User(number.to_string()), &revocation, || true).unwrap();
+            assert!(sequence.newest_us.len() <= NOTES_MAX);
+        }
+        assert!(sequence.admit(job("a"), &own, || true).is_err());
+        advance(2 * SECOND).await;
+        assert!(sequence.admit(job("a"), &others, || true).is_err());
+        let repeat = attempt(sequence, "bo");
+        assert_eq!(sequence.admit(job("a"), &repeat, || true), Ok(()));
     }
 }

@@ -135,7 +135,7 @@ pub(super) async fn revoke(
             "admin's token is in a file; replace the file and restart the servers",
         ));
     }
-    if !server.leader_for(&caller, &headers)?.revoke_account(&name).await? {
+    if !is_name(&name) || !server.leader_for(&caller, &headers)?.revoke_account(&name).await? {
         return Err(ApiError::not_found("there is no such user; see `trimtab user list`"));
     }
     tracing::info!(by = caller.user, user = name, "revoked a user");
