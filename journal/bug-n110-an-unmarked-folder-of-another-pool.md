@@ -14,7 +14,7 @@ A lost store and another pool's folder look alike, so there the operator decides
 `a_pool_takes_over_its_own_folders_with_no_identity_and_without_its_store_it_must_be_told_to` covers the upgrade. The first case and an upgrade were also run with real folders of `4fcd48e`.
 
 **Cost.** A host's first message has one more field. A pool whose store is lost or goes back during this upgrade waits for the flag. So does a host whose identity is missing or damaged, if no other disk can tell
-the leader what that one holds. A folder of another pool that has this pool's ids for its host and for all its jobs, and no user, is still admitted; D3's fix keeps its submissions from replacing a job.
+the leader what that one holds. A folder of another pool that has this pool's ids for its host and for all its jobs, and no user, is still admitted; D3's fix keeps its submissions from replacing a job. [N545](bug-n545-another-pools-job-under-the-same-id.md) has since narrowed that.
 The check is made when a host starts. Files that somebody copies into a claimed folder, or puts under a running host, count as a backup of that folder.
 
 **Attacked.** Real pools of `4fcd48e` were upgraded after a clean stop and after a crash, with the embedded store, with etcd and with a lost store, and with a host that had been away, drained or forgotten while a job was deleted and a user revoked.

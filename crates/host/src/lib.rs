@@ -146,7 +146,9 @@ async fn unclaimed_files(disk: &dyn Disk) -> Option<Vec<FileId>> {
             Ok(entries) => {
                 let files = entries.iter().filter_map(|entry| FileId::parse(&entry.name));
                 return Some(
-                    files.filter(|it| matches!(it.kind, Kind::Register | Kind::Submission)).collect(),
+                    files
+                        .filter(|it| matches!(it.kind, Kind::Register | Kind::Submission | Kind::Manifest))
+                        .collect(),
                 );
             }
             Err(error) => tracing::error!("cannot list this host's folder: {error}"),

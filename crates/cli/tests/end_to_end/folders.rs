@@ -349,6 +349,41 @@ fn a_folder_with_no_identity_is_refused_if_it_has_any_user_job_or_revision_that_
     }
 }
 
+/// This pool knows the ids of the host and of the job, and the other pool has no user.
+#[test]
+fn a_folder_with_no_identity_is_refused_if_it_has_another_job_under_an_id_of_this_pool() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    // Each is a revision of the register, so that this pool's has the higher number.
+    (0..30).for_each(|user| drop(workspace.run(&format!("user add user{user} --dir pool"))));
+    workspace.run("submit job.toml --set steps=2 --id same --dir pool");
+    let host = workspace.process("pool", "h1");
+    host.kill();
+    let trained = "submit job.toml --set steps=4 --id same";
+    for (old, commands, news) in [
+        ("step", vec![trained], "its step 4 of job same"),
+        ("listed", vec![trained], "its revision"),
+        ("order", vec!["submit job.toml --set steps=100000 --id same --no-wait", "cancel same"], "its order"),
+    ] {
+        workspace.run(&format!("cluster up --dir {old} --hosts 2"));
+        commands.iter().for_each(|command| drop(workspace.run(&format!("{command} --dir {old}"))));
+        workspace.run(&format!("cluster down --dir {old}"));
+        let folder = format!("{old}/hosts/h1");
+        remove_identity(&workspace, &folder);
+        for path in fs::read_dir(workspace.path(&folder)).unwrap().map(|entry| entry.unwrap().path()) {
+            if old == "listed" && path.extension().is_some_and(|kind| kind == "manifest") {
+                fs::remove_file(path).unwrap();
+            }
+        }
+        let _host = start_changed(&workspace, &host, &[("--dir", &folder)]);
+        wait_until("the host to be refused", || {
+            assert!(!workspace.path(&folder).join("_identity").exists(), "the pool has taken the folder");
+            let log = fs::read_to_string(workspace.path("changed.log")).unwrap();
+            log.contains(&format!("does not know {news}"))
+        });
+    }
+}
+
 /// The processes are started by hand, as systemd does it, so that no launcher speaks for the folders.
 #[test]
 fn a_pool_takes_over_its_own_folders_with_no_identity_and_without_its_store_it_must_be_told_to() {

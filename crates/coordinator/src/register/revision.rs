@@ -9,6 +9,7 @@ use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::metastore::encode;
+use crate::record::JobRecord;
 use crate::register::Register;
 use crate::register::accounts::Accounts;
 use crate::register::job_list::JobList;
@@ -56,14 +57,22 @@ pub(crate) struct Revision {
 }
 
 impl Register {
-    /// Whether the revision in this file is no later than the head, and has no token or quarantine that is not known.
-    pub fn includes(&self, file: &[u8]) -> bool {
+    /// Whether the revision in this file is no later than the head, and has no token, quarantine or saved step that is not known.
+    pub fn includes<'a>(&self, file: &[u8], record_of: impl Fn(&JobId) -> Option<&'a JobRecord>) -> bool {
         // Nothing is ever learned from one that cannot be read.
         let Ok(revision) = serde_json::from_slice::<Revision>(file) else { return true };
         let (mut accounts, mut quarantine) = (self.accounts.clone(), self.quarantine.clone());
         accounts.merge(&revision.accounts);
         quarantine.merge(&revision.quarantine);
-        revision.number <= self.head.number && accounts == self.accounts && quarantine == self.quarantine
+        // Such a step would count as one that the pool has lost.
+        let has_new_step = revision.jobs.lost(&record_of).any(|(id, job)| {
+            record_of(id).is_some()
+                && job.saved_step > self.listed.saved_step(id).max(self.heard.saved_step(id))
+        });
+        !has_new_step
+            && revision.number <= self.head.number
+            && accounts == self.accounts
+            && quarantine == self.quarantine
     }
 }
 
