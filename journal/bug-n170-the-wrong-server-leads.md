@@ -23,3 +23,4 @@ Servers are compared by their numbers of hosts alone. If each lacks as many, the
 once, with a wait of 15 s. Killed and lossy hosts changed the leader needlessly, which is [N400 and N401](bug-n400-n401-needless-changes-of-leader.md). A queued job that no server could run also counts as lacking hosts,
 so it can cause one change to a server that has more. Each part of the fix was disabled in turn, and some test failed for all but two. `a_slow_server_leads_if_no_host_can_reach_the_other` needs only one of its two rules,
 since a slow standby takes the lease back, and no test shows that an unfit standby does not hide another's offer.
+That has a test by now, and the tie between two servers is [N547](bug-n547-as-many-hosts-but-others.md).

@@ -107,3 +107,34 @@ impl Offer {
 pub(super) async fn offer(store: &dyn MetaStore, current: &Lease) -> Option<Offer> {
     decode::<Offer>(store.get(KEY).await.ok()?.as_deref()).filter(|offer| offer.answers(current))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::metastore::Embedded;
+
+    #[tokio::test]
+    async fn a_standby_that_is_not_fit_does_not_hide_the_offer_of_one_that_is() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Embedded::open(folder.path()).unwrap();
+        let lease = |server_id: &str| Lease {
+            server_id: server_id.into(),
+            api_url: String::new(),
+            term_id: 7,
+            beat: 1,
+            is_slow: false,
+            few_hosts: Some(3),
+            hosts_required: 0,
+        };
+        let (current, now) = (lease("leader"), Instant::now());
+        for (name, hosts, offered) in [("unfit", 3, None), ("fit", 4, Some("fit")), ("unfit", 3, Some("fit"))]
+        {
+            // It has written promptly for a while, and counts as doing so however long this test takes.
+            let prompt = Some((now - PROMPT_FOR, now + Duration::from_secs(3600)));
+            let callers = CallerCount { all: hosts, steady: hosts };
+            Standby { prompt, steady: None }.offer(&store, &current, &lease(name), callers).await;
+            let successor = offer(&store, &current).await.unwrap().successor;
+            assert_eq!(successor.map(|it| it.server_id).as_deref(), offered);
+        }
+    }
+}
