@@ -14,3 +14,4 @@ It loses the model's lines first. A long state is stored as its hash.
 
 **What remains.** By calculation, one user's logs can still take about 300 MB, since earlier ones are not cut. With the user's 128 MiB of jobs and two minutes of writes, that is under half of etcd's quota, so one user cannot fill it.
 No limit covers the logs of all users together. About five users who each keep thousands of jobs with full logs could fill it.
+[N540](bug-n540-n541-n542-a-budget-for-the-store.md) has since closed that.

@@ -12,6 +12,6 @@ Each id under which a fork or a submission was refused left a lock in the leader
 **Cost.** None. Fences that were written earlier stay.
 
 **What the same search left alone.** Only administrators can add tokens, and the register keeps about 75 bytes of each for good. By calculation, about 10,000 would make it too large for etcd.
-[N143](bug-n143-logs-in-the-store.md) says what logs can take.
+[N143](bug-n143-logs-in-the-store.md) says what logs can take. Both are now in [the budget](bug-n540-n541-n542-a-budget-for-the-store.md).
 
 **Attacked.** Both tests fail with their fixes switched off, and reading found no key that is dropped while it is held or written, and no confirmed job that the missing fence could harm.

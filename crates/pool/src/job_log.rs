@@ -4,13 +4,13 @@
 //! them. Invariants:
 //! - Nothing that trains or commits waits for the log, and no decision reads it. Lines may be lost with a server or
 //!   with the store.
-//! - All logs together are written no faster than etcd's quota allows between two compactions, and the more jobs a user has,
-//!   the less room each of their logs gets.
+//! - All logs together keep to the store's [`budget`]. The more jobs a user has, the less room each of their logs gets, and
+//!   when all room is taken, the user who keeps the most loses their oldest logs.
 //! - A job's lines have rising numbers, so a follower sees each once.
 //! - The coordinator logs while it holds its own lock, so nothing may call it while `PENDING` is locked. Only the four
 //!   short functions that are named after it lock that.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::{Debug, Write};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -18,13 +18,13 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
 use tracing::field::{Field, Visit};
 use tracing::{Level, Subscriber};
 use tracing_subscriber::filter::filter_fn;
 use tracing_subscriber::layer::{Context, Layer};
 use tracing_subscriber::registry::LookupSpan;
 use trimtab_checkpoint::JobId;
+use trimtab_coordinator::metastore::budget::{self, RateLimiter, footprint_bytes};
 use trimtab_coordinator::metastore::{MetaStore, MetaStoreError};
 use trimtab_coordinator::{JobState, JobView, Leader, LeaderError, MODEL_OUTPUT, Role};
 
@@ -38,10 +38,6 @@ const MODEL_LEVEL: &str = "model";
 const REPEAT_SECONDS: f64 = 5.0;
 const PENDING_JOBS_MAX: usize = 4096;
 const WRITE_INTERVAL: Duration = Duration::from_millis(500);
-/// Each new line writes its whole log again, and etcd keeps every value for up to two minutes.
-const BYTES_PER_SECOND: f64 = (2 << 20) as f64;
-/// Logs may be written so far ahead of that rate.
-const BURST: Duration = Duration::from_secs(8);
 /// A log that is written may take this, divided by the number of its owner's jobs.
 const USER_BYTES: usize = 64 << 20;
 /// A longer state is compared by its hash.
@@ -176,25 +172,117 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 /// What decides when a log may be written, and how long it may be.
-#[derive(Default)]
 struct Limits {
-    /// When the writes so far would have ended at the highest rate.
-    busy_until: Option<Instant>,
+    rate: RateLimiter,
     jobs_by_user: BTreeMap<String, usize>,
+    /// What the store held when this leader first wrote a log, and the changes since.
+    usage: Option<(Leader, Usage)>,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            rate: RateLimiter::new(budget::LOGS_BYTES_PER_SECOND),
+            jobs_by_user: BTreeMap::new(),
+            usage: None,
+        }
+    }
 }
 
 impl Limits {
     /// Waits until so many more bytes may be written.
     async fn pace(&mut self, bytes: usize) {
-        let start = self.busy_until.map_or(Instant::now(), |until| until.max(Instant::now()));
-        if start > Instant::now() + BURST {
-            sleep_until(start - BURST).await;
-        }
-        self.busy_until = Some(start + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND));
+        self.rate.pace(bytes).await;
     }
 
     fn log_bytes_max(&self, user: &str) -> usize {
         USER_BYTES / self.jobs_by_user.get(user).unwrap_or(&1)
+    }
+}
+
+/// Whose a log is, and when its job was submitted, in Unix microseconds.
+type Owner = (String, u64);
+
+fn owner(view: &JobView) -> Owner {
+    (view.submission.user.clone(), (view.submission.submitted_at * 1e6) as u64)
+}
+
+/// What the logs take of the store.
+#[derive(Default)]
+struct Usage {
+    bytes: usize,
+    logs: BTreeMap<String, (Owner, usize)>,
+    /// Each user's bytes, and the keys of their logs, oldest first.
+    users: BTreeMap<String, (usize, BTreeSet<(u64, String)>)>,
+}
+
+impl Usage {
+    /// A log whose job is gone has no owner.
+    async fn read(
+        store: &dyn MetaStore,
+        owner_of: impl Fn(&JobId) -> Option<Owner>,
+    ) -> Result<Self, MetaStoreError> {
+        let mut usage = Self::default();
+        for (key, log) in store.list(KEY_PREFIX).await? {
+            let owner = key[KEY_PREFIX.len()..].parse().ok().and_then(|id| owner_of(&id));
+            usage.grow(&key, owner.unwrap_or_default(), log.len());
+        }
+        Ok(usage)
+    }
+
+    /// Counts a log as at least this long.
+    fn grow(&mut self, key: &str, owner: Owner, log_bytes: usize) {
+        let bytes = footprint_bytes(log_bytes).max(self.remove(key));
+        let (user_bytes, keys) = self.users.entry(owner.0.clone()).or_default();
+        keys.insert((owner.1, key.into()));
+        (self.bytes, *user_bytes) = (self.bytes + bytes, *user_bytes + bytes);
+        self.logs.insert(key.into(), (owner, bytes));
+    }
+
+    /// Returns what the log took.
+    fn remove(&mut self, key: &str) -> usize {
+        let Some(((user, submitted_us), bytes)) = self.logs.remove(key) else { return 0 };
+        let (user_bytes, keys) = self.users.get_mut(&user).expect("every log is listed under its user");
+        keys.remove(&(submitted_us, key.into()));
+        (self.bytes, *user_bytes) = (self.bytes - bytes, *user_bytes - bytes);
+        if keys.is_empty() {
+            self.users.remove(&user);
+        }
+        bytes
+    }
+
+    /// The log that goes first, other than `spared`: one without an owner, or the oldest of the user who keeps the most.
+    fn victim(&self, spared: &str) -> Option<String> {
+        let candidates = self.users.iter().filter_map(|(user, (bytes, keys))| {
+            Some((user.is_empty(), bytes, &keys.iter().find(|(_, key)| key != spared)?.1))
+        });
+        candidates.max().map(|(_, _, key)| key.clone())
+    }
+
+    /// Swaps a log, after removing as many others as would not fit into the budget beside it.
+    async fn swap(
+        &mut self,
+        store: &dyn MetaStore,
+        key: &str,
+        old: Option<&[u8]>,
+        new: Option<(Owner, &[u8])>,
+    ) -> Result<(), MetaStoreError> {
+        let lost = || MetaStoreError("another server wrote to a job's log meanwhile".into());
+        if let Some((owner, log)) = &new {
+            // A write that fails or is cancelled may have happened.
+            self.grow(key, owner.clone(), log.len());
+            while self.bytes > budget::LOGS_BYTES_MAX
+                && let Some(victim) = self.victim(key)
+            {
+                let log = store.get(&victim).await?;
+                store.swap(&victim, log.as_deref(), None).await?.then_some(()).ok_or_else(lost)?;
+                self.remove(&victim);
+            }
+        }
+        store.swap(key, old, new.as_ref().map(|(_, log)| *log)).await?.then_some(()).ok_or_else(lost)?;
+        self.remove(key);
+        new.into_iter().for_each(|(owner, log)| self.grow(key, owner, log.len()));
+        Ok(())
     }
 }
 
@@ -245,9 +333,9 @@ impl JobLogs {
         let (pending, view) = (pending_lines(id), leader.job(id));
         let key = format!("{KEY_PREFIX}{id}");
         let old = self.store.get(&key).await?;
-        let log = match view {
+        let log = match &view {
             Ok(view) => {
-                let mut log = updated(old.as_deref(), &view, pending.iter().cloned());
+                let mut log = updated(old.as_deref(), view, pending.iter().cloned());
                 if Some(encode(&log)) != old {
                     log.fit(limits.log_bytes_max(&view.submission.user));
                 }
@@ -259,9 +347,17 @@ impl JobLogs {
         let new = log.as_ref().map(encode);
         if new != old {
             limits.pace(new.as_ref().map_or(0, Vec::len)).await;
-            if !self.store.swap(&key, old.as_deref(), new.as_deref()).await? {
-                return Err(MetaStoreError("another server wrote to the job's log meanwhile".into()));
-            }
+            let usage = match &mut limits.usage {
+                Some((counted_by, usage)) if counted_by.is_same_term(leader) => usage,
+                stale => {
+                    let owners =
+                        BTreeMap::from_iter(leader.jobs().iter().map(|it| (it.id.clone(), owner(it))));
+                    let usage = Usage::read(&*self.store, |id| owners.get(id).cloned()).await?;
+                    &mut stale.insert((leader.clone(), usage)).1
+                }
+            };
+            let new = view.as_ref().ok().map(owner).zip(new.as_deref());
+            usage.swap(&*self.store, &key, old.as_deref(), new).await?;
         }
         forget_pending(id, &pending);
         Ok(log.map(|log| log.lines.into()).unwrap_or_default())
@@ -275,6 +371,7 @@ impl JobLogs {
             tokio::time::sleep(WRITE_INTERVAL).await;
             let Role::Leading(leader) = role.borrow().clone() else {
                 written.clear();
+                self.writing.lock().await.usage = None;
                 continue;
             };
             let mut due: BTreeMap<JobId, Option<String>> =
@@ -314,6 +411,9 @@ fn updated(stored: Option<&[u8]>, view: &JobView, lines: impl Iterator<Item = Lo
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::Instant;
+    use trimtab_coordinator::metastore::Entry;
+
     use super::*;
 
     #[test]
@@ -355,5 +455,57 @@ mod tests {
         log.fit(limits.log_bytes_max("ada"));
         assert!((4000..=4096).contains(&encode(&log).len()));
         assert!(log.lines[0].message.starts_with('d'));
+    }
+
+    #[derive(Default)]
+    struct InMemory(Mutex<BTreeMap<String, Entry>>);
+
+    #[async_trait::async_trait]
+    impl MetaStore for InMemory {
+        async fn get(&self, key: &str) -> Result<Option<Entry>, MetaStoreError> {
+            Ok(self.0.lock().get(key).cloned())
+        }
+
+        async fn list(&self, _: &str) -> Result<Vec<(String, Entry)>, MetaStoreError> {
+            Ok(Vec::from_iter(self.0.lock().clone()))
+        }
+
+        async fn swap(
+            &self,
+            key: &str,
+            old: Option<&[u8]>,
+            new: Option<&[u8]>,
+        ) -> Result<bool, MetaStoreError> {
+            let mut entries = self.0.lock();
+            assert!(entries.remove(key).as_deref() == old);
+            entries.extend(new.map(|new| (key.into(), new.into())));
+            Ok(true)
+        }
+    }
+
+    #[tokio::test]
+    async fn the_logs_of_all_users_fit_into_the_budget_and_those_who_keep_the_most_lose_their_oldest() {
+        let (store, log) = (InMemory::default(), vec![0; 60_000]);
+        let owner_of = |id: &JobId| {
+            let (user, number) = id.as_str().split_once('-')?;
+            Some((user.to_owned(), number.parse().ok()?))
+        };
+        let ids = |numbers: std::ops::Range<u32>| {
+            numbers.flat_map(|number| ["a", "b", "c", "d", "e"].map(|user| format!("{user}-{number}")))
+        };
+        // An earlier version left more than there is room for.
+        for id in ids(1..500).chain(["modest-0".into(), "deleted".into()]) {
+            store.swap(&format!("logs/{id}"), None, Some(&log)).await.unwrap();
+        }
+        let mut usage = Usage::read(&store, owner_of).await.unwrap();
+        for id in ids(500..600) {
+            let new = owner_of(&id.parse().unwrap()).zip(Some(&log[..]));
+            usage.swap(&store, &format!("logs/{id}"), None, new).await.unwrap();
+            let bytes: usize = store.0.lock().values().map(Vec::len).sum();
+            assert!((120 << 20..=128 << 20).contains(&bytes), "{bytes}");
+        }
+        let has = |id: &str| store.0.lock().contains_key(&format!("logs/{id}"));
+        assert!(has("modest-0") && ids(200..600).all(|id| has(&id)));
+        assert!(!has("deleted") && !ids(1..100).any(|id| has(&id)));
     }
 }

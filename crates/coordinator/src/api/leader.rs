@@ -88,6 +88,11 @@ impl Leader {
         }
     }
 
+    /// Whether both are handles of one term.
+    pub fn is_same_term(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.term, &other.term)
+    }
+
     /// A sequencer that is later than every other so far.
     pub fn sequencer(&self) -> Sequencer {
         self.sequence.lock().issue()

@@ -2,6 +2,7 @@
 
 use crate::api::leader::{Leader, LeaderError, too_few_disks};
 use crate::api::sequencer::Subject;
+use crate::metastore::budget::TOKENS_BYTES_MAX;
 use crate::register::{Account, Change, publish_surely};
 use crate::term::Event;
 
@@ -35,7 +36,15 @@ impl Leader {
         let is_new = || self.term.state().register.accounts().all().all(|other| other.user != account.user);
         let subject = Subject::User(account.user.clone());
         self.change_register(subject, is_new, Change::AddAccount(token_hash, account)).await?;
-        Ok(self.account(token_hash)?.as_ref() == Some(account))
+        let is_issued = self.account(token_hash)?.as_ref() == Some(account);
+        if !is_issued && is_new() && self.term.state().register.accounts().is_full() {
+            return Err(LeaderError::Conflict(format!(
+                "tokens may take {} KiB of the metadata store, and a revoked one keeps about half of its room; revoke some that \
+                 are not needed",
+                TOKENS_BYTES_MAX >> 10
+            )));
+        }
+        Ok(is_issued)
     }
 
     /// Revokes a user's token for good. Returns false if there was none.

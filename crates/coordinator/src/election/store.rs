@@ -3,20 +3,22 @@
 //! Invariants:
 //! - Every write is a compare-and-swap from the value that this term last read or wrote.
 //! - A write that fails ends the term. The leader never merges or guesses; the next term reads everything again.
-//! - No key is written faster than etcd's quota allows between two compactions.
-//! - Writes to one key take turns, and writes to different keys do not wait for each other.
+//! - All keys together are written no faster than the store's [`budget`] allows.
+//! - Writes to one key take turns. Within the budget, writes to different keys do not wait for each other.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::{
     sync::OwnedMutexGuard,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep},
 };
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 
 use crate::jobs::quota::Quota;
+use crate::jobs::records;
+use crate::metastore::budget::{self, RateLimiter};
 use crate::metastore::{MetaStore, MetaStoreError};
 
 /// How long to wait before asking the store again.
@@ -24,10 +26,6 @@ pub(crate) const POLL: Duration = Duration::from_millis(200);
 /// A leader that cannot reach the store for this long lets go of the hosts, since another server may
 /// be able to. It is longer than an election among etcd's members.
 const STORE_TIMEOUT: Duration = Duration::from_secs(8);
-/// etcd keeps every value for up to two minutes, and its default quota is 2 GiB. Each order writes the whole register again.
-const KEY_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
-/// A key may be written so far ahead of that rate.
-const BURST: Duration = Duration::from_secs(8);
 const TIDY_EVERY_KEYS: usize = 1024;
 
 /// The term is over: the store is out of reach, or somebody else has written to it.
@@ -38,8 +36,6 @@ pub(crate) struct Deposed;
 #[derive(Default)]
 struct KeyState {
     last_seen: Option<Vec<u8>>,
-    /// When its writes so far would have ended at the highest rate.
-    busy_until: Option<Instant>,
 }
 
 pub(crate) struct TermStore {
@@ -47,17 +43,27 @@ pub(crate) struct TermStore {
     /// Cancelled when the term ends.
     pub over: CancellationToken,
     pub quota: Mutex<Quota>,
+    records_rate: Arc<RateLimiter>,
+    /// For every other key.
+    pub pool_rate: Arc<RateLimiter>,
     keys: Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<KeyState>>>>,
 }
 
 impl TermStore {
     pub fn new(inner: Arc<dyn MetaStore>) -> Self {
-        Self { inner, over: CancellationToken::new(), quota: Mutex::default(), keys: Mutex::default() }
+        Self {
+            inner,
+            over: CancellationToken::new(),
+            quota: Mutex::default(),
+            records_rate: RateLimiter::new(budget::RECORDS_BYTES_PER_SECOND).into(),
+            pool_rate: RateLimiter::new(budget::POOL_BYTES_PER_SECOND).into(),
+            keys: Mutex::default(),
+        }
     }
 
     /// Notes what `key` held when the term began. Any other key is expected to be absent.
     pub fn expect(&self, key: &str, value: Option<Vec<u8>>) {
-        let state = KeyState { last_seen: value, busy_until: None };
+        let state = KeyState { last_seen: value };
         self.keys.lock().insert(key.to_owned(), Arc::new(state.into()));
     }
 
@@ -75,19 +81,13 @@ impl TermStore {
             keys.entry(key.to_owned()).or_default().clone()
         };
         let state = state.lock_owned().await;
-        LockedKey { store: self.inner.clone(), over: self.over.clone(), key: key.to_owned(), state }
-    }
-}
-
-impl KeyState {
-    /// Waits until so many more bytes may be written.
-    async fn pace(&mut self, bytes: usize) {
-        let now = Instant::now();
-        let start = self.busy_until.map_or(now, |until| until.max(now));
-        let end =
-            *self.busy_until.insert(start + Duration::from_secs_f64(bytes as f64 / KEY_BYTES_PER_SECOND));
-        if end > now + BURST {
-            sleep_until(end - BURST).await;
+        let rate = if key.starts_with(records::KEY_PREFIX) { &self.records_rate } else { &self.pool_rate };
+        LockedKey {
+            store: self.inner.clone(),
+            over: self.over.clone(),
+            rate: rate.clone(),
+            key: key.to_owned(),
+            state,
         }
     }
 }
@@ -96,6 +96,7 @@ impl KeyState {
 pub(crate) struct LockedKey {
     store: Arc<dyn MetaStore>,
     over: CancellationToken,
+    rate: Arc<RateLimiter>,
     key: String,
     state: OwnedMutexGuard<KeyState>,
 }
@@ -110,7 +111,7 @@ impl LockedKey {
     ///
     /// Call it from a task of its own. If it were cancelled halfway, the store could change without this term knowing.
     pub async fn swap(&mut self, new: Vec<u8>) -> Result<(), Deposed> {
-        self.state.pace(new.len()).await;
+        self.rate.pace(new.len()).await;
         if planted(Bug::NoFencing)
             && self.key.starts_with("jobs/")
             && let Ok(current) = self.store.get(&self.key).await
@@ -199,5 +200,14 @@ mod tests {
         assert!(elapsed > Duration::from_secs(120));
         store.lock("jobs/job").await.swap(vec![0; 100_000]).await.unwrap();
         assert_eq!(began.elapsed(), elapsed);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_records_of_many_jobs_cannot_fill_etcd_between_two_compactions() {
+        let (store, began) = (TermStore::new(Arc::new(Sink)), Instant::now());
+        for number in 0..60_000 {
+            store.lock(&format!("jobs/{}", number % 1000)).await.swap(vec![0; 10_000]).await.unwrap();
+        }
+        assert!(began.elapsed() > Duration::from_secs(120));
     }
 }

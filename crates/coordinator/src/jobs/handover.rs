@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::cause;
+use crate::election::store::TermStore;
 use crate::metastore::{MetaStore, MetaStoreError, decode, encode};
 use crate::term::{Interruption, JobEntry, State, Term};
 
@@ -98,13 +99,15 @@ pub(super) async fn keep(term: &Term) -> Infallible {
         let steps = |it: &Handover| Vec::from_iter(it.faults.values().map(|(step, _)| *step));
         // A store that does not answer is the election's concern.
         if (current.jobs != written.jobs || steps(&current) != steps(&written) || policy_is_due)
-            && write(&*term.config.store, &current).await == Ok(true)
+            && write(&term.store, &current).await == Ok(true)
         {
             (written, written_at) = (current, Instant::now());
         }
     }
 }
 
-async fn write(store: &dyn MetaStore, handover: &Handover) -> Result<bool, MetaStoreError> {
-    store.swap(KEY, store.get(KEY).await?.as_deref(), Some(&encode(handover))).await
+async fn write(store: &TermStore, handover: &Handover) -> Result<bool, MetaStoreError> {
+    let new = encode(handover);
+    store.pool_rate.pace(new.len()).await;
+    store.inner.swap(KEY, store.inner.get(KEY).await?.as_deref(), Some(&new)).await
 }

@@ -22,7 +22,7 @@ use crate::record::{DesiredState, JobRecord, Saved, Submission};
 use crate::register::witness::witness;
 use crate::term::{Event, JobEntry, Term};
 
-const KEY_PREFIX: &str = "jobs/";
+pub(crate) const KEY_PREFIX: &str = "jobs/";
 const READS_AT_ONCE: usize = 16;
 /// Begins a value that stands for no record. See [`fence`].
 const FENCE: &str = "fenced by term ";
@@ -89,7 +89,9 @@ async fn read_record(
         (charge(&record, job_files::entry(&its_id, &record).as_ref()), record)
     };
     let (charge, record) = platform.compute(measure).await.map_err(crashed)?;
-    store.quota.lock().replace(id, Some(charge));
+    let mut quota = store.quota.lock();
+    quota.replace(id, Some(charge));
+    quota.measure(id, &record, stored.len());
     Ok(Some(record))
 }
 
@@ -238,6 +240,7 @@ async fn store_record(
         // An earlier version left too little room to replace it. A term that ends here has lost a record, which is rebuilt.
         stored.swap(format!("{FENCE}{}", term.id).into_bytes()).await?;
     }
+    term.store.quota.lock().measure(id, record, bytes.len());
     stored.swap(bytes).await?;
     if let Some(key) = old_key.filter(|old| Some(old) != file_key.as_ref()) {
         // If this fails, the file stays behind, and does no harm.

@@ -7,6 +7,7 @@
 //!   old state look like a new one.
 //! - Every call returns in bounded time. After an error, a swap may or may not have taken effect.
 
+pub mod budget;
 mod embedded;
 mod etcd;
 

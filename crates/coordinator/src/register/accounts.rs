@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::metastore::budget::TOKENS_BYTES_MAX;
+
 /// What one token stands for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
@@ -29,9 +31,18 @@ impl Accounts {
         self.0.values().flatten()
     }
 
-    /// Does nothing if the user has another token, or this one was revoked.
+    /// Whether they take their whole share of the register. A revocation only makes them shorter.
+    pub fn is_full(&self) -> bool {
+        let account_bytes = |account: &Account| account.user.len() + r#"{"user":"","is_admin":false}"#.len();
+        let entry_bytes = |(hash, account): (&String, &Option<Account>)| {
+            hash.len() + r#""":,"#.len() + account.as_ref().map_or("null".len(), account_bytes)
+        };
+        self.0.iter().map(entry_bytes).sum::<usize>() >= TOKENS_BYTES_MAX
+    }
+
+    /// Does nothing if there is no room, if the user has another token, or if this one was revoked.
     pub(super) fn add(&mut self, token_hash: blake3::Hash, account: &Account) {
-        if self.all().all(|other| other.user != account.user) {
+        if !self.is_full() && self.all().all(|other| other.user != account.user) {
             self.0.entry(token_hash.to_string()).or_insert_with(|| Some(account.clone()));
         }
     }
@@ -67,5 +78,14 @@ mod tests {
         new.merge(&old);
         old.merge(&new);
         assert_eq!((old.find(token), new.find(token)), (None, None));
+    }
+
+    #[test]
+    #[should_panic(expected = "revoked tokens keep their room for good")]
+    fn a_pool_that_has_revoked_all_its_tokens_may_issue_another() {
+        let revoked = (0..6000_u32).map(|number| (blake3::hash(&number.to_le_bytes()).to_string(), None));
+        let (mut accounts, token) = (Accounts(revoked.collect()), blake3::hash(b"token"));
+        accounts.add(token, &Account { user: "ada".into(), is_admin: false });
+        assert!(accounts.find(token).is_some(), "revoked tokens keep their room for good");
     }
 }

@@ -19,7 +19,7 @@ use crate::term::{HostEntry, JobEntry, Order, State};
 
 /// A change of the register in memory. It is safe only once [`super::publish`] has returned.
 pub(crate) enum Change<'a> {
-    /// Issues the token with this hash, unless the user has another or it was revoked.
+    /// Issues the token with this hash, unless there is no room, the user has another or it was revoked.
     AddAccount(blake3::Hash, &'a Account),
     RevokeAccount(&'a str),
     Readmit(&'a HostId),

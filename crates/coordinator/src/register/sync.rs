@@ -5,8 +5,9 @@
 //! - [`publish`] returns only once the revision is on most hosts, or has been tried on all of them.
 //! - A term writes no revision until it has a quorum.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, io::Read, sync::Arc, time::Duration};
 
+use flate2::{Compression, read::GzDecoder, read::GzEncoder};
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -25,6 +26,8 @@ const KEY: &str = "register";
 /// it only expires if the disks of half of the hosts hang.
 const SPREAD_TIMEOUT: Duration = Duration::from_secs(5);
 const OBSERVE_EVERY: Duration = Duration::from_millis(500);
+/// etcd takes 1.5 MiB in a request, and a swap carries the old value and the new. So a longer record is compressed.
+const PLAIN_BYTES_MAX: usize = 512 << 10;
 
 /// The register's record in the store.
 #[derive(Default, Serialize, Deserialize)]
@@ -34,10 +37,29 @@ struct Stored {
     is_rewound: bool,
 }
 
+impl Stored {
+    fn encode(&self) -> Vec<u8> {
+        let (plain, mut packed) = (encode(self), Vec::new());
+        if plain.len() <= PLAIN_BYTES_MAX {
+            return plain;
+        }
+        GzEncoder::new(&plain[..], Compression::new(2)).read_to_end(&mut packed).expect("it is in memory");
+        packed
+    }
+
+    fn decode(entry: Option<&[u8]>) -> Option<Self> {
+        decode(entry).or_else(|| {
+            let mut plain = Vec::new();
+            GzDecoder::new(entry?).read_to_end(&mut plain).ok()?;
+            decode(Some(&plain))
+        })
+    }
+}
+
 /// Reads the store's record into `state`.
 pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), MetaStoreError> {
     let bytes = store.inner.get(KEY).await?;
-    let Stored { revision, is_rewound } = decode(bytes.as_deref()).unwrap_or_default();
+    let Stored { revision, is_rewound } = Stored::decode(bytes.as_deref()).unwrap_or_default();
     state.register.adopt(revision);
     state.register.is_rewound = is_rewound;
     state.add_hosts_of_revision(false);
@@ -52,8 +74,8 @@ pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), Met
 pub async fn note_restored_store(store: &dyn MetaStore) -> Result<(), MetaStoreError> {
     loop {
         let old = store.get(KEY).await?;
-        let Some(stored) = decode::<Stored>(old.as_deref()) else { return Ok(()) };
-        if store.swap(KEY, old.as_deref(), Some(&encode(&Stored { is_rewound: true, ..stored }))).await? {
+        let Some(stored) = Stored::decode(old.as_deref()) else { return Ok(()) };
+        if store.swap(KEY, old.as_deref(), Some(&Stored { is_rewound: true, ..stored }.encode())).await? {
             tracing::info!("the metadata store may be a restored copy, so the hosts must confirm it");
             return Ok(());
         }
@@ -64,7 +86,7 @@ pub async fn note_restored_store(store: &dyn MetaStore) -> Result<(), MetaStoreE
 pub(crate) async fn observe(store: &dyn MetaStore, memory: &Memory) -> Infallible {
     loop {
         if let Ok(bytes) = store.get(KEY).await {
-            remember(memory, &decode::<Stored>(bytes.as_deref()).unwrap_or_default().revision);
+            remember(memory, &Stored::decode(bytes.as_deref()).unwrap_or_default().revision);
         }
         sleep(OBSERVE_EVERY).await;
     }
@@ -102,7 +124,7 @@ async fn write(term: &Arc<Term>, safe: oneshot::Sender<bool>) -> Result<(), Depo
         let next = Stored { revision: state.draft_revision(term.id), is_rewound };
         (next, head.next_number(term.id, is_spread), head.present.clone(), has_quorum, is_spread, news)
     };
-    let is_stored = stored.last_seen() == Some(&encode(&next));
+    let is_stored = stored.last_seen() == Some(&next.encode());
     if !has_quorum || is_stored && is_spread {
         term.handle(Event::Register(Change::Published { news, was_written: has_quorum }));
         let _ = safe.send(has_quorum);
@@ -110,7 +132,7 @@ async fn write(term: &Arc<Term>, safe: oneshot::Sender<bool>) -> Result<(), Depo
     }
     if !is_stored {
         next.revision.number = number;
-        stored.swap(encode(&next)).await?;
+        stored.swap(next.encode()).await?;
     }
     let file = next.revision.to_file();
     remember(&term.state().register.memory, &next.revision);

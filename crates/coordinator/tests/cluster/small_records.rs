@@ -3,8 +3,8 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use async_trait::async_trait;
-use trimtab_coordinator::LeaderError;
 use trimtab_coordinator::metastore::{Entry, MetaStoreError};
+use trimtab_coordinator::{Account, LeaderError};
 use trimtab_job::Upload;
 use trimtab_model::torch::Code;
 
@@ -230,4 +230,65 @@ async fn a_fork_that_fails_leaves_nothing_in_the_store() {
     let register = async || String::from_utf8(store.get("register").await.unwrap().unwrap()).unwrap();
     until(async || !register().await.contains("\"failed")).await;
     assert_eq!(store.get("jobs/failed").await.unwrap(), None);
+}
+
+fn account(number: usize) -> (blake3::Hash, Account) {
+    (blake3::hash(&number.to_le_bytes()), Account { user: format!("{number:064}"), is_admin: false })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_that_the_register_has_no_room_for_fails_its_request_and_not_the_term() {
+    let mut cluster = Cluster::new();
+    let leader = cluster.start_on(Limited::new(&cluster, ETCD_REQUEST_BYTES), &[0, 1]).await;
+    let add = async |number| {
+        let (hash, account) = account(number);
+        leader.add_account(hash, &account).await
+    };
+    until(async || add(0).await.is_ok()).await;
+    let mut outcomes = Vec::new();
+    for first in (1..5000).step_by(250) {
+        outcomes.extend(futures::future::join_all((first..first + 250).map(add)).await);
+        if outcomes.iter().any(Result::is_err) {
+            break;
+        }
+    }
+    let issued = outcomes.iter().take_while(|it| **it == Ok(true)).count();
+    assert!((2000..3000).contains(&issued), "{issued}");
+    assert!(outcomes[issued..].iter().all(|it| matches!(it, Err(LeaderError::Conflict(_)))));
+    assert_eq!(add(0).await, Ok(true));
+    for number in 0..2 {
+        assert_eq!(leader.revoke_account(&account(number).1.user).await, Ok(true));
+    }
+    assert_eq!(add(9999).await, Ok(true));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pool_whose_tokens_made_the_register_too_long_to_replace_comes_back_with_all_of_them() {
+    let mut cluster = Cluster::new();
+    let (job, store) = (cluster.job(0), Limited::new(&cluster, ETCD_REQUEST_BYTES));
+    let leader = cluster.start_on(store.clone(), &[0, 1]).await;
+    until(async || leader.accounts().is_ok()).await;
+    cluster.stop().await;
+    let tokens = BTreeMap::from_iter((0..5000).map(account).map(|(hash, it)| (hash.to_string(), it)));
+    let tokens = format!(r#""accounts":{}"#, serde_json::to_string(&tokens).unwrap());
+    // A write of the stopped server may still land.
+    until(async || {
+        let new = String::from_utf8(store.get("register").await.unwrap().unwrap()).unwrap();
+        let old = new.replace(r#""accounts":{}"#, &tokens);
+        assert!(2 * old.len() > ETCD_REQUEST_BYTES);
+        store.store.swap("register", Some(new.as_bytes()), Some(old.as_bytes())).await.unwrap()
+    })
+    .await;
+
+    for _ in 0..2 {
+        let leader = cluster.start_on(store.clone(), &[0, 1]).await;
+        until(async || match leader.submit(&id(), "ada", job.clone()).await {
+            Err(LeaderError::Unavailable(_)) => false,
+            outcome => outcome.map(|_| true).unwrap(),
+        })
+        .await;
+        job_when(&leader, |view| view.state == JobState::Done).await;
+        until(async || leader.accounts().is_ok_and(|all| all.len() == 5000)).await;
+        cluster.stop().await;
+    }
 }
