@@ -169,6 +169,9 @@ pub struct ParallelismConfig {
     /// Microbatches that an expert-parallel group works on at once.
     pub microbatches_in_flight: Option<usize>,
     /// Whether activations are recomputed in the backward pass.
+    // It saves the memory of the activations, and costs a second forward pass. Neither was measured for this key alone.
+    // It is off unless the job would not fit otherwise. Set it if a host runs out of memory although the estimate fits.
+    // No journal entry weighs the key; journal/planning-for-memory.md has the plans.
     pub recompute: Option<bool>,
 }
 
@@ -177,6 +180,9 @@ pub struct ParallelismConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct NumericsConfig {
     /// Overrides [`JobSpec::factors`].
+    // `bf16` is faster on the portable path, and `f32` rounds nothing. They are off because integers made the passes
+    // 1.36 times as fast as bfloat16 on a Zen 3, and are more exact than that. Choose `bf16` on ARM or without AVX2,
+    // and `f32` to compare with another trainer. See journal/integer-products.md.
     pub factors: Option<Precision>,
 }
 
@@ -187,8 +193,14 @@ pub struct SaveConfig {
     /// Hosts that hold each part of a step before it counts as saved.
     pub copies: usize,
     /// Save every step that is a multiple of this, every kept step, and the last.
+    // Skipping saves gains what saving costs, which was nothing measurable for tide at 262,144 tokens a step, and 35%
+    // and 57% of the processor time of two jobs with small batches. It is off because a fault then costs up to this
+    // many steps. Raise it when `--dry-run` advises that. See journal/save-interval.md.
     pub every: u64,
     /// Also keep every step that is a multiple of this, for export; 0 keeps only the newest.
+    // Kept steps can be exported and forked later. That is no gain in speed, and none was measured. It is off because
+    // each takes a whole checkpoint's disk space until the job is deleted. Set it if you may want to go back. No
+    // journal entry weighs it; journal/forks.md says how such steps are used.
     pub keep_every: u64,
     /// Saves from one snapshot of a chunk to the next. Those between store only its gradients, so 1 keeps no log.
     #[serde(skip_serializing_if = "Option::is_none")]

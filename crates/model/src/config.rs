@@ -40,24 +40,40 @@ pub struct ModelConfig {
     /// Inner width of an expert.
     pub expert_width: usize,
     /// Experts that every token passes through, on its own host.
+    // Shared experts learn what all tokens need, and no token travels to them. The gain in loss was not measured. There
+    // are none by default, since each adds work for every token. Add them to match a published model. No journal entry
+    // weighs them; journal/reproducible-arithmetic.md checks their arithmetic.
     pub shared_experts: usize,
     /// How the router's logits become scores.
     pub gate: Gate,
     /// Standard deviation of the initial matrices, except a softmax router's.
     pub init_std: f64,
     /// Key and value heads, for grouped-query attention. They divide `heads`.
+    // Fewer heads make the keys and values smaller. The gain was not measured. It is off so that earlier jobs keep
+    // their results. Set it to match a published model. See journal/published-models-and-muon.md.
     pub kv_heads: Option<usize>,
     /// Width of a head, if it is not `hidden / heads`.
     pub head_dim: Option<usize>,
     /// Whether each head's queries and keys go through an RMSNorm before RoPE.
+    // It bounds attention's logits, and lets a model that has the norm be loaded. Its effect on the loss was not
+    // measured. It is off because it needs sigmoid gates, and costs two more projections in the backward pass. Turn it
+    // on to match such a model, or if the logits grow. See journal/published-models-and-muon.md.
     pub qk_norm: bool,
     /// Whether the query, key and value projections have biases.
+    // It lets a model that has these biases be loaded. No other gain was measured. It is off because it needs sigmoid
+    // gates, and so that earlier jobs keep their results. Turn it on to match such a model. See
+    // journal/published-models-and-muon.md.
     pub attention_bias: bool,
     /// The base of RoPE's frequencies.
     pub rope_theta: f64,
     /// The leading part of a head that RoPE turns, if not all of it.
+    // It lets a model with partial rotation be loaded. No other gain was measured. It is off because it needs sigmoid
+    // gates. Set it to match such a model. See journal/published-models-and-muon.md.
     pub rotary_dim: Option<usize>,
     /// The first layers, which have an MLP in place of experts.
+    // Such layers route nothing, and many published models begin with some. The gain was not measured. There are none
+    // by default, so that earlier jobs keep their results. Set it to match such a model. See
+    // journal/published-models-and-muon.md.
     pub dense_layers: usize,
     /// Inner width of those MLPs, if it is not four times `hidden`.
     pub dense_width: Option<usize>,
@@ -65,16 +81,29 @@ pub struct ModelConfig {
     pub routed_scaling_factor: f64,
     /// Trains as if the routed experts' gates were multiplied by this. The factor is kept in their `down_proj`, which
     /// starts and moves so many times as far, so the model is the stock one at every step.
+    // A factor above 1 makes up for the small gates of a top-1 softmax, and a new job file of that kind gets one;
+    // journal/router-projection.md has the losses. It is off for other jobs, for which no gain is recorded, and with
+    // `[init]`, whose weights are trained already. Set it if a job's gates are very small.
     pub gate_scale: f64,
     /// Whether each update leaves the routers blind to the mean of their input.
+    // It speeds up the router's early learning; journal/router-projection.md has the losses. A new job file turns it
+    // on. It is off here so that saved jobs keep their results, and off with `[init]`, whose routers are trained
+    // already; the gain there was not measured. Turn it on for such a job if its routers are to be learned anew.
     pub router_projection: bool,
     /// Whether the output projection is the embedding matrix.
+    // It saves one matrix of `vocab` by `hidden`, with its optimizer state. Its effect on the loss was not measured. It
+    // is off so that earlier jobs keep their results. Turn it on to match a published model, or if the vocabulary is
+    // most of a small one. See journal/published-models-and-muon.md.
     pub tie_embeddings: bool,
     /// Added to the mean square in every RMSNorm.
     pub norm_eps: f64,
     /// Rows of the embedding, if it is padded beyond the data's vocabulary.
     pub vocab: Option<usize>,
     /// Whether attention stops at the start of a token's document.
+    // With it, no document of a packed sequence changes a bit of the next. Its effect on the loss was not measured, and
+    // it saves no time. It is off so that earlier jobs keep their results, and because the data needs an end-of-text
+    // token. Turn it on if a sequence holds many unrelated documents or conversations. See
+    // journal/published-models-and-muon.md.
     pub document_mask: bool,
     /// The token that ends a document. Binding a job with `document_mask` takes it from the data.
     pub end_of_text: Option<u32>,
@@ -306,6 +335,9 @@ pub enum OptimizerKind {
     /// `torch.optim.AdamW`.
     AdamW,
     /// `torch.optim.Muon`, with `adjust_lr_fn="match_rms_adamw"`.
+    // Muon orthogonalises each matrix's update. Its gain over AdamW was not measured for a whole model, only for
+    // routers (journal/router-projection.md). It is off so that earlier jobs keep their results, and because one matrix
+    // is then one thread's work. Choose it to follow a recipe that uses it. See journal/published-models-and-muon.md.
     Muon,
 }
 
@@ -350,6 +382,9 @@ pub struct OptimizerConfig {
     /// Whether weight decay also applies to norms and biases.
     pub decay_norms: bool,
     /// The weight in the loss of each token's squared log-sum-exp of the logits, as in PaLM.
+    // It keeps the logits from drifting. That gain was not measured. It is off because it changes the objective, and so
+    // the results of earlier jobs. Set it, as to PaLM's 1e-4, if the logits of a long job grow. No journal entry covers
+    // it.
     pub z_loss: f64,
 }
 

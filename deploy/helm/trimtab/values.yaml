@@ -21,6 +21,8 @@ hosts:
   antiAffinity: preferred
   # Lets hosts make the namespaces that isolate a job's own code. Without it only administrators may submit code.
   # It needs user namespaces for pods, and a namespace whose policy allows unconfined seccomp and AppArmor profiles.
+  # That is why it is off. There is no gain to measure. Turn it on if other users bring their own models. See
+  # journal/sandbox.md.
   sandbox: false
   extraArgs: []
   nodeSelector: {}
@@ -58,9 +60,15 @@ s3:
   existingSecret: ""
 
 # An s3://BUCKET/PREFIX to which kept and last steps are copied.
+# With an archive, kept and last steps outlast the loss of the whole pool. Its cost was not measured. It is
+# off because it needs a place that only the operator can name. Set it for results that you cannot afford to
+# train again. No journal entry weighs it; journal/exports-and-lost-data.md covers its index.
 archive: ""
 
 # Whether to encrypt the connections of hosts. The API and etcd always use TLS.
+# It keeps whoever is on the network from reading or altering the traffic. It is off because it took a step's
+# exchanges from 78 to 104 ms at 8 processes, and costs about 0.65 s of processor time for each gigabyte. Turn
+# it on in any network that you share. See journal/exchange.md.
 encrypt: false
 
 # A Secret with `secret`, `token`, `ca.crt`, `tls.crt` and `tls.key`. If empty, the first install makes one.

@@ -44,6 +44,9 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
     /// Train at this much lower a priority than talking to the pool; for machines with many more hosts than cores
+    // It lets heartbeats go before training. Alone it did not help in the one trial, so no gain was measured. It is off
+    // because a host with cores of its own does not need it, and because such a host does not watch its folder for
+    // restored files. The launcher sets it from 16 threads a core; do the same by hand. See journal/crowding.md.
     #[arg(long, value_name = "0..19", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..20))]
     nice: u8,
     /// Count as lost after this long without a heartbeat. Raise it on crowded machines, for all hosts alike
@@ -53,27 +56,42 @@ pub struct Args {
     #[arg(long, hide = true, value_parser = |_: &str| Err::<u64, _>("this flag is now --heartbeat-timeout"))]
     silence: Option<u64>,
     /// Run on these cores alone
+    // It makes timings steadier; by how much was not measured. It is off because a bound host cannot use an idle core.
+    // Set it for benchmarks, as `--pin` does. No journal entry covers it.
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
     cores: Vec<usize>,
     /// The memory that a job may use here [default: 80% of the machine's, or of its container's]
     #[arg(long, value_name = "N")]
     memory_mib: Option<u64>,
     /// Tell the servers of far more memory than that, to test what happens when a job's estimate is wrong
+    // It gains nothing for a user, and is off because it gets a host jobs that do not fit. Only tests of the memory
+    // limit turn it on. journal/job-limits.md has that limit.
     #[arg(long, hide = true)]
     overstate_memory: bool,
     /// The disk space that all jobs' files may use here [default: all that is free]
+    // It leaves room on a disk that other programs use too. There is no gain to measure. It is off because a host is
+    // taken to have its disk to itself. Set it if that is not so. See journal/job-limits.md.
     #[arg(long, value_name = "N")]
     disk_mib: Option<u64>,
     /// Serve and repair the files on this disk, but train nothing
+    // It adds a disk for copies, such as in another rack, without taking its machine's cores. The gain was not
+    // measured. It is off because hosts are there to train. Turn it on for a machine that should not, as the launcher
+    // does for the spare disks of a cluster that has shrunk. See journal/bug-d2-copies-in-one-rack.md.
     #[arg(long)]
     storage_only: bool,
     /// Encrypt every connection to and from this host
+    // It keeps whoever is on the network from reading or altering the traffic. It is off because it took a step's
+    // exchanges from 78 to 104 ms at 8 processes, and costs about 0.65 s of processor time for each gigabyte. Turn it
+    // on in any network that you share. See journal/exchange.md.
     #[arg(long)]
     encrypt: bool,
     /// A Python that jobs with `model.code` may name in `torch.environment` [default: default=python3]
     #[arg(long, value_name = "NAME=PATH", env = "TRIMTAB_PYTHONS", value_delimiter = ',')]
     python: Vec<NamedPython>,
     /// Run no job's own code
+    // With it, no user's code runs on this machine, so nothing rests on the sandbox. There is no gain to measure. It is
+    // off because jobs with their own model then cannot use the host. Turn it on if the pool needs only the built-in
+    // model. No journal entry covers the flag; journal/sandbox.md has the sandbox.
     #[arg(long, conflicts_with = "python")]
     no_python: bool,
 }

@@ -39,29 +39,48 @@ pub struct Args {
     #[arg(long, value_name = "FILE", env = "TRIMTAB_TOKEN_FILE")]
     token_file: PathBuf,
     /// `embedded`, in --dir, for a pool with one server; or etcd's client URLs
+    // With etcd, and more than one server, the pool outlasts the loss of a server's machine. It is off because the
+    // embedded store needs no other program, and commits in 3.9 ms against 5.4. Choose it when no single machine may
+    // matter. journal/store.md compares the two.
     #[arg(long, value_name = "embedded|URL,...", default_value = "embedded")]
     store: Store,
     /// The prefix of this pool's keys in etcd
     #[arg(long, value_name = "NAME", default_value = "trimtab")]
     pool: String,
     /// Jobs may read only under these folders, which have the same paths on every machine, or s3:// prefixes
+    // Roots keep users' jobs from reading whatever else the pool's account can. Their cost was not measured. There are
+    // none by default, since only the operator knows where data lies. Name them in any pool that has other users. See
+    // journal/bug-x6-x14-check-the-open-file.md.
     #[arg(long = "data-root", value_name = "FOLDER")]
     data_roots: Vec<PathBuf>,
     /// Copy each job here after every kept step and when it ends. S3 takes the usual AWS_* variables
+    // With an archive, kept and last steps outlast the loss of the whole pool. Its cost was not measured. It is off
+    // because it needs a place that only the operator can name. Set it for results that you cannot afford to train
+    // again. No journal entry weighs it; journal/exports-and-lost-data.md covers its index.
     #[arg(long, value_name = "FOLDER|s3://BUCKET/PREFIX")]
     archive: Option<String>,
     /// Required: how many hosts the pool has. A server whose store is empty cannot otherwise tell a new pool from a lost store
     #[arg(long, value_name = "N", env = "TRIMTAB_EXPECT_HOSTS")]
     expect_hosts: Option<NonZeroUsize>,
     /// Answer and repair, but give no job any hosts
+    // It lets a pool be read without its jobs going on. There is no gain to measure. It is off because a pool is there
+    // to train. The launcher turns it on when a command visits a stopped cluster; do the same to inspect a pool. No
+    // journal entry covers it.
     #[arg(long)]
     no_training: bool,
     /// Encrypt every connection with a host
+    // It keeps whoever is on the network from reading or altering the traffic. It is off because it took a step's
+    // exchanges from 78 to 104 ms at 8 processes, and costs about 0.65 s of processor time for each gigabyte. Turn it
+    // on in any network that you share. See journal/exchange.md.
     #[arg(long)]
     encrypt: bool,
     #[command(flatten)]
     tls: ApiTlsArgs,
     /// On loopback, serve plain HTTP beside TLS, as a local cluster does for browsers and scripts
+    // It lets a browser or a script reach the API without trusting a private authority. There is no gain to measure. It
+    // is off because a token that is sent in plain HTTP goes to whoever has the port. The launcher turns it on for a
+    // local cluster; do so yourself only on a machine whose accounts you trust. See
+    // journal/bug-c2-token-to-a-squatter.md.
     #[arg(long, hide_short_help = true)]
     tls_optional: bool,
     #[command(flatten)]

@@ -14,6 +14,9 @@ pub struct TorchConfig {
     /// Which of PyTorch's CPU kernels may be used.
     pub kernels: Kernels,
     /// Whether the dense layers and the loss go through `torch.compile`.
+    // It fuses the dense layers' operations. The gain was not measured: there is no clean timing. It is off because
+    // hosts need a C++ compiler, and compile again after each restart, for a minute or more. Turn it on for a long job
+    // with few faults. See journal/pytorch-engine.md.
     pub compile: bool,
     /// About how many tokens go through the dense layers together.
     pub chunk_tokens: usize,
@@ -32,6 +35,10 @@ pub enum Kernels {
     /// The fastest that the processor has.
     Native,
     /// Those for AVX2.
+    // This and `Portable` let hosts with different processors share a job. Neither was timed on a whole job. They are
+    // off because they give up the fastest kernels: on a Zen 5, products ran at 104 to 187 GFLOP/s with the native
+    // ones, and at 41 to 71 with MKL's for AVX2. Choose one if the pool's processors differ. See
+    // journal/pytorch-engine.md.
     Avx2,
     /// Those for AVX2, with the matrix products that MKL keeps equal between Intel and AMD.
     Portable,

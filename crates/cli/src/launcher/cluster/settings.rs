@@ -15,10 +15,16 @@ use trimtab_coordinator::metastore::EtcdTls;
 pub struct LocalSettings {
     /// Where the queue and the commit records live: `embedded`, `etcd` (starts three members, and two
     /// servers), or the URLs of your own etcd [default: what the folder used before, or embedded]
+    // With etcd, and more than one server, the pool outlasts the loss of a server's machine. It is off because the
+    // embedded store needs no other program, and commits in 3.9 ms against 5.4. Choose it when no single machine may
+    // matter. journal/store.md compares the two.
     #[arg(long, value_name = "embedded|etcd|URL,...")]
     pub store: Option<Store>,
 
     /// Leave a process that dies dead
+    // It lets you see how the pool bears a loss that lasts. There is no gain to measure. It is off because a cluster
+    // should heal by itself. Turn it on for fault tests, or to restart processes by hand. journal/launching.md has the
+    // supervisor.
     #[arg(long)]
     pub no_restart: bool,
 
@@ -27,10 +33,15 @@ pub struct LocalSettings {
     pub threads: Option<NonZeroUsize>,
 
     /// Bind each host to one core for each of its threads, for steady benchmarks
+    // It makes timings steadier; by how much was not measured. It is off because a bound host cannot use an idle core.
+    // Turn it on for benchmarks on a machine that runs nothing else. No journal entry covers it.
     #[arg(long)]
     pub pin: bool,
 
     /// Encrypt the traffic between hosts. They prove their membership to each other either way
+    // It keeps whoever is on the network from reading or altering the traffic. It is off because it took a step's
+    // exchanges from 78 to 104 ms at 8 processes, and costs about 0.65 s of processor time for each gigabyte. Turn it
+    // on in any network that you share. See journal/exchange.md.
     #[arg(long)]
     pub encrypt: bool,
 
@@ -76,10 +87,16 @@ pub struct Settings {
     pub on: Backend,
 
     /// Jobs may read only under these folders
+    // Roots keep users' jobs from reading whatever else the pool's account can. Their cost was not measured. There are
+    // none by default, since only the operator knows where data lies. Name them in any pool that has other users. See
+    // journal/bug-x6-x14-check-the-open-file.md.
     #[arg(long = "data-root", value_name = "FOLDER")]
     pub data_roots: Vec<PathBuf>,
 
     /// Copy each job here after every kept step and when it ends. S3 takes the usual AWS_* variables
+    // With an archive, kept and last steps outlast the loss of the whole pool. Its cost was not measured. It is off
+    // because it needs a place that only the operator can name. Set it for results that you cannot afford to train
+    // again. No journal entry weighs it; journal/exports-and-lost-data.md covers its index.
     #[arg(long, value_name = "FOLDER|s3://BUCKET/PREFIX", value_parser = url_or_absolute)]
     pub archive: Option<String>,
 
@@ -92,6 +109,9 @@ pub struct Settings {
 
     /// Keep hosts' disks under this folder of their own machines, and not in DIR. A host then always
     /// restarts on the machine where it began
+    // It puts each host's copies on a disk of its own, in place of a shared file system. The gain was not measured. It
+    // is off because it ties each host to one machine. Set it on Slurm or Ray if the machines have local disks that
+    // last. No journal entry weighs it; journal/bug-c1-c5-copied-clusters.md covers such disks.
     #[arg(long, value_name = "FOLDER", help_heading = "Many machines")]
     pub host_disks: Option<PathBuf>,
 
@@ -104,6 +124,8 @@ pub struct Settings {
     pub port: Option<u16>,
 
     /// Serve the API and the dashboard to other machines, under this name. Needs TLS [default: loopback]
+    // It lets other machines submit and watch jobs. There is no gain to measure. It is off because it exposes the API,
+    // and needs a certificate. Set it for a pool with remote users. No journal entry covers it.
     #[arg(long, value_name = "NAME", requires = "tls_certificate", help_heading = "Many machines")]
     pub api_name: Option<String>,
 
@@ -170,6 +192,9 @@ impl fmt::Display for Store {
 #[group(requires_all = ["etcd_ca", "etcd_certificate", "etcd_key"])]
 pub struct EtcdTlsArgs {
     /// The authority that signed etcd's certificates (PEM)
+    // TLS keeps others from reading or changing the metadata store. Its cost was not measured. It is off because it
+    // needs your certificates; `--store etcd` makes its own. Give all three for an etcd of your own that others can
+    // reach. No journal entry weighs it; see docs/security.md.
     #[arg(long, value_name = "FILE", help_heading = "TLS for etcd")]
     pub etcd_ca: Option<PathBuf>,
 
@@ -197,6 +222,8 @@ impl EtcdTlsArgs {
 #[group(requires_all = ["tls_certificate", "tls_key"])]
 pub struct ApiTlsArgs {
     /// The API's certificate, then any intermediate ones (PEM)
+    // TLS protects tokens on their way. Its cost was not measured. It is off because it needs your certificate, and the
+    // API is on loopback by default. Any other address requires it. No journal entry weighs it; see docs/security.md.
     #[arg(long, value_name = "FILE", help_heading = "TLS for the API")]
     pub tls_certificate: Option<PathBuf>,
 
