@@ -21,12 +21,12 @@ A register of more than 512 KiB is compressed in the store, so a pool that its t
 **Tests.** Each of these fails with its part of the fix switched off:
 - `the_logs_of_all_users_fit_into_the_budget_and_those_who_keep_the_most_lose_their_oldest`
 - `a_token_that_the_register_has_no_room_for_fails_its_request_and_not_the_term`
-- `a_pool_whose_tokens_made_the_register_too_long_to_replace_comes_back_with_all_of_them`
 - `a_job_counts_from_the_start_with_the_longest_record_that_it_can_get`
 - `what_all_users_keep_and_what_they_have_replaced_fit_into_one_share`
 - `the_records_of_many_jobs_cannot_fill_etcd_between_two_compactions`
 
-No test fills a real etcd of 2 GiB, so the allowance for its pages is calculated and not measured.
+`a_pool_whose_tokens_made_the_register_too_long_to_replace_comes_back_with_all_of_them` repeats the upgrade. `writes_that_are_given_up_do_not_delay_the_next` covers a mistake
+of the first rate limiter, which charged a reader of a log who had hung up. No test fills a real etcd of 2 GiB, so the allowance for its pages is calculated and not measured.
 
 **Cost.** By calculation, a pool commits at most about 750 steps a second over all its jobs for any length of time, with either store, and users who write at that rate delay each other. The register's rate fell from 4 to 3 MiB/s, and the logs' from 2 to 1.
 A user can have about 4,000 failed, paused or queued jobs, and 30,000 that have ended, where it was 16,384 of any kind. Deleted jobs count four times as much as before, which brings [N546](bug-n546-room-that-is-never-freed.md) nearer.

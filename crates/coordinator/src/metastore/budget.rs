@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 const QUOTA_BYTES: usize = 2 << 30;
@@ -59,17 +59,32 @@ impl RateLimiter {
         Self { bytes_per_second, busy_until: Mutex::default() }
     }
 
-    /// Waits until a value of this length may be written.
+    /// Waits until a value of this length may be written. A wait that is cancelled uses nothing up.
     pub async fn pace(&self, value_bytes: usize) {
+        let mut busy_until = self.busy_until.lock().await;
         let (now, seconds) =
             (Instant::now(), footprint_bytes(value_bytes) as f64 / self.bytes_per_second as f64);
-        let end = {
-            let mut busy_until = self.busy_until.lock();
-            let start = busy_until.map_or(now, |until| until.max(now));
-            *busy_until.insert(start + Duration::from_secs_f64(seconds))
-        };
+        let end = busy_until.map_or(now, |until| until.max(now)) + Duration::from_secs_f64(seconds);
         if end > now + BURST {
             sleep_until(end - BURST).await;
         }
+        *busy_until = Some(end);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn writes_that_are_given_up_do_not_delay_the_next() {
+        let (rate, began) = (RateLimiter::new(1 << 20), Instant::now());
+        for _ in 0..100 {
+            rate.pace(1 << 20).now_or_never();
+        }
+        rate.pace(1 << 20).await;
+        assert!(began.elapsed() < BURST);
     }
 }
