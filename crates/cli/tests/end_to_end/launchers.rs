@@ -11,7 +11,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::Value;
 
-use crate::support::{Background, Workspace, digests, is_alive, wait_until};
+use crate::support::{Background, Workspace, digests, is_alive, signal, wait_until};
 
 /// One of a backend's daemons. Dropping it ends every process that it started.
 struct Daemon(Background);
@@ -129,8 +129,17 @@ fn hosts_on_slurm_return_with_their_failed_node() {
     let _slurm = start_slurm(&mut workspace, "");
     workspace.run("cluster up --dir pool --hosts 2 --on slurm --host-disks disks");
     let hosts = ["h0", "h1"].map(|id| workspace.process("pool", id));
+    for host in &hosts {
+        // Its parent is slurmstepd, which would tell srun how the host has ended.
+        let status = fs::read_to_string(format!("/proc/{}/status", host.pid)).unwrap();
+        let parent = status.lines().find_map(|line| line.strip_prefix("PPid:")?.trim().parse().ok()).unwrap();
+        signal(parent, Signal::KILL);
+        wait_until("slurmstepd to die", || !is_alive(parent));
+        host.kill();
+    }
     output(&workspace, "scontrol", "update node=ALL state=down reason=test");
-    wait_until("the hosts to end", || !hosts.iter().any(|host| is_alive(host.pid)));
+    let log = || fs::read_to_string(workspace.path("pool/logs/supervisor.log")).unwrap();
+    wait_until("each srun to end", || hosts.iter().all(|host| log().contains(&format!(" {} ", host.id))));
     output(&workspace, "scontrol", "update node=ALL state=resume");
     hosts.iter().for_each(|host| drop(workspace.successor("pool", host)));
     assert_eq!(workspace.run("submit job.toml --dir pool --hosts 2").len(), 12);
