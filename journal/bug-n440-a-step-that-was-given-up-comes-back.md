@@ -18,5 +18,5 @@ nor prevents that. The leader that set the fence had heard enough witnesses, so 
 
 **Cost.** None inside the fault model. Outside it, a leader may give up a step that a client has seen, and that step's commit file no longer brings it back.
 
-**A seed that fails, by the fault of its check.** Seed 5164 of `no_answer_goes_back_whatever_was_ordered_and_whichever_processes_live_on` reports a removal that left one copy. The repairer had made and checked a third copy at 96.99 s,
-the script emptied a disk at 97.16 s, and the removal came at 97.34 s. The check of removals allows for the copies that the nemesis destroys, but not for those that a script does. It has not been changed.
+**A seed that failed, by the fault of its check.** Seed 5164 of `no_answer_goes_back_whatever_was_ordered_and_whichever_processes_live_on` reported a removal that left one copy. The repairer had made and checked a third copy at 96.99 s,
+the script emptied a disk at 97.16 s, and the removal came at 97.34 s. The check of removals allowed for the copies that the nemesis destroys, but not for those that a script does. It has since been [replaced](tests-replaced.md#the-audit-of-27ee6b4).

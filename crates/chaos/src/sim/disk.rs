@@ -63,6 +63,10 @@ pub struct Drive {
     pub is_unsealed: bool,
     /// What has been removed since the simulator last looked.
     pub removed: Vec<String>,
+    /// When each file was last read.
+    read_at_ms: BTreeMap<String, u64>,
+    /// The same for the files that a fault from outside has taken since.
+    destroyed_after_read_at_ms: BTreeMap<String, u64>,
 }
 
 impl Drive {
@@ -96,6 +100,20 @@ impl Drive {
     pub fn replace(&mut self, files: Files) {
         self.visible = files.into_iter().map(|(name, bytes)| (name, Content::new(bytes, true))).collect();
         self.durable = self.visible.clone();
+    }
+
+    /// Replaces the files from outside, and remembers those that it thereby takes from their readers.
+    pub fn replace_from_outside(&mut self, files: Files) {
+        let is_taken = |name: &String| self.visible.contains_key(name) && !files.contains_key(name);
+        let taken = std::mem::take(&mut self.read_at_ms).into_iter().filter(|(name, _)| is_taken(name));
+        self.destroyed_after_read_at_ms.extend(taken);
+        self.replace(files);
+    }
+
+    /// Whether the file was read at that time or later, and is missing only because it was then taken from outside.
+    pub fn was_destroyed_after_a_read(&self, name: &str, since_ms: u64) -> bool {
+        !self.visible.contains_key(name)
+            && self.destroyed_after_read_at_ms.get(name).is_some_and(|&at_ms| at_ms >= since_ms)
     }
 
     /// Puts a copy in the place of every file, as `cp` does, and syncs nothing.
@@ -235,8 +253,10 @@ impl Disk for SimDisk {
         while self.drive.lock().reads_hang {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
+        let world = self.life.world.clone();
         self.operate(("read", name), move |drive, name| {
-            let bytes = &drive.content(&name)?.bytes;
+            let bytes = drive.content(&name)?.bytes.clone();
+            drive.read_at_ms.insert(name, world.now_ms());
             let end = bytes.len().min(range.end as usize);
             Ok(bytes.slice(end.min(range.start as usize)..end))
         })
@@ -246,6 +266,8 @@ impl Disk for SimDisk {
     async fn remove(&self, name: &str) -> io::Result<()> {
         self.operate(("remove", name), |drive, name| {
             drive.visible.remove(&name).ok_or(io::ErrorKind::NotFound)?;
+            drive.read_at_ms.remove(&name);
+            drive.destroyed_after_read_at_ms.remove(&name);
             drive.removed.push(name);
             Ok(())
         })

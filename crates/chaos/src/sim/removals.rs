@@ -2,6 +2,9 @@
 //!
 //! A saved step needs its manifest, all that this names, and the state of the previous step and of the kept ones. Only a
 //! copy beyond `save.copies` may go. The check reads the store and the disks, and shares no code with the repairer.
+//!
+//! No system can know that a disk was emptied while its order to remove was on the way. So a copy still counts if it was
+//! read within the last second, and a script has destroyed it since.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,6 +20,9 @@ use trimtab_coordinator::{DesiredState, Submission};
 use super::disk::Drive;
 use super::store::Store;
 use crate::nemesis::Recorder;
+
+/// How long a removal may be on its way after the other copies were read.
+const UNDER_WAY_MS: u64 = 1000;
 
 /// What a job's record says.
 struct Saved {
@@ -54,6 +60,7 @@ impl Removals {
     pub fn judge(
         &mut self,
         name: &str,
+        now_ms: u64,
         store: &Store,
         drives: &[Arc<Mutex<Drive>>],
         recorder: &Recorder,
@@ -61,7 +68,10 @@ impl Removals {
         let file = FileId::parse(name)?;
         let saved = self.saved(&file.job, store)?;
         let left = drives.iter().filter(|drive| drive.lock().file(name).is_some()).count();
-        if left + recorder.destroyed_copies(name) >= saved.copies {
+        let since_ms = now_ms.saturating_sub(UNDER_WAY_MS);
+        let just_lost =
+            drives.iter().filter(|it| it.lock().was_destroyed_after_a_read(name, since_ms)).count();
+        if left + just_lost.max(recorder.destroyed_copies(name)) >= saved.copies {
             return None;
         }
         let newest = self.named(&saved.manifest, drives);
