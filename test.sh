@@ -45,7 +45,12 @@ run_faults() { python3 audit/nemesis.py "$work/faults" --program "$work/trimtab"
 
 # Four users and their jobs under a timetable of faults, checked by code that shares nothing with trimtab.
 build_audit() { build_faults; }
-run_audit() { audit/run.sh short "$work/audit" "$work/trimtab"; }
+
+# Then seven clients race orders under random faults. The store is one etcd, and is never lost.
+run_audit() {
+    audit/run.sh short "$work/audit" "$work/trimtab"
+    TMPDIR=$work python3 audit/orders.py "$work/trimtab" 2040 --faults plain --store own --seconds 40 --patient --keep "$work/orders"
+}
 
 # Installed as users install it, but in the profile that the other tests build too.
 build_python() {

@@ -11,9 +11,18 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from scenarios import answers, commands, damage, forks, full_disks, groups, guards, hostile_user, hosts
-from scenarios import limits, long_history, model_checks, newest_step, own_models, references, saves, shares
-from scenarios import sick_hosts, size, store
+from scenarios import answers, at_length, commands, damage, documents, forks, full_disks, groups, guards
+from scenarios import (
+    hostile_user,
+    hosts,
+    launchers,
+    limits,
+    long_history,
+    model_checks,
+    newest_step,
+    odd_hosts,
+)
+from scenarios import own_models, references, saves, shares, sick_hosts, size, steering, store
 from scenarios.cluster import Cluster
 
 
@@ -69,10 +78,15 @@ if __name__ == "__main__":
             + hosts.SCENARIOS
             + shares.SCENARIOS
             + commands.SCENARIOS
+            + odd_hosts.SCENARIOS
+            + steering.SCENARIOS
+            + documents.SCENARIOS
+            + at_length.SCENARIOS
+            + launchers.SCENARIOS
             + size.SCENARIOS,
             options.parallel,
         ),
-        (size.ALONE + hostile_user.SCENARIOS, 1),
+        (size.ALONE + odd_hosts.ALONE + at_length.ALONE + launchers.ALONE + hostile_user.SCENARIOS, 1),
     ):
         with ThreadPoolExecutor(parallel) as workers:
             kept += workers.map(

@@ -466,3 +466,29 @@ The function `look` in the unit tests of `cost.rs` gives the new field `usual_di
 |---|---|---|
 | A swap may take back one commit only if the record has had a later generation at the step before, and the simulator checks at that instant that no client has seen the step. | It is stricter in those two respects. It newly allows the fence to come after the commit, and the same commit to be taken back after each loss, as [N320](bug-n320-a-step-that-was-given-up.md) needs. | The old check was wrong, since it forbade the only way to save that job. By reading, the new one is as strict about what clients see. Like the check of the history, it knows only what they saw of the scenario's own job. |
 | `revisions_that_only_one_disk_took_do_not_undo_a_later_drain` drains once, and also forgets a host. | It passed without the strides. Its client repeated the drain, and each repetition made a revision. It now fails without them. | Stricter. It keeps its assertion and adds one. With the strides disabled it fails, because the forgotten host comes back. |
+
+## The audit of 27ee6b4
+
+The auditor wrote neither of the two checks that are judged here.
+
+| Check | Verdict |
+|---|---|
+| `3fd401f5` adds to `archive_makes_up_for_every_copy` that `restore --id` gives a job that passes `verify` and reads as before. | **Right, and stricter.** `docs/scheduling.md` prescribes that command, and no earlier demand changed. It is not empty: the first readings had no refusal, with 14 records, 5,376 drops and three exports, and `verify` recomputed the restored step. It failed in each of three runs in which the archive had just lost a shard, or had a bit flipped in a shard or in the records. |
+| The simulator's check of removals fails seed 5164 of `no_answer_goes_back_whatever_was_ordered_and_whichever_processes_live_on`. | **The check was wrong.** The disks' trace shows the new copy synced on h3 at 96.990 s, and both other copies read again by 96.998 s. The script emptied h3 at 97.157 s under its running host, and h1 removed its copy at 97.336 s. No system can learn of that loss in time, and the same loss just after the removal leaves the same one copy. |
+
+The auditor made the next changes, and nobody else has checked them yet.
+
+| Change | Why it is as strict |
+|---|---|
+| The check of removals counts a copy that was read within the last second, and that a script has destroyed since. | A removal that relies on a copy which was not read again, or was lost before the read, or was taken by a power cut or by a node, still fails. The allowance is not added to the nemesis's own, which has no limit in time. The check at each swap is unchanged. Both planted bugs that remove a needed copy are still caught. |
+| `orders.py --patient`, which `./test.sh` runs, sends sequencers and waits up to five minutes for the last reads, repairs and removals. | Without the flag nothing has changed. With it, every `verify` is judged, and only the last must find all copies; any other problem, or a file with no copy, fails at once. The judge allows one thing more, as `docs/api.md` does: an attempt at `delete` that got no answer may take effect after its repetition was refused. |
+
+Five new scenarios failed at first, by mistakes of their own. None had been committed.
+
+| Scenario | Its mistake |
+|---|---|
+| `host_that_differs_is_left_out` | Its batch was so small that the job got three hosts, as `docs/job-file.md` says, and never tried the one that differed. It now has a larger batch, and first demands that all five train. |
+| `other_version_is_refused` | It looked for the word "version" in a log that says "speaks protocol". It now demands that of the server's log too. |
+| `listed_classes_train_in_a_small_pool` | Four classes have a second key for the vocabulary, which was smaller than the data's. They were run again with that corrected. |
+| `slurm_runs_a_small_pool` | Slurm itself did not start in a network namespace with loopback alone. |
+| `ray_runs_a_small_pool` | It asked `ray status` once, which lags by seconds. It now waits for that count. |
