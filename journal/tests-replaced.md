@@ -483,7 +483,7 @@ The auditor made the next changes, and nobody else has checked them yet.
 | The check of removals counts a copy that was read within the last second, and that a script has destroyed since. | A removal that relies on a copy which was not read again, or was lost before the read, or was taken by a power cut or by a node, still fails. The allowance is not added to the nemesis's own, which has no limit in time. The check at each swap is unchanged. Both planted bugs that remove a needed copy are still caught. |
 | `orders.py --patient`, which `./test.sh` runs, sends sequencers and waits up to five minutes for the last reads, repairs and removals. | Without the flag nothing has changed. With it, every `verify` is judged, and only the last must find all copies; any other problem, or a file with no copy, fails at once. The judge allows one thing more, as `docs/api.md` does: an attempt at `delete` that got no answer may take effect after its repetition was refused. |
 
-Five new scenarios failed at first, by mistakes of their own. None had been committed.
+Six new scenarios failed at first, by mistakes of their own.
 
 | Scenario | Its mistake |
 |---|---|
@@ -492,3 +492,4 @@ Five new scenarios failed at first, by mistakes of their own. None had been comm
 | `listed_classes_train_in_a_small_pool` | Four classes have a second key for the vocabulary, which was smaller than the data's. They were run again with that corrected. |
 | `slurm_runs_a_small_pool` | Slurm itself did not start in a network namespace with loopback alone. |
 | `ray_runs_a_small_pool` | It asked `ray status` once, which lags by seconds. It now waits for that count. |
+| `long_history_is_quick_to_read_in_a_small_pool` | Like `bench/pool/history.py`, it expected the pool to take a made-up save that had no commit. It now makes one more. It also went from two million steps to one, for lack of time, and its limit for reading every loss was halved with them. |

@@ -65,8 +65,9 @@ def long_history_is_quick_to_read_in_a_small_pool(cluster):
     """`AUDIT_LONG_HISTORY` names the example `long_history` of `trimtab-host`, which makes up all records but the first few.
 
     They are of 128 hosts and four experts, since those of 512 experts would take 65 GB. The limits are the journal's goals.
+    Making up a million takes ten minutes, and `AUDIT_STEPS` asks for another number.
     """
-    last = int(os.environ.get("AUDIT_STEPS", 2_000_000))
+    last = int(os.environ.get("AUDIT_STEPS", 1_000_000))
     (path := cluster.folder / "job.toml").write_text(
         job_file(cluster.pool / "data", "eval = { tokens = 64, every = 0 }", "save.snapshot_every = 1")
     )
@@ -80,10 +81,19 @@ def long_history_is_quick_to_read_in_a_small_pool(cluster):
     for file in (file for disk in disks for file in disk.glob("job.*") if file.suffix != ".card"):
         if int(file.name.split(".")[1]) > paused_at:
             file.unlink()
-    subprocess.run(
-        [os.environ["AUDIT_LONG_HISTORY"], "job", str(last), "0", *disks], check=True, capture_output=True
-    )
-    cluster.replace_disk("s0")
+
+    def extend(step):
+        command = [os.environ["AUDIT_LONG_HISTORY"], "job", str(step), "0", *disks]
+        subprocess.run(command, check=True, capture_output=True)
+
+    # Only a later save shows that a made-up step was committed. What that save removes is put back, as it has no commit itself.
+    extend(last)
+    for disk in disks:
+        subprocess.run(["cp", "--archive", "--link", disk, cluster.folder], check=True)
+    extend(last + 1)
+    for disk in disks:
+        for file in (cluster.folder / disk.name).glob("job.*"):
+            file.unlink() if (disk / file.name).exists() else file.rename(disk / file.name)
     cluster.up(2)
     assert cluster.until("job", lambda status: status.get("saved_step") == last)["saved_step"] == last
 
@@ -107,7 +117,10 @@ def long_history_is_quick_to_read_in_a_small_pool(cluster):
     is_whole = [*losses] == [*range(1, last + 1)] and all(
         losses[it["step"]] == it["loss"] for it in real + page
     )
-    yield is_whole and seconds < 30, f"every step's loss takes {seconds:.1f} s, and agrees with the records"
+    yield (
+        is_whole and seconds < 15e-6 * max(last, 200_000),
+        f"every step's loss takes {seconds:.1f} s, and agrees with the records",
+    )
 
 
 SCENARIOS = [forty_users_share_the_pool]
