@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_job::{Job, StepRecord};
+use trimtab_job::{Job, SaveConfig, StepRecord};
 use trimtab_protocol::vitals::{VITALS_EVERY, Vitals};
 use trimtab_protocol::{Assignment, Fault, Report};
 
@@ -17,7 +17,7 @@ use super::cost::{self, Harmless, Look, Suspect};
 use super::deadline::{self, Patience, Stall, Waiting};
 use super::outside_holders;
 use super::pace::{Pace, StepTime};
-use super::symptoms::{self, Part, Reading};
+use super::symptoms::{self, Part, Reading, SlowAlike};
 use super::vitals::Work;
 use crate::jobs::suitability::{can_do_without, spare_trainers};
 use crate::term::{Interruption, JobEntry, Order, State, Task};
@@ -30,6 +30,8 @@ const STATE_BYTES_PER_PARAMETER: u64 = 12;
 /// After a trial that gained nothing, a job must be this much slower again before it next suspects those hosts.
 const SLOWER_THAN_TOLERATED: f64 = 1.5;
 const TOLERATED_FOR: Duration = Duration::from_secs(300);
+/// Only a generation's own vitals count for this, since heartbeats may still show the stop for which the host was lost.
+const SECOND_STOP_MIN: Duration = Duration::from_secs(2);
 const INHERITED_RUNS: usize = 12;
 
 /// What is known of how one job advances.
@@ -50,6 +52,7 @@ pub(crate) struct JobHealth {
     times_stuck: u32,
     pub(super) suspects: BTreeMap<HostId, Suspect>,
     harmless: Harmless,
+    slow_alike: SlowAlike,
     pub(super) link_tests: outside_holders::LinkTests,
     /// The hosts without which it was no faster.
     tolerated: BTreeMap<HostId, Tolerated>,
@@ -85,6 +88,11 @@ impl JobHealth {
         self.work.iter().map(|work| work.worked_at).min().flatten().max(self.served_at)
     }
 
+    /// Whether none of its hosts has computed or written for so long. A host that has stopped reporting does not become idle.
+    pub fn has_been_idle_for(&self, time: Duration) -> bool {
+        !self.work.is_empty() && self.work.iter().all(|work| work.has_begun && work.idle_for >= time)
+    }
+
     pub fn end_generation(&mut self) {
         self.pace.interrupt();
         self.served_at = self.served_until();
@@ -110,9 +118,10 @@ impl JobHealth {
         }
     }
 
-    pub fn note_commit(&mut self, now: Instant, records: &[Arc<StepRecord>]) {
+    pub fn note_commit(&mut self, now: Instant, records: &[Arc<StepRecord>], save: &SaveConfig) {
         let computed_s = records.iter().map(|record| record.seconds.total()).sum();
-        self.pace.note_commit(now, computed_s, self.members.len());
+        let saves = records.len() as f64 / save.mean_interval_steps();
+        self.pace.note_commit(now, saves, computed_s, self.members.len());
         self.commits_since_look += 1;
         self.served_at = Some(now);
         (self.has_committed, self.waited_s, self.times_stuck, self.stall) = (true, 0.0, 0, None);
@@ -177,9 +186,14 @@ fn look_at(state: &mut State, job: &JobId, now: Instant) {
     if !live.health.work.is_empty() {
         let cost_s = charge_suspects(state, job, now, VITALS_EVERY.as_secs_f64());
         outside_holders::test_links(state, job, now);
-        if !end_if_stuck(state, job) && is_worth_regrouping(&state.jobs[job], cost_s) {
-            cost::acquit_bystanders(&mut state.job(job).live.health.suspects);
-            leave_out_suspects(state, job, now);
+        if !end_if_stuck(state, job) {
+            if is_worth_regrouping(&state.jobs[job], cost_s) {
+                cost::acquit_bystanders(&mut state.job(job).live.health.suspects);
+                leave_out_suspects(state, job, now);
+            } else if let Some(host) = stops_again(state, job, now) {
+                state.job(job).live.health.suspects.retain(|id, _| *id == host);
+                leave_out_suspects(state, job, now);
+            }
         }
     }
     let stall = stall(&state.jobs[job], now);
@@ -189,6 +203,26 @@ fn look_at(state: &mut State, job: &JobId, now: Instant) {
     {
         *shown = stall;
     }
+}
+
+/// A host that has only just come back from being lost, whose process stops again, and that the job can do without. Its
+/// loss has already cost a restart, so the job does not wait for it a second time.
+fn stops_again(state: &State, job: &JobId, now: Instant) -> Option<HostId> {
+    let live = &state.jobs[job].live;
+    let has_relapsed = |(id, suspect): &(&HostId, &Suspect)| {
+        suspect.stops_severely()
+            && live
+                .health
+                .ranks
+                .get(*id)
+                .is_some_and(|&rank| live.health.work[rank].stopped_for(now) >= SECOND_STOP_MIN)
+            && state
+                .hosts
+                .get(*id)
+                .is_some_and(|it| it.backoff.was_lost_lately() && it.backoff.slow.is_none())
+            && can_do_without(state, job, &[id], now)
+    };
+    live.health.suspects.iter().find(has_relapsed).map(|(id, _)| id.clone())
 }
 
 /// For a generation that has failed because of the `silent` hosts. Those that were choked are left out at once, since
@@ -212,26 +246,28 @@ fn readings(state: &State, job: &JobId, now: Instant) -> Vec<Reading> {
     live.health.members.iter().zip(&live.health.work).map(read).collect()
 }
 
-/// The longest time for which the median host's disk has lately been busy without a break.
-fn usual_disk_spell_s(state: &State, job: &JobId, now: Instant) -> f64 {
+/// The longest time for which each host's disk has lately been busy without a break, by rank.
+fn disk_spells_s(state: &State, job: &JobId, now: Instant) -> Vec<f64> {
     let JobHealth { members, work, .. } = &state.jobs[job].live.health;
     let spells_s = members.iter().zip(work).map(|((id, _), work)| {
         let of_host = state.hosts.get(id).map(|host| host.pulses.disk_spells.longest(now));
         work.disk_spells.longest(now).max(of_host.unwrap_or_default()).as_secs_f64()
     });
-    symptoms::median(spells_s).unwrap_or(0.0)
+    spells_s.collect()
 }
 
 /// Returns the seconds that the job's suspects have cost it.
 fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64) -> f64 {
     let readings = readings(state, job, now);
     let mut found = symptoms::find(&readings);
+    let disk_spells_s = disk_spells_s(state, job, now);
+    state.job(job).live.health.slow_alike.excuse(&mut found, &readings, &disk_spells_s, elapsed_s);
     let health = &state.jobs[job].live.health;
     found.retain(|&rank, _| !health.tolerates(now, &health.members[rank].0));
     let mut holders = outside_holders::symptoms(state, job, &readings, now);
     holders.retain(|(id, _)| !health.tolerates(now, id));
     let spares = if found.is_empty() { 0 } else { spare_trainers(state, job, now) };
-    let usual_disk_spell_s = usual_disk_spell_s(state, job, now);
+    let usual_disk_spell_s = symptoms::median(disk_spells_s).unwrap_or(0.0);
     let JobHealth { pace, members, work, suspects, harmless, commits_since_look, .. } =
         &mut state.job(job).live.health;
     let usual_s = pace.usual_s(members.len());

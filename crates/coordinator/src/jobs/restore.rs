@@ -23,7 +23,7 @@ use trimtab_numerics::NUMERICS_VERSION;
 use crate::election::store::Deposed;
 use crate::inventory::Inventory;
 use crate::jobs::adoption::Adoption;
-use crate::jobs::{adoption, records};
+use crate::jobs::{adoption, hung_disks, records};
 use crate::membership;
 use crate::record::{DesiredState, JobRecord, Saved, Submission};
 use crate::register::{Change, witness};
@@ -42,9 +42,26 @@ pub(crate) struct Restored {
 }
 
 /// Takes an inventory of a job, brings its record up to date, and blocks or unblocks it. Returns `None` if it
-/// is blocked.
+/// is blocked, which it is only after every host has had the full time to list its files.
 pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Restored>, Deposed> {
-    let inventory = term.inventory(Some(id)).await;
+    let needed = hung_disks::worth_waiting_for(&term.state(), id);
+    let inventory = term.inventory_that_needs(id, &needed).await;
+    let (unanswered, was_hurried) = (inventory.unanswered.clone(), inventory.unanswered != inventory.overdue);
+    let mut restored = restore_from(term, id, inventory).await?;
+    if restored.is_err() && was_hurried {
+        let inventory = term.inventory_that_needs(id, &[needed, unanswered].concat()).await;
+        restored = restore_from(term, id, inventory).await?;
+    }
+    term.handle(Event::Blocked(id, restored.as_ref().err().cloned()));
+    Ok(restored.ok())
+}
+
+/// The inner error says why the saved step cannot be loaded.
+async fn restore_from(
+    term: &Arc<Term>,
+    id: &JobId,
+    inventory: Inventory,
+) -> Result<Result<Restored, String>, Deposed> {
     adopt_submission(term, id, &inventory).await?;
     withdraw_fenced_step(term, id, &inventory).await?;
     witness::read_commits(term, &inventory).await;
@@ -64,15 +81,21 @@ pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
         !is_deleted && (is_unsure || doubt.is_some())
     });
     term.handle(Event::AwaitsAdoption(id, pending.is_some()));
+    let job = &record.submission.job;
+    let is_step_lost = proven > record.saved_step()
+        && !is_deleted
+        && pending.is_none()
+        && inventory.hosts.len() >= inventory.pool_size
+        && term.state().register.is_settled()
+        && !may_have_a_later_step(id, job, record.saved_step(), &inventory).await;
+    term.handle(Event::StepLost(id, is_step_lost));
     let loadable = match (pending, &record.saved) {
         _ if is_deleted => Ok(None),
         (Some(step), _) => Err(format!(
             "step {step} may have been saved, and some of its files cannot be read or given all their copies now; make \
              room on the disks, or add a host"
         )),
-        _ if proven > record.saved_step() => {
-            Err(why_behind(id, &record.submission.job, proven, &inventory).await)
-        }
+        _ if proven > record.saved_step() => Err(why_behind(id, job, proven, is_step_lost, &inventory).await),
         (_, Some(saved)) => {
             loadable(term, &record.submission.job, &saved.manifest, &inventory).await.map(Some)
         }
@@ -101,8 +124,7 @@ pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
         }
     };
     let loadable = loadable.and_then(|manifest| Ok((manifest, shown_records?)));
-    term.handle(Event::Blocked(id, loadable.as_ref().err().cloned()));
-    Ok(loadable.ok().map(|(manifest, shown_records)| Restored { record, inventory, manifest, shown_records }))
+    Ok(loadable.map(|(manifest, shown_records)| Restored { record, inventory, manifest, shown_records }))
 }
 
 /// Takes back a step that was committed or adopted in a store which knew nothing of the generation that had fenced it.
@@ -171,10 +193,32 @@ async fn another_jobs_steps(id: &JobId, job: &Job, inventory: &Inventory) -> Opt
     })
 }
 
+/// Whether the present hosts may have the whole state of a step after `step`, to which a record of `job` could move.
+pub(crate) async fn may_have_a_later_step(id: &JobId, job: &Job, step: u64, inventory: &Inventory) -> bool {
+    let files = Vec::from_iter(inventory.files(id));
+    for name in adoptable(files.iter().copied(), step, 0) {
+        let is_whole = |manifest: Manifest| {
+            let manifest = prefer_whole_forms(manifest, name, inventory);
+            manifest.fingerprint == job.fingerprint()
+                && manifest.shard_files().all(|file| !inventory.sources(file).is_empty())
+        };
+        if read_manifest(inventory, name).await.map_or(!inventory.holders(name).intact.is_empty(), is_whole) {
+            return true;
+        }
+    }
+    false
+}
+
 /// Why the record cannot be moved to the step that the disks prove.
-async fn why_behind(id: &JobId, job: &Job, proven: u64, inventory: &Inventory) -> String {
+async fn why_behind(id: &JobId, job: &Job, proven: u64, is_lost: bool, inventory: &Inventory) -> String {
     if let Some(why) = another_jobs_steps(id, job, inventory).await {
         return why;
+    }
+    if is_lost {
+        return format!(
+            "data was lost: step {proven} or the next was saved, and no host has all of it; bring back a disk that has the \
+             rest, or `trimtab delete id:{id} --force`, and restore or submit the job under another id"
+        );
     }
     format!(
         "the metadata store has gone back: step {proven} or the next was saved, and the present hosts lack part of it; \

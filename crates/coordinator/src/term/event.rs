@@ -47,6 +47,8 @@ pub(crate) enum Event<'a> {
     Register(register::Change<'a>),
 
     // From a job's driver, in the order of a generation's life.
+    /// These hosts did not list the job's files in all the time that a listing may take.
+    ListingsOverdue(&'a JobId, Vec<HostId>),
     Planned(Box<Plan>),
     /// Every expert has processed tokens.
     Serving(&'a JobId),
@@ -71,6 +73,7 @@ pub(crate) enum Event<'a> {
     /// A read of its data has hung on a host on which the job got stuck.
     DataHung(&'a JobId),
     DataProbeEnded(&'a JobId, &'a HostId),
+    DiskProbeEnded(&'a HostId),
 
     // From restore and repair.
     /// The disks have listed the files of one job, or of all.
@@ -83,6 +86,8 @@ pub(crate) enum Event<'a> {
     Blocked(&'a JobId, Option<String>),
     /// Whether a job must wait for a later step on the disks, which clients may have seen.
     AwaitsAdoption(&'a JobId, bool),
+    /// Whether the step that the disks prove is whole on none of them, though every host has answered.
+    StepLost(&'a JobId, bool),
     /// A job's record has been moved forward to a step on the disks.
     Adopted(&'a JobId),
     /// A job's newest records are not worth their memory.
@@ -132,6 +137,7 @@ impl State {
             }
             Event::Register(change) => self.change_register(change),
 
+            Event::ListingsOverdue(job, hosts) => self.start_disk_probes(job, hosts),
             Event::Planned(plan) => self.start_generation(*plan),
             Event::Serving(job) => self.note_serving(job),
             Event::Committed(generation, steps, recovery) => self.note_commit(generation, steps, recovery),
@@ -146,12 +152,14 @@ impl State {
             Event::DataUnread(job, host, why) => self.job(job).live.note_unread_data(host, why),
             Event::DataHung(job) => self.probe_data_on_other_hosts(job),
             Event::DataProbeEnded(job, host) => drop(self.job(job).live.data_probes.remove(host)),
+            Event::DiskProbeEnded(host) => self.end_disk_probe(host),
 
             Event::Inventoried(inventory, job) => self.note_disk_use(inventory, job.is_none()),
             Event::StepsFound(inventory) => self.note_proven_steps(inventory),
             Event::CaughtUp(inventory) => self.mark_current_jobs(inventory),
             Event::Blocked(job, why) => self.block(job, why),
             Event::AwaitsAdoption(job, awaits) => self.job(job).live.awaits_adoption = awaits,
+            Event::StepLost(job, is_lost) => self.job(job).live.is_step_lost = is_lost,
             Event::Adopted(job) => self.note_adoption(job),
             Event::EvictRecords(job) => self.job(job).live.recent.clear(),
             Event::Counted(job, copies) => self.job(job).live.copies = Some(copies),
