@@ -505,6 +505,52 @@ def test_a_token_of_any_name_reaches_a_template_and_one_that_was_set_to_null_doe
         assert tokenizer.decode(stored.tolist()) == 40 * text
 
 
+@pytest.mark.parametrize("is_legacy", [False, True])
+def test_tokens_that_only_the_files_beside_a_tokenizer_declare_are_added(tmp_path, tokenizer_file, is_legacy):
+    (folder := tmp_path / "tokenizer").mkdir()
+    (folder / "tokenizer.json").write_bytes(tokenizer_file.read_bytes())
+    size = Tokenizer.from_file(str(tokenizer_file)).get_vocab_size()
+    ids = {"<|im_start|>": size, "<|im_end|>": size + 1}
+    config = {"tokenizer_class": "PreTrainedTokenizerFast", "chat_template": chatml(tagged=False)}
+    # The vocabulary has `e`, but not as a token that is kept whole.
+    config |= {"eos_token": "<|im_end|>", "additional_special_tokens": ["e"]}
+    if is_legacy:
+        (folder / "added_tokens.json").write_text(json.dumps(ids))
+    else:
+        entries = {id: {"content": text, "special": True, "lstrip": True} for text, id in ids.items()}
+        config["added_tokens_decoder"] = entries
+    (folder / "tokenizer_config.json").write_text(json.dumps(config))
+    write_jsonl(tmp_path / "chat.jsonl", [{"messages": [QUESTION, ANSWER]}] * 40)
+    (tmp_path / "text.txt").write_text(text := "the tree <|im_start|> here\n" * 99)
+    sources = {"chat": tmp_path / "chat.jsonl", "text": tmp_path / "text.txt"}
+    summary = trimtab.prepare(tmp_path / "data", sources, tokenizer=folder)
+    assert (summary["vocab"], summary["end_of_text"]) == (size + 2, size + 1)
+    train_and_export(tmp_path, summary["path"])
+
+    chat, plain = (np.fromfile(tmp_path / f"data/{it}.tokens", "<u2") % (size + 2) for it in sources)
+    for theirs in map(AutoTokenizer.from_pretrained, [folder, tmp_path / "model"]):
+        wanted = theirs.apply_chat_template([QUESTION, ANSWER])["input_ids"]
+        assert chat[: len(wanted)].tolist() == wanted and plain[:-1].tolist() == theirs(text).input_ids
+
+    (folder / "tokenizer_config.json").write_text(json.dumps(config | {"pad_token": "<nowhere>"}))
+    with pytest.raises(trimtab.BadInput, match='lacks "<nowhere>"'):
+        trimtab.prepare(tmp_path / "other", sources, tokenizer=folder)
+
+
+def test_the_programs_warnings_are_python_warnings(tmp_path):
+    (source := tmp_path / "source").mkdir()
+    (source / "good.txt").write_text(LINES)
+    (source / "latin.txt").write_bytes(b"caf\xe9")
+    with pytest.warns(trimtab.TrimtabWarning, match="skipping .*latin.txt: not UTF-8") as caught:
+        data = trimtab.prepare(tmp_path / "data", {"text": source}, vocab=300)["path"]
+    assert [it.filename for it in caught] == [__file__]
+    train_and_export(tmp_path, data)
+    os.rename(data, tmp_path / "moved")
+    with pytest.warns(trimtab.TrimtabWarning, match="no tokenizer"):
+        with pytest.raises(trimtab.TrimtabError, match="kept with the job's data"):
+            trimtab.Pool(tmp_path / "run").job("job").load()
+
+
 def test_the_export_of_one_expert_with_sigmoid_gates_runs_in_transformers_and_starts_a_job(tmp_path):
     (tmp_path / "text.txt").write_text(LINES)
     data = trimtab.prepare(tmp_path / "data", {"text": tmp_path / "text.txt"})["path"]

@@ -1,10 +1,13 @@
 """Exports in transformers, and jobs that start from them, on a real local cluster."""
 
 import filecmp
+import functools
 import json
 import shutil
 import sysconfig
 import time
+import urllib.error
+import urllib.request
 from pathlib import Path
 
 import published
@@ -12,6 +15,7 @@ import pytest
 import safetensors.torch
 import torch
 import transformers
+from tiny_classes import families, tiny
 
 import trimtab
 from trimtab import _program
@@ -202,3 +206,83 @@ def test_bad_input_names_the_key_or_file(cluster, spec, trained, root, tmp_path)
     with pytest.raises(trimtab.BadInput, match="not kept"):
         trained.export(tmp_path / "none", step=11)
     assert [path.name for path in tmp_path.iterdir()] == ["outside"]
+
+
+def test_a_folder_that_was_written_twice_loads_as_in_transformers_or_is_refused(
+    cluster, spec, trained, root, tmp_path
+):
+    model = transformers.AutoModelForCausalLM.from_pretrained(root / "trained")
+    model.save_pretrained(folder := root / "twice", max_shard_size="100KB")
+    keys = {**FROZEN, "init.path": folder}
+
+    def is_refused(complaint):
+        with pytest.raises(trimtab.BadInput, match=complaint):
+            cluster.submit(spec, set=keys)
+
+    first, *_, last = sorted(folder.glob("model-*"))
+    shutil.copy(first, last)
+    is_refused("so has another shard")
+    shutil.copy(root / "trained" / "model.safetensors", folder)
+    is_refused("has both model.safetensors and shards")
+    for shard in folder.glob("model-*"):
+        shard.unlink()
+    cluster.submit(spec, set=keys).wait(timeout=600).export(tmp_path)
+    assert same_files(root / "trained", tmp_path)
+    (folder / "adapter_config.json").write_text("{}")
+    is_refused("merge the adapter")
+
+
+def ask_for_weights(job, headers, query="", method="GET"):
+    listing = json.loads(Path(job.pool.dir, "cluster.json").read_text())
+    url = f"{listing['url']}/v1/jobs/{job.id}/export/model.safetensors{query}"
+    headers = headers | {"Authorization": f"Bearer {listing['token']}"}
+    with urllib.request.urlopen(urllib.request.Request(url, headers=headers, method=method)) as answer:
+        return answer.status, answer.headers["ETag"], answer.read()
+
+
+@pytest.mark.xfail(strict=True, reason="N610: nothing holds a step between two connections")
+def test_a_download_of_a_running_jobs_newest_step_goes_on_in_another_connection(cluster, spec):
+    job = cluster.submit(spec, set={"steps": 100_000, "save.keep_every": 100_000})
+    try:
+        wait_until(job, lambda status: status.saved_step)
+        (_, tag, _), step = ask_for_weights(job, {}), job.status().saved_step
+        wait_until(job, lambda status: status.saved_step > step)
+        assert ask_for_weights(job, {"Range": "bytes=9-", "If-Range": tag})[0] == 206
+    finally:
+        job.cancel()
+
+
+def test_a_download_of_weights_goes_on_from_any_byte_of_the_same_file(trained, root):
+    ask = functools.partial(ask_for_weights, trained)
+    whole, (_, tag, _) = (root / "trained" / "model.safetensors").read_bytes(), ask({})
+    for first in (1, 8 + int.from_bytes(whole[:8], "little"), len(whole) // 2 + 1, len(whole) - 1):
+        assert ask({"Range": f"bytes={first}-", "If-Range": tag}) == (206, tag, whole[first:])
+    status, _, other = ask({"Range": "bytes=9-", "If-Range": tag}, "?step=10")
+    assert (status, len(other)) == (200, len(whole))
+    with pytest.raises(urllib.error.HTTPError, match="405") as refusal:
+        ask({}, method="PUT")
+    assert "no such method" in json.load(refusal.value)["error"]
+
+
+def test_an_export_tokenizes_as_its_data_whatever_its_family_does(cluster, root, tmp_path):
+    model = {"code": Path(__file__).parents[2] / "examples/models/stock", "args": tiny("Qwen3_5Moe")}
+    keys = {"steps": 1, "tokens_per_step": 256, "eval.tokens": 256, "data.path": root / "data"}
+    job = cluster.submit(keys | {"model": model | {"seq_len": 32}}).wait(timeout=600)
+    with pytest.warns(trimtab.TrimtabWarning, match="no place for the router's bias"):
+        job.export(tmp_path)
+    text = (LIBRARY / "json" / "__init__.py").read_text() + "e\u0301"
+    wanted = transformers.PreTrainedTokenizerFast(tokenizer_file=str(root / "data/tokenizer.json"))(text)
+    assert job.load()[1](text).input_ids == wanted.input_ids
+    for trusts in (None, False, True):
+        tokenizer = transformers.AutoTokenizer.from_pretrained(tmp_path, trust_remote_code=trusts)
+        assert tokenizer(text).input_ids == wanted.input_ids
+
+    # No other family needs that `auto_map`.
+    config = json.loads((tmp_path / "tokenizer_config.json").read_text())
+    del config["auto_map"]
+    (tmp_path / "tokenizer_config.json").write_text(json.dumps(config))
+    for family in families():
+        model_type = getattr(transformers, f"{family}ForCausalLM").config_class.model_type
+        (tmp_path / "config.json").write_text(json.dumps({"model_type": model_type}))
+        is_same = transformers.AutoTokenizer.from_pretrained(tmp_path)(text).input_ids == wanted.input_ids
+        assert is_same or model_type == "qwen3_5_moe_text", model_type

@@ -258,3 +258,14 @@ def test_a_fork_shows_its_parent(pool, page):
     page.get_by_text(f"at step {STEPS}").get_by_role("link").click()
     expect(page.get_by_role("heading", name="finished", exact=True)).to_be_visible()
     pool.ask("delete", "longer")
+
+
+def test_a_job_without_a_metric_has_no_value_for_it_whatever_its_name(pool, page):
+    page.goto(pool.url)
+    script = """async (address) => {
+        const { metricPlots } = await import(new URL("plots.js", address));
+        const points = JSON.parse('[{"metrics": {"constructor": 1, "__proto__": 2}}, {"metrics": {}}]');
+        return metricPlots(points).map((plot) => points.map((point) => String(plot.value(point))));
+    }"""
+    address = page.locator("script[type=module]").evaluate("script => script.src")
+    assert page.evaluate(script, address) == [["2", "undefined"], ["1", "undefined"]]

@@ -1,13 +1,16 @@
 """`data prepare` overwrites nothing in a bucket, against a server that speaks S3 and can hold a request up."""
 
+import multiprocessing
 import threading
-from concurrent.futures import ThreadPoolExecutor
+import time
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import boto3
 import pytest
 from moto.server import DomainDispatcherApplication, create_backend_app
 from werkzeug.serving import make_server
 
+import trimtab
 from trimtab._program import BadInput, run
 
 TIMEOUT_S = 240
@@ -76,3 +79,51 @@ def test_of_two_data_sets_for_one_prefix_only_the_first_is_written(bucket):
             bucket.may_arrive.set()
         assert first.result() == repeated
     bucket.data("verify", "s3://lab/raced")
+
+
+@pytest.mark.parametrize("fault", ["down", "cut short"])
+def test_an_outage_while_a_later_source_is_listed_is_waited_out(bucket, fault):
+    for name in "ab":
+        bucket.client.put_object(Bucket="lab", Key=f"{name}/text.txt", Body=b"word " * 999)
+    moto, failures = bucket.moto, []
+
+    def failing(request, respond):
+        if "prefix=b" not in request["QUERY_STRING"] or failures and time.monotonic() > failures[0] + 9:
+            return moto(request, respond)
+        failures.append(time.monotonic())
+        status, length = ("503 Down", "1") if fault == "down" else ("200 OK", "99")
+        respond(status, [("Content-Length", length)])
+        return [b"<"]
+
+    bucket.moto = failing
+    sources = [f"--source={name}=s3://lab/{name}" for name in "ab"]
+    (summary,) = bucket.data("prepare", bucket.folder / "data", *sources, "--vocab=256")
+    assert failures and list(summary["sources"]) == ["a", "b"]
+
+
+def read_before_and_after_a_fork():
+    batches = trimtab.Batches({"steps": 4, "tokens_per_step": 1024, "data.path": "s3://lab/data"})
+    # This is how a DataLoader starts its workers.
+    with ProcessPoolExecutor(
+        1, multiprocessing.get_context("fork"), initializer=INHERITED.append, initargs=(batches,)
+    ) as worker:
+        assert worker.submit(read_inherited).result() == batches.train(1).tokens.tolist()
+
+
+INHERITED = []
+
+
+def read_inherited():
+    return INHERITED[0].train(1).tokens.tolist()
+
+
+def test_batches_on_s3_are_read_in_a_forked_process(bucket, monkeypatch):
+    bucket.prepare("data", "word")
+    monkeypatch.setenv("AWS_ENDPOINT", bucket.endpoint)
+    monkeypatch.setenv("TRIMTAB_DATA_CACHE", str(bucket.folder / "cache"))
+    for name in ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"):
+        monkeypatch.setenv(name, "test")
+    # In a new process, since this one has the server's threads.
+    (parent := multiprocessing.get_context("spawn").Process(target=read_before_and_after_a_fork)).start()
+    parent.join()
+    assert parent.exitcode == 0

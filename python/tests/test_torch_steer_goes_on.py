@@ -4,8 +4,10 @@ import copy
 
 import pytest
 import torch
+import torch.distributed as dist
 import transformers
 from tiny_classes import tiny
+from torch.distributed.fsdp import fully_shard
 
 import trimtab.torch
 
@@ -69,3 +71,37 @@ def test_an_optimizers_step_after_fewer_passes_ends_the_routers_step():
     resumed.load_state_dict(copy.deepcopy(model).state_dict())
     wanted, found = (train(it, [[3, 4], [5, 6]]).state_dict() for it in (model, resumed))
     torch.testing.assert_close(found, wanted, rtol=0, atol=0)
+
+
+def steer_with_and_without_fsdp(rank, folder):
+    dist.init_process_group("gloo", init_method=f"file://{folder}/rendezvous", rank=rank, world_size=2)
+    mesh = dist.device_mesh.init_device_mesh("cpu", (2,))
+    for family in ("Ernie4_5_Moe", "Afmoe", "Laguna"):
+        whole, sharded = steered(family), steered(family)
+        for part in (*sharded.model.layers, sharded):
+            fully_shard(part, mesh=mesh)
+        for model in (whole, sharded):
+            for step in range(3):
+                model(tokens := skewed(2 * step + rank), labels=tokens).loss.backward()
+        wanted, found = (it.eval()(skewed(9)).logits for it in (whole, sharded))
+        torch.testing.assert_close(found, wanted)
+        biases = {name: it for name, it in whole.state_dict().items() if name.endswith("_bias")}
+        assert biases and all(it.any() for it in biases.values())
+        torch.testing.assert_close({name: sharded.state_dict()[name] for name in biases}, biases)
+    dist.destroy_process_group()
+
+
+def test_a_bias_that_its_class_keeps_in_a_parameter_survives_fsdp(tmp_path, monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    torch.multiprocessing.spawn(steer_with_and_without_fsdp, args=(tmp_path,), nprocs=2)
+
+
+def test_an_optimizer_goes_on_with_a_model_that_was_saved_and_loaded(tmp_path):
+    """transformers' Trainer chooses parameters in this way, and `from_pretrained` may thaw a frozen bias."""
+
+    def optimizer(model):
+        return torch.optim.AdamW(it for it in model.parameters() if it.requires_grad)
+
+    (model := steered("Ernie4_5_Moe")).save_pretrained(tmp_path)
+    trimtab.torch.steer(loaded := type(model).from_pretrained(tmp_path))
+    optimizer(loaded).load_state_dict(optimizer(model).state_dict())

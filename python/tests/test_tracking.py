@@ -113,6 +113,17 @@ def test_mlflow_goes_on_after_the_job_was_submitted_again_with_another_priority(
     assert (run.data.params["priority"], run.data.tags["trimtab.now.priority"]) == ("0", "3")
 
 
+def test_mlflow_gets_metrics_whose_names_are_not_plain_paths(submit, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("MLFLOW_DISABLE_TELEMETRY", "true")
+    job, store = submit(steps=1).wait(), f"sqlite:///{tmp_path}/mlflow.db"
+    scalars = {f"metrics/{name}": it for it, name in enumerate(["acc", "acc/", "acc//", "acc/.", "a/../acc"])}
+    steps = [{"step": 1, "saved_at": 0, "scalars": scalars}]
+    monkeypatch.setattr(trimtab.tracking, "_follow", lambda *_, **__: steps)
+    metrics = MlflowClient(store).get_run(to_mlflow(job, tracking_uri=store)).data.metrics
+    assert sorted(metrics.values()) == list(scalars.values()) and metrics["metrics/acc"] == 0
+
+
 def test_wandb_gets_every_step_and_the_job_file(submit, start, tmp_path):
     job = submit(name="short", steps=9)
     folders = {f"WANDB_{kind}DIR": str(tmp_path) for kind in ("", "CACHE_", "CONFIG_", "DATA_")}

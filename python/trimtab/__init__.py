@@ -3,7 +3,7 @@
 `trimtab.torch`, the steering router for PyTorch, is imported on its own, so torch stays optional.
 """
 
-from ._program import BadInput, TrimtabError
+from ._program import BadInput, TrimtabError, TrimtabWarning
 from .data import Batches, DataSummary, Sequences, prepare
 from .job import Job, JobFailed, Status
 from .pool import Cluster, Pool
@@ -19,5 +19,6 @@ __all__ = [
     "Sequences",
     "Status",
     "TrimtabError",
+    "TrimtabWarning",
     "prepare",
 ]

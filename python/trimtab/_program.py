@@ -1,21 +1,26 @@
 """Runs the `trimtab` program.
 
 The package talks to a pool only through the program, so retries, TLS and stopped clusters behave
-exactly as they do on the command line.
+exactly as they do on the command line. Each of the program's warnings becomes a `TrimtabWarning`.
 """
 
 import json
 import os
+import re
 import shutil
 import subprocess
+import sys
 import sysconfig
 import tempfile
+import warnings
 from collections.abc import Iterator, Mapping
 from typing import Any
 
 Path = str | os.PathLike[str]
 
 _BAD_INPUT_STATUS = 2
+# A command's own warning or one in its log, with the indented lines that follow.
+_WARNING = re.compile(r"^(?:warning:|\S+ +(?:WARN|ERROR)) (.*(?:\n[ \t].*)*)", re.MULTILINE)
 
 
 class TrimtabError(RuntimeError):
@@ -24,6 +29,10 @@ class TrimtabError(RuntimeError):
 
 class BadInput(TrimtabError, ValueError):
     """A job file, a path or an argument is wrong. The message names it, and the remedy."""
+
+
+class TrimtabWarning(UserWarning):
+    """A command succeeded, but left something out or has doubts. The message is the program's own."""
 
 
 def find_program() -> str:
@@ -52,6 +61,7 @@ def run(*arguments: Path, env: Mapping[str, str] | None = None, timeout: float |
         raise TimeoutError(f"`trimtab {arguments[0]}` did not end in {timeout} seconds") from None
     if done.returncode != 0:
         raise _failure(done.returncode, done.stderr)
+    _pass_on_warnings(done.stderr)
     return [json.loads(line) for line in done.stdout.split("\n") if line]
 
 
@@ -73,9 +83,21 @@ def stream(*arguments: Path, env: Mapping[str, str] | None = None) -> Iterator[A
             process.wait()
         finally:
             process.terminate()
-        if process.returncode != 0:
             stderr.seek(0)
+            # A failure's message has them already.
+            if not process.returncode:
+                _pass_on_warnings(stderr.read())
+        if process.returncode != 0:
             raise _failure(process.returncode, stderr.read())
+
+
+def _pass_on_warnings(stderr: str) -> None:
+    """They name the caller's line, because Python shows a message only once for each line."""
+    level, frame = 1, sys._getframe()
+    while frame.f_back and frame.f_globals.get("__package__") == __package__:
+        level, frame = level + 1, frame.f_back
+    for message in _WARNING.findall(stderr):
+        warnings.warn(message, TrimtabWarning, stacklevel=level)
 
 
 def _failure(status: int, stderr: str) -> TrimtabError:

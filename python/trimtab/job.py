@@ -9,11 +9,12 @@ import os
 import sys
 import tempfile
 import time
+import warnings
 from collections.abc import Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Literal, Self, TypedDict
 
 from ._job_file import settings
-from ._program import Path, TrimtabError, options
+from ._program import Path, TrimtabError, TrimtabWarning, options
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -170,14 +171,19 @@ class Job:
 
         For a job with `model.code`, this runs that code and returns its model.
         """
-        from transformers import AutoModelForCausalLM, AutoTokenizer
+        from transformers import AutoModelForCausalLM, PreTrainedTokenizerFast
 
         with tempfile.TemporaryDirectory() as folder:
-            self.export(folder, step)
+            with warnings.catch_warnings():
+                # The bias is loaded below.
+                warnings.filterwarnings("ignore", ".*Loaded by transformers alone", TrimtabWarning)
+                self.export(folder, step)
+            if not os.path.exists(os.path.join(folder, "tokenizer.json")):
+                raise TrimtabError("the tokenizer is kept with the job's data; put that back, or export")
             load: Any = AutoModelForCausalLM.from_pretrained
             if os.path.isdir(os.path.join(folder, "code")):
                 from .torch import from_pretrained as load
-            return load(folder), AutoTokenizer.from_pretrained(folder)
+            return load(folder), PreTrainedTokenizerFast.from_pretrained(folder)
 
     @property
     def _by_id(self) -> str:

@@ -12,6 +12,7 @@ from __future__ import annotations
 import argparse
 import itertools
 import os
+import re
 import sys
 import tomllib
 from collections.abc import Iterator, Mapping
@@ -65,6 +66,7 @@ def to_mlflow(job: Job, experiment: str = "trimtab", tracking_uri: str | None = 
     client.update_run(run_id, status="RUNNING")
     params, tags = [], []
     for name, value in _flatten(config):
+        name = _mlflow_name(name)
         tag = _MLFLOW_CHANGED_TAG + name
         if name not in run.data.params:
             params.append(Param(name, str(value)))
@@ -76,13 +78,19 @@ def to_mlflow(job: Job, experiment: str = "trimtab", tracking_uri: str | None = 
     logged = (metric.step for metric in client.get_metric_history(run_id, _PROGRESS_METRIC))
     for step in _follow(job, first_step=max(logged, default=1)):
         at_ms = int(1000 * step["saved_at"])
-        scalars = ((name, value) for name, value in step["scalars"].items() if value is not None)
+        scalars = ((_mlflow_name(name), it) for name, it in step["scalars"].items() if it is not None)
         client.log_batch(
             run_id, metrics=[Metric(name, value, at_ms, step["step"]) for name, value in scalars]
         )
     if ending := _MLFLOW_ENDINGS.get(job.status().state):
         client.set_terminated(run_id, ending)
     return run_id
+
+
+def _mlflow_name(name: str) -> str:
+    """MLflow takes only plain paths. A colon marks what had to change, so that names stay distinct."""
+    parts = re.sub(r"[^\w./ -]", lambda found: f":{ord(found[0]):x}:", name).split("/")
+    return "/".join(f":{it}" if it in ("", ".") or it.startswith("..") else it for it in parts)
 
 
 def _describe(job: Job) -> tuple[str, str, dict[str, Any]]:

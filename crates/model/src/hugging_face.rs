@@ -3,7 +3,28 @@
 
 use serde_json::{Value, json};
 
+use crate::weights::same_config::is_ignored;
 use crate::{Gate, ModelConfig};
+
+/// Keys of published or resaved files that change nothing in the logits of either class.
+const IDLE_KEYS: [&str; 16] = [
+    "chunk_size_feed_forward",
+    "do_sample",
+    "gradient_checkpointing",
+    "max_length",
+    "moe_capacity",
+    "moe_gate",
+    "moe_use_aux_free",
+    "multi_token_pred_lambda",
+    "num_mtp_layers",
+    "problem_type",
+    "repetition_penalty",
+    "temperature",
+    "tokenizer_class",
+    "top_k",
+    "top_p",
+    "use_rmsnorm",
+];
 
 /// A `config.json` that does not describe a model that trimtab trains.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -66,7 +87,7 @@ pub fn parse_config(json: &Value) -> Result<(ModelConfig, usize), Unsupported> {
         Some("ernie4_5_moe") => Gate::Softmax,
         _ => return Err(refuse("model_type", "glm4_moe or ernie4_5_moe")),
     };
-    let json = &with_class_defaults(json, gate);
+    let (given, json) = (json, &with_class_defaults(json, gate));
     let size = |key| {
         json[key].as_u64().filter(|&n| n < 1 << 32).map(|n| n as usize).ok_or_else(|| refuse(key, "a count"))
     };
@@ -141,10 +162,41 @@ pub fn parse_config(json: &Value) -> Result<(ModelConfig, usize), Unsupported> {
             ),
         ]);
     }
-    match required.into_iter().find(|(_, holds, _)| !holds) {
-        Some((key, _, needed)) => Err(refuse(key, needed)),
+    let failed = required.into_iter().find(|(_, holds, _)| !holds).map(|(key, _, needed)| (key, needed));
+    match failed.or_else(|| first_key_not_understood(given, &config)) {
+        Some((key, needed)) => Err(refuse(key, needed)),
         None => Ok((config, size("vocab_size")?)),
     }
+}
+
+/// A key of `json` that `config` does not account for, and what it would have to be. transformers heeds keys that a
+/// class does not declare, so one that is unknown here may change the model.
+fn first_key_not_understood<'a>(json: &'a Value, config: &ModelConfig) -> Option<(&'a str, &'static str)> {
+    let [experts, top_k, ..] = expert_keys(config.gate);
+    let (written, assumed) = (mathematics(config, 1), with_class_defaults(&Value::Null, config.gate));
+    let is_plain_rope = |(key, value): (&String, &Value)| match key.as_str() {
+        "type" | "rope_type" => value == "default",
+        "partial_rotary_factor" => config.gate == Gate::Sigmoid || value == 1.0,
+        _ => key == "rope_theta",
+    };
+    json.as_object()?.iter().find_map(|(key, value)| {
+        let (holds, needed) = match key.as_str() {
+            "is_causal" => (value == true, "true"),
+            _ if value.is_null() => return None,
+            "rope_parameters" => {
+                (value.as_object().is_some_and(|it| it.iter().all(is_plain_rope)), "RoPE that is not scaled")
+            }
+            "rope_type" | "partial_rotary_factor" => (is_plain_rope((key, value)), "RoPE that is not scaled"),
+            // These are other names of the same keys, and transformers prefers them.
+            "num_experts" | "num_local_experts" => (*value == json[experts], "one number of experts"),
+            "num_experts_per_tok" => (*value == json[top_k], "one number of experts for each token"),
+            key => {
+                let is_read = key == "intermediate_size" || written.get(key).or(assumed.get(key)).is_some();
+                (is_read || is_ignored(key) || IDLE_KEYS.contains(&key), "no key that it does not know")
+            }
+        };
+        (!holds).then_some((key.as_str(), needed))
+    })
 }
 
 /// `json` with the keys of `rope_parameters` at the top, where older files have them, and with what the class assumes
@@ -297,6 +349,13 @@ mod tests {
             (&full, "model_type", json!("mixtral")),
             (&full, "rope_scaling", json!({ "type": "yarn" })),
             (&full, "rope_parameters", json!({ "rope_type": "yarn" })),
+            (&full, "rope_parameters", json!({ "type": "linear", "factor": 4.0 })),
+            (&plain, "rope_parameters", json!({ "partial_rotary_factor": 0.5 })),
+            (&plain, "is_causal", json!(false)),
+            (&plain, "is_causal", Value::Null),
+            (&plain, "num_experts_per_tok", json!(3)),
+            (&full, "num_local_experts", json!(3)),
+            (&full, "sliding_window", json!(4)),
         ] {
             let mut json = config_json(config, 300);
             assert_eq!(parse_config(&json), Ok((config.clone(), 300)));

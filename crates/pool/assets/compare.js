@@ -3,7 +3,7 @@
 import { byId, get } from "./api.js";
 import { badge, element, jobLink, show, table } from "./dom.js";
 import * as format from "./format.js";
-import { heldoutSources, linePlot, metricPlots, middle, swatch } from "./plots.js";
+import { heldoutSources, linePlot, metricPlots, middle, own, swatch } from "./plots.js";
 
 /** One for each colour. */
 export const COMPARED_MAX = 8;
@@ -35,7 +35,7 @@ const PLOTS = [
 const sourcePlot = (source) => ({
   title: `Held-out loss on ${source}`,
   unit: format.shortLoss,
-  value: (point) => point.heldout_by_source[source],
+  value: (point) => own(point.heldout_by_source, source),
   dots: true,
 });
 

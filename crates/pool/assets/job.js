@@ -3,7 +3,7 @@
 import { byId, get } from "./api.js";
 import { badge, element, jobLink, notice, show, table, tile } from "./dom.js";
 import * as format from "./format.js";
-import { heatPlot, heldoutSources, linePlot, metricPlots } from "./plots.js";
+import { heatPlot, heldoutSources, linePlot, metricPlots, own } from "./plots.js";
 
 const BALANCE_PROMISE = 1.3;
 const KINDS_OF_WORK = [
@@ -89,7 +89,7 @@ const LINE_PLOTS = [
 const sourcesPlot = (sources) => ({
   title: "Held-out loss by source",
   unit: format.shortLoss,
-  series: sources.map((label) => ({ label, value: (point) => point.heldout_by_source[label], dots: true })),
+  series: sources.map((label) => ({ label, value: (point) => own(point.heldout_by_source, label), dots: true })),
 });
 
 const HEAT_PLOTS = [

@@ -20,12 +20,15 @@ export const middle = (point) => (point.first_step + point.last_step) / 2;
 export const heldoutSources = (points) =>
   [...new Set(points.flatMap((point) => Object.keys(point.heldout_by_source)))].sort();
 
+/** A user's name may be one that every object inherits, such as `constructor`. */
+export const own = (table, name) => (Object.hasOwn(table, name) ? table[name] : undefined);
+
 /** A plot for each of the model's own metrics, as far as a page can show them. */
 export const metricPlots = (points) =>
   [...new Set(points.flatMap((point) => Object.keys(point.metrics)))]
     .sort()
     .slice(0, METRIC_PLOTS_MAX)
-    .map((name) => ({ title: `Metric ${name}`, unit: format.short, value: (point) => point.metrics[name] }));
+    .map((name) => ({ title: `Metric ${name}`, unit: format.short, value: (point) => own(point.metrics, name) }));
 
 export function swatch(index) {
   const node = element("i");

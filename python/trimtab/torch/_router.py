@@ -184,7 +184,8 @@ class Router(nn.Module):
             mask: True or 1 for real tokens, and False or 0 for padding, in the shape of the tokens.
             positions: Each token's position in its document, if sequences hold several that do not attend
                 to each other. Every round is then a sample of all documents.
-            bias: The model's own bias, if the router keeps none. It is updated in place.
+            bias: The model's own bias, if the router keeps none. It is updated in place, so under FSDP
+                it must be a buffer.
         """
         bias_E = self.bias if bias is None else bias
         if bias_E is None or (bias is not None and self.bias is not None):

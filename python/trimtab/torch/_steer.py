@@ -2,6 +2,7 @@
 
 - Each is the child `steering` of the stock router, whose class, weights and gates stay as they are.
 - The bias is the model's own, such as `e_score_correction_bias`, if it has one, and otherwise `steering.bias`.
+- It is always a buffer, because FSDP throws away what a forward pass writes to a parameter.
 """
 
 from __future__ import annotations
@@ -19,7 +20,7 @@ from ._padding import Padding
 from ._pretrained import OWN_BIAS, saved_states
 from ._ranks import Group, Ranks
 from ._router import Router
-from ._routers import SteeredForward, find_routers
+from ._routers import SteeredForward, StockRouter, find_routers
 
 
 def steer(
@@ -71,6 +72,8 @@ def steer(
         )
         for layer, stock in enumerate(found)
     ]
+    for stock in found:
+        _make_own_bias_a_buffer(stock)
     padding = Padding(model)
     for stock, router, state in zip(found, routers, states):
         # Another controller's state is of no use, and the bias is enough to go on from.
@@ -86,6 +89,17 @@ def steer(
     if embedding := next((m for m in model.modules() if isinstance(m, nn.Embedding)), None):
         embedding.register_forward_pre_hook(MixingCheck(Ranks.of(group), micro_batches))
     return routers
+
+
+def _make_own_bias_a_buffer(stock: StockRouter) -> None:
+    """It keeps its name in `state_dict`, and its values."""
+    if stock.bias and isinstance(bias := operator.attrgetter(stock.bias)(stock.block), nn.Parameter):
+        if hasattr(bias, "device_mesh"):
+            raise ValueError(f"the bias of {stock.path} is sharded already; call steer() before FSDP")
+        path, _, name = stock.bias.rpartition(".")
+        owner = stock.block.get_submodule(path)
+        delattr(owner, name)
+        owner.register_buffer(name, bias.detach())
 
 
 def _reset_for_stock_weights(stock: Any, state_dict: Mapping[str, Any], prefix: str, *_: Any) -> None:

@@ -79,7 +79,7 @@ fn prepare_with_bar(args: PrepareArgs, output: Output) -> Result<Dataset, DataEr
     let data = prepare(&args.out, &recipe, &|progress| match progress {
         Progress::Skipped(path, reason) => {
             if skipped.fetch_add(1, Ordering::Relaxed) < SKIPPED_NAMED_MAX {
-                bar.suspend(|| output.note(format_args!("skipping {}: {reason}", path.display())));
+                bar.suspend(|| output.note(format_args!("warning: skipping {}: {reason}", path.display())));
             }
         }
         Progress::Training => bar.set_message("training the tokenizer"),
@@ -97,7 +97,7 @@ fn prepare_with_bar(args: PrepareArgs, output: Output) -> Result<Dataset, DataEr
     });
     bar.finish_and_clear();
     if let unnamed @ 1.. = skipped.into_inner().saturating_sub(SKIPPED_NAMED_MAX) {
-        output.note(format_args!("skipped {unnamed} more files"));
+        output.note(format_args!("warning: skipped {unnamed} more files"));
     }
     data
 }

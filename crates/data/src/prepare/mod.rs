@@ -4,6 +4,7 @@
 //! - Memory is bounded, whatever the size of the corpus or of a file: one thread reads and cuts
 //!   the text into pieces, while all others tokenize the pieces before.
 
+mod added_tokens;
 mod chat;
 mod files;
 mod pieces;

@@ -7,11 +7,13 @@ use std::path::{Path, PathBuf};
 
 use serde_json::Value;
 
+use super::added_tokens::{Declared, entries, text_of};
 use crate::{DataError, TOKENIZER_FILE};
 
 pub(super) struct Pretrained {
     /// Of `tokenizer.json`.
     pub path: PathBuf,
+    /// With the tokens that only the other files declare.
     pub json: Vec<u8>,
     /// The special tokens, by names such as `eos_token`.
     pub tokens: BTreeMap<String, String>,
@@ -27,20 +29,32 @@ impl Pretrained {
         let config = read_json(&path.with_file_name("tokenizer_config.json"))?;
         // Older versions of transformers keep tokens in a file of their own, write each as an object, and write several
         // templates as a list.
-        let legacy = match config.get("added_tokens_decoder") {
-            None => read_json(&path.with_file_name("special_tokens_map.json"))?,
-            Some(_) => Value::Null,
+        let read_legacy = |name| match config.get("added_tokens_decoder") {
+            None => read_json(&path.with_file_name(name)),
+            Some(_) => Ok(Value::Null),
         };
+        let (legacy, encoder) = (read_legacy("special_tokens_map.json")?, read_legacy("added_tokens.json")?);
         let places = [&config, &legacy].into_iter().flat_map(|file| {
             let among_other_keys = entries(file).filter(|(name, _)| name.ends_with("_token"));
             let own = ["model_specific_special_tokens", "extra_special_tokens"].map(|key| &file[key]);
             among_other_keys.chain(own.into_iter().flat_map(entries))
         });
         // The last place that has a name counts, even if its token is null.
-        let tokens = BTreeMap::from_iter(places).into_iter().filter_map(|(name, token)| {
-            let text = token.as_str().or(token["content"].as_str())?;
-            Some((name.clone(), text.to_owned()))
-        });
+        let named = BTreeMap::from_iter(places);
+        let lists = [&config, &legacy]
+            .map(|file| [&file["additional_special_tokens"], &file["extra_special_tokens"]]);
+        let unnamed = lists.into_iter().flatten().filter_map(Value::as_array).flatten();
+        // The export of bytes names a letter as its `eos_token`, and says that it is still to be split.
+        let special =
+            named.values().copied().chain(unnamed).filter(|_| config["split_special_tokens"] != true);
+        let declared = Declared {
+            decoder: &config["added_tokens_decoder"],
+            encoder: &encoder,
+            special: special.collect(),
+        };
+        let json = declared.add_to(json).map_err(|problem| DataError::bad_input(&path, problem))?;
+        let tokens =
+            named.into_iter().filter_map(|(name, token)| Some((name.clone(), text_of(token)?.to_owned())));
         let templates = &config["chat_template"];
         let listed = |name: &str| {
             let entry = templates.as_array()?.iter().find(|entry| entry["name"] == name)?;
@@ -57,10 +71,6 @@ impl Pretrained {
             };
         Ok(Self { tokens: tokens.collect(), chat_template, tool_use_template, path, json })
     }
-}
-
-fn entries(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
-    object.as_object().into_iter().flatten()
 }
 
 fn read_json(path: &Path) -> Result<Value, DataError> {

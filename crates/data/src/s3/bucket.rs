@@ -15,21 +15,32 @@ use object_store::path::Path as Key;
 use object_store::{BackoffConfig, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
 use tokio::runtime::Runtime;
 
+use super::per_process::PerProcess;
 use crate::DataError;
 
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
 
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+static RUNTIME: LazyLock<PerProcess<Runtime>> = LazyLock::new(|| PerProcess::new(start_runtime()));
+
+fn start_runtime() -> Runtime {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(2).thread_name("s3").enable_all().build().expect("two threads can be started")
-});
+}
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub(crate) struct Bucket {
     name: String,
-    store: Arc<AmazonS3>,
+    settings: Arc<AmazonS3Builder>,
+    store: Arc<PerProcess<Arc<AmazonS3>>>,
     /// How long a failing request is tried again.
     retry_timeout: Duration,
+}
+
+/// The settings hold a secret.
+impl std::fmt::Debug for Bucket {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "Bucket({})", self.name)
+    }
 }
 
 pub(super) fn parse(url: &Path) -> Option<(&str, Key)> {
@@ -68,8 +79,15 @@ impl Bucket {
         {
             builder = builder.with_allow_http(true);
         }
-        let store = Arc::new(builder.build().map_err(|error| refusal(url, &error))?);
-        Ok((Self { name: name.to_owned(), store, retry_timeout }, key))
+        let store = Arc::new(builder.clone().build().map_err(|error| refusal(url, &error))?);
+        let (settings, store) = (Arc::new(builder), Arc::new(PerProcess::new(store)));
+        Ok((Self { name: name.to_owned(), settings, store, retry_timeout }, key))
+    }
+
+    fn store(&self) -> &Arc<AmazonS3> {
+        let connect =
+            || AmazonS3Builder::clone(&self.settings).build().expect("these settings worked before");
+        self.store.get(|| Arc::new(connect()))
     }
 
     pub fn url(&self, key: &Key) -> PathBuf {
@@ -78,14 +96,29 @@ impl Bucket {
 
     /// Every object under `prefix`.
     pub fn list(&self, prefix: &Key) -> Result<Vec<ObjectMeta>, DataError> {
-        let mut pages = self.store.list(Some(prefix)).try_chunks(1000);
-        let mut objects = Vec::new();
+        let begin = || (Vec::new(), self.store().list(Some(prefix)).try_chunks(1000));
+        let ((mut objects, mut pages), mut most, mut moved_at) = (begin(), 0, Instant::now());
         loop {
             // Page by page, so that the time limit is not on the length of the listing.
             let next = async move { Ok((pages.try_next().await.map_err(|error| error.1)?, pages)) };
-            let (Some(page), rest) = self.wait(prefix, next)? else { return Ok(objects) };
-            objects.extend(page);
-            pages = rest;
+            match self.wait(prefix, next) {
+                Ok((None, _)) => return Ok(objects),
+                Ok((Some(page), rest)) => {
+                    objects.extend(page);
+                    pages = rest;
+                }
+                // The client repeats a request that fails, but not one whose answer is cut short.
+                Err(DataError::Unreachable { is_outage: true, .. })
+                    if moved_at.elapsed() < self.retry_timeout =>
+                {
+                    std::thread::sleep(BACKOFF_MAX / 4);
+                    (objects, pages) = begin();
+                }
+                Err(error) => return Err(error),
+            }
+            if objects.len() > most {
+                (most, moved_at) = (objects.len(), Instant::now());
+            }
         }
     }
 
@@ -103,7 +136,7 @@ impl Bucket {
     where
         F: FnOnce(Arc<AmazonS3>, Key) -> R,
     {
-        request(self.store.clone(), key.clone())
+        request(self.store().clone(), key.clone())
     }
 
     /// Runs a request about `key`, which an error names.
@@ -113,7 +146,7 @@ impl Bucket {
         request: impl Future<Output = object_store::Result<T>> + Send + 'static,
     ) -> Result<T, DataError> {
         let (sender, receiver) = mpsc::sync_channel(1);
-        let task = RUNTIME.spawn(async move { drop(sender.send(request.await)) });
+        let task = RUNTIME.get(start_runtime).spawn(async move { drop(sender.send(request.await)) });
         // The client gives up by itself on a server that refuses. This is for one that says nothing.
         let limit = self.retry_timeout * 2 + BACKOFF_MAX;
         let started = Instant::now();

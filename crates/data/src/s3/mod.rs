@@ -7,6 +7,7 @@
 mod bucket;
 mod cache;
 mod dataset;
+mod per_process;
 #[cfg(feature = "prepare")]
 mod reader;
 #[cfg(feature = "prepare")]

@@ -6,9 +6,12 @@
 use std::io::{self, Read};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
+use futures::TryStreamExt;
+use object_store::path::Path as Key;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 
 use super::bucket::Bucket;
@@ -19,6 +22,20 @@ pub(super) const TRANSFER_RETRY_TIMEOUT: Duration = Duration::from_secs(300);
 /// Requests grow from the first size to the second, since many readers want only a header.
 const REQUEST_BYTES: Range<u64> = 16 << 10..8 << 20;
 
+/// Like [`Bucket::at`], for requests that wait out an outage. It fails at once if the server has never answered, since
+/// its address may then be wrong.
+pub(super) fn bucket_for_transfer(url: &Path) -> Result<(Bucket, Key), DataError> {
+    // The environment names one server for all buckets.
+    static HAS_ANSWERED: AtomicBool = AtomicBool::new(false);
+    if !HAS_ANSWERED.load(Ordering::Relaxed) {
+        let (bucket, prefix) = Bucket::at(url, Bucket::FIRST_CONTACT_TIMEOUT)?;
+        let first = bucket.request(&prefix, async |store, prefix| store.list(Some(&prefix)).try_next().await);
+        bucket.wait(&prefix, first)?;
+        HAS_ANSWERED.store(true, Ordering::Relaxed);
+    }
+    Bucket::at(url, TRANSFER_RETRY_TIMEOUT)
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Object {
     bucket: Bucket,
@@ -28,20 +45,18 @@ pub(crate) struct Object {
 impl Object {
     /// The objects under `url`, in no order.
     pub fn list(url: &Path) -> Result<Vec<Self>, DataError> {
-        let (bucket, prefix) = Bucket::at(url, Bucket::FIRST_CONTACT_TIMEOUT)?;
-        let (listed, (bucket, _)) = (bucket.list(&prefix)?, Bucket::at(url, TRANSFER_RETRY_TIMEOUT)?);
-        Ok(listed.into_iter().map(|meta| Self { bucket: bucket.clone(), meta }).collect())
+        let (bucket, prefix) = bucket_for_transfer(url)?;
+        Ok(bucket.list(&prefix)?.into_iter().map(|meta| Self { bucket: bucket.clone(), meta }).collect())
     }
 
     /// The object at `url`, if there is one.
     pub fn find(url: &Path) -> Result<Option<Self>, DataError> {
-        let (bucket, key) = Bucket::at(url, Bucket::FIRST_CONTACT_TIMEOUT)?;
+        let (bucket, key) = bucket_for_transfer(url)?;
         let head = bucket.request(&key, async |store, key| match store.head(&key).await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             answer => answer.map(Some),
         });
-        let (meta, (bucket, _)) = (bucket.wait(&key, head)?, Bucket::at(url, TRANSFER_RETRY_TIMEOUT)?);
-        Ok(meta.map(|meta| Self { bucket, meta }))
+        Ok(bucket.wait(&key, head)?.map(|meta| Self { bucket, meta }))
     }
 
     pub fn url(&self) -> PathBuf {

@@ -13,7 +13,7 @@ use object_store::path::Path as Key;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use tempfile::TempDir;
 
-use super::reader::TRANSFER_RETRY_TIMEOUT;
+use super::reader::{TRANSFER_RETRY_TIMEOUT, bucket_for_transfer};
 use super::{Bucket, S3Dataset, cache};
 use crate::manifest::MANIFEST_FILE;
 use crate::{DataError, Dataset};
@@ -33,7 +33,7 @@ pub(crate) struct Upload {
 impl Upload {
     /// Fails at once if the bucket cannot be reached, and not after hours of tokenizing.
     pub fn start(url: &Path) -> Result<Self, DataError> {
-        let (bucket, prefix) = Bucket::at(url, Bucket::FIRST_CONTACT_TIMEOUT)?;
+        let (bucket, prefix) = bucket_for_transfer(url)?;
         check_is_free(&bucket, &prefix, url)?;
         // Not in /tmp, which is often in memory.
         let root = cache::root();

@@ -9,6 +9,15 @@ use serde_json::{Value, json};
 
 use crate::weights::TensorList;
 
+/// For these model types `AutoTokenizer` ignores `tokenizer_class`, and splits text in the family's own way, unless the
+/// folder brings a class of its own.
+const TYPES_WITH_OWN_TOKENIZER: [&str; 5] =
+    ["qwen2", "qwen3_5", "qwen3_5_moe", "qwen3_5_moe_text", "qwen4_exp"];
+/// The name and the text of the module that the `auto_map` of an [`ExportFile::TokenizerConfig`] refers to. It is run
+/// only with `trust_remote_code`, and transformers otherwise takes the same class from `tokenizer_class`.
+pub const TOKENIZER_MODULE: (&str, &str) =
+    ("plain_tokenizer.py", "from transformers import PreTrainedTokenizerFast\n");
+
 /// A file of an export.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ExportFile {
@@ -69,8 +78,14 @@ pub fn config_json(mut json: Value, end_of_text: Option<u32>) -> Vec<u8> {
     pretty(&json)
 }
 
-/// The contents of [`ExportFile::TokenizerConfig`], given the keys that name special tokens.
-pub fn tokenizer_config_json(mut special_tokens: Value) -> Vec<u8> {
+/// The contents of [`ExportFile::TokenizerConfig`], given the keys that name special tokens and the contents of
+/// [`ExportFile::Config`].
+pub fn tokenizer_config_json(mut special_tokens: Value, config_json: &[u8]) -> Vec<u8> {
+    let config: Value = serde_json::from_slice(config_json).unwrap_or_default();
+    if TYPES_WITH_OWN_TOKENIZER.iter().any(|name| config["model_type"] == *name) {
+        special_tokens["auto_map"] =
+            json!({ "AutoTokenizer": [null, "plain_tokenizer.PreTrainedTokenizerFast"] });
+    }
     special_tokens["tokenizer_class"] = json!("PreTrainedTokenizerFast");
     special_tokens["clean_up_tokenization_spaces"] = json!(false);
     special_tokens["model_input_names"] = json!(["input_ids", "attention_mask"]);

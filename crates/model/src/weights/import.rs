@@ -23,6 +23,7 @@ use crate::weights::twin::{has_a_row_for_each_expert, twin_of};
 use crate::weights::{ExportFile, FolderError, TensorList, TensorSum};
 
 const INDEX_FILE: &str = "model.safetensors.index.json";
+const ADAPTER_FILE: &str = "adapter_config.json";
 /// As in the safetensors library.
 const JSON_BYTES_MAX: u64 = 100_000_000;
 /// What JSON may take once it is parsed. It is enough for a vocabulary of a million tokens.
@@ -72,8 +73,12 @@ impl ModelFolder {
             let path = path.join(name);
             let (file, data_offset, metadata) =
                 open(&path).and_then(|file| read_header(file, &mut room)).map_err(unreadable(&path))?;
-            tensors
-                .extend(metadata.tensors().into_iter().map(|(name, it)| (name, (shards.len(), it.clone()))));
+            for (name, info) in metadata.tensors() {
+                if tensors.insert(name.clone(), (shards.len(), info.clone())).is_some() {
+                    let problem = format!("has {name}, and so has another shard; save the model again");
+                    return Err(FolderError::new(&path, problem));
+                }
+            }
             shards.push(Shard { path, file, data_offset });
         }
         Ok(Self { path: path.to_owned(), open, shards, tensors })
@@ -235,16 +240,42 @@ fn decode<const BYTES: usize>(bytes: &[u8], values: &mut [f32], one: impl Fn([u8
     values.iter_mut().zip(bytes.as_chunks().0).for_each(|(value, bytes)| *value = one(*bytes));
 }
 
+/// The files that transformers would load. A folder in which its owner may have meant others is refused.
 fn shard_names(folder: &Path, open: &OpenFile) -> Result<BTreeSet<String>, FolderError> {
-    let index = folder.join(INDEX_FILE);
+    let has = |name: &str| read_if_present(&folder.join(name), open, |_| Ok(())).map(|it| it.is_some());
+    let (index, whole) = (folder.join(INDEX_FILE), ExportFile::Weights.name());
+    if has(ADAPTER_FILE)? {
+        let problem = format!("has an {ADAPTER_FILE}; merge the adapter into the weights, or remove it");
+        return Err(FolderError::new(folder, problem));
+    }
+    let config = read_if_present(&folder.join(ExportFile::Config.name()), open, read_json)?;
+    if config.is_some_and(|config| !config["transformers_weights"].is_null()) {
+        let problem =
+            "has a config.json that names its weights in transformers_weights; save the model again";
+        return Err(FolderError::new(folder, problem.to_owned()));
+    }
     let Some(json) = read_if_present(&index, open, read_json)? else {
-        return Ok([ExportFile::Weights.name().to_owned()].into());
+        return Ok([whole.to_owned()].into());
     };
     let names = json["weight_map"].as_object().into_iter().flatten().map(|(_, name)| {
         let name = name.as_str().filter(|name| !name.contains('/')).map(str::to_owned);
         name.ok_or_else(|| FolderError::new(&index, "must name only files in its own folder"))
     });
-    names.collect()
+    let names: BTreeSet<_> = names.collect::<Result<_, _>>()?;
+    if !has(whole)? {
+        return Ok(names);
+    }
+    // Saving a model whole removes the shards that were there, but leaves their index.
+    for name in names.iter().filter(|name| *name != whole) {
+        if has(name)? {
+            let problem = format!(
+                "has both {whole} and shards such as {name}, which may hold different weights; remove {whole} or \
+                 {INDEX_FILE}"
+            );
+            return Err(FolderError::new(folder, problem));
+        }
+    }
+    Ok([whole.to_owned()].into())
 }
 
 /// What the remaining headers of a folder may have.

@@ -6,14 +6,14 @@ mod digest;
 mod export;
 mod import;
 mod own_model;
-mod same_config;
+pub(crate) mod same_config;
 mod twin;
 
 use std::path::{Path, PathBuf};
 
 use crate::{Gate, Layout, ModelConfig, ModelLayout, Role, hugging_face};
 pub use digest::TensorSum;
-pub use export::{ExportFile, config_json, safetensors_header, tokenizer_config_json};
+pub use export::{ExportFile, TOKENIZER_MODULE, config_json, safetensors_header, tokenizer_config_json};
 pub use import::{ModelFolder, OpenFile};
 pub use own_model::{OwnModel, OwnModelSizes, TensorPart, Vector};
 pub use twin::{twin_tensors, with_twin_experts};

@@ -30,6 +30,24 @@ const IGNORED: [&str; 16] = [
 ];
 const IGNORED_PARTS: [&str; 6] = ["_token_id", "dropout", "pdrop", "jitter", "aux_loss", "z_loss"];
 
+/// Whether a key is known not to change what the weights compute, in any class.
+pub(crate) fn is_ignored(key: &str) -> bool {
+    IGNORED.contains(&key)
+        || key.starts_with('_')
+        || key.starts_with("output_") && key.ends_with('s')
+        || IGNORED_PARTS.iter().any(|part| key.contains(part))
+}
+
+/// transformers heeds these in a class that does not declare them. Each comes with the value that changes nothing.
+fn undeclared_keys() -> [(&'static str, Value); 4] {
+    [
+        ("is_causal", true.into()),
+        ("partial_rotary_factor", 1.into()),
+        ("per_layer_config", Value::Null),
+        ("quantization_config", Value::Null),
+    ]
+}
+
 /// The first key in which they differ, with the folder's value and the model's. `defaults` holds what the class assumes
 /// for a key that is left out, and `aliases` maps other names of a key to its own.
 pub(crate) fn first_difference(
@@ -45,13 +63,11 @@ pub(crate) fn first_difference(
         }
     }
     let scales_rope = ours.get("rope_type").is_some_and(|it| it != "default");
-    let counts = |key: &str| {
-        let is_ignored = IGNORED.contains(&key)
-            || key.starts_with('_')
-            || key.starts_with("output_") && key.ends_with('s')
-            || IGNORED_PARTS.iter().any(|part| key.contains(part));
-        !is_ignored || (scales_rope && key == "max_position_embeddings")
-    };
+    let counts = |key: &str| !is_ignored(key) || (scales_rope && key == "max_position_embeddings");
+    let undeclared = undeclared_keys().into_iter().filter_map(|(key, neutral)| {
+        let their = theirs.get(key).filter(|it| !ours.contains_key(key) && !it.is_null())?;
+        Some((key.to_owned(), their.clone(), neutral))
+    });
     let of_rope =
         |keys: &Keys| keys.get("rope_parameters").and_then(Value::as_object).cloned().unwrap_or_default();
     let only_theirs = of_rope(folder).into_iter().filter(|(key, _)| !ours.contains_key(key));
@@ -63,6 +79,7 @@ pub(crate) fn first_difference(
     });
     pairs
         .chain(only_theirs.map(|(key, their)| (key, their, Value::Null)))
+        .chain(undeclared)
         .find(|(key, their, our)| counts(key) && !are_equal(their, our))
 }
 
@@ -126,6 +143,9 @@ mod tests {
             (json!({ "rope_parameters": { "partial_rotary_factor": 0.5 } }), "partial_rotary_factor"),
             (json!({ "num_local_experts": 4 }), "num_experts"),
             (json!({ "head_dim": 8 }), "head_dim"),
+            (json!({ "is_causal": false }), "is_causal"),
+            (json!({ "partial_rotary_factor": 0.5 }), "partial_rotary_factor"),
+            (json!({ "quantization_config": { "bits": 4 } }), "quantization_config"),
         ] {
             assert_eq!(differing(change).as_deref(), Some(key));
         }

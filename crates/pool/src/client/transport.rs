@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - Every request of the API is idempotent. Without a definite answer it is retried on the next server,
-//!   until the timeout expires.
+//!   until the timeout expires. A download that has moved gets the whole timeout again, and goes on where it was.
 //! - Each attempt at an order carries a new sequencer, so one that was given up cannot undo a later order.
 //! - A token is never sent unencrypted except to loopback, and redirects are never followed.
 
@@ -13,7 +13,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use reqwest::header::HeaderMap;
+use parking_lot::Mutex;
+use reqwest::header::{ETAG, HeaderMap, HeaderValue, IF_RANGE, RANGE};
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use rustls::crypto::CryptoProvider;
 use tokio::io::AsyncWriteExt;
@@ -30,6 +31,8 @@ const RETRY_DELAY_MIN: Duration = Duration::from_millis(20);
 const RETRY_DELAY_MAX: Duration = Duration::from_millis(500);
 /// A shorter outage is not reported to the user.
 const QUIET_OUTAGE: Duration = Duration::from_secs(3);
+/// A download that begins anew more often than this no longer counts as moving, since it may never end.
+const DOWNLOAD_STARTS_MAX: u32 = 8;
 
 /// How to reach a pool.
 #[derive(Clone, Debug)]
@@ -105,6 +108,16 @@ pub(super) struct Call<'a> {
 enum AttemptError {
     Final(ClientError),
     Transient(String),
+    /// Part of a download arrived, so an outage begins only now.
+    Interrupted(String),
+}
+
+/// What has been written of a download.
+#[derive(Default)]
+struct Download {
+    entity_tag: Option<HeaderValue>,
+    bytes: u64,
+    starts: u32,
 }
 
 impl Transport {
@@ -150,13 +163,45 @@ impl Transport {
         let limit = call.timeout;
         let unwritable =
             |error| AttemptError::Final(ClientError::Unwritable { path: path.to_owned(), error });
-        let receive = |mut response: Response| async move {
-            let mut file = tokio::fs::File::create(path).await.map_err(unwritable)?;
-            while let Some(bytes) = within(limit, response.chunk()).await? {
-                file.write_all(&bytes).await.map_err(unwritable)?;
+        let download = &Mutex::new(Download::default());
+        let complete = |request| match &*download.lock() {
+            Download { entity_tag: Some(tag), bytes: bytes @ 1.., .. } => {
+                complete(request).header(IF_RANGE, tag).header(RANGE, format!("bytes={bytes}-"))
             }
+            _ => complete(request),
+        };
+        let receive = |mut response: Response| async move {
+            let file = if response.status() == StatusCode::PARTIAL_CONTENT {
+                tokio::fs::File::options().append(true).open(path).await
+            } else {
+                let (entity_tag, starts) =
+                    (response.headers().get(ETAG).cloned(), download.lock().starts + 1);
+                *download.lock() = Download { entity_tag, bytes: 0, starts };
+                tokio::fs::File::create(path).await
+            };
+            let (mut file, bytes_before) = (file.map_err(unwritable)?, download.lock().bytes);
+            let ending = loop {
+                match within(limit, response.chunk()).await {
+                    Ok(Some(bytes)) => {
+                        file.write_all(&bytes).await.map_err(unwritable)?;
+                        download.lock().bytes += bytes.len() as u64;
+                    }
+                    ending => break ending,
+                }
+            };
             file.flush().await.map_err(unwritable)?;
-            Ok(response.headers().clone())
+            let Download { bytes, starts, .. } = *download.lock();
+            match ending {
+                Err(AttemptError::Transient(why)) if starts > DOWNLOAD_STARTS_MAX => {
+                    Err(AttemptError::Transient(format!(
+                        "{why}; the download began {starts} times, so pause the job, or name a step that it keeps"
+                    )))
+                }
+                Err(AttemptError::Transient(why)) if bytes > bytes_before => {
+                    Err(AttemptError::Interrupted(why))
+                }
+                ending => ending.map(|_| response.headers().clone()),
+            }
         };
         self.send_and_receive(call, complete, receive).await
     }
@@ -167,7 +212,7 @@ impl Transport {
         complete: impl Fn(RequestBuilder) -> RequestBuilder,
         receive: impl Fn(Response) -> Body,
     ) -> Result<T, ClientError> {
-        let started = Instant::now();
+        let mut started = Instant::now();
         let mut delay = RETRY_DELAY_MIN;
         let mut warned = false;
         let mut limit = if self.urls.len() > 1 { call.timeout.min(FIRST_TRY_TIMEOUT) } else { call.timeout };
@@ -182,15 +227,18 @@ impl Transport {
                 }
                 receive(try_once(complete(request), limit).await?).await
             };
-            let last = match attempt.await {
+            let (why, has_moved) = match attempt.await {
                 Ok(body) => return Ok(body),
                 Err(AttemptError::Final(error)) => return Err(error),
-                Err(AttemptError::Transient(why)) => {
-                    format!("{}: {why}", self.urls[server].origin().ascii_serialization())
+                Err(AttemptError::Transient(why)) => (why, false),
+                Err(AttemptError::Interrupted(why)) => {
+                    started = Instant::now();
+                    (why, true)
                 }
             };
+            let last = format!("{}: {why}", self.urls[server].origin().ascii_serialization());
             self.preferred.store((server + 1) % self.urls.len(), Ordering::Relaxed);
-            if started.elapsed() >= self.timeout {
+            if !has_moved && started.elapsed() >= self.timeout {
                 return Err(ClientError::Unavailable { seconds: started.elapsed().as_secs(), last });
             }
             if started.elapsed() >= QUIET_OUTAGE && !std::mem::replace(&mut warned, true) {
@@ -312,4 +360,53 @@ pub(crate) fn safe_url(text: &str) -> Result<Url, ClientError> {
         return Err(ClientError::Settings(format!("{text} would send the token in the clear; use https://")));
     }
     Ok(url)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncBufReadExt, BufReader};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// Downloads ten bytes, with no time for an outage, from a server that closes each connection after three. It has
+    /// a new file from each of the connections in `changes` on.
+    async fn download(changes: Vec<u8>) -> Result<Vec<u8>, ClientError> {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let urls = vec![format!("http://{}", listener.local_addr().unwrap())];
+        tokio::spawn(async move {
+            for connection in 0.. {
+                let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
+                let version = changes.iter().filter(|at| **at <= connection).count() as u8;
+                let (mut first, mut is_same) = (0, false);
+                while let Some(line) = lines.next_line().await.unwrap().filter(|line| !line.is_empty()) {
+                    is_same |= line == format!("if-range: \"{version}\"");
+                    if let Some(range) = line.strip_prefix("range: bytes=") {
+                        first = range.trim_end_matches('-').parse().unwrap();
+                    }
+                }
+                let (status, first) = if is_same { (206, first) } else { (200, 0) };
+                let head = format!(
+                    "HTTP/1.1 {status} \r\netag: \"{version}\"\r\ncontent-length: {}\r\n\r\n",
+                    10 - first
+                );
+                let answer =
+                    Vec::from_iter(head.bytes().chain((first..10).take(3).map(|at| 10 * version + at)));
+                lines.get_mut().write_all(&answer).await.unwrap();
+            }
+        });
+        let config = ClientConfig { urls, token: Token::from("secret".to_owned()), authority: None };
+        let call = Call { method: Method::GET, path: &[], timeout: Duration::from_secs(60) };
+        let file = tempfile::NamedTempFile::new().unwrap();
+        Transport::new(config, Duration::ZERO)?.save(call, |request| request, file.path()).await?;
+        Ok(std::fs::read(file.path()).unwrap())
+    }
+
+    #[tokio::test]
+    async fn a_download_goes_on_while_it_moves_and_never_mixes_two_files() {
+        assert_eq!(download(vec![]).await.unwrap(), Vec::from_iter(0..10));
+        assert_eq!(download(vec![2]).await.unwrap(), Vec::from_iter(10..20));
+        let endless = download(Vec::from_iter(1..20)).await.unwrap_err();
+        assert!(endless.to_string().contains("pause the job"), "{endless}");
+    }
 }

@@ -2,7 +2,7 @@
 //!
 //! The step is pinned while its weights are streamed, so a running job can go on saving, and the server holds
 //! only a few chunks in memory. A chunk that is known to be missing is refused at once. If another cannot be read, the
-//! response ends before its declared length.
+//! response ends before its declared length. A client may ask for the rest of the weights with `Range` and `If-Range`.
 //!
 //! Downloads run within their user's budget, so that one user cannot block another. A download ends when its token
 //! is revoked, and the listener closes one that the client has stopped reading.
@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
@@ -35,6 +35,14 @@ use crate::api::{EXPORTED_STEP_HEADER, ExportQuery, User};
 const CHUNKS_IN_FLIGHT: usize = 8;
 
 type Contents = BoxStream<'static, Result<Bytes, ApiError>>;
+
+/// What a response holds of a file.
+struct Extent {
+    file_bytes: u64,
+    first_byte: u64,
+    /// Only the weights have one.
+    entity_tag: Option<String>,
+}
 
 /// Download one file of a saved step as a Hugging Face model
 #[utoipa::path(
@@ -66,17 +74,17 @@ pub(super) async fn export(
     })?;
     let turn = server.budgets.take_turn(&caller, Work::Export)?;
     let ((opened, has_opened), (pieces, mut next_pieces)) = (oneshot::channel(), mpsc::channel(1));
-    let roots = server.data_roots.clone();
+    let (roots, conditions) = (server.data_roots.clone(), request_headers.clone());
     let reading = AbortOnDropHandle::new(tokio::spawn(turn.run(async move {
         let saved = Arc::new(leader.open(&id, step).await?);
-        let (bytes, mut contents) = contents(&saved, &roots, file).await?;
-        let _ = opened.send((saved.manifest().step, bytes));
+        let (extent, mut contents) = contents(&saved, &roots, file, &conditions).await?;
+        let _ = opened.send((saved.manifest().step, extent));
         while let Some(piece) = contents.next().await
             && pieces.send(piece).await.is_ok()
         {}
         Ok(())
     })));
-    let Ok((step, bytes)) = has_opened.await else {
+    let Ok((step, Extent { file_bytes, first_byte, entity_tag })) = has_opened.await else {
         reading.await.map_err(ApiError::internal)??;
         return Err(ApiError::internal("the export ended before it began"));
     };
@@ -86,18 +94,29 @@ pub(super) async fn export(
     });
     let headers = [
         (header::CONTENT_TYPE.as_str(), "application/octet-stream".to_owned()),
-        (header::CONTENT_LENGTH.as_str(), bytes.to_string()),
+        (header::CONTENT_LENGTH.as_str(), (file_bytes - first_byte).to_string()),
         (EXPORTED_STEP_HEADER, step.to_string()),
     ];
-    Ok((headers, Body::from_stream(contents)).into_response())
+    let range = (first_byte > 0).then(|| format!("bytes {first_byte}-{}/{file_bytes}", file_bytes - 1));
+    let status = if range.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
+    let (range, entity_tag) =
+        (range.map(|it| [(header::CONTENT_RANGE, it)]), entity_tag.map(|it| [(header::ETAG, it)]));
+    Ok((status, headers, range, entity_tag, Body::from_stream(contents)).into_response())
 }
 
-/// A file's size, and its bytes. This reads the job's data, so it must run within the user's budget.
+/// Where a client that has the start of this very file wants to go on. Any other request for a range gets the whole.
+fn first_wanted_byte(conditions: &HeaderMap, entity_tag: &str) -> Option<u64> {
+    conditions.get(header::IF_RANGE).filter(|theirs| *theirs == entity_tag)?;
+    conditions.get(header::RANGE)?.to_str().ok()?.strip_prefix("bytes=")?.strip_suffix('-')?.parse().ok()
+}
+
+/// A file's bytes, as far as they are wanted. This reads the job's data, so it must run within the user's budget.
 async fn contents(
     saved: &Arc<SavedStep>,
     roots: &DataRoots,
     file: ExportFile,
-) -> Result<(u64, Contents), ApiError> {
+    conditions: &HeaderMap,
+) -> Result<(Extent, Contents), ApiError> {
     let job = saved.job();
     let once = |bytes: Vec<u8>| stream::once(future::ok(bytes.into()));
     let whole = match file {
@@ -109,7 +128,8 @@ async fn contents(
         ExportFile::Tokenizer => from_data(job, roots, Dataset::exported_tokenizer_json)?,
         ExportFile::TokenizerConfig => {
             let keys = |data: &Dataset| Ok(data.special_tokens().tokenizer_config(&data.tokenizer_json()?));
-            tokenizer_config_json(from_data(job, roots, keys)?)
+            let config = job.config_json(None, saved.manifest().numerics).map_err(ApiError::internal)?;
+            tokenizer_config_json(from_data(job, roots, keys)?, &config)
         }
         ExportFile::Code => {
             let upload =
@@ -120,12 +140,25 @@ async fn contents(
             // Once the response has begun, it can no longer say why it ends.
             saved.check_readable().await?;
             let chunks = Chunks::of(job);
-            let (tensors, runs) = exported_tensors(job, &chunks).map_err(ApiError::internal)?;
-            let (header, bytes) = safetensors_header(tensors);
-            return Ok((bytes, once(header).chain(weights(saved.clone(), chunks, runs)).boxed()));
+            let (tensors, mut runs) = exported_tensors(job, &chunks).map_err(ApiError::internal)?;
+            let (mut header, file_bytes) = safetensors_header(tensors);
+            // Another version may lay out the same step in another way.
+            let entity_tag =
+                format!("\"{}-{:.16}\"", saved.manifest().digest(), blake3::hash(&header).to_hex());
+            let first_byte =
+                first_wanted_byte(conditions, &entity_tag).filter(|it| *it < file_bytes).unwrap_or(0);
+            let mut skipped = first_byte as usize;
+            skipped -= header.drain(..skipped.min(header.len())).len();
+            runs.retain_mut(|(_, run)| {
+                let bytes = skipped.min(run.len());
+                (run.start, skipped) = (run.start + bytes, skipped - bytes);
+                run.start < run.end
+            });
+            let extent = Extent { file_bytes, first_byte, entity_tag: Some(entity_tag) };
+            return Ok((extent, once(header).chain(weights(saved.clone(), chunks, runs)).boxed()));
         }
     };
-    Ok((whole.len() as u64, once(whole).boxed()))
+    Ok((Extent { file_bytes: whole.len() as u64, first_byte: 0, entity_tag: None }, once(whole).boxed()))
 }
 
 fn weights(saved: Arc<SavedStep>, chunks: Chunks, runs: Runs) -> Contents {

@@ -93,6 +93,10 @@ pub(super) fn router(server: Server) -> Router {
         .merge(dashboard::router())
         .route("/v1/openapi.json", get(async || Json(openapi())))
         .fallback(async || ApiError::not_found("there is no such route; /v1/openapi.json lists them"))
+        .method_not_allowed_fallback(async || {
+            let problem = "the route has no such method; /v1/openapi.json lists them";
+            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, problem)
+        })
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .layer(from_fn(limit_time))
         .with_state(server)

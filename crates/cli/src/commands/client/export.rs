@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use serde_json::{Value, json};
 use trimtab_data::StagedFolder;
 use trimtab_model::torch::Code;
-use trimtab_model::weights::ExportFile;
+use trimtab_model::weights::{ExportFile, TOKENIZER_MODULE};
 use trimtab_pool::ClientError;
 
 use super::Target;
@@ -30,6 +30,9 @@ pub async fn run(Args { target, out, step }: Args, output: Output) -> Outcome {
     let fetch = async |file: ExportFile, step| {
         session.client.export(&job.id, file, step, &staged.path().join(file.name())).await
     };
+    let read_json = |file: ExportFile| -> Outcome<Value> {
+        Ok(serde_json::from_slice(&fs::read(staged.path().join(file.name()))?)?)
+    };
     let step = fetch(ExportFile::Weights, step).await?;
     // The other files are the same at every step, and a running job may have left this one behind by now.
     fetch(ExportFile::Config, None).await?;
@@ -38,9 +41,14 @@ pub async fn run(Args { target, out, step }: Args, output: Output) -> Outcome {
         Err(ClientError::Refused { status: 409, message }) => {
             output.note(format_args!("warning: no tokenizer: {message}"))
         }
-        fetched => _ = fetched.and(fetch(ExportFile::TokenizerConfig, None).await)?,
+        fetched => {
+            fetched.and(fetch(ExportFile::TokenizerConfig, None).await)?;
+            if read_json(ExportFile::TokenizerConfig)?.get("auto_map").is_some() {
+                fs::write(staged.path().join(TOKENIZER_MODULE.0), TOKENIZER_MODULE.1)?;
+            }
+        }
     }
-    let config: Value = serde_json::from_slice(&fs::read(staged.path().join(ExportFile::Config.name()))?)?;
+    let config = read_json(ExportFile::Config)?;
     let mut loader = "AutoModelForCausalLM";
     if let Some(own_model) = config.get("trimtab") {
         fetch(ExportFile::Code, None).await?;
