@@ -7,10 +7,9 @@
 mod added_tokens;
 mod chat;
 mod files;
+mod jinja;
 mod pieces;
 mod pretrained;
-mod python_json;
-mod python_text;
 mod records;
 mod sample;
 mod source;
