@@ -135,7 +135,10 @@ def test_with_a_frozen_bias_loss_and_gradients_are_the_stock_models(build):
         for key in filter(is_bias, stock.state_dict()):
             model.state_dict()[key].copy_(torch.linspace(-0.02, 0.02, 16))
         model(tokens, labels=tokens).loss.backward()
-    torch.testing.assert_close([p.grad for p in steered.parameters()], [p.grad for p in stock.parameters()])
+    # By the names of `state_dict`, since a frozen bias has become a buffer.
+    wanted = {name: it.grad for name, it in stock.state_dict(keep_vars=True).items()}
+    found = steered.state_dict(keep_vars=True)
+    torch.testing.assert_close({name: found[name].grad for name in wanted}, wanted)
 
 
 @pytest.mark.parametrize("build", [glm, qwen])
