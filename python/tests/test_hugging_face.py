@@ -276,6 +276,7 @@ def test_an_export_tokenizes_as_its_data_whatever_its_family_does(cluster, root,
     for trusts in (None, False, True):
         tokenizer = transformers.AutoTokenizer.from_pretrained(tmp_path, trust_remote_code=trusts)
         assert tokenizer(text).input_ids == wanted.input_ids
+        tokenizer.save_pretrained(tmp_path / f"saved-{trusts}")
 
     # No other family needs that `auto_map`.
     config = json.loads((tmp_path / "tokenizer_config.json").read_text())

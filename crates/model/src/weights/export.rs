@@ -14,9 +14,12 @@ use crate::weights::TensorList;
 const TYPES_WITH_OWN_TOKENIZER: [&str; 5] =
     ["qwen2", "qwen3_5", "qwen3_5_moe", "qwen3_5_moe_text", "qwen4_exp"];
 /// The name and the text of the module that the `auto_map` of an [`ExportFile::TokenizerConfig`] refers to. It is run
-/// only with `trust_remote_code`, and transformers otherwise takes the same class from `tokenizer_class`.
-pub const TOKENIZER_MODULE: (&str, &str) =
-    ("plain_tokenizer.py", "from transformers import PreTrainedTokenizerFast\n");
+/// only with `trust_remote_code`, and transformers otherwise takes `tokenizer_class`. It holds a subclass, because
+/// transformers marks the class that it gets from there, and then cannot save any tokenizer of that class.
+pub const TOKENIZER_MODULE: (&str, &str) = (
+    "plain_tokenizer.py",
+    "from transformers import PreTrainedTokenizerFast\n\n\nclass PlainTokenizer(PreTrainedTokenizerFast):\n    pass\n",
+);
 
 /// A file of an export.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,8 +86,7 @@ pub fn config_json(mut json: Value, end_of_text: Option<u32>) -> Vec<u8> {
 pub fn tokenizer_config_json(mut special_tokens: Value, config_json: &[u8]) -> Vec<u8> {
     let config: Value = serde_json::from_slice(config_json).unwrap_or_default();
     if TYPES_WITH_OWN_TOKENIZER.iter().any(|name| config["model_type"] == *name) {
-        special_tokens["auto_map"] =
-            json!({ "AutoTokenizer": [null, "plain_tokenizer.PreTrainedTokenizerFast"] });
+        special_tokens["auto_map"] = json!({ "AutoTokenizer": [null, "plain_tokenizer.PlainTokenizer"] });
     }
     special_tokens["tokenizer_class"] = json!("PreTrainedTokenizerFast");
     special_tokens["clean_up_tokenization_spaces"] = json!(false);
