@@ -55,7 +55,9 @@ impl JobFiles {
         let mut copies = record.submission.job.spec.save.copies;
         // Anybody can ask for more copies than the pool has hosts, and a deleted job's submission stays for good. Where no step is
         // at stake, that must not keep hosts from being drained.
-        if record.saved.is_none() || record.submission.desired_state == DesiredState::Delete {
+        if record.submission.desired_state == DesiredState::Delete {
+            copies = copies.min(2);
+        } else if record.saved.is_none() {
             copies = copies.min(inventory.hosts.iter().filter(|host| !host.draining).count().max(2));
         }
         Self { submission, id, snapshot, manifests, copies, logged_steps }
@@ -139,9 +141,14 @@ impl<'a> JobRepair<'a> {
     }
 
     pub fn garbage<'b>(&'b self, inventory: &'b Inventory) -> impl Iterator<Item = &'b FileId> {
-        let keeps_all = self.files.snapshot.in_use || self.files.snapshot.may_be_given_up;
+        let Snapshot { record, in_use, may_be_given_up, may_be_behind, .. } = &self.files.snapshot;
+        let is_of_a_later_generation =
+            |file: &FileId| file.kind != Kind::Submission && file.generation > record.saved_position().1;
+        let may_be_replaced = *may_be_behind
+            && record.submission.desired_state != DesiredState::Delete
+            && inventory.files(&self.files.id).any(is_of_a_later_generation);
+        let keeps_all = *in_use || *may_be_given_up || may_be_replaced;
         // If the disks have a step and the record none, an older submission may be that of the job which saved it.
-        let record = &self.files.snapshot.record;
         let is_behind = record.saved.is_none()
             && record.submission.desired_state != DesiredState::Delete
             && inventory.files(&self.files.id).any(|file| file.kind == Kind::Manifest);
@@ -160,6 +167,9 @@ impl<'a> JobRepair<'a> {
         let id = &self.files.id;
         let known_step = term.state().jobs[id].known_step();
         let in_doubt = inventory.files(id).filter(move |file| self.needs.is_in_doubt(file, known_step));
-        self.short().map(|(wanted, _)| wanted.file).chain(in_doubt)
+        // A submission alone is no reason to wait for a third disk, which may be full.
+        let has_steps = self.files.snapshot.record.saved.is_some();
+        let short = self.short().filter(move |(_, holders)| has_steps || holders.len() < 2);
+        short.map(|(wanted, _)| wanted.file).chain(in_doubt)
     }
 }
