@@ -183,6 +183,9 @@ pub struct ParallelismConfig {
     /// Microbatches that an expert-parallel group works on at once.
     pub microbatches_in_flight: Option<usize>,
     /// Whether activations are recomputed in the backward pass.
+    // It saves the memory of the activations, and costs a second forward pass. Neither was measured for this key alone.
+    // It is off unless the job would not fit otherwise. Set it if a host runs out of memory although the estimate fits.
+    // No journal entry weighs the key; journal/planning-for-memory.md has the plans.
     pub recompute: Option<bool>,
 }
 
@@ -191,6 +194,9 @@ pub struct ParallelismConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct NumericsConfig {
     /// Overrides [`JobSpec::factors`].
+    // `bf16` is faster on the portable path, and `f32` rounds nothing. They are off because integers made the passes
+    // 1.36 times as fast as bfloat16 on a Zen 3, and are more exact than that. Choose `bf16` on ARM or without AVX2,
+    // and `f32` to compare with another trainer. See journal/integer-products.md.
     pub factors: Option<Precision>,
     /// Whether gradients far below the usual ones get finer integers. [`Job::bind`](crate::Job::bind) sets it for a job
     /// that draws small weights. A job that was saved without it keeps its bits.
@@ -204,8 +210,14 @@ pub struct SaveConfig {
     /// Hosts that hold each part of a step before it counts as saved.
     pub copies: usize,
     /// Save every step that is a multiple of this, every kept step, and the last.
+    // Skipping saves gains what saving costs, which was nothing measurable for tide at 262,144 tokens a step, and 35%
+    // and 57% of the processor time of two jobs with small batches. It is off because a fault then costs up to this
+    // many steps. Raise it when `--dry-run` advises that. See journal/save-interval.md.
     pub every: u64,
     /// Also keep every step that is a multiple of this, for export; 0 keeps only the newest.
+    // Kept steps can be exported and forked later. That is no gain in speed, and none was measured. It is off because
+    // each takes a whole checkpoint's disk space until the job is deleted. Set it if you may want to go back. No
+    // journal entry weighs it; journal/forks.md says how such steps are used.
     pub keep_every: u64,
     /// Saves from one snapshot of a chunk to the next. Those between store only its gradients, so 1 keeps no log.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -217,6 +229,16 @@ impl SaveConfig {
     pub fn next_after(&self, step: u64, steps: u64) -> u64 {
         let next_multiple = |interval| (step + 1).checked_next_multiple_of(interval).unwrap_or(steps);
         next_multiple(self.every).min(next_multiple(self.keep_every)).min(steps).max(step + 1)
+    }
+
+    /// The mean number of steps from one save to the next. Kept steps are saved too, so those differ.
+    pub fn mean_interval_steps(&self) -> f64 {
+        let (mut divisor, mut rest) = (self.every, self.keep_every);
+        while rest > 0 {
+            (divisor, rest) = (rest, divisor % rest);
+        }
+        let (every, keep_every) = (self.every as f64, self.keep_every as f64);
+        if self.keep_every == 0 { every } else { every * keep_every / (every + keep_every - divisor as f64) }
     }
 
     /// Whether `step` stays after later ones are saved.
