@@ -15,3 +15,4 @@ A job also refuses to go on from a step with another fingerprint. That guards th
 **Cost.** 40 bytes for each value, and one more read after a swap that fails. A damaged member stays so until its disk is replaced.
 
 **Attacked.** A second tester found that the fix had caused a bug. A long job file has a key of its own that names its hash, and a server of `27ee6b4` hashed the checksum too, and set the job's record aside. Those values now get none.
+A third tester showed that a flipped bit in such a file then cost the record again. They are now checked by the hash in their key, so another member is asked.

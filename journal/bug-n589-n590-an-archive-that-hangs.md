@@ -12,3 +12,4 @@ after which systemd does not restart it (N589). A tester of the core found that 
 **Cost.** None.
 
 **Attacked.** A second tester found that a path with `..` still stopped the server. That is fixed, and the first test has such a path.
+A third tester found that this had caused a worse bug: the `..` was dropped by its text, so after a link the server used another folder. The file system now resolves the path up to its last `..`, and the server refuses to start if even that part hangs.

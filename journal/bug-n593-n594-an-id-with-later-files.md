@@ -14,3 +14,5 @@ Otherwise it asks for another id.
 
 **Attacked.** A second tester reached N594's state by submitting the job again, and by restoring it while the host with the later shards was away. That state now has an end. Once every host has answered or is forgotten,
 and none can complete the step, requests for the job answer `data was lost` (410), and `delete id:JOB --force` removes it. The second test covers that too.
+A third tester showed that such a job may have whole steps of its own, which deleting it would destroy. `resume` now removes only the parts of the lost step, and the job goes on from its record; the message offers that first.
+`a_job_whose_id_has_parts_of_a_lost_step_goes_on_without_them_once_it_is_resumed` shows it. The message of a job that waits for hosts also names `--expect-hosts` now.

@@ -82,18 +82,7 @@ def long_history_is_quick_to_read_in_a_small_pool(cluster):
         if int(file.name.split(".")[1]) > paused_at:
             file.unlink()
 
-    def extend(step):
-        command = [os.environ["AUDIT_LONG_HISTORY"], "job", str(step), "0", *disks]
-        subprocess.run(command, check=True, capture_output=True)
-
-    # Only a later save shows that a made-up step was committed. What that save removes is put back, as it has no commit itself.
-    extend(last)
-    for disk in disks:
-        subprocess.run(["cp", "--archive", "--link", disk, cluster.folder], check=True)
-    extend(last + 1)
-    for disk in disks:
-        for file in (cluster.folder / disk.name).glob("job.*"):
-            file.unlink() if (disk / file.name).exists() else file.rename(disk / file.name)
+    subprocess.run([os.environ["AUDIT_LONG_HISTORY"], "job", str(last), "0", *disks], check=True, capture_output=True)
     cluster.up(2)
     assert cluster.until("job", lambda status: status.get("saved_step") == last)["saved_step"] == last
 

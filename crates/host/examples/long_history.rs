@@ -123,8 +123,9 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut writer = ManifestWriter::new(&job, &generation, Some(&head), &copyset, &client, machine).await;
     let (mut noise, mut manifests) = (Noise(blake3::Hasher::new().finalize_xof()), Vec::<FileId>::new());
     let (mut json_bytes, mut json_records, mut slowest_seconds) = (0, 0, 0.0_f64);
-    while saved_step < last_step {
-        let step = last_step.min(saved_step + steps_per_save);
+    // Only a later save shows a leader that a step was committed, so one more is written.
+    while saved_step <= last_step {
+        let step = last_step.min(saved_step + steps_per_save).max(saved_step + 1);
         while record.step < step {
             advance(&mut record, &job, &mut noise);
             let no_drops = StepDrops { inline: vec![0].into(), parts: Vec::new() };
@@ -144,6 +145,9 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         slowest_seconds = slowest_seconds.max(writing_since.elapsed().as_secs_f64());
         for file in [&entry.records, &entry.drops, &entry.manifest] {
             put(file).await?;
+        }
+        if step > last_step {
+            break;
         }
         json_bytes += entry.records_json.iter().map(|json| json.len()).sum::<usize>();
         json_records += entry.records_json.len();

@@ -486,7 +486,8 @@ fn a_server_starts_while_its_archive_gives_errors_and_uses_it_once_it_works() {
     let mut server = workspace.process("pool", "s0");
     server.kill();
     let flag = server.argv.iter().position(|word| word == "--archive").unwrap();
-    server.argv[flag + 1] = workspace.path("pool/../archive").to_str().unwrap().into();
+    std::os::unix::fs::symlink("..", workspace.path("pool/logs/pool")).unwrap();
+    server.argv[flag + 1] = workspace.path("pool/logs/pool/../archive").to_str().unwrap().into();
     // A link to itself stands for a mount that has failed.
     fs::remove_dir_all(workspace.path("archive")).unwrap();
     std::os::unix::fs::symlink("archive", workspace.path("archive")).unwrap();
@@ -510,34 +511,48 @@ fn a_fork_does_not_take_the_id_of_a_restore_that_is_under_way() {
     assert_sound(&workspace, "again");
 }
 
-#[test]
-fn a_restore_is_refused_under_an_id_whose_later_step_is_there_only_in_part() {
-    let workspace = Workspace::new();
+/// Leaves only the shards of the job `lost`, which is then submitted again. Gives its archived step.
+fn lose_a_job_in_part(workspace: &Workspace) -> u64 {
     let up = "cluster up --dir pool --hosts 2 --archive archive";
     workspace.run(up);
     workspace.ask(&format!("submit job.toml --id lost --no-wait {ENDLESS}"));
-    let archived = pause_after(&workspace, "lost", 1);
+    let archived = pause_after(workspace, "lost", 1);
     workspace.ask("archive lost");
-    pause_after(&workspace, "lost", archived + 3);
+    pause_after(workspace, "lost", archived + 3);
     let store = workspace.process("pool", "s0").dir;
     workspace.run("cluster down --dir pool");
     fs::remove_dir_all(store).unwrap();
     [".card", ".manifest"]
         .iter()
-        .flat_map(|end| on_hosts(&workspace, "lost.", end))
+        .flat_map(|end| on_hosts(workspace, "lost.", end))
         .for_each(|it| fs::remove_file(it).unwrap());
 
     workspace.run(up);
-    assert_refused(&workspace, "restore lost --dir pool", "--id");
+    assert_refused(workspace, "restore lost --dir pool", "--id");
     assert_eq!(workspace.ask("restore lost --id again")["saved_step"], archived);
 
-    // A job that gets that id all the same says what it lacks, and can be deleted.
+    // A job that gets that id all the same says what it lacks.
     workspace.try_run(&format!("submit job.toml --id lost --no-wait --dir pool {ENDLESS}"));
     let (address, token) = (workspace.process("pool", "s0").address, workspace.listing("pool").token);
     wait_until("the loss to be told", || {
         crate::security::status_of(&address, "GET", "/v1/jobs/lost", &token, "") == 410
     });
     assert!(workspace.try_run("status lost --dir pool").stderr.contains("delete id:lost --force"));
+    archived
+}
+
+#[test]
+fn a_restore_is_refused_under_an_id_whose_later_step_is_there_only_in_part() {
+    let workspace = Workspace::new();
+    lose_a_job_in_part(&workspace);
     workspace.ask("delete id:lost --force");
     wait_until("its files to go", || on_hosts(&workspace, "lost.", ".shard").is_empty());
+}
+
+#[test]
+fn a_job_whose_id_has_parts_of_a_lost_step_goes_on_without_them_once_it_is_resumed() {
+    let workspace = Workspace::new();
+    let archived = lose_a_job_in_part(&workspace);
+    pause_after(&workspace, "lost", archived);
+    assert_sound(&workspace, "lost");
 }

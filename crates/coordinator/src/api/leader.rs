@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -17,7 +18,7 @@ use crate::api::reading::OpenedSteps;
 use crate::api::segment_cache::SegmentCache;
 use crate::api::sequencer::{Attempt, Sequence, Sequencer, Subject};
 use crate::api::view;
-use crate::api::view::{HostView, JobView};
+use crate::api::view::{HostView, JobState, JobView};
 use crate::election::store::Deposed;
 use crate::jobs::{records, restore};
 use crate::record::{DesiredState, JobRecord, Submission};
@@ -25,6 +26,8 @@ use crate::register::register_id;
 use crate::register::witness::witness_again;
 use crate::term::{Copies, Event, JobEntry, Term};
 use crate::{membership, register};
+
+const DEPARTURE_WAIT: Duration = Duration::from_secs(3);
 
 /// Why a request was not carried out.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -392,6 +395,14 @@ impl Leader {
         id: &JobId,
         desired_state: DesiredState,
     ) -> Result<(), LeaderError> {
+        if desired_state == DesiredState::Run && self.has_lost_its_step(id) {
+            self.in_sequence(Subject::DesiredState(id.clone()), || true, || ())?;
+            self.confirm().await?;
+            restore::give_up_lost_step(&self.term, id).await.map_err(LeaderError::Conflict)?;
+            if matches!(self.job(id)?.state, JobState::Done | JobState::Cancelled) {
+                return Ok(());
+            }
+        }
         self.set_desired_state_if(id, desired_state, |_| Ok(())).await
     }
 
@@ -476,6 +487,11 @@ impl Leader {
     pub async fn forget(&self, id: &HostId) -> Result<(), LeaderError> {
         if !self.term.state().forgotten.contains_key(id) {
             self.check_has_host(id)?;
+        }
+        // A host that has just been stopped may not have been missed yet.
+        let gone = self.term.state().session(id).map(|session| session.gone.clone());
+        if let Some(gone) = gone {
+            let _ = tokio::time::timeout(DEPARTURE_WAIT, gone.cancelled()).await;
         }
         if self.term.state().session(id).is_some() {
             return Err(LeaderError::Conflict(format!(

@@ -89,13 +89,20 @@ async fn restore_from(
         && term.state().register.is_settled()
         && !may_have_a_later_step(id, job, record.saved_step(), &inventory).await;
     term.handle(Event::StepLost(id, is_step_lost));
+    // Once the last parts of that step are gone, the job is like any other whose steps were lost without a trace.
+    if is_step_lost && proven_step(inventory.files(id)) <= record.saved_step() {
+        term.handle(Event::StepGivenUp(id));
+    }
+    let proven = term.state().jobs[id].live.proven_step;
     let loadable = match (pending, &record.saved) {
         _ if is_deleted => Ok(None),
         (Some(step), _) => Err(format!(
             "step {step} may have been saved, and some of its files cannot be read or given all their copies now; make \
              room on the disks, or add a host"
         )),
-        _ if proven > record.saved_step() => Err(why_behind(id, job, proven, is_step_lost, &inventory).await),
+        _ if proven > record.saved_step() => {
+            Err(why_behind(id, &record, proven, is_step_lost, &inventory).await)
+        }
         (_, Some(saved)) => {
             loadable(term, &record.submission.job, &saved.manifest, &inventory).await.map(Some)
         }
@@ -210,20 +217,46 @@ pub(crate) async fn may_have_a_later_step(id: &JobId, job: &Job, step: u64, inve
 }
 
 /// Why the record cannot be moved to the step that the disks prove.
-async fn why_behind(id: &JobId, job: &Job, proven: u64, is_lost: bool, inventory: &Inventory) -> String {
-    if let Some(why) = another_jobs_steps(id, job, inventory).await {
+async fn why_behind(
+    id: &JobId,
+    record: &JobRecord,
+    proven: u64,
+    is_lost: bool,
+    inventory: &Inventory,
+) -> String {
+    if let Some(why) = another_jobs_steps(id, &record.submission.job, inventory).await {
         return why;
     }
     if is_lost {
+        let lost = format!(
+            "data was lost: a job with this id had saved step {proven} or the next, and no host has all of that"
+        );
         return format!(
-            "data was lost: step {proven} or the next was saved, and no host has all of it; bring back a disk that has the \
-             rest, or `trimtab delete id:{id} --force`, and restore or submit the job under another id"
+            "{lost}. Bring back a disk that has the rest; or `trimtab resume id:{id}` removes what is left of it, and goes on from \
+             step {}; or `trimtab delete id:{id} --force` removes the job",
+            record.saved_step()
         );
     }
     format!(
         "the metadata store has gone back: step {proven} or the next was saved, and the present hosts lack part of it; \
-         bring back the hosts that ran the job, or forget those that are gone for good"
+         bring back the hosts that ran the job, or forget those that are gone for good and lower --expect-hosts"
     )
+}
+
+/// Removes what is left of a step that is lost, so that the job can go on from its record.
+pub(crate) async fn give_up_lost_step(term: &Arc<Term>, id: &JobId) -> Result<(), String> {
+    let inventory = term.inventory(Some(id)).await;
+    let record = term.state().jobs[id].record.clone();
+    let (job, step) = (&record.submission.job, record.saved_step());
+    another_jobs_steps(id, job, &inventory).await.map_or(Ok(()), Err)?;
+    // A disk may have come back meanwhile.
+    if inventory.hosts.len() >= inventory.pool_size && !may_have_a_later_step(id, job, step, &inventory).await
+    {
+        let later = inventory.files(id).filter(|file| file.kind != Kind::Submission && file.step > step);
+        term.unless_lapsed(inventory.remove(later.collect())).await;
+        term.handle(Event::StepGivenUp(id));
+    }
+    Ok(())
 }
 
 /// Creates or updates the job's record from a newer submission on the disks, if there is one.

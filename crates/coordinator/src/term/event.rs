@@ -88,6 +88,8 @@ pub(crate) enum Event<'a> {
     AwaitsAdoption(&'a JobId, bool),
     /// Whether the step that the disks prove is whole on none of them, though every host has answered.
     StepLost(&'a JobId, bool),
+    /// Nothing is left of that step.
+    StepGivenUp(&'a JobId),
     /// A job's record has been moved forward to a step on the disks.
     Adopted(&'a JobId),
     /// A job's newest records are not worth their memory.
@@ -160,6 +162,10 @@ impl State {
             Event::Blocked(job, why) => self.block(job, why),
             Event::AwaitsAdoption(job, awaits) => self.job(job).live.awaits_adoption = awaits,
             Event::StepLost(job, is_lost) => self.job(job).live.is_step_lost = is_lost,
+            Event::StepGivenUp(job) => {
+                (self.job(job).live.proven_step, self.job(job).live.is_step_lost) = (0, false);
+                self.block(job, None);
+            }
             Event::Adopted(job) => self.note_adoption(job),
             Event::EvictRecords(job) => self.job(job).live.recent.clear(),
             Event::Counted(job, copies) => self.job(job).live.copies = Some(copies),

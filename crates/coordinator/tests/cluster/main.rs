@@ -279,6 +279,16 @@ async fn a_job_without_steps_that_wants_too_many_copies_keeps_no_host_from_being
     until(async || leader.hosts()[0].state == HostState::Drained).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_can_be_forgotten_before_the_leader_has_noticed_that_it_was_stopped() {
+    let mut cluster = Cluster::new();
+    let leader = cluster.start("store", &[0, 1, 2]).await;
+    until(async || leader.check_informed().is_ok()).await;
+    let (host, process) = ("h2".parse().unwrap(), cluster.processes.pop());
+    let (outcome, ()) = tokio::join!(biased; leader.forget(&host), async { drop(process) });
+    outcome.unwrap();
+}
+
 /// As if a bit had flipped in a record that has no checksum.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_job_does_not_go_on_under_another_job_file_than_its_steps_had() {

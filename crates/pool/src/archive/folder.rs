@@ -6,52 +6,44 @@
 use std::fs::{self, DirBuilder, Permissions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
 
 /// How long a server that starts waits for the archive's folder.
-const OPEN_TIMEOUT: Duration = Duration::from_secs(2);
+const OPEN_TIMEOUT: Duration = Duration::from_secs(4);
+const WRONG_PATH: [io::ErrorKind; 5] = {
+    use io::ErrorKind::{AlreadyExists, NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
+    [NotFound, PermissionDenied, NotADirectory, AlreadyExists, ReadOnlyFilesystem]
+};
 
 /// Gives the folder's absolute path. It fails only if the path is wrong, since a mount that hangs or fails must not stop a pool.
 pub(super) fn open(root: &Path) -> io::Result<PathBuf> {
-    let ((report, outcomes), mut path) = (mpsc::channel(), std::path::absolute(root)?);
+    let path = without_parents(&std::path::absolute(root)?)?;
     let root = path.clone();
-    std::thread::spawn(move || {
-        let found = || create(&root).and_then(|()| root.canonicalize());
-        let _ = report.send(found());
-        let _ = report.send(close_jobs(&root).and_then(|()| found()));
-    });
-    for _ in 0..2 {
-        use io::ErrorKind::{
-            AlreadyExists, NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem, TimedOut,
-        };
-        match outcomes.recv_timeout(OPEN_TIMEOUT).unwrap_or(Err(TimedOut.into())) {
-            Ok(found) => path = found,
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    NotFound | PermissionDenied | NotADirectory | AlreadyExists | ReadOnlyFilesystem
-                ) =>
-            {
-                return Err(error);
-            }
-            Err(error) => {
-                tracing::warn!("the archive {} cannot be used for now: {error}", path.display());
-                break;
-            }
+    match within_time(move || create(&root).and_then(|()| close_jobs(&root))) {
+        Err(error) if !WRONG_PATH.contains(&error.kind()) => {
+            tracing::warn!("the archive {} cannot be used for now: {error}", path.display());
+            Ok(path)
         }
+        outcome => outcome.map(|()| path),
     }
-    // The object store takes no `..`, and only the folder's mount could tell where a link before one leads.
-    let mut plain = PathBuf::new();
-    for part in path.components() {
-        if part == Component::ParentDir {
-            plain.pop();
-        } else {
-            plain.push(part);
-        }
-    }
-    Ok(plain)
+}
+
+/// The object store takes no `..`. Only the file system can resolve one, since a link may come before it.
+fn without_parents(path: &Path) -> io::Result<PathBuf> {
+    let Some(start) = path.ancestors().find(|start| start.ends_with("..")) else { return Ok(path.into()) };
+    let (rest, start) = (path.strip_prefix(start).expect("it is an ancestor"), start.to_owned());
+    let start = within_time(move || start.canonicalize())
+        .map_err(|error| io::Error::new(error.kind(), format!("{error}; give a path without `..`")))?;
+    Ok(start.join(rest))
+}
+
+/// The work goes on if its time has passed.
+fn within_time<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
+    let (report, outcome) = mpsc::channel();
+    std::thread::spawn(move || drop(report.send(work())));
+    outcome.recv_timeout(OPEN_TIMEOUT).unwrap_or(Err(io::ErrorKind::TimedOut.into()))
 }
 
 fn create(root: &Path) -> io::Result<()> {

@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - The checksum is written as white space after the value, so `etcdctl` and earlier versions still read JSON.
-//! - A value without one is taken as it is. An earlier version wrote it, or it is a file that a record names by its hash.
+//! - A job file is checked by the hash in its key. Any other value without a checksum is taken as it is.
 //! - One damaged byte cannot make a value look as if it had none.
 
 const MARK: &[u8; 8] = b"\r\t\r\r\t\t\r\t";
@@ -25,6 +25,9 @@ pub(super) fn stored(key: &str, value: &[u8]) -> Vec<u8> {
 
 /// The value that was written, or `None` if `stored` is damaged.
 pub(super) fn checked<'a>(key: &str, stored: &'a [u8]) -> Option<&'a [u8]> {
+    if key.starts_with(JOB_FILES) {
+        return key.ends_with(blake3::hash(stored).to_hex().as_str()).then_some(stored);
+    }
     let (value, end) = stored.split_at(stored.len().saturating_sub(MARK.len() + SUM_DIGITS));
     let has_checksum = MARK.iter().zip(end).filter(|(mark, byte)| mark == byte).count() + 1 >= MARK.len();
     if has_checksum { (end == trailer(key, value)).then_some(value) } else { Some(stored) }
@@ -51,7 +54,9 @@ mod tests {
         assert_eq!([checked("key", &sound), checked("key", value)], [Some(&value[..]); 2]);
         assert!(serde_json::from_slice::<serde_json::Value>(&sound).is_ok());
         assert_eq!(checked("kez", &sound), None);
-        assert_eq!(stored("job-files/job/1.1.0/hash", value), value);
+        let file = &format!("job-files/job/1.1.0/{}", blake3::hash(value));
+        assert_eq!(stored(file, value), value);
+        assert_eq!([checked(file, value), checked(file, br#"{"lr":0.007}"#)], [Some(&value[..]), None]);
         for bit in 0..8 * sound.len() {
             let mut damaged = sound.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);

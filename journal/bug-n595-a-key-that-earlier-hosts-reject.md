@@ -1,0 +1,12 @@
+# N595: a new job key broke a rolling upgrade
+
+**How it showed.** An independent tester of N265's fix found it, before that was released. A job with Muon and small weights gets `numerics.tiny_gradients` by default. Hosts of `27ee6b4` dropped their connections when they were given that job,
+and a standby of that version took its record for lost.
+
+**Cause.** The earlier version cannot read the key, and the two had the same protocol version.
+
+**Fix.** The protocol version is 11, so the two refuse each other and say why.
+
+**Test.** The handshake's own tests cover the refusal. No test can tell that a change needs a new version.
+
+**Cost.** An upgrade from `27ee6b4` restarts the whole pool. Its jobs resume, since the arithmetic is the same.
