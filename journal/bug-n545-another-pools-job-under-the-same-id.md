@@ -11,3 +11,5 @@ The second admitted the first's folder. Its own job then got 503, "the hosts' di
 
 **Cost.** Such a host also names its manifests when it calls, in the same field, and the leader reads at most one for each job. A folder whose jobs are all behind this pool's is still admitted, like an old disk of this pool.
 An own folder without an identity that holds steps of an earlier job under a reused id needs `--former-pool none`.
+
+**Attacked.** An independent tester showed the same with a folder that had only shards of the other job, as most hosts of a large job have. The host now also names each job's latest shard, and is refused if that proves a step which the pool lacks and no manifest beside it explains. An id that the pool does not have yet counts too, in a shard's name or in a revision, since a job may get it later. The test has those cases.

@@ -320,7 +320,9 @@ impl JobRecord {
     pub fn with_submission(mut self, submission: Submission) -> Self {
         if let Some(StopMarker { generation, saved }) = submission.stop_marker.clone() {
             self.generation = self.generation.max(generation);
-            self.saved = saved.filter(|saved| saved.manifest.step > self.saved_step()).or(self.saved);
+            self.saved = saved
+                .filter(|it| (it.manifest.step, it.manifest.generation) > self.saved_position())
+                .or(self.saved);
         }
         Self { submission, ..self }
     }

@@ -145,11 +145,16 @@ async fn unclaimed_files(disk: &dyn Disk) -> Option<Vec<FileId>> {
         match disk.list().await {
             Ok(entries) => {
                 let files = entries.iter().filter_map(|entry| FileId::parse(&entry.name));
-                return Some(
-                    files
-                        .filter(|it| matches!(it.kind, Kind::Register | Kind::Submission | Kind::Manifest))
-                        .collect(),
-                );
+                let (mut read, mut others): (Vec<_>, Vec<_>) = files
+                    .partition(|it| matches!(it.kind, Kind::Register | Kind::Submission | Kind::Manifest));
+                // Of a job's state, only the name that proves the latest step matters.
+                others.retain(|it| it.kind.is_state());
+                others.sort_by(|one, other| {
+                    (&one.job, other.previous_saved_step()).cmp(&(&other.job, one.previous_saved_step()))
+                });
+                others.dedup_by(|one, other| one.job == other.job);
+                read.extend(others);
+                return Some(read);
             }
             Err(error) => tracing::error!("cannot list this host's folder: {error}"),
         }

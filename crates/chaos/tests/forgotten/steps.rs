@@ -701,6 +701,31 @@ fn a_step_that_was_computed_again_is_not_forgotten_while_its_manifest_is_away() 
     });
 }
 
+/// N597. As before, but the job is at rest at that step, and enough hosts are here for the other jobs at rest.
+#[test]
+fn a_job_at_rest_on_a_step_that_was_computed_again_is_not_shown_on_the_one_that_was_given_up() {
+    for is_paused in [false, true] {
+        run_on(8, 8, &["min_hosts=7"], |cluster| {
+            let (step, away, go_back) = give_up_a_step(cluster);
+            cluster.poll_until("it is saved again", 1, |it| it.committed_step() > Some(step));
+            let mut late = manifest_holders(cluster, step + 1);
+            late.retain(|host| *host != away);
+            // It then has too few hosts.
+            let other = (0..8).find(|host| *host != away && !late.contains(host)).unwrap();
+            cluster.disrupt(&[other], Disruption::Kill);
+            assert!(!is_paused || order(cluster, "job", DesiredState::Pause));
+            cluster.wait(15_000);
+            assert_eq!(cluster.committed_step(), Some(step + 1));
+            go_back(cluster);
+            start_all_but(cluster, &late);
+            cluster.wait(15_000);
+            start_all_but(cluster, &[]);
+            cluster.wait(15_000);
+            assert_eq!(problems(cluster, "job"), [""; 0]);
+        });
+    }
+}
+
 /// N562. The leader that gave the step up dies when a pause or a resume is on the disks, and no revision lists that order.
 #[test]
 fn an_order_that_was_never_confirmed_does_not_bring_back_a_step_that_was_given_up() {

@@ -363,6 +363,9 @@ fn a_folder_with_no_identity_is_refused_if_it_has_another_job_under_an_id_of_thi
     for (old, commands, news) in [
         ("step", vec![trained], "its step 4 of job same"),
         ("listed", vec![trained], "its revision"),
+        ("shards", vec![trained], "its step 4 of job same"),
+        ("shards2", vec!["submit job.toml --set steps=4 --id later"], "its step 4 of job later"),
+        ("listed2", vec!["submit job.toml --set steps=4 --id later"], "its revision"),
         ("order", vec!["submit job.toml --set steps=100000 --id same --no-wait", "cancel same"], "its order"),
     ] {
         workspace.run(&format!("cluster up --dir {old} --hosts 2"));
@@ -371,7 +374,15 @@ fn a_folder_with_no_identity_is_refused_if_it_has_another_job_under_an_id_of_thi
         let folder = format!("{old}/hosts/h1");
         remove_identity(&workspace, &folder);
         for path in fs::read_dir(workspace.path(&folder)).unwrap().map(|entry| entry.unwrap().path()) {
-            if old == "listed" && path.extension().is_some_and(|kind| kind == "manifest") {
+            let is_a = |kind| path.extension().is_some_and(|it| it == kind);
+            let is_gone = match old {
+                "listed" => is_a("manifest"),
+                "shards" => is_a("manifest") || is_a("register"),
+                "shards2" => !is_a("shard"),
+                "listed2" => !is_a("register"),
+                _ => false,
+            };
+            if is_gone {
                 fs::remove_file(path).unwrap();
             }
         }

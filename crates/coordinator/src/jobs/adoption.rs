@@ -60,7 +60,13 @@ pub(crate) fn decide(
             |file: &FileId| file.kind.is_state() || manifest.drop_logs.iter().any(|log| log.contains(file));
         written.retain(|file| !is_a_hosts_own(file) || !is_missing(file));
     }
-    if written.iter().any(is_missing) { Adoption::Skip } else { Adoption::OnceReplicated(written) }
+    // No copy can be made of a file that every host has only damaged, so waiting would never end.
+    let is_lost = |file| inventory.hosts.len() >= known_hosts && inventory.holders(file).intact.is_empty();
+    if written.iter().any(|file| is_missing(file) || is_lost(file)) {
+        Adoption::Skip
+    } else {
+        Adoption::OnceReplicated(written)
+    }
 }
 
 #[cfg(test)]
@@ -91,6 +97,11 @@ mod tests {
         assert_eq!(judge(7, "abcde", ("a", "c"), &[]), Adoption::OnceReplicated(files));
         assert_eq!(judge(7, "abcde", ("ab", ""), &[]), Adoption::Skip);
         assert_eq!(judge(7, "abcde", ("AB", "cd"), &[]), Adoption::Skip);
+    }
+
+    #[test]
+    fn an_unproved_step_with_a_shard_of_which_every_copy_is_damaged_is_not_waited_for() {
+        assert_eq!(judge(7, "abcde", ("ab", "C"), &[]), Adoption::Skip);
     }
 
     #[test]

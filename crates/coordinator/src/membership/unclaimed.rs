@@ -13,7 +13,7 @@ use trimtab_protocol::Greeting;
 use crate::record::DesiredState;
 use crate::term::Term;
 
-/// `files` are the revisions, submissions and manifests on the disk of `host`.
+/// `files` are the revisions, submissions and manifests on the disk of `host`, and each job's latest file of state.
 pub(super) async fn check(term: &Term, host: &Peer, files: &[FileId]) -> Greeting {
     let Some(news) = news(term, host, files).await else { return Ok(()) };
     Err(format!(
@@ -65,7 +65,27 @@ async fn news(term: &Term, host: &Peer, files: &[FileId]) -> Option<String> {
             return Some(format!("its revision {} of the register", file.step));
         }
     }
-    None
+    // Most hosts of a large job have no manifest that could show whose their shards are.
+    let proves_a_later_step = |file: &&FileId| {
+        let (proven, state) = (file.previous_saved_step(), term.state());
+        let is_explained = match state.jobs.get(&file.job).map(|job| &job.record) {
+            Some(record) => {
+                record.submission.desired_state == DesiredState::Delete
+                    || proven <= record.saved_step()
+                    || files
+                        .iter()
+                        .any(|it| it.kind == Kind::Manifest && it.job == file.job && it.step >= proven)
+            }
+            // A job may get that id later.
+            None => {
+                proven == 0
+                    || state.register.imports().contains(&file.job)
+                    || state.register.listed_jobs().saved_step(&file.job) > 0
+            }
+        };
+        file.kind.is_state() && !is_explained
+    };
+    files.iter().find(proves_a_later_step).map(|file| format!("its step {} of job {}", file.step, file.job))
 }
 
 /// Only a manifest that could pass for the job's newest is read, so that a host with many jobs gets its answer in time.

@@ -7,7 +7,7 @@
 //! Invariants:
 //! - A job counts as lost for exactly as long as the pool has no record of it that reaches its listed step.
 //! - No client learns that a job has saved a step, or where it has stopped, before a revision lists that.
-//! - A job's listed order never goes back.
+//! - A job's listed order never goes back, and nor does the generation that saved its listed step.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +16,7 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
 
 use crate::metastore::encode;
-use crate::record::{DesiredState, JobRecord};
+use crate::record::{DesiredState, JobRecord, Saved};
 use crate::register::run::Run;
 use crate::register::{JobRecords, register_id};
 
@@ -97,7 +97,11 @@ impl JobList {
                 other => other.clone(),
             };
             let order = self.lost_order(id, record).or(Some((record.submission.version, desired_state)));
-            let manifest = saved.map(|saved| saved.manifest.to_string());
+            let manifest = saved.map(|Saved { manifest, .. }| {
+                let is_saved_again =
+                    |it: &FileId| it.step == manifest.step && it.generation > manifest.generation;
+                self.manifest(id).filter(is_saved_again).as_ref().unwrap_or(manifest).to_string()
+            });
             let generation = record.generation.max(self.generation(id));
             (id.clone(), ListedJob { manifest, order, generation, ..ListedJob::new(record, saved_step) })
         };

@@ -65,10 +65,10 @@ impl Register {
         accounts.merge(&revision.accounts);
         quarantine.merge(&revision.quarantine);
         // Such a step would count as one that the pool has lost.
-        let has_new_step = revision.jobs.lost(&record_of).any(|(id, job)| {
-            record_of(id).is_some()
-                && job.saved_step > self.listed.saved_step(id).max(self.heard.saved_step(id))
-        });
+        let has_new_step = revision
+            .jobs
+            .lost(&record_of)
+            .any(|(id, job)| job.saved_step > self.listed.saved_step(id).max(self.heard.saved_step(id)));
         !has_new_step
             && revision.number <= self.head.number
             && accounts == self.accounts

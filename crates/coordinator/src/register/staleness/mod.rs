@@ -102,7 +102,12 @@ impl Register {
                     && self.has_taken_its_floor(id, pool)
                     && (pool.absent.is_empty() || may_go_on_without_the_absent(pool.records[id], run, pool))
             }
-            None => !self.is_rewound,
+            None => {
+                let record = pool.records[id];
+                let was_saved_again =
+                    self.floor_above(id, record).is_some_and(|it| it.step == record.saved_step());
+                !self.is_rewound && (!was_saved_again || self.has_taken_its_floor(id, pool))
+            }
         }
     }
 
