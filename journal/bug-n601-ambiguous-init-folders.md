@@ -11,4 +11,4 @@ For a job's own model, whose class says which keys it declares, four keys that t
 
 **Test.** `test_a_folder_that_was_written_twice_loads_as_in_transformers_or_is_refused` in `python/tests/test_hugging_face.py`, and the unit tests of `hugging_face.rs` and `same_config.rs` in `crates/model`.
 
-**Cost.** A harmless key that trimtab does not know must be removed from the file, also to submit an earlier job again. That does not change the job's digest.
+**Cost.** A harmless key that trimtab does not know must be removed from the file to submit a new job (see N713). That does not change the job's digest.

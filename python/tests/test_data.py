@@ -540,6 +540,43 @@ def test_tokens_that_only_the_files_beside_a_tokenizer_declare_are_added(tmp_pat
         trimtab.prepare(tmp_path / "other", sources, tokenizer=folder)
 
 
+def write_tokenizer_folder(folder, tokenizer_file, config, legacy):
+    folder.mkdir()
+    (folder / "tokenizer.json").write_bytes(tokenizer_file.read_bytes())
+    config = {"tokenizer_class": "PreTrainedTokenizerFast"} | config
+    (folder / "tokenizer_config.json").write_text(json.dumps(config))
+    (folder / "special_tokens_map.json").write_text(json.dumps(legacy))
+    return folder
+
+
+@pytest.mark.parametrize("extra", [None, [], ["r"], {}, {"own": "r"}])
+@pytest.mark.parametrize("legacy_key", [None, "additional_special_tokens", "extra_special_tokens"])
+def test_only_the_lists_of_special_tokens_that_transformers_heeds_count(
+    tmp_path, tokenizer_file, extra, legacy_key
+):
+    config = {"additional_special_tokens": ["e"]} | ({} if extra is None else {"extra_special_tokens": extra})
+    legacy = {legacy_key: ["t"]} if legacy_key else {}
+    folder = write_tokenizer_folder(tmp_path / "tokenizer", tokenizer_file, config, legacy)
+    (tmp_path / "text.txt").write_text(LINES)
+    trimtab.prepare(tmp_path / "data", {"text": tmp_path / "text.txt"}, tokenizer=folder)
+    ours = Tokenizer.from_file(str(tmp_path / "data/tokenizer.json")).get_added_tokens_decoder()
+    assert ours == AutoTokenizer.from_pretrained(folder).added_tokens_decoder
+
+
+def test_special_tokens_are_never_split(tmp_path):
+    (tmp_path / "text.txt").write_text(LINES)
+    sources = {"text": tmp_path / "text.txt"}
+    trimtab.prepare(tmp_path / "bytes", sources, vocab=256)
+    config = {"added_tokens_decoder": {"256": {"content": "<a>", "special": True}}}
+    folder = write_tokenizer_folder(tmp_path / "tokenizer", tmp_path / "bytes/tokenizer.json", config, {})
+    train_and_export(tmp_path, trimtab.prepare(tmp_path / "data", sources, tokenizer=folder)["path"])
+    assert AutoTokenizer.from_pretrained(tmp_path / "model")("<a>").input_ids == [256]
+
+    (folder / "tokenizer_config.json").write_text(json.dumps(config | {"split_special_tokens": True}))
+    with pytest.raises(trimtab.BadInput, match="remove split_special_tokens"):
+        trimtab.prepare(tmp_path / "other", sources, tokenizer=folder)
+
+
 def test_the_programs_warnings_are_python_warnings(tmp_path):
     (source := tmp_path / "source").mkdir()
     (source / "good.txt").write_text(LINES)

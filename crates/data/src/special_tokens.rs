@@ -63,8 +63,9 @@ impl SpecialTokens {
         let has_zero_byte = |vocab: &RawValue| serde_json::from_str::<ZeroByte>(vocab.get()).is_ok();
         let mut config = match self.eos_token().or_else(unused) {
             Some(text) => json!({"eos_token": text}),
-            // The spelling is also a letter, which must still be tokenized as that letter's bytes.
-            None if model.vocab.is_some_and(has_zero_byte) => {
+            // The spelling is also a letter, which must still be tokenized as that letter's bytes. That
+            // would split special tokens too, so a tokenizer that has some is left without an end-of-text token.
+            None if model.vocab.is_some_and(has_zero_byte) && !added_tokens.iter().any(|it| it.special) => {
                 json!({"eos_token": ZERO_BYTE, "split_special_tokens": true})
             }
             None => json!({}),
@@ -99,6 +100,8 @@ struct Outline<'a> {
 #[derive(Deserialize)]
 struct Added {
     content: String,
+    #[serde(default)]
+    special: bool,
 }
 
 #[derive(Default, Deserialize)]

@@ -100,14 +100,22 @@ impl InitConfig {
         Err(JobError::key("init.path", problem))
     }
 
-    pub(crate) fn bind(&self, spec: &JobSpec, data: &Dataset) -> Result<Self, JobError> {
+    /// What a folder means is in doubt only for a new job. For one that `is_admitted`, its keys and digest settle it.
+    pub(crate) fn bind(&self, spec: &JobSpec, data: &Dataset, is_admitted: bool) -> Result<Self, JobError> {
         let folder = self.open(spec, data.vocab(), data.opener())?;
+        if !is_admitted {
+            folder.check_unambiguous()?;
+            if spec.torch.is_none() {
+                folder.check_config_understood()?;
+            }
+        }
         if folder.has_other_tokenizer(&data.tokenizer_json()?)? {
             return Err(Self::other_tokenizer());
         }
         let mut tensors = spec.tensors(data.vocab())?;
         let own_model = spec.own_model()?;
         match &own_model {
+            Some(_) if is_admitted => {}
             Some(model) => model.check_config_of(&folder)?,
             None => self.check_native_config(&spec.model, data.opener())?,
         }

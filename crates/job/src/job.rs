@@ -27,7 +27,12 @@ pub struct Job {
 
 impl Job {
     /// Binds a spec to the data set at its `data.path`, and to the weights of `[init]`, which it reads whole.
-    pub fn bind(mut spec: JobSpec, data: &Dataset) -> Result<Self, JobError> {
+    pub fn bind(spec: JobSpec, data: &Dataset) -> Result<Self, JobError> {
+        Self::bind_again(spec, data, None)
+    }
+
+    /// The same, where `earlier` was admitted under this id. The caller must refuse a result that is another job.
+    pub fn bind_again(mut spec: JobSpec, data: &Dataset, earlier: Option<&Self>) -> Result<Self, JobError> {
         if data.path().to_str().is_none() {
             return Err(JobError::key("data.path", "leads to a folder whose path is not UTF-8; rename it"));
         }
@@ -38,7 +43,8 @@ impl Job {
         spec.check_model_size(data.vocab())?;
         spec.own_model()?;
         spec.data.check_sources(data)?;
-        spec.init = spec.init.as_ref().map(|init| init.bind(&spec, data)).transpose()?;
+        let is_admitted = earlier.is_some_and(|job| job.spec.init.is_some());
+        spec.init = spec.init.as_ref().map(|init| init.bind(&spec, data, is_admitted)).transpose()?;
         if spec.expects_tiny_gradients() {
             spec.numerics.tiny_gradients.get_or_insert(true);
         }

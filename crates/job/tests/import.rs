@@ -64,6 +64,35 @@ fn the_chunks_are_an_exports_body_and_their_sum_shows_any_change() {
 }
 
 #[test]
+fn only_a_new_job_is_refused_for_a_folder_whose_meaning_is_in_doubt() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = trimtab_data::write_synthetic(&folder.path().join("data"), 64, &[("a", 600_000)]).unwrap();
+    let text = "steps = 1\ndata.path = 'data'\nmodel = { hidden = 16, heads = 1, experts = 3, seq_len = 32 }";
+    let source = Job::bind(JobSpec::parse(text, &[]).unwrap(), &data).unwrap();
+    let (mut weights, file_bytes) = safetensors_header(source.spec.tensors(source.vocab).unwrap());
+    weights.resize(file_bytes as usize, 0);
+    let write = |name: &str, bytes: &[u8]| fs::write(folder.path().join(name), bytes).unwrap();
+    write(ExportFile::Weights.name(), &weights);
+    let config = source.config_json(None, 0).unwrap();
+    write(ExportFile::Config.name(), config.as_ref());
+    let spec = JobSpec { init: Some(InitConfig { path: folder.path().into(), digest: None }), ..source.spec };
+    let admitted = Job::bind(spec.clone(), &data).unwrap();
+
+    let unknown_key = str::from_utf8(config.as_ref()).unwrap().replacen('{', r#"{"fixed": true,"#, 1);
+    write("shard", &weights);
+    for (name, text, complaint) in [
+        (ExportFile::Config.name(), unknown_key.as_str(), "fixed = true"),
+        ("model.safetensors.index.json", r#"{"weight_map": {"a": "shard"}}"#, "has both"),
+        ("adapter_config.json", "{}", "merge the adapter"),
+    ] {
+        write(name, text.as_bytes());
+        assert!(Job::bind(spec.clone(), &data).unwrap_err().to_string().contains(complaint));
+        assert!(Job::bind_again(spec.clone(), &data, Some(&admitted)).unwrap() == admitted);
+        admitted.import(&Default::default()).unwrap().unwrap().check(read_all(&admitted).1).unwrap();
+    }
+}
+
+#[test]
 fn a_config_that_would_take_far_more_memory_than_its_text_is_refused() {
     let folder = tempfile::tempdir().unwrap();
     let config = format!(r#"{{"padding": [{}0]}}"#, r#"{"":0},"#.repeat(500_000));

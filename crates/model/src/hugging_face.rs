@@ -37,6 +37,12 @@ pub struct Unsupported {
     needed: String,
 }
 
+impl Unsupported {
+    fn at(json: &Value, key: &str, needed: &str) -> Self {
+        Self { key: key.into(), found: json[key].to_string(), needed: needed.into() }
+    }
+}
+
 /// What precedes the names of [`crate::ModelLayout::expert`]. `layer` counts dense layers too.
 pub fn expert_prefix(layer: usize, expert: usize) -> String {
     format!("model.layers.{layer}.mlp.experts.{expert}.")
@@ -77,17 +83,13 @@ pub fn config_json(config: &ModelConfig, vocab: usize) -> Value {
 /// The inverse of [`config_json`]: the model and its vocabulary. It also reads the files that were published with GLM-4.5
 /// and ERNIE 4.5. An optional key of the model is left unset where it has the value that this implies.
 pub fn parse_config(json: &Value) -> Result<(ModelConfig, usize), Unsupported> {
-    let refuse = |key: &str, needed: &str| Unsupported {
-        key: key.into(),
-        found: json[key].to_string(),
-        needed: needed.into(),
-    };
+    let refuse = |key: &str, needed: &str| Unsupported::at(json, key, needed);
     let gate = match json["model_type"].as_str() {
         Some("glm4_moe") => Gate::Sigmoid,
         Some("ernie4_5_moe") => Gate::Softmax,
         _ => return Err(refuse("model_type", "glm4_moe or ernie4_5_moe")),
     };
-    let (given, json) = (json, &with_class_defaults(json, gate));
+    let json = &with_class_defaults(json, gate);
     let size = |key| {
         json[key].as_u64().filter(|&n| n < 1 << 32).map(|n| n as usize).ok_or_else(|| refuse(key, "a count"))
     };
@@ -162,11 +164,17 @@ pub fn parse_config(json: &Value) -> Result<(ModelConfig, usize), Unsupported> {
             ),
         ]);
     }
-    let failed = required.into_iter().find(|(_, holds, _)| !holds).map(|(key, _, needed)| (key, needed));
-    match failed.or_else(|| first_key_not_understood(given, &config)) {
-        Some((key, needed)) => Err(refuse(key, needed)),
+    match required.into_iter().find(|(_, holds, _)| !holds) {
+        Some((key, _, needed)) => Err(refuse(key, needed)),
         None => Ok((config, size("vocab_size")?)),
     }
+}
+
+/// Fails unless transformers is sure to read `json` as [`parse_config`] does. Only a new job has to pass this.
+pub fn check_understood(json: &Value) -> Result<(), Unsupported> {
+    let (config, _) = parse_config(json)?;
+    first_key_not_understood(json, &config)
+        .map_or(Ok(()), |(key, needed)| Err(Unsupported::at(json, key, needed)))
 }
 
 /// A key of `json` that `config` does not account for, and what it would have to be. transformers heeds keys that a
@@ -175,6 +183,7 @@ fn first_key_not_understood<'a>(json: &'a Value, config: &ModelConfig) -> Option
     let [experts, top_k, ..] = expert_keys(config.gate);
     let (written, assumed) = (mathematics(config, 1), with_class_defaults(&Value::Null, config.gate));
     let is_plain_rope = |(key, value): (&String, &Value)| match key.as_str() {
+        _ if value.is_null() => false,
         "type" | "rope_type" => value == "default",
         "partial_rotary_factor" => config.gate == Gate::Sigmoid || value == 1.0,
         _ => key == "rope_theta",
@@ -182,7 +191,10 @@ fn first_key_not_understood<'a>(json: &'a Value, config: &ModelConfig) -> Option
     json.as_object()?.iter().find_map(|(key, value)| {
         let (holds, needed) = match key.as_str() {
             "is_causal" => (value == true, "true"),
-            _ if value.is_null() => return None,
+            // transformers assumes a default only for a key that is left out.
+            key if value.is_null() => {
+                (assumed.get(key).is_none() || !json["rope_parameters"][key].is_null(), "a value")
+            }
             "rope_parameters" => {
                 (value.as_object().is_some_and(|it| it.iter().all(is_plain_rope)), "RoPE that is not scaled")
             }
@@ -356,11 +368,23 @@ mod tests {
             (&plain, "num_experts_per_tok", json!(3)),
             (&full, "num_local_experts", json!(3)),
             (&full, "sliding_window", json!(4)),
+            (&plain, "tie_word_embeddings", Value::Null),
+            (&full, "rope_parameters", json!({ "partial_rotary_factor": null })),
         ] {
             let mut json = config_json(config, 300);
             assert_eq!(parse_config(&json), Ok((config.clone(), 300)));
+            assert_eq!(check_understood(&json), Ok(()));
             json[key] = value;
-            assert_eq!(parse_config(&json).unwrap_err().key, key);
+            assert_eq!(check_understood(&json).unwrap_err().key, key);
         }
+    }
+
+    #[test]
+    fn a_null_rotary_factor_is_refused_unless_the_rope_parameters_give_one() {
+        let mut json = config_json(&ModelConfig { gate: Gate::Sigmoid, ..ModelConfig::default() }, 300);
+        json["partial_rotary_factor"] = Value::Null;
+        assert_eq!(check_understood(&json), Ok(()));
+        json["rope_parameters"] = json!({ "rope_theta": 50.0 });
+        assert_eq!(check_understood(&json).unwrap_err().key, "partial_rotary_factor");
     }
 }

@@ -169,7 +169,8 @@ fn load(file: &JobFile, cluster: &LocalSettings, dir: Option<&Path>) -> Outcome<
     let earlier = recorded(&Folder::at(dir.unwrap_or(&default_folder(&spec.name)))?);
     let known = earlier.as_ref().map(|earlier| earlier.job.known_data());
     let data = Dataset::open_again(&spec.data.path, Opener::default(), known).map_err(data_failure)?;
-    let job = Job { upload, ..Job::bind(spec, &data).bad_input()? };
+    let earlier = earlier.as_ref().map(|earlier| &earlier.job);
+    let job = Job { upload, ..Job::bind_again(spec, &data, earlier).bad_input()? };
     // Hosts check what they read, but then a changed file would fail the job halfway through.
     data.verify_before_training().map_err(data_failure)?;
     Ok(job)

@@ -20,6 +20,8 @@ pub(super) struct Declared<'a> {
     pub encoder: &'a Value,
     /// Special tokens, which come without numbers. Each is a text, or an object with a `content`.
     pub special: Vec<&'a Value>,
+    /// Whether special tokens in a text are tokenized as their spelling, which a `tokenizer.json` cannot say.
+    pub splits_special: bool,
 }
 
 impl Declared<'_> {
@@ -41,7 +43,9 @@ impl Declared<'_> {
             before.iter().zip(0..).filter_map(|(token, at)| Some((text_of(token)?.into(), at))).collect();
 
         let numbered = self.numbered(&places).into_iter().map(|(id, token)| (Some(id), token));
-        let special = self.special.iter().map(|token| (None, described_fully(token, true)));
+        // The export of bytes names a letter as its `eos_token`, and says that it is still to be split.
+        let special = self.special.iter().filter(|_| !self.splits_special);
+        let special = special.map(|token| (None, described_fully(token, true)));
         for (declared_id, mut token) in numbered.chain(special) {
             let Some(text) = text_of(&token).filter(|text| !text.is_empty()).map(str::to_owned) else {
                 continue;
@@ -65,6 +69,9 @@ impl Declared<'_> {
             places.insert(text, added.len());
             added.push(token);
         }
+        if self.splits_special {
+            self.check_none_is_special(&added)?;
+        }
         if added == before {
             return Ok(file);
         }
@@ -73,6 +80,19 @@ impl Declared<'_> {
         let mut parts: BTreeMap<String, &RawValue> = serde_json::from_slice(&file).expect("it is an object");
         parts.insert("added_tokens".into(), &added);
         Ok(serde_json::to_vec(&parts).expect("it is JSON"))
+    }
+
+    fn check_none_is_special(&self, added: &[Value]) -> Result<(), String> {
+        let is_special = |token: &&Value| {
+            token["special"] == true || self.special.iter().any(|it| text_of(it) == text_of(token))
+        };
+        let mut tokens = added.iter().chain(entries(self.decoder).map(|(_, token)| token));
+        let Some(token) = tokens.find(is_special) else { return Ok(()) };
+        Err(format!(
+            "has the special token {}, which trimtab keeps whole; remove split_special_tokens from the \
+             tokenizer_config.json beside it",
+            token["content"]
+        ))
     }
 
     /// In the order of their numbers. The older file does not change a token that is `present`.

@@ -41,16 +41,11 @@ impl Pretrained {
         });
         // The last place that has a name counts, even if its token is null.
         let named = BTreeMap::from_iter(places);
-        let lists = [&config, &legacy]
-            .map(|file| [&file["additional_special_tokens"], &file["extra_special_tokens"]]);
-        let unnamed = lists.into_iter().flatten().filter_map(Value::as_array).flatten();
-        // The export of bytes names a letter as its `eos_token`, and says that it is still to be split.
-        let special =
-            named.values().copied().chain(unnamed).filter(|_| config["split_special_tokens"] != true);
         let declared = Declared {
             decoder: &config["added_tokens_decoder"],
             encoder: &encoder,
-            special: special.collect(),
+            special: named.values().copied().chain(unnamed_tokens(&config, &legacy)).collect(),
+            splits_special: config["split_special_tokens"] == true,
         };
         let json = declared.add_to(json).map_err(|problem| DataError::bad_input(&path, problem))?;
         let tokens =
@@ -70,6 +65,22 @@ impl Pretrained {
                 files => files,
             };
         Ok(Self { tokens: tokens.collect(), chat_template, tool_use_template, path, json })
+    }
+}
+
+/// The special tokens without names. Of the four lists that the files may have, transformers heeds only some.
+fn unnamed_tokens<'a>(config: &'a Value, legacy: &'a Value) -> Vec<&'a Value> {
+    let lists =
+        |file: &'a Value| ["extra_special_tokens", "additional_special_tokens"].map(|key| file.get(key));
+    let ([extra, additional], [legacy_extra, legacy_additional]) = (lists(config), lists(legacy));
+    let items = |list: Option<&'a Value>| list.and_then(Value::as_array).into_iter().flatten();
+    let has_extra = extra.is_some_and(|it| entries(it).next().is_some()) || items(extra).next().is_some();
+    let (extra, additional) = if has_extra { (extra, additional) } else { (additional.or(extra), None) };
+    // An object holds named tokens, and leaves the place of the list to the older key.
+    match legacy_extra.or(extra) {
+        Some(Value::Array(_)) => items(extra).chain(items(legacy_extra)).collect(),
+        Some(Value::Object(_)) | None => items(legacy_additional.or(additional)).collect(),
+        Some(_) => Vec::new(),
     }
 }
 

@@ -42,6 +42,8 @@ pub struct ModelFolder {
     shards: Vec<Shard>,
     /// Each tensor's shard, and its place there.
     tensors: BTreeMap<String, (usize, TensorInfo)>,
+    /// A tensor that several shards have. The last of them counts.
+    repeated: Option<String>,
 }
 
 /// Opens each file of a folder. A server gives its own, which checks where the open file lies.
@@ -67,7 +69,7 @@ impl ModelFolder {
 
     /// The same, with every file opened by `open`.
     pub fn open_with(path: &Path, open: OpenFile) -> Result<Self, FolderError> {
-        let (mut shards, mut tensors) = (Vec::new(), BTreeMap::new());
+        let (mut shards, mut tensors, mut repeated) = (Vec::new(), BTreeMap::new(), None);
         let mut room = HeaderRoom { bytes: JSON_BYTES_MAX, values: HEADER_VALUES_MAX };
         for name in shard_names(path, &open)? {
             let path = path.join(name);
@@ -75,13 +77,43 @@ impl ModelFolder {
                 open(&path).and_then(|file| read_header(file, &mut room)).map_err(unreadable(&path))?;
             for (name, info) in metadata.tensors() {
                 if tensors.insert(name.clone(), (shards.len(), info.clone())).is_some() {
-                    let problem = format!("has {name}, and so has another shard; save the model again");
-                    return Err(FolderError::new(&path, problem));
+                    repeated = Some(name);
                 }
             }
             shards.push(Shard { path, file, data_offset });
         }
-        Ok(Self { path: path.to_owned(), open, shards, tensors })
+        Ok(Self { path: path.to_owned(), open, shards, tensors, repeated })
+    }
+
+    /// Fails if transformers may load other weights from the folder, or its owner may have meant others.
+    pub fn check_unambiguous(&self) -> Result<(), FolderError> {
+        let has = |name: &str| has_file(&self.path, name, &self.open);
+        if has(ADAPTER_FILE)? {
+            return Err(self
+                .error(format!("has an {ADAPTER_FILE}; merge the adapter into the weights, or remove it")));
+        }
+        if !self.config()?["transformers_weights"].is_null() {
+            let problem =
+                "has a config.json that names its weights in transformers_weights; save the model again";
+            return Err(self.error(problem.to_owned()));
+        }
+        let whole = ExportFile::Weights.name();
+        for name in indexed_names(&self.path, &self.open)?.into_iter().flatten() {
+            if name != whole && has(whole)? && has(&name)? {
+                return Err(self.error(format!(
+                    "has both {whole} and shards such as {name}, which may hold different weights; remove {whole} or \
+                     {INDEX_FILE}"
+                )));
+            }
+        }
+        let Some(name) = &self.repeated else { return Ok(()) };
+        Err(self.error(format!("has {name} in one shard, and so has another shard; save the model again")))
+    }
+
+    /// Fails if transformers may read `config.json` as another model than [`Self::read_config`] does.
+    pub fn check_config_understood(&self) -> Result<(), FolderError> {
+        hugging_face::check_understood(&self.config()?)
+            .map_err(|error| self.error(format!("cannot be used: {error}")))
     }
 
     /// Reads only `config.json`, as that of a native model: its sizes and its vocabulary.
@@ -240,42 +272,34 @@ fn decode<const BYTES: usize>(bytes: &[u8], values: &mut [f32], one: impl Fn([u8
     values.iter_mut().zip(bytes.as_chunks().0).for_each(|(value, bytes)| *value = one(*bytes));
 }
 
-/// The files that transformers would load. A folder in which its owner may have meant others is refused.
+/// The files that hold the weights. Saving a model whole removes the shards that were there, but leaves their index.
 fn shard_names(folder: &Path, open: &OpenFile) -> Result<BTreeSet<String>, FolderError> {
-    let has = |name: &str| read_if_present(&folder.join(name), open, |_| Ok(())).map(|it| it.is_some());
-    let (index, whole) = (folder.join(INDEX_FILE), ExportFile::Weights.name());
-    if has(ADAPTER_FILE)? {
-        let problem = format!("has an {ADAPTER_FILE}; merge the adapter into the weights, or remove it");
-        return Err(FolderError::new(folder, problem));
+    let whole = ExportFile::Weights.name();
+    let Some(names) = indexed_names(folder, open)? else { return Ok([whole.to_owned()].into()) };
+    if has_file(folder, whole, open)? {
+        for name in &names {
+            if !has_file(folder, name, open)? {
+                return Ok([whole.to_owned()].into());
+            }
+        }
     }
-    let config = read_if_present(&folder.join(ExportFile::Config.name()), open, read_json)?;
-    if config.is_some_and(|config| !config["transformers_weights"].is_null()) {
-        let problem =
-            "has a config.json that names its weights in transformers_weights; save the model again";
-        return Err(FolderError::new(folder, problem.to_owned()));
-    }
-    let Some(json) = read_if_present(&index, open, read_json)? else {
-        return Ok([whole.to_owned()].into());
-    };
+    Ok(names)
+}
+
+/// The files that the folder's index names, if it names any.
+fn indexed_names(folder: &Path, open: &OpenFile) -> Result<Option<BTreeSet<String>>, FolderError> {
+    let index = folder.join(INDEX_FILE);
+    let json = read_if_present(&index, open, read_json)?.unwrap_or_default();
     let names = json["weight_map"].as_object().into_iter().flatten().map(|(_, name)| {
         let name = name.as_str().filter(|name| !name.contains('/')).map(str::to_owned);
         name.ok_or_else(|| FolderError::new(&index, "must name only files in its own folder"))
     });
     let names: BTreeSet<_> = names.collect::<Result<_, _>>()?;
-    if !has(whole)? {
-        return Ok(names);
-    }
-    // Saving a model whole removes the shards that were there, but leaves their index.
-    for name in names.iter().filter(|name| *name != whole) {
-        if has(name)? {
-            let problem = format!(
-                "has both {whole} and shards such as {name}, which may hold different weights; remove {whole} or \
-                 {INDEX_FILE}"
-            );
-            return Err(FolderError::new(folder, problem));
-        }
-    }
-    Ok([whole.to_owned()].into())
+    Ok((!names.is_empty()).then_some(names))
+}
+
+fn has_file(folder: &Path, name: &str, open: &OpenFile) -> Result<bool, FolderError> {
+    Ok(read_if_present(&folder.join(name), open, |_| Ok(()))?.is_some())
 }
 
 /// What the remaining headers of a folder may have.
