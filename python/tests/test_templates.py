@@ -105,3 +105,39 @@ def test_what_is_not_rendered_exactly_is_refused(texts, source):
 
 def test_a_macro_that_calls_itself_for_ever_is_refused(texts):
     assert texts("{% macro f() %}{{ [f()] | map('trim') | join }}{% endmacro %}{{ f() }}") == [None, None]
+
+
+def grown(times, first, next):
+    """Statements after which `n.x` is `next` of `next` of ... `first`."""
+    step = f"{{% set n.x = {next} %}}"
+    return f"{{% set n = namespace(x={first}) %}}{{% for _ in range({times}) %}}{step}{{% endfor %}}"
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        grown(10_000, "[]", "[n.x]") + "{{ n.x }}",
+        grown(100_000, "1", "{'a': n.x}.items"),
+        grown(24, "[1]", "[n.x, n.x]") + "{{ n.x == n.x }}",
+        grown(28, "'a'", "n.x ~ n.x"),
+        "{{ 'abc' | map(*(['map'] * 3000 + ['trim'])) | list | length }}",
+    ],
+)
+def test_a_value_that_would_exhaust_the_stack_or_the_memory_is_refused(texts, source):
+    assert texts(source)[0] is None
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        grown(100, "[]", "[n.x]") + "{{ n.x }}",
+        grown(100_000, "none", "namespace(before=n.x)"),
+        "{{ range(100000) | unique | list | length }}",
+        "{{ [1, 1.0, true, 0, -0.0, none, 'a', 'A' | safe, '', (1, 'a'), (1.0, 'a'), ()] | unique | list }}",
+        "{% set a, b = 'aé' * 500000, 'éab' * 400000 %}{% for i in range(100000) %}"
+        "{% if a[-i] == b[i] and i % 997 == 0 %}{{ a[i:i + 3] }}{{ b | length }}{% endif %}{% endfor %}",
+    ],
+)
+def test_long_texts_and_lists_are_rendered_as_in_python(texts, source):
+    ours, theirs = texts(source)
+    assert ours == theirs is not None

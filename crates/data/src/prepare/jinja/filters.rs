@@ -1,9 +1,14 @@
 //! Jinja's filters and tests.
 
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hasher};
 use std::rc::Rc;
 
 use super::value::{Given, flag, integer_or, optional, position, required, sorted};
 use super::{Error, Result, Value, json, methods, operators, text};
+
+/// Each of them may name `map` again, which takes a thread's stack.
+const MAP_ARGUMENTS_MAX: usize = 16;
 
 pub(super) fn filter<'t>(name: &str, value: Value<'t>, given: Given<'t>) -> Result<Value<'t>> {
     let positional = |positional: Vec<Value<'t>>| Given { positional, named: Vec::new() };
@@ -197,6 +202,9 @@ fn map<'t>(items: &[Value<'t>], mut given: Given<'t>) -> Result<Vec<Value<'t>>> 
         let (attribute, default) = (Some(required(attribute)?), optional(default));
         return items.iter().map(|it| at_or(it, &attribute, &default)).collect();
     }
+    if given.positional.len() > MAP_ARGUMENTS_MAX {
+        return Err(Error::unsupported("`map` with so many arguments"));
+    }
     let name = given.positional.remove(0);
     items.iter().map(|it| filter(name.text()?, unchanging(it)?.clone(), given.clone())).collect()
 }
@@ -255,15 +263,20 @@ fn by_keys<'t>(name: &str, value: &Value<'t>, given: Given<'t>) -> Result<Value<
         "sort" | "dictsort" => Value::List(sorted(keyed, is_reversed)?.into()),
         "min" | "max" => sorted(keyed, is_reversed)?.into_iter().next().unwrap_or(Value::Undefined),
         _ => {
-            let mut firsts: Vec<(Value, Value)> = Vec::new();
+            let (mut firsts, mut keys_by_hash) = (Vec::new(), BTreeMap::<u64, Vec<Value>>::new());
             for (key, item) in keyed {
                 if !key.is_hashable() {
                     return Err(key.refusal("in `unique`,"));
-                } else if position(&firsts, |(it, _)| it.equals(&key))?.is_none() {
-                    firsts.push((key, item));
+                }
+                let mut hasher = DefaultHasher::new();
+                key.add_to(&mut hasher);
+                let keys = keys_by_hash.entry(hasher.finish()).or_default();
+                if position(keys.iter(), |it| it.equals(&key))?.is_none() {
+                    keys.push(key);
+                    firsts.push(item);
                 }
             }
-            Value::generator(firsts.into_iter().map(|(_, item)| item).collect())
+            Value::generator(firsts)
         }
     })
 }

@@ -7,10 +7,8 @@ use std::rc::Rc;
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
-use super::value::{Given, flag, optional, sorted};
+use super::value::{DEPTH_MAX, Given, flag, optional, sorted};
 use super::{Error, Result, Value, operators};
-
-const DEPTH_MAX: usize = 256;
 
 /// Python's `json.loads`. The caller has bounded the depth of `json`, by parsing or writing it.
 pub fn parse<'t>(json: &str) -> Result<Value<'t>> {

@@ -188,7 +188,9 @@ pub(super) fn item<'t>(value: &Value<'t>, key: &Value<'t>) -> Result<Value<'t>> 
             at(items.len()).and_then(|at| items.get(at).cloned())
         }
         (Text(whole) | Markup(whole), Integer(_) | Boolean(_)) => {
-            at(value.length()?).and_then(|at| text::characters(whole).nth(at)).map(|it| value.marking(it))
+            let boundaries = text::boundaries(whole);
+            let ends = at(boundaries.len() - 1).and_then(|at| boundaries.windows(2).nth(at));
+            ends.map(|it| value.marking(&whole[it[0]..it[1]]))
         }
         _ => None,
     };
@@ -210,8 +212,8 @@ pub(super) fn slice<'t>(value: &Value<'t>, [start, stop, step]: [Value; 3]) -> R
         Value::List(items) => Value::List(places.map(|at| items[at].clone()).collect()),
         Value::Tuple(items) => Value::Tuple(places.map(|at| items[at].clone()).collect()),
         Value::Text(whole) | Value::Markup(whole) => {
-            let characters = Vec::from_iter(whole.chars());
-            value.marking(&String::from_iter(places.map(|at| characters[at])))
+            let boundaries = text::boundaries(whole);
+            value.marking(&String::from_iter(places.map(|at| &whole[boundaries[at]..boundaries[at + 1]])))
         }
         _ => return Err(value.refusal("a slice of")),
     })

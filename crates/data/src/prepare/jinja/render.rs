@@ -8,7 +8,7 @@ use std::rc::{Rc, Weak};
 use super::parser::{
     Action, Arguments, Block, Expression, For, Macro, Names, Passing, Statement, Target, Template,
 };
-use super::value::Given;
+use super::value::{Given, Pairs};
 use super::{Error, Result, Value, filters, methods, operators};
 
 /// Of statements and expressions, through all calls of macros. A thread's stack has room for so many.
@@ -34,7 +34,7 @@ impl Rendered {
 impl Template {
     /// The assistant's ranges are those of the `{% generation %}` blocks.
     pub fn render<'t>(&'t self, variables: BTreeMap<&'t str, Value<'t>>) -> Result<Rendered> {
-        let run = Rc::new(Run { variables, depth: Cell::new(0) });
+        let run = Rc::new(Run { variables, depth: Cell::new(0), namespaces: RefCell::default() });
         let scope = Scope { run, outer: None, names: &self.body.names, variables: RefCell::default() };
         Rc::new(scope).capture(&self.body)
     }
@@ -44,6 +44,14 @@ impl Template {
 struct Run<'t> {
     variables: BTreeMap<&'t str, Value<'t>>,
     depth: Cell<usize>,
+    namespaces: RefCell<Vec<Rc<RefCell<Pairs<'t>>>>>,
+}
+
+impl Drop for Run<'_> {
+    /// Namespaces may hold each other in a chain of any length, so all are emptied before any is dropped.
+    fn drop(&mut self) {
+        self.namespaces.get_mut().iter().for_each(|it| drop(it.take()));
+    }
 }
 
 /// The variables of one pass through a block. Only inner scopes keep it alive.
@@ -162,9 +170,9 @@ impl<'t> Scope<'t> {
             }
             Action::Capture(target, filters, body) => {
                 let text = self.inner(&body.names).capture(body)?.into_value()?;
-                let value = filters
-                    .iter()
-                    .try_fold(text, |it, (name, more)| filters::filter(name, it, self.given(more)?))?;
+                let value = filters.iter().try_fold(text, |it, (name, more)| {
+                    filters::filter(name, it, self.given(more)?)?.bounded()
+                })?;
                 match target {
                     Some(target) => self.assign(target, value)?,
                     None => out.text += value.text()?,
@@ -228,7 +236,17 @@ impl<'t> Scope<'t> {
     }
 
     fn value(&self, expression: &'t Expression) -> Result<Value<'t>> {
-        self.nested(|| self.evaluate(expression))
+        use Expression::{Binary, Call, Filter, List, Map, Tuple};
+        let value = self.nested(|| self.evaluate(expression))?;
+        if let (Call(..), Value::Namespace(pairs)) = (expression, &value) {
+            self.run.namespaces.borrow_mut().push(pairs.clone());
+        }
+        match expression {
+            Binary("and" | "or", _) => Ok(value),
+            List(_) | Tuple(_) | Map(_) | Call(..) | Filter(..) | Binary(..) => value.bounded(),
+            // The others make nothing that is larger than their parts.
+            _ => Ok(value),
+        }
     }
 
     fn evaluate(&self, expression: &'t Expression) -> Result<Value<'t>> {
@@ -326,7 +344,7 @@ fn call_macro<'t>(
 pub struct Loop<'t> {
     statement: &'t For,
     home: Weak<Scope<'t>>,
-    items: Rc<[Value<'t>]>,
+    pub(super) items: Rc<[Value<'t>]>,
     tested: Cell<usize>,
     /// The items that have passed the condition, and have not had their turn.
     ahead: RefCell<VecDeque<Value<'t>>>,

@@ -2,6 +2,9 @@
 //!
 //! Each version of Python has its own of Unicode, so what depends on a character that Python 3.11 lacks is refused.
 
+use std::cell::RefCell;
+use std::rc::{Rc, Weak};
+
 use std::sync::LazyLock;
 
 use regex::Regex;
@@ -29,6 +32,30 @@ fn check_settled(text: &str) -> Result<()> {
 
 pub(super) fn characters(text: &str) -> impl Iterator<Item = &str> {
     text.split_inclusive(|_| true)
+}
+
+/// Where each character starts, and where the text ends. A loop over a long text's indices finds them only once.
+pub(super) fn boundaries(text: &Rc<str>) -> Rc<[usize]> {
+    const LONG_BYTES: usize = 256;
+    const RECENT_MAX: usize = 8;
+    type Indexed = (Weak<str>, Rc<[usize]>);
+    thread_local! {
+        /// The latest is last. A weak reference keeps another text from getting the same address.
+        static RECENT: RefCell<Vec<Indexed>> = const { RefCell::new(Vec::new()) };
+    }
+    let find = || text.char_indices().map(|(at, _)| at).chain([text.len()]).collect::<Rc<[_]>>();
+    if text.len() < LONG_BYTES {
+        return find();
+    }
+    RECENT.with_borrow_mut(|recent| {
+        let text = Rc::downgrade(text);
+        let known = recent.iter().position(|(it, _)| it.ptr_eq(&text));
+        let found = known.map_or_else(find, |at| recent.remove(at).1);
+        recent.retain(|(it, _)| it.strong_count() > 0);
+        recent.push((text, found.clone()));
+        recent.drain(..recent.len().saturating_sub(RECENT_MAX));
+        found
+    })
 }
 
 pub(super) fn is_space(character: char) -> bool {

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::cmp::Ordering;
+use std::hash::{DefaultHasher, Hash};
 use std::rc::{Rc, Weak};
 
 use super::parser::Macro;
@@ -10,6 +11,10 @@ use super::{Error, Result, text};
 
 /// Up to this, every integer is a float.
 const EXACT_INTEGER_MAX: u128 = 1 << 53;
+/// Of values within values. Printing, comparing and dropping them take a thread's stack.
+pub(super) const DEPTH_MAX: usize = 256;
+/// Of a value in which each shared part is counted as often as it occurs.
+const BYTES_MAX: usize = 1 << 28;
 
 pub(super) type Pairs<'t> = Vec<(Value<'t>, Value<'t>)>;
 
@@ -177,6 +182,40 @@ impl<'t> Value<'t> {
         }
     }
 
+    /// Values that are equal add the same.
+    pub(super) fn add_to(&self, hasher: &mut DefaultHasher) {
+        let float = match self {
+            Self::Tuple(items) => return items.iter().for_each(|it| it.add_to(hasher)),
+            Self::Float(float) => *float,
+            Self::Digits(digits) => digits.parse().unwrap_or_default(),
+            _ => self.as_integer().unwrap_or_default() as f64,
+        };
+        (self.as_text(), (float + 0.0).to_bits()).hash(hasher);
+    }
+
+    /// Every value that a template makes passes this, so whatever walks through one has a bound on its time and stack.
+    pub(super) fn bounded(self) -> Result<Self> {
+        self.bytes_left(BYTES_MAX, DEPTH_MAX)
+            .ok_or_else(|| Error::unsupported("so large or so deep a value"))?;
+        Ok(self)
+    }
+
+    fn bytes_left(&self, bytes: usize, depth: usize) -> Option<usize> {
+        use Value::*;
+        let (bytes, depth) = (bytes.checked_sub(size_of::<Self>())?, depth.checked_sub(1)?);
+        let after = |bytes, item: &Self| item.bytes_left(bytes, depth);
+        match self {
+            Text(text) | Markup(text) | Digits(text) => bytes.checked_sub(text.len()),
+            List(items) | Tuple(items) | View(_, items) => items.iter().try_fold(bytes, after),
+            Map(pairs) => pairs.iter().flat_map(|(key, value)| [key, value]).try_fold(bytes, after),
+            Generator(items) => items.borrow().iter().flat_map(|it| it.iter()).try_fold(bytes, after),
+            Loop(state) => state.items.iter().try_fold(bytes, after),
+            Method(value, _) => after(bytes, value),
+            // Nothing walks into a namespace.
+            _ => Some(bytes),
+        }
+    }
+
     /// `text`, which is marked safe if this value is.
     pub(super) fn marking(&self, text: &str) -> Self {
         if matches!(self, Self::Markup(_)) { Self::Markup(text.into()) } else { text.into() }
@@ -199,7 +238,7 @@ impl<'t> Value<'t> {
         use Value::*;
         match self {
             Undefined => Ok(0),
-            Text(text) | Markup(text) => Ok(text.chars().count()),
+            Text(text) | Markup(text) => Ok(text::boundaries(text).len() - 1),
             List(items) | Tuple(items) | Range(items, _) | View(_, items) => Ok(items.len()),
             Map(pairs) => Ok(pairs.len()),
             Loop(state) => state.length(),
