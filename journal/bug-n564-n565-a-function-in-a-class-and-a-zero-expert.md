@@ -9,4 +9,4 @@ ended as done (N564). Another had an expert that returns zeros, as in MoE++, and
 
 **Tests.** `function_in_a_class` and `expert_that_returns_zeros` in `python/tests/test_research_late.py`.
 
-**Cost.** Each pass marks the methods of the user's classes too, which was not timed. Two closures that one line of code made still look alike.
+**Cost.** Each pass marks the methods of the user's classes too, which was not timed. See also [N680](bug-n680-a-replaced-function.md) and [N681](bug-n681-changes-that-nothing-reads.md).

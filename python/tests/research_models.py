@@ -582,6 +582,129 @@ LATE = {
                     Settings.sharpen = lambda logits: 3 * logits
                 return Settings.sharpen(super().forward(tokens))
         """, cause=r"variable Settings\['sharpen'\] changes in step 4"),
+    "global_function": Case("""
+        def sharpen(logits):
+            return logits
+
+        def sharper(logits):
+            return 3 * logits
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                global sharpen
+                if current_step() == 4:
+                    sharpen = sharper
+                return sharpen(super().forward(tokens))
+        """, cause=r"variable sharpen changes in step 4"),
+    "partial_in_a_class": Case("""
+        class Settings:
+            sharpen = functools.partial(torch.mul, other=1.0)
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                if current_step() == 4:
+                    Settings.sharpen = functools.partial(torch.mul, other=3.0)
+                return Settings.sharpen(super().forward(tokens))
+        """, cause=r"Settings\['sharpen'\] changes in step 4"),
+    "property_of_a_class": Case("""
+        class Settings:
+            scale = property(lambda self: 1.0)
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                if current_step() == 4:
+                    Settings.scale = property(lambda self: 3.0)
+                return Settings().scale * super().forward(tokens)
+        """, cause=r"Settings\['scale'\] changes in step 4"),
+    "special_method_of_a_class": Case("""
+        class Sharpen:
+            def __call__(self, logits):
+                return logits
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                if current_step() == 4:
+                    Sharpen.__call__ = lambda self, logits: 3 * logits
+                return Sharpen()(super().forward(tokens))
+        """, cause=r"Sharpen\['__call__'\] changes in step 4"),
+    "object_of_another_class": Case("""
+        class Soft:
+            scale = 1.0
+
+        class Sharp:
+            scale = 3.0
+
+        MODE = Soft()
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                global MODE
+                if current_step() == 4:
+                    MODE = Sharp()
+                return MODE.scale * super().forward(tokens)
+        """, cause=r"MODE\['__class__'\] changes in step 4"),
+    "function_of_a_class_that_every_pass_assigns": Case("""
+        def sharpen(logits):
+            return logits
+
+        def sharper(logits):
+            return 3 * logits
+
+        class Settings:
+            chosen = sharpen
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                Settings.chosen = sharper if current_step() in (4, 5) else sharpen
+                return Settings.chosen(super().forward(tokens))
+        """),
+    "global_function_that_every_pass_assigns": Case("""
+        def sharpen(logits):
+            return logits
+
+        def sharper(logits):
+            return 3 * logits
+
+        finish = sharpen
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                global finish
+                finish = sharper if current_step() in (4, 5) else sharpen
+                return finish(super().forward(tokens))
+        """),
+    "global_function_that_is_read_before_it_is_assigned": Case("""
+        def sharpen(logits):
+            return logits
+
+        def sharper(logits):
+            return 3 * logits
+
+        finish = sharpen
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                global finish
+                logits = finish(super().forward(tokens))
+                finish = sharper if current_step() in (4, 5) else sharpen
+                return logits
+        """, cause=r"variable finish changes in step 4"),
+    "count_that_nothing_reads": Case("""
+        class Counted:
+            def __init__(self, method):
+                self.method, self.calls = method, 0
+
+            def __get__(self, module, kind=None):
+                return functools.partial(self, module)
+
+            def __call__(self, *args):
+                if current_step() == 5:
+                    self.calls += 1
+                return self.method(*args)
+
+        class MyMixer(Attention):
+            attend = Counted(Attention.attend)
+        """),
     "expert_that_returns_zeros": Case("""
         class MyExpert(SwiGlu):
             is_zero = False

@@ -3,6 +3,7 @@
 import textwrap
 
 import pytest
+import torch
 from test_own_models_at_length import HEADER
 
 from trimtab.torch import UnsupportedModel
@@ -403,3 +404,52 @@ def test_a_job_from_before_the_guard_keeps_the_layout_that_4fcd48e_found(code, l
     job = dict(is_trial=False, optimizer=JOB["optimizer"] | dict(kind="muon", muon_momentum=0.95))
     old, new = trial(code, job), trial(code, job | dict(observed="{}"))
     assert (old["chunks"], old["expert_optimizer_values"]) == layout and new["chunks"] != old["chunks"]
+
+
+def test_passes_that_take_turns_each_read_the_global_variable_that_they_assigned(tmp_path, monkeypatch):
+    code = """
+        from trimtab.torch import current_step
+        FACTOR = 1.0
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                global FACTOR
+                FACTOR = 3.0 if current_step() == 4 else 1.0
+                logits = super().forward(tokens)
+                return FACTOR * logits
+        """
+    (tmp_path / "model.py").write_text(HEADER + textwrap.dedent(code))
+    monkeypatch.setenv("TRIMTAB_CODE", str(tmp_path))
+    job, tokens_BS = JOB | {"is_trial": False}, torch.arange(16)[None]
+    worker = Worker(build(job), job)
+    alone, interrupted, other = (worker.start_pass(1, it, tokens_BS, tokens_BS, False) for it in (3, 3, 4))
+    worker.run_without_host(alone)
+    advance = worker.advance
+
+    def advance_with_a_turn_of_the_other(*arguments):
+        monkeypatch.setattr(worker, "advance", advance)
+        stop = advance(*arguments)
+        worker.run_without_host(other)
+        return stop
+
+    monkeypatch.setattr(worker, "advance", advance_with_a_turn_of_the_other)
+    worker.run_without_host(interrupted)
+    assert interrupted.this.losses == alone.this.losses != other.this.losses
+
+
+def test_a_job_whose_trial_did_not_see_methods_may_still_choose_one_late(tmp_path, monkeypatch):
+    code = """
+        class Kernels:
+            def finish(logits):
+                Kernels.finish = lambda logits: logits
+                return logits
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                return Kernels.finish(super().forward(tokens))
+        """
+    (tmp_path / "model.py").write_text(HEADER + textwrap.dedent(code))
+    monkeypatch.setenv("TRIMTAB_CODE", str(tmp_path))
+    job, tokens_BS = JOB | {"is_trial": False, "observed": '{"variables":["Kernels"]}'}, torch.arange(16)[None]
+    worker = Worker(build(job), job)
+    worker.run_without_host(worker.start_pass(1, 1, tokens_BS, tokens_BS, False))

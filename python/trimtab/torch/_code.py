@@ -147,8 +147,12 @@ class Members(MutableMapping[str, object]):
 
     def copy(self) -> dict[str, object]:
         if isinstance(owner := self.owner, type):
-            values = ((name, it) for name, it in vars(owner).items() if not name.startswith("__"))
-            return dict(values)
+            # Python keeps its own records under such names too, and makes some of them late.
+            return {
+                name: it
+                for name, it in vars(owner).items()
+                if not name.startswith("__") or callable(it) or hasattr(it, "__get__")
+            }
         slots = {}
         for base in (it for it in type(owner).__mro__ if "__slots__" in vars(it)):
             for name, it in vars(base).items():

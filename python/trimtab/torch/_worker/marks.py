@@ -1,18 +1,20 @@
 """Shows whether the values that a model's code keeps have changed, at any depth.
 
 Each number, string or tensor gets a name, such as `blocks.0.statistics['mean']`, and a *mark* that is equal for equal
-values. Only containers, the user's classes, their objects and transformers' configurations are looked into.
+values. Only containers, the user's classes, their objects and transformers' configurations are looked into. Anything
+else, such as a function, has changed if another object has taken its place.
 """
 
 from __future__ import annotations
 
 import collections
+import contextlib
 import enum
 import itertools
 import numbers
 import zlib
 from collections.abc import Iterable
-from types import FunctionType, ModuleType
+from types import FunctionType
 from typing import Any
 
 import numpy
@@ -28,6 +30,7 @@ _METHODS = (staticmethod, classmethod)
 SHARED = GLOBAL, CLOSURE
 OF_EVERY_MODULE = set(vars(nn.Module()))
 
+_CLASS = "['__class__']"
 _DEPTH_MAX = 5
 # Of a larger container only the length counts, or the first items if it is shared and so may be a log. Of a larger
 # tensor, a sample and its count of writes do.
@@ -44,7 +47,22 @@ Marks = dict[str, tuple[object, object]]
 def changed(before: Marks, after: Marks) -> list[str]:
     """A new global variable is no change, and nor is an item that is added to one, as to a log."""
     names = (it for it in before | after if it in before or not it.startswith(SHARED))
-    return [it for it in names if it not in before or it not in after or before[it][1] != after[it][1]]
+    return [
+        it
+        for it in names
+        # An object that comes or goes shows in its attributes.
+        if (_differs(before[it], after[it]) if it in before and it in after else not it.endswith(_CLASS))
+    ]
+
+
+def _differs(before: tuple[object, object], after: tuple[object, object]) -> bool:
+    (old, old_mark), (new, new_mark) = before, after
+    if old is new or old_mark != new_mark or isinstance(new, (*_PRINTED, *_MUTABLE, Tensor, numpy.ndarray)):
+        return old_mark != new_mark
+    # A method is bound anew each time that it is looked up.
+    with contextlib.suppress(Exception):
+        return (old == new) is not True
+    return True
 
 
 def touched(before: Marks, after: Marks) -> set[str]:
@@ -56,8 +74,11 @@ def touched(before: Marks, after: Marks) -> set[str]:
 
 
 class Marker:
+    """Without `sees_methods`, it leaves out the methods of classes, and the class of an object."""
+
     def __init__(self, model: Model) -> None:
         self._files, self._closures = model.files, model.closures
+        self.sees_methods = True
 
     def marks(self, named: Iterable[tuple[str, object]]) -> Marks:
         found: Marks = {}
@@ -69,7 +90,7 @@ class Marker:
         return self.marks(self.variables().items())
 
     def variables(self) -> dict[str, object]:
-        """The variables of closures, and the global ones of the user's files without their functions and imports."""
+        """The variables of closures, and the global ones of the user's files with their functions and imports."""
         of_closures: dict[str, object] = {
             CLOSURE + name: tuple(it.get("value") for it in cells) for name, cells in self._closures.items()
         }
@@ -77,8 +98,7 @@ class Marker:
             self.global_name(file, name): value
             for file, module in self._files.items()
             for name, value in vars(module).items()
-            if not name.startswith("__") and not isinstance(value, ModuleType)
-            if not (isinstance(value, FunctionType | type) and value.__name__ == name) or self._members(value)
+            if not name.startswith("__")
         }
 
     @staticmethod
@@ -129,6 +149,10 @@ class Marker:
             first = itertools.islice(value, 0 if isinstance(value, set) else _ITEMS_MAX)
             value = {it: value[it] for it in first} if isinstance(value, dict) else list(first)
         if depth and (items := self._items(value)) is not None:
+            if isinstance(value, type) and not self.sees_methods:
+                items = (it for it in items if not hasattr(type(it[1]), "__get__"))
+            if type(value).__module__ in self._files and self.sees_methods:
+                found[name + _CLASS] = type(value), _mark(type(value))
             for key, it in items:
                 self._add(found, f"{name}[{key!r:.60}]", it, depth - 1)
         else:
@@ -185,7 +209,9 @@ def _mark(value: Any) -> object:
     if isinstance(value, _MUTABLE):
         return len(value)
     if isinstance(function := value.__func__ if isinstance(value, _METHODS) else value, FunctionType):
+        defaults = (*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values())
+        printed = [repr(it) for it in defaults if isinstance(it, int | float | str | None)]
         # Two lambdas have the same name.
-        return function.__qualname__, function.__code__.co_firstlineno
+        return function.__qualname__, function.__code__.co_firstlineno, *printed
     # Other functions and classes have names. Of anything else, only the kind counts.
     return type(value).__name__, getattr(value, "__qualname__", None) if callable(value) else None
