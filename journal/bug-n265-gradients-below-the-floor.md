@@ -12,7 +12,7 @@ It is a key so that the version of the arithmetic need not rise. Every job witho
 **Tests.** `test_muon_is_not_fed_rounding_however_small_its_weights_are` in `python/tests/test_default_precision.py` was expected to fail. It now passes, also at `f32` and from 0.0001.
 `a_job_that_was_saved_without_finer_integers_is_not_taken_for_one_with_them` checks the fingerprints, and the golden jobs of `late_counts_and_tiny_gradients` the bits with and without the key.
 
-**Cost.** A job with such settings that an earlier version saved goes on in its pool with the old floor. Submitting its file again, or `trimtab run` on its folder, is refused as another job: set `numerics.tiny_gradients = false` to resume it, or fork it.
+**Cost.** A job with such settings that an earlier version saved goes on in its pool with the old floor. So do `trimtab run` on its folder and its forks, since N640.
 Servers and hosts of earlier versions cannot read a job that has the key, so finish an upgrade before you submit one. With the key, an expert's first gradient in steps 2 to 4 overflows, and that step is redone.
 
-**What remains** is [N500](bug-n500-small-weights-that-no-key-announces.md).
+[N500 and N640](bug-n500-small-weights-that-no-key-announces.md) extend this fix.

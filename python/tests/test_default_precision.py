@@ -165,7 +165,7 @@ def loss_and_gradients(export, keys, batches, record):
         objective = objective + keys.get("balance.aux.weight", 0) * term
     objective.backward()
     weights = load_file(export / "model.safetensors")
-    trained = [name for name, weight in weights.items() if weight.numel() and "e_score" not in name]
+    trained = [name for name, weight in weights.items() if weight.numel() and not re.search("e_score|steering", name)]
     return loss.item(), weights, {name: their_gradient(model, name) for name in trained}
 
 
@@ -244,7 +244,6 @@ def from_unannounced_small_weights(data, folder):
     return MUON | {"init.path": str(folder / "1")}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N500 in the README's known issues")
 def test_muon_is_not_fed_rounding_by_small_weights_that_no_key_announces(data, tmp_path):
     compare_second_update(data, tmp_path, from_unannounced_small_weights(data, tmp_path / "start"))
 
@@ -252,6 +251,21 @@ def test_muon_is_not_fed_rounding_by_small_weights_that_no_key_announces(data, t
 def test_any_job_can_ask_for_the_integers_that_tiny_gradients_need(data, tmp_path):
     keys = from_unannounced_small_weights(data, tmp_path / "start")
     compare_second_update(data, tmp_path, keys | {"numerics.tiny_gradients": True})
+
+
+def test_a_job_that_was_saved_without_those_integers_is_run_and_submitted_again_as_it_is(data, tmp_path):
+    keys = BASE | from_unannounced_small_weights(data, tmp_path / "start")
+    keys |= {"data.path": str(data), "model.top_k": 2, "steps": 2, "hosts": 2}
+    old = keys | {"numerics.tiny_gradients": False}
+    digest = train(tmp_path, old, [])[-1]["digest"]
+    train(tmp_path, keys, [])
+    assert call("steps", "job", "--dir", tmp_path / "run", "--json")[-1]["digest"] == digest
+    with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path, data]) as pool:
+        pool.submit(old, id="old")
+        assert pool.submit(keys, id="old").wait().steps().digest[-1] == digest
+        assert pool.submit(keys, id="new").wait().steps().digest[-1] != digest
+        with pytest.raises(trimtab.TrimtabError, match="belongs to another job"):
+            pool.submit(keys | {"numerics.tiny_gradients": True}, id="old")
 
 
 def compare_second_update(data, tmp_path, keys, starts_at_zero=False):
@@ -319,3 +333,27 @@ def test_muon_as_a_models_own_optimizer_is_not_fed_rounding(data, tmp_path):
         updates.append({name: after[name] - before[name] for name in before if before[name].dim() == 2})
     for name, exact in updates[1].items():
         assert_close(f"update of {name}", updates[0][name], exact, MUON_TOLERANCE)
+
+
+SMALL_OWN_MODEL = """
+import transformers
+
+def model(vocab):
+    sizes = dict(hidden_size=128, num_hidden_layers=1, num_attention_heads=2, num_key_value_heads=2)
+    sizes |= dict(num_experts=2, num_experts_per_tok=2, intermediate_size=32, initializer_range=1e-4)
+    return transformers.OlmoeForCausalLM(transformers.OlmoeConfig(vocab_size=vocab, **sizes))
+"""
+
+
+def test_muon_is_not_fed_rounding_by_the_small_weights_of_an_own_model(data, tmp_path):
+    """The queries share a chunk with the embedding, whose gradient is some 10^7 times theirs."""
+    (tmp_path / "code").mkdir()
+    (tmp_path / "code" / "model.py").write_text(SMALL_OWN_MODEL + OWN_MUON)
+    keys = {key: value for key, value in BASE.items() if not key.startswith("model.")}
+    keys |= {"steps": 2, "data.path": str(data), "data.mixture": mixture(text=1), "model.seq_len": 64}
+    keys |= {"model.code": str(tmp_path / "code"), "exchange.precision": "f32"}
+    before, gradients = pytorchs_gradients(tmp_path, keys, train(tmp_path, keys, [1, 2]), 1)
+    after, clipping = load_file(tmp_path / "2" / "model.safetensors"), min(1, 1 / norm_of(gradients))
+    for tensor in (f"model.layers.0.self_attn.{it}_proj.weight" for it in "qkvo"):
+        theirs = newton_schulz_in_f32(gradients[tensor] * clipping, (3.4445, -4.775, 2.0315), 5, 1e-7)
+        assert_close(tensor, before[tensor] - after[tensor], 2e-5 * theirs, MUON_TOLERANCE)

@@ -141,7 +141,9 @@ impl Job {
                 splice(parent.data.phases(&data), spec.data.phases(&data), point.step, old_batch);
         }
         spec.fork = Some(point);
-        Ok(Self { upload: self.upload.clone(), ..Self::bind(spec, &data)? })
+        // A fork that changes nothing has its parent's digests. Only one that makes small gradients count decides anew.
+        let earlier = parent.small_gradients_count().then_some(self);
+        Ok(Self { upload: self.upload.clone(), ..Self::bind_again(spec, &data, earlier)? })
     }
 }
 

@@ -46,6 +46,28 @@ impl Job {
         Ok(Self { spec, vocab: data.vocab(), data_digest: data.digest(), upload: None })
     }
 
+    /// Like [`Job::bind`], for a spec that goes on with `earlier` if there is one. A job that was saved without
+    /// `numerics.tiny_gradients` does not get that key unless the spec sets it, and so keeps its fingerprint and its bits.
+    pub fn bind_again(spec: JobSpec, data: &Dataset, earlier: Option<&Self>) -> Result<Self, JobError> {
+        let is_asked_for = spec.numerics.tiny_gradients == Some(true);
+        let mut job = Self::bind(spec, data)?;
+        if let Some(saved @ (None | Some(false))) = earlier.map(|it| it.spec.numerics.tiny_gradients)
+            && !is_asked_for
+        {
+            job.spec.numerics.tiny_gradients = saved;
+        }
+        Ok(job)
+    }
+
+    /// A spec that gives this job's fingerprint wherever it is bound, also where the job is not known.
+    pub fn spec_to_submit(&self) -> JobSpec {
+        let mut spec = self.spec.clone();
+        if spec.expects_tiny_gradients() {
+            spec.numerics.tiny_gradients.get_or_insert(false);
+        }
+        spec
+    }
+
     /// What is kept of a deleted job: its name, its steps, its copies and the digest of its code. It is small for every job.
     pub fn without_details(&self) -> Self {
         let mut spec = JobSpec::parse_saved("steps = 1\ndata.path = 'deleted'").expect("the least job file");

@@ -138,8 +138,10 @@ impl JobSpec {
         self.may_magnify_rounding() || self.optimizer.eps < USUAL_EPSILON
     }
 
+    /// Whether small gradients count, and the weights are small or of a size that no key gives.
     pub(crate) fn expects_tiny_gradients(&self) -> bool {
-        self.small_gradients_count() && self.model.init_std < USUAL_INIT_STD_MIN
+        let is_drawn = self.model.code.is_none() && self.init.is_none() && self.fork.is_none();
+        self.small_gradients_count() && (!is_drawn || self.model.init_std < USUAL_INIT_STD_MIN)
     }
 
     /// The folders that the job reads, each with its key.
@@ -192,8 +194,8 @@ pub struct ParallelismConfig {
 pub struct NumericsConfig {
     /// Overrides [`JobSpec::factors`].
     pub factors: Option<Precision>,
-    /// Whether gradients far below the usual ones get finer integers. [`Job::bind`](crate::Job::bind) sets it for a job
-    /// that draws small weights. A job that was saved without it keeps its bits.
+    /// Whether gradients far below the usual ones get finer integers. [`Job::bind`](crate::Job::bind) sets it for a new job
+    /// whose weights may be small. A job that was saved without it keeps its bits.
     pub tiny_gradients: Option<bool>,
 }
 

@@ -94,6 +94,29 @@ fn a_job_that_was_saved_without_finer_integers_is_not_taken_for_one_with_them() 
 }
 
 #[test]
+fn a_saved_job_and_its_forks_go_on_without_finer_integers() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let data = trimtab_data::write_synthetic(folder.path(), 300, &[("prose", 100_000)]).unwrap();
+    let file = parse(LEAST, &["optimizer.kind=muon", "model.init_std=0.002"]).unwrap();
+    let mut saved = Job::bind(file.clone(), &data).unwrap();
+    saved.spec.numerics.tiny_gradients = None;
+    assert_eq!(Job::bind_again(file, &data, Some(&saved)).unwrap(), saved);
+    assert_eq!(Job::bind_again(saved.spec_to_submit(), &data, Some(&saved)).unwrap(), saved);
+    assert_eq!(Job::bind(saved.spec_to_submit(), &data).unwrap().fingerprint(), saved.fingerprint());
+
+    let key_of_fork = |parent: &Job, change: &str| {
+        let point = trimtab_job::ForkPoint { job: "parent".into(), step: 1 };
+        let open = |path: &std::path::Path| trimtab_data::Dataset::open(path).map_err(JobError::from);
+        parent.fork(point, &[change.into()], open).unwrap().spec.numerics.tiny_gradients
+    };
+    assert_eq!(key_of_fork(&saved, "steps=20"), None);
+    assert_eq!(key_of_fork(&saved, "numerics.tiny_gradients=true"), Some(true));
+    let usual = Job::bind(parse(LEAST, &[]).unwrap(), &data).unwrap();
+    assert_eq!(key_of_fork(&usual, "steps=20"), None);
+    assert_eq!(key_of_fork(&usual, "optimizer.eps=1e-15"), Some(true));
+}
+
+#[test]
 fn the_fingerprint_covers_what_changes_the_result_and_nothing_else() {
     let plain = job(&[]);
     let harmless =

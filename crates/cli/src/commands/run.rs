@@ -134,9 +134,10 @@ fn load(file: &JobFile, cluster: &LocalSettings, dir: Option<&Path>) -> Outcome<
         _ => {}
     }
     let earlier = recorded(&Folder::at(dir.unwrap_or(&default_folder(&spec.name)))?);
-    let known = earlier.as_ref().map(|earlier| earlier.job.known_data());
+    let earlier = earlier.as_ref().map(|earlier| &earlier.job);
+    let known = earlier.map(Job::known_data);
     let data = Dataset::open_again(&spec.data.path, Opener::default(), known).map_err(data_failure)?;
-    let job = Job { upload, ..Job::bind(spec, &data).bad_input()? };
+    let job = Job { upload, ..Job::bind_again(spec, &data, earlier).bad_input()? };
     // Hosts check what they read, but then a changed file would fail the job halfway through.
     data.verify_before_training().map_err(data_failure)?;
     Ok(job)
@@ -253,7 +254,7 @@ async fn submit(client: &Client, folder: &Folder, job: &Job) -> Outcome<JobStatu
     write_private(&folder.job(), serde_json::to_vec(&recorded)?)?;
     let id = format!("run-{:.10}", job.fingerprint().to_hex());
     let code = job.upload.clone().map(|upload| upload.code);
-    match client.submit(Submission::new(Some(id), &job.spec, code)).await {
+    match client.submit(Submission::new(Some(id), &job.spec_to_submit(), code)).await {
         Ok(status) if status.state == JobState::Paused => Ok(client.resume(&status.id).await?),
         Err(refusal) if is_first && refusal.is_bad_input() => {
             fs::remove_file(folder.job())?;

@@ -55,7 +55,7 @@ pub(super) fn admit(
             return Err(ApiError::forbidden("`init.path` holds the initial weights of another job"));
         }
     }
-    let job = Job { upload, ..Job::bind(spec, &data).map_err(ApiError::invalid)? };
+    let job = Job { upload, ..Job::bind_again(spec, &data, earlier).map_err(ApiError::invalid)? };
     job.spec.init.iter().try_for_each(|init| check_bound(&server.data_roots, "init.path", &init.path))?;
     check_fits(leader, &job, saved_step)?;
     let shapes = host_shapes(trainers(leader).iter().filter_map(|host| host.info.as_ref()));

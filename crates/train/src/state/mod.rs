@@ -18,7 +18,7 @@ use trimtab_model::ChunkGradient;
 
 pub use replay::{Replayer, Replaying};
 pub use resident::Resident;
-pub(crate) use scales::GradientScales;
+pub(crate) use scales::{GradientScales, Shift};
 pub use start::Checkpoint;
 
 use self::owned::{OwnedChunk, Update, squared_norm};
@@ -92,34 +92,37 @@ impl State {
     }
 
     /// The chunks whose gradient scales do not suit this step, each with the bits by which they must grow.
-    pub fn rescalings(&self, gradients: &Gradients, attempt: u32) -> Vec<(u32, i16)> {
+    pub fn rescalings(&self, context: &Context, gradients: &Gradients, attempt: u32) -> Vec<(u32, Shift)> {
         let refine = self.scales.refines_first_step && self.step == 0 && attempt == 0;
-        gradients
-            .iter()
-            .filter_map(|(&chunk, sums)| Some((chunk, scales::rescaling(sums, refine)?)))
-            .collect()
+        let shift = |(&chunk, gradient): (&u32, &ChunkGradient)| {
+            let id = self.owned[&chunk].id;
+            let of_matrices = || self.scales.refine_matrices(&context.job, id, &gradient.sums, attempt);
+            Some((chunk, scales::rescaling(gradient, refine).map(Shift::All).or_else(of_matrices)?))
+        };
+        gradients.iter().filter_map(shift).collect()
     }
 
     /// The same, if all scales together were too coarse for valid `gradients`. It is `None` on all hosts or on none.
-    pub fn refinements(&self, gradients: &Gradients, totals: &Totals) -> Option<Vec<(u32, i16)>> {
+    pub fn refinements(&self, gradients: &Gradients, totals: &Totals) -> Option<Vec<(u32, Shift)>> {
         let shift = self.scales.refinement(totals.squared_norm.value(), totals.squared_steps.value())?;
-        let refine = |(&chunk, sums)| Some((chunk, shift.max(scales::finest_shift(sums)?)));
+        let refine = |(&chunk, sums)| Some((chunk, Shift::All(shift.max(scales::finest_shift(sums)?))));
         Some(gradients.iter().filter_map(refine).collect())
     }
 
     /// The same, for a step in which only `target_share` of the tokens have a loss.
-    pub fn rescalings_for_targets(&self, target_share: f64) -> Vec<(u32, i16)> {
+    pub fn rescalings_for_targets(&self, target_share: f64) -> Vec<(u32, Shift)> {
         let shift = scales::shift_for_targets(target_share);
-        self.owned.keys().filter(|_| shift != 0).map(|&chunk| (chunk, shift)).collect()
+        self.owned.keys().filter(|_| shift != 0).map(|&chunk| (chunk, Shift::All(shift))).collect()
     }
 
     /// Grows each of these chunks' scales by so many bits, for this step only.
-    pub async fn rescale(&mut self, context: &Context, shifts: Vec<(u32, i16)>) -> Result<(), TrainError> {
+    pub async fn rescale(&mut self, context: &Context, shifts: Vec<(u32, Shift)>) -> Result<(), TrainError> {
         let task = Task { phase: Phase::Optimizer, priority: URGENT, name: "rescale", index: 0 };
         // A few at a time, since each is copied.
         for shifts in shifts.chunks(context.pool.threads().max(1) * RESCALED_AT_ONCE_PER_THREAD) {
-            let copies = shifts.iter().map(|&(chunk, shift)| (self.owned[&chunk].working.clone(), shift));
-            let shift = |(copy, shift): (Arc<WorkingCopy>, i16)| copy.with_gradient_shift(shift);
+            let copies =
+                shifts.iter().map(|(chunk, shift)| (self.owned[chunk].working.clone(), shift.clone()));
+            let shift = |(copy, shift): (Arc<WorkingCopy>, Shift)| shift.apply(&copy);
             let copies = context.pool.try_map(task, copies.collect(), shift).await;
             let copies = copies.map_err(|damaged| TaskError::from(damaged).on(context.rank))?;
             for ((chunk, _), copy) in shifts.iter().zip(copies) {

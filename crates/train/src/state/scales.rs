@@ -4,15 +4,16 @@
 //! there. The rounding then adds a fixed, tiny part to the noise that the optimizer divides by anyway, and the
 //! integers are about a byte long, or two for Muon and three for a user's own model. If a gradient is too large for its scale,
 //! the step is redone with a larger one, as with dynamic loss scaling. If the whole gradient is too small for its scales, it is
-//! redone with finer ones.
+//! redone with finer ones. With `numerics.tiny_gradients`, so it is if that of one matrix of a user's own model is.
 //!
 //! Invariant: scales follow from the saved state, the step's targets and the units' gradients, never from the hosts.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use trimtab_job::Job;
 use trimtab_model::{ChunkGradient, ChunkId, Engine, SCALE_BLOCK};
 use trimtab_numerics::power_of_two;
+use trimtab_numerics::wire::{Damaged, WorkingCopy};
 
 /// One step of the integers, times the square root of the number of units, is at most this part of the gradient's root
 /// mean square. Stochastic rounding then adds at most 1% to its variance.
@@ -45,6 +46,35 @@ const RESOLUTION_TOLERATED_MUON: f64 = 1.0 / 256.0;
 /// The bits of the sums, and those that a step which is redone aims to fill.
 const SUM_BITS: u32 = 31;
 const SUM_BITS_AIMED: u32 = 29;
+/// A matrix whose largest sum has fewer bits than the first gets scales that give it the second. That leaves room for
+/// units whose gradients cancel.
+const MATRIX_BITS_MIN: u32 = 12;
+const MATRIX_BITS_AIMED: u32 = 20;
+/// Later attempts at a step are kept for overflows.
+const MATRIX_ATTEMPTS: u32 = 4;
+
+/// The bits by which a chunk's scales grow.
+#[derive(Clone)]
+pub(crate) enum Shift {
+    All(i16),
+    /// Only those of these blocks, in a working copy that has exact weights.
+    Blocks(Vec<(Range<usize>, i16)>),
+}
+
+impl Shift {
+    pub fn apply(&self, copy: &WorkingCopy) -> Result<WorkingCopy, Damaged> {
+        let shifts = match self {
+            Self::All(shift) => return copy.with_gradient_shift(*shift),
+            Self::Blocks(shifts) => shifts,
+        };
+        let (mut weights, mut exponents) = (vec![0.0; copy.parameters()], copy.gradient_exponents().to_vec());
+        copy.read_weights(&mut weights)?;
+        for (blocks, shift) in shifts {
+            exponents[blocks.clone()].iter_mut().for_each(|it| *it = (*it + shift).max(-126));
+        }
+        Ok(WorkingCopy::new(&weights, &exponents, true))
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct GradientScales {
@@ -116,6 +146,27 @@ impl GradientScales {
             floor_log2(step).min(126)
         };
         gradient_rms.iter().map(exponent).collect()
+    }
+
+    /// Finer scales for those matrices of a chunk whose valid sums are mostly rounding. A user's own model has chunks
+    /// of unlike tensors, such as attention's queries beside the embedding, so their largest gradient says nothing of the rest.
+    pub fn refine_matrices(&self, job: &Job, chunk: ChunkId, sums: &[i32], attempt: u32) -> Option<Shift> {
+        let applies = self.has_tiny_gradients && self.small_gradients_count && attempt < MATRIX_ATTEMPTS;
+        let (probe, ChunkId::Dense { index, .. }) = (job.spec.probe().filter(|_| applies)?, chunk) else {
+            return None;
+        };
+        let first: usize = probe.chunks[..index].iter().map(|[parameters, _]| parameters).sum();
+        let mut end = 0;
+        let shifts = Vec::from_iter(probe.dense.iter().filter_map(|tensor| {
+            end += tensor.values();
+            // A vector's gradient may be zero but for rounding in every step, and a tensor that is cut has AdamW.
+            let start = (end - tensor.values()).checked_sub(first).filter(|_| tensor.shape.len() > 1)?;
+            let blocks = start.div_ceil(SCALE_BLOCK)..(end - first) / SCALE_BLOCK;
+            let sums = sums.get(..end - first)?.get(blocks.start * SCALE_BLOCK..blocks.end * SCALE_BLOCK)?;
+            let bits = u32::BITS - sums.iter().map(|sum| sum.unsigned_abs()).max()?.leading_zeros();
+            (1..MATRIX_BITS_MIN).contains(&bits).then_some((blocks, bits as i16 - MATRIX_BITS_AIMED as i16))
+        }));
+        (!shifts.is_empty()).then_some(Shift::Blocks(shifts))
     }
 
     /// The squared step of each of a chunk's first `values`, added up over those and over the chunk's units.
