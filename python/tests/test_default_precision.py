@@ -262,8 +262,8 @@ def test_a_job_that_was_saved_without_those_integers_is_run_and_submitted_again_
     assert call("steps", "job", "--dir", tmp_path / "run", "--json")[-1]["digest"] == digest
     with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path, data]) as pool:
         pool.submit(old, id="old")
-        assert pool.submit(keys, id="old").wait().steps().digest[-1] == digest
-        assert pool.submit(keys, id="new").wait().steps().digest[-1] != digest
+        assert pool.submit(keys, id="old").wait().steps().digest.iloc[-1] == digest
+        assert pool.submit(keys, id="new").wait().steps().digest.iloc[-1] != digest
         with pytest.raises(trimtab.TrimtabError, match="belongs to another job"):
             pool.submit(keys | {"numerics.tiny_gradients": True}, id="old")
 

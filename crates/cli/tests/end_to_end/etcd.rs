@@ -105,6 +105,73 @@ fn a_job_goes_on_while_each_server_and_member_dies() {
 }
 
 #[test]
+fn a_setting_that_etcd_rejects_costs_no_member_its_disk() {
+    let mut workspace = Workspace::new();
+    workspace.run(&format!("{UP} --no-restart"));
+    workspace.run("user add witness --dir pool");
+    let (before, all) = (voters(&workspace), members(&workspace));
+    all.iter().for_each(Process::kill);
+    wait_until("the wrappers to end", || workspace.survivors("pool/etcd").is_empty());
+    let fail = |workspace: &Workspace, member: &Process, flags: &[&str]| {
+        let mut command = workspace.command("timeout", "100");
+        let stderr = command.args(&member.argv).args(flags).output().unwrap().stderr;
+        let stderr = String::from_utf8_lossy(&stderr);
+        assert!(stderr.contains("even on an empty disk") && !stderr.contains("giving up"), "{stderr}");
+    };
+    fail(&workspace, &all[0], &["--", "--heartbeat-interval=500"]);
+    fail(&workspace, &all[1], &["--", "--peer-key-file=job.toml"]);
+    // etcd refuses a variable that one of its flags would override.
+    workspace.environment.insert("ETCD_SNAPSHOT_COUNT", "5".into());
+    fail(&workspace, &all[2], &[]);
+
+    let _all = all.each_ref().map(|member| member.start_by_hand(&workspace));
+    assert_eq!(voters(&workspace), before);
+    assert_eq!(users(&workspace), ["witness"]);
+}
+
+#[test]
+fn a_disk_on_which_etcd_crashes_late_is_given_up() {
+    let mut workspace = Workspace::new();
+    let crashed = workspace.path("crashed");
+    // The first etcd that checks a copy of a disk gets as far as its socket.
+    let commands = format!(
+        r#"case "$*" in */e2/recovery/copy*) if mkdir {crashed:?}; then touch client:0; exit 2; fi; esac"#
+    );
+    before_each_etcd(&mut workspace, &commands);
+    workspace.run(UP);
+    let (before, [.., member]) = (voters(&workspace), members(&workspace));
+    await_notes(&member);
+    member.kill();
+    workspace.successor("pool", &member);
+    assert_ne!(voters(&workspace)[2], before[2]);
+    assert!(crashed.exists());
+}
+
+#[test]
+fn a_member_that_is_no_longer_listed_loses_its_vote_once_it_has_stopped() {
+    let workspace = Workspace::new();
+    workspace.run(&format!("{UP} --no-restart"));
+    workspace.run("user add witness --dir pool");
+    let before = voters(&workspace);
+    let [mut first, second, unlisted] = members(&workspace);
+    first.kill();
+    wait_until("the wrapper to end", || workspace.survivors("pool/etcd/e0").is_empty());
+    let list = first.argv.iter_mut().find(|word| word.starts_with("e0=")).unwrap();
+    *list = format!("e0={},e1={}", first.address, second.address);
+    let _first = first.start_by_hand(&workspace);
+    let log = || fs::read_to_string(workspace.path("pool/logs/e0.log")).unwrap();
+    wait_until("the warning", || log().contains("is not in --members"));
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert_eq!(voters(&workspace), before);
+
+    unlisted.kill();
+    let ids = || Some(Vec::from_iter(member_list(&workspace, &second)?.iter().map(|member| member.id)));
+    let left = wait_for("the removal", || ids().filter(|ids| ids.len() == 2));
+    assert!(left.contains(&before[0]) && left.contains(&before[1]));
+    assert_eq!(users(&workspace), ["witness"]);
+}
+
+#[test]
 fn members_that_all_crash_just_after_a_write_come_back_by_themselves() {
     let workspace = Workspace::new();
     workspace.run(&format!("{UP} --no-restart"));
@@ -448,30 +515,71 @@ fn a_member_keeps_its_id_only_if_its_disk_is_beyond_doubt() {
     assert_eq!(users(&workspace), ["witness"]);
 }
 
+/// Has the workspace's members run these shell `commands` before each etcd, with its arguments.
+fn before_each_etcd(workspace: &mut Workspace, commands: &str) {
+    let path = std::env::var("PATH").unwrap();
+    let script = format!("#!/bin/sh\n{commands}\nPATH={path:?} exec etcd \"$@\"\n");
+    fs::write(workspace.path("script"), script).unwrap();
+    // A file that this process has written may still be open in another test's child, and could not be run.
+    assert!(workspace.command("install", "-D script bin/etcd").status().unwrap().success());
+    workspace.environment.insert("PATH", format!("{}:{path}", workspace.path("bin").display()));
+}
+
 #[test]
 fn the_member_that_begins_the_store_may_be_killed_before_it_has_a_log() {
     let mut workspace = Workspace::new();
-    let (path, killed) = (std::env::var("PATH").unwrap(), workspace.path("killed"));
+    let killed = workspace.path("killed");
     // The first etcd that begins a store gets as far as its folder.
-    let script = format!(
-        r#"#!/bin/sh
-case "$*" in *--initial-cluster-token*)
+    let commands = format!(
+        r#"case "$*" in *--initial-cluster-token*)
     if mkdir {killed:?}; then
         while [ "$1" != --data-dir ]; do shift; done
         mkdir -p "$2/member/snap"
         kill -9 $$
     fi
-esac
-PATH={path:?} exec etcd "$@"
-"#
+esac"#
     );
-    fs::write(workspace.path("script"), script).unwrap();
-    // A file that this process has written may still be open in another test's child, and could not be run.
-    assert!(workspace.command("install", "-D script bin/etcd").status().unwrap().success());
-    workspace.environment.insert("PATH", format!("{}:{path}", workspace.path("bin").display()));
+    before_each_etcd(&mut workspace, &commands);
     workspace.run(UP);
     assert!(killed.exists());
     voters(&workspace);
+}
+
+#[test]
+fn a_member_that_is_cut_off_while_it_joins_tries_again() {
+    let mut workspace = Workspace::new();
+    let cuts = workspace.path("cuts");
+    // Once for each line of that file, etcd finds nobody at the other members' addresses. Its name is its second argument.
+    let commands = format!(
+        r#"case "$*" in *--initial-cluster=*,*)
+    if [ -s {cuts:?} ]; then
+        sed -i 1d {cuts:?}
+        own=$(echo "$*" | sed 's/.*--initial-advertise-peer-urls \([^ ]*\).*/\1/')
+        set -- "$@" "--initial-cluster=$2=$own,other=https://127.0.0.1:1"
+    fi
+esac"#
+    );
+    before_each_etcd(&mut workspace, &commands);
+    workspace.run(&format!("{UP} --no-restart"));
+    workspace.run("user add witness --dir pool");
+    let before = voters(&workspace);
+    let [.., joiner] = members(&workspace);
+    joiner.kill();
+    erase(&workspace, &joiner);
+    fs::write(&cuts, "first\nsecond\n").unwrap();
+
+    let log = workspace.path("joiner.log");
+    let mut command = workspace.command(&joiner.argv[0], "");
+    command.args(&joiner.argv[1..]).stderr(fs::File::create(&log).unwrap());
+    let mut wrapper = Background(command.spawn().unwrap());
+    let log = || fs::read_to_string(&log).unwrap();
+    wait_until("the member to vote", || {
+        assert_eq!(wrapper.0.try_wait().unwrap(), None, "it has given up: {}", log());
+        member_list(&workspace, &joiner).is_some()
+    });
+    assert_eq!(log().matches("cannot fetch cluster info from peer urls").count(), 2, "{}", log());
+    assert_eq!(voters(&workspace)[..2], before[..2]);
+    assert_eq!(users(&workspace), ["witness"]);
 }
 
 /// Shows files' times as the kernel would have stamped them, had the clock been set back by an hour when the file `STEP`

@@ -23,7 +23,7 @@ use trimtab_numerics::NUMERICS_VERSION;
 use crate::election::store::Deposed;
 use crate::inventory::Inventory;
 use crate::jobs::adoption::Adoption;
-use crate::jobs::{adoption, records};
+use crate::jobs::{adoption, hung_disks, records};
 use crate::membership;
 use crate::record::{DesiredState, JobRecord, Saved, Submission};
 use crate::register::{Change, witness};
@@ -42,9 +42,26 @@ pub(crate) struct Restored {
 }
 
 /// Takes an inventory of a job, brings its record up to date, and blocks or unblocks it. Returns `None` if it
-/// is blocked.
+/// is blocked, which it is only after every host has had the full time to list its files.
 pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Restored>, Deposed> {
-    let inventory = term.inventory(Some(id)).await;
+    let needed = hung_disks::worth_waiting_for(&term.state(), id);
+    let inventory = term.inventory_that_needs(id, &needed).await;
+    let (unanswered, was_hurried) = (inventory.unanswered.clone(), inventory.unanswered != inventory.overdue);
+    let mut restored = restore_from(term, id, inventory).await?;
+    if restored.is_err() && was_hurried {
+        let inventory = term.inventory_that_needs(id, &[needed, unanswered].concat()).await;
+        restored = restore_from(term, id, inventory).await?;
+    }
+    term.handle(Event::Blocked(id, restored.as_ref().err().cloned()));
+    Ok(restored.ok())
+}
+
+/// The inner error says why the saved step cannot be loaded.
+async fn restore_from(
+    term: &Arc<Term>,
+    id: &JobId,
+    inventory: Inventory,
+) -> Result<Result<Restored, String>, Deposed> {
     adopt_submission(term, id, &inventory).await?;
     withdraw_fenced_step(term, id, &inventory).await?;
     witness::read_commits(term, &inventory).await;
@@ -72,13 +89,20 @@ pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
         && term.state().register.is_settled()
         && !may_have_a_later_step(id, job, record.saved_step(), &inventory).await;
     term.handle(Event::StepLost(id, is_step_lost));
+    // Once the last parts of that step are gone, the job is like any other whose steps were lost without a trace.
+    if is_step_lost && proven_step(inventory.files(id)) <= record.saved_step() {
+        term.handle(Event::StepGivenUp(id));
+    }
+    let proven = term.state().jobs[id].live.proven_step;
     let loadable = match (pending, &record.saved) {
         _ if is_deleted => Ok(None),
         (Some(step), _) => Err(format!(
             "step {step} may have been saved, and some of its files cannot be read or given all their copies now; make \
              room on the disks, or add a host"
         )),
-        _ if proven > record.saved_step() => Err(why_behind(id, job, proven, is_step_lost, &inventory).await),
+        _ if proven > record.saved_step() => {
+            Err(why_behind(id, &record, proven, is_step_lost, &inventory).await)
+        }
         (_, Some(saved)) => {
             loadable(term, &record.submission.job, &saved.manifest, &inventory).await.map(Some)
         }
@@ -107,8 +131,7 @@ pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
         }
     };
     let loadable = loadable.and_then(|manifest| Ok((manifest, shown_records?)));
-    term.handle(Event::Blocked(id, loadable.as_ref().err().cloned()));
-    Ok(loadable.ok().map(|(manifest, shown_records)| Restored { record, inventory, manifest, shown_records }))
+    Ok(loadable.map(|(manifest, shown_records)| Restored { record, inventory, manifest, shown_records }))
 }
 
 /// Takes back a step that was committed or adopted in a store which knew nothing of the generation that had fenced it.
@@ -194,20 +217,46 @@ pub(crate) async fn may_have_a_later_step(id: &JobId, job: &Job, step: u64, inve
 }
 
 /// Why the record cannot be moved to the step that the disks prove.
-async fn why_behind(id: &JobId, job: &Job, proven: u64, is_lost: bool, inventory: &Inventory) -> String {
-    if let Some(why) = another_jobs_steps(id, job, inventory).await {
+async fn why_behind(
+    id: &JobId,
+    record: &JobRecord,
+    proven: u64,
+    is_lost: bool,
+    inventory: &Inventory,
+) -> String {
+    if let Some(why) = another_jobs_steps(id, &record.submission.job, inventory).await {
         return why;
     }
     if is_lost {
+        let lost = format!(
+            "data was lost: a job with this id had saved step {proven} or the next, and no host has all of that"
+        );
         return format!(
-            "data was lost: step {proven} or the next was saved, and no host has all of it; bring back a disk that has the \
-             rest, or `trimtab delete id:{id} --force`, and restore or submit the job under another id"
+            "{lost}. Bring back a disk that has the rest; or `trimtab resume id:{id}` removes what is left of it, and goes on from \
+             step {}; or `trimtab delete id:{id} --force` removes the job",
+            record.saved_step()
         );
     }
     format!(
         "the metadata store has gone back: step {proven} or the next was saved, and the present hosts lack part of it; \
-         bring back the hosts that ran the job, or forget those that are gone for good"
+         bring back the hosts that ran the job, or forget those that are gone for good and lower --expect-hosts"
     )
+}
+
+/// Removes what is left of a step that is lost, so that the job can go on from its record.
+pub(crate) async fn give_up_lost_step(term: &Arc<Term>, id: &JobId) -> Result<(), String> {
+    let inventory = term.inventory(Some(id)).await;
+    let record = term.state().jobs[id].record.clone();
+    let (job, step) = (&record.submission.job, record.saved_step());
+    another_jobs_steps(id, job, &inventory).await.map_or(Ok(()), Err)?;
+    // A disk may have come back meanwhile.
+    if inventory.hosts.len() >= inventory.pool_size && !may_have_a_later_step(id, job, step, &inventory).await
+    {
+        let later = inventory.files(id).filter(|file| file.kind != Kind::Submission && file.step > step);
+        term.unless_lapsed(inventory.remove(later.collect())).await;
+        term.handle(Event::StepGivenUp(id));
+    }
+    Ok(())
 }
 
 /// Creates or updates the job's record from a newer submission on the disks, if there is one.
