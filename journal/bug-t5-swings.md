@@ -46,5 +46,16 @@ The case `T5` in `audit/known_issues/` is the job with 2,048 experts, and is exp
 
 **Attack.** Somebody else found the same digests with lags of 2 and `[2, 0, 1]` on one host, on four of which two were killed, in a fork and in `verify`; the same bits as before with prompt counts and with `pid`; the same export of a job of `4fcd48e`, whose forks agree on one host and two; and that the Python package's state fits its buffer with four lags and resumes exactly. The Rust test passed with the fix disabled, so it now also routes a single token, which swings 6 and 8 experts without the fix. With shares of 16, the same made-up scores still swing up to 4 experts, where it was up to 22. The figures for loss were not measured again.
 
-**What is left to try.** For prompt counts, the gain above cures the swings, and its cost was too noisy to tell from zero. Some tens of seeds of jobs 31, 97 and 149 would settle that. They have not been run, and taking it would need a new version of the arithmetic.
+**A second attempt for prompt counts was inconclusive, and was not taken.** In a trial build of `c538387c`, `watches_for_bursts` in `crates/balance/src/config.rs` no longer asked for a lag.
+Both variants ran `bench/routing_sweep.py 31 97 149 --set seed=N --program PROGRAM` on fresh seeds, job 149 on a newer release of the corpus. The last two columns are without the gain and with it.
+
+| Job | Seeds | Runs with other bits | Of those, worse | Change of held-out loss, in percent | Swinging experts | Rerouted |
+|---|---|---|---|---|---|---|
+| 31 | 5,001 to 5,013 | 7 | 5 | +0.17 ± 0.64 | 0, 0 | 0.11%, 0.10% |
+| 97 | 5,001 to 5,013 | 13 | 7 | +0.93 ± 2.08 | 1, 0 | 0.56%, 0.06% |
+| 149 | 5,001 to 5,013 | 10 | 3 | −0.16 ± 0.24 | 0, 0 | 0.94%, 0.69% |
+
+The earlier losses of jobs 31 and 149 did not show again, and the gain reroutes less. But no job's loss is clearly better, and a loss of 1% on job 31 or of 5% on job 97 is not ruled out.
+
+**What is left to try.** More seeds are all that is left for prompt counts: a standard error of 0.25% needs about 80 of job 31, and about 1,000 of job 97. Taking the gain would need a new key or a new version of the arithmetic.
 We know of nothing for `balance.slices = 1`. The golden jobs of `late_counts_and_tiny_gradients` now hold the bits of late counts.

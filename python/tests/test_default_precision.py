@@ -338,20 +338,29 @@ def test_muon_as_a_models_own_optimizer_is_not_fed_rounding(data, tmp_path):
 SMALL_OWN_MODEL = """
 import transformers
 
-def model(vocab):
-    sizes = dict(hidden_size=128, num_hidden_layers=1, num_attention_heads=2, num_key_value_heads=2)
+def model(vocab, hidden):
+    sizes = dict(hidden_size=hidden, num_hidden_layers=1, num_attention_heads=2, num_key_value_heads=2)
     sizes |= dict(num_experts=2, num_experts_per_tok=2, intermediate_size=32, initializer_range=1e-4)
     return transformers.OlmoeForCausalLM(transformers.OlmoeConfig(vocab_size=vocab, **sizes))
 """
 
 
 def test_muon_is_not_fed_rounding_by_the_small_weights_of_an_own_model(data, tmp_path):
+    compare_second_update_of_small_own_model(data, tmp_path, hidden=128)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N642 in the README's known issues")
+def test_muon_is_not_fed_rounding_where_two_unlike_tensors_share_a_block(data, tmp_path):
+    compare_second_update_of_small_own_model(data, tmp_path, hidden=48)
+
+
+def compare_second_update_of_small_own_model(data, tmp_path, hidden):
     """The queries share a chunk with the embedding, whose gradient is some 10^7 times theirs."""
     (tmp_path / "code").mkdir()
     (tmp_path / "code" / "model.py").write_text(SMALL_OWN_MODEL + OWN_MUON)
     keys = {key: value for key, value in BASE.items() if not key.startswith("model.")}
     keys |= {"steps": 2, "data.path": str(data), "data.mixture": mixture(text=1), "model.seq_len": 64}
-    keys |= {"model.code": str(tmp_path / "code"), "exchange.precision": "f32"}
+    keys |= {"model.code": str(tmp_path / "code"), "model.args": {"hidden": hidden}, "exchange.precision": "f32"}
     before, gradients = pytorchs_gradients(tmp_path, keys, train(tmp_path, keys, [1, 2]), 1)
     after, clipping = load_file(tmp_path / "2" / "model.safetensors"), min(1, 1 / norm_of(gradients))
     for tensor in (f"model.layers.0.self_attn.{it}_proj.weight" for it in "qkvo"):
