@@ -31,8 +31,11 @@ impl Job {
         Self::bind_again(spec, data, None)
     }
 
-    /// The same, where `earlier` was admitted under this id. The caller must refuse a result that is another job.
+    /// Like [`Job::bind`], for a spec that goes on with `earlier` if there is one. A job that was saved without
+    /// `numerics.tiny_gradients` does not get that key unless the spec sets it, and so keeps its fingerprint and its bits.
+    /// The folder of `[init]` is not judged anew, so the caller must refuse other initial weights than `earlier` has.
     pub fn bind_again(mut spec: JobSpec, data: &Dataset, earlier: Option<&Self>) -> Result<Self, JobError> {
+        let is_asked_for = spec.numerics.tiny_gradients == Some(true);
         if data.path().to_str().is_none() {
             return Err(JobError::key("data.path", "leads to a folder whose path is not UTF-8; rename it"));
         }
@@ -49,7 +52,21 @@ impl Job {
             spec.numerics.tiny_gradients.get_or_insert(true);
         }
         spec.check_storable()?;
+        if let Some(saved @ (None | Some(false))) = earlier.map(|it| it.spec.numerics.tiny_gradients)
+            && !is_asked_for
+        {
+            spec.numerics.tiny_gradients = saved;
+        }
         Ok(Self { spec, vocab: data.vocab(), data_digest: data.digest(), upload: None })
+    }
+
+    /// A spec that gives this job's fingerprint wherever it is bound, also where the job is not known.
+    pub fn spec_to_submit(&self) -> JobSpec {
+        let mut spec = self.spec.clone();
+        if spec.expects_tiny_gradients() {
+            spec.numerics.tiny_gradients.get_or_insert(false);
+        }
+        spec
     }
 
     /// What is kept of a deleted job: its name, its steps, its copies and the digest of its code. It is small for every job.
