@@ -430,18 +430,18 @@ fn hide_the_next_manifest(cluster: &mut Scripted<'_>, step: u64) -> Node {
     second
 }
 
-/// Waits for the first sign of a second generation on the disks: the old one's files have gone, or it has written its own.
+/// Waits for the first sign of a second generation: the old one's files have gone, or the store lists its run.
 /// The old ones are then removed in any case, since a repair pass may have fenced their removal off.
 fn await_removal_of_the_next_step(cluster: &mut Scripted<'_>, step: u64) {
-    let is_of = |generation| {
-        move |file: &FileId| {
-            file.kind == Kind::Shard && (file.step, file.generation) == (step + 1, generation)
-        }
+    let is_old = |file: &FileId| file.kind == Kind::Shard && (file.step, file.generation) == (step + 1, 1);
+    let lists_the_run = |register: &[u8]| {
+        let register: serde_json::Value = serde_json::from_slice(register).unwrap();
+        register["edition"]["running"]["job"]["generation"] == 2
     };
     cluster.poll_until("the step is given up", 1, |it| {
-        holders(it, is_of(1)).len() <= 1 || !holders(it, is_of(2)).is_empty()
+        holders(it, is_old).len() <= 1 || it.record("register").is_some_and(|it| lists_the_run(&it))
     });
-    holders(cluster, is_of(1)).into_iter().for_each(|host| unwrite(cluster, host, is_of(1)));
+    holders(cluster, is_old).into_iter().for_each(|host| unwrite(cluster, host, is_old));
 }
 
 /// N320. The next leader has removed that step's files, and has committed nothing yet.
@@ -570,10 +570,15 @@ fn a_late_commit_of_a_step_that_was_given_up_may_land_in_a_store_that_has_been_r
         await_removal_of_the_next_step(cluster, step);
         crash(cluster, backup);
         let register = cluster.record("register");
-        start_all_but(cluster, &[]);
+        // A leader that could load the saved step would fence the job before its first revision.
+        start_all_but(cluster, &manifest_holders(cluster, step));
         cluster.poll_until("a revision is stored", 1, |it| it.record("register") != register);
+        assert!(
+            String::from_utf8_lossy(&cluster.record("register").unwrap()).contains("\"is_rewound\":false")
+        );
         let_through();
         assert_eq!(cluster.committed_step(), Some(step + 1));
+        start_all_but(cluster, &[]);
         await_shown(cluster, step + 3);
         assert_eq!(problems(cluster, "job"), [""; 0]);
     });
@@ -738,6 +743,102 @@ fn a_pause_that_is_found_before_its_resume_does_not_bring_back_a_step_that_was_g
         go_back(cluster);
         start_all_but(cluster, &holders(cluster, is_version(3)));
         cluster.wait(15_000);
+        assert_goes_on_whole(cluster, step);
+    });
+}
+
+/// Kills every process when the store has just taken a commit that no witness has. Returns the step before it, and the store as
+/// it was before and after that commit.
+fn crash_in_a_commit(cluster: &mut Scripted<'_>) -> (u64, Files, Files) {
+    let let_through = cluster.hold_next_swap("jobs/job");
+    let (step, before) = (cluster.committed_step().unwrap(), store(cluster));
+    let_through();
+    let after = store(cluster);
+    crash(cluster, after.clone());
+    (step, before, after)
+}
+
+/// N660. The job needs the host that is away, so no generation begins. That host then loses its disk.
+#[test]
+fn a_job_that_waits_for_hosts_is_not_lost_to_a_step_that_was_passed_over() {
+    for wait_ms in [0, WATCH_MS] {
+        run_on(6, 6, &["min_hosts=6"], |cluster| {
+            let (step, before, after) = crash_in_a_commit(cluster);
+            let away = hide_the_next_manifest(cluster, step);
+            crash(cluster, before);
+            start_all_but(cluster, &[away]);
+            let shown = cluster.ask(WATCH_MS, |leader| async move { leader.status(&id("job")) });
+            assert_eq!(shown.unwrap().saved_step, step);
+            cluster.wait(wait_ms);
+            crash(cluster, after);
+            cluster.replace_files(away, Files::new());
+            assert_goes_on_whole(cluster, step);
+        });
+    }
+}
+
+/// N661. A leader that has committed steps is cut off from the store and from the job's hosts. Another adopts the next step
+/// from those, too few to publish a revision. The store forgets that, and the first leader gives the step up.
+#[test]
+fn a_step_that_another_leader_adopted_during_a_lapse_is_fenced_before_it_is_given_up() {
+    run_on(6, 2, &[], |cluster| {
+        let step = cluster.committed_step().unwrap() + 1;
+        let is_next = |file: &FileId| file.kind == Kind::Shard && file.step == step + 1;
+        cluster.poll_until("the next step is being saved", 1, |it| !holders(it, is_next).is_empty());
+        let [first, away] = manifest_holders(cluster, step)[..] else { panic!("there are two copies") };
+        let (leader, member) = (cluster.leader(), cluster.layout().store().start);
+        let rival = cluster.layout().servers().find(|server| *server != leader).unwrap();
+        let cuts = [first, away, member].map(|node| [(leader, node), (node, leader)]).concat();
+        cluster.cut(&cuts);
+        let before = store(cluster);
+        assert_eq!(cluster.committed_step(), Some(step));
+        let term = |files: &Files| {
+            serde_json::from_slice::<serde_json::Value>(&files["leader"]).unwrap()["term_id"].clone()
+        };
+        let first_term = term(&before);
+        cluster.poll_until("the other leads", 1, |it| term(&store(it)) != first_term);
+        // So that its last try to renew the lease comes after the store has gone back, and it keeps the other hosts.
+        cluster.wait(1500);
+        cluster.disrupt(&[leader], Disruption::Freeze);
+        cluster.poll_until("the other adopts the step", 1, |it| it.committed_step() > Some(step));
+        let after = store(cluster);
+
+        cluster.disrupt(&[rival, first, away], Disruption::Kill);
+        cluster.replace_files(member, before);
+        unwrite(cluster, first, |file| file.kind == Kind::Manifest && file.step > step);
+        cluster.mend(&cuts);
+        cluster.revive(leader);
+        cluster.revive(first);
+        let is_old = |file: &FileId| is_next(file) && file.generation == 1;
+        cluster.poll_until("the step is given up", 1, |it| !holders(it, is_old).contains(&first));
+        assert_eq!(term(&store(cluster)), first_term);
+        crash(cluster, after);
+        unwrite(cluster, away, is_after(step));
+        assert_goes_on_whole(cluster, step);
+    });
+}
+
+/// N662. The repair pass that takes a step back began with that step, whose manifest no host has.
+#[test]
+fn a_step_that_is_taken_back_is_never_called_lost() {
+    run(HOSTS, &[], |cluster| {
+        let (step, away, go_back) = give_up_a_step(cluster);
+        assert!(order(cluster, "job", DesiredState::Pause));
+        go_back(cluster);
+        (0..HOSTS).for_each(|host| unwrite(cluster, host, is_after(step)));
+        cluster.replace_files(away, Files::new());
+        start_all_but(cluster, &[]);
+        let complaint = cluster.ask(WATCH_MS, |leader| async move {
+            for _ in 0..500 {
+                let said = leader.status(&id("job")).map_or_else(|it| Some(it.to_string()), |it| it.reason);
+                if said.as_ref().is_some_and(|it| it.contains("data was lost")) {
+                    return Ok(said);
+                }
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            Ok(None)
+        });
+        assert_eq!(complaint, Some(None));
         assert_goes_on_whole(cluster, step);
     });
 }

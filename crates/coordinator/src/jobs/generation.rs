@@ -20,8 +20,7 @@ use crate::jobs::assign::assignments;
 use crate::jobs::ranks::in_rank_order;
 use crate::jobs::restore::{Restored, restore};
 use crate::jobs::suitability::{could_add_a_domain, must_add_a_domain, spare_holders};
-use crate::jobs::{records, recoveries};
-use crate::record::JobRecord;
+use crate::jobs::{fence, recoveries};
 use crate::register::{self, Change};
 use crate::term::{Duty, Event, HostEntry, Order, State, Term};
 
@@ -106,29 +105,21 @@ impl Plan {
             // The files that raised it are about to be removed.
             register::publish(term).await?;
         }
-        // The number exceeds every generation on the disks too, in case the store has lost some.
-        let listed = term.state().register.generation(job).max(record.generation);
-        let of_steps = inventory.files(job).filter(|file| file.kind != Kind::Submission);
-        let number = of_steps.map(|file| file.generation).fold(listed, u64::max) + 1;
-        let fence = |now: Option<&JobRecord>| {
-            let mut next = now.filter(|now| *now == record && now.wants_hosts())?.clone();
-            next.generation = number;
-            Some(next)
-        };
-        if !records::update(term, job, fence).await? {
+        let Some(number) = fence::raise_generation(term, job, record, inventory).await? else {
             return Ok(Err(Ending::Dismissed));
-        }
+        };
         // The unsaved files of fenced generations can never be committed, and may be what fills a disk.
         // A step that was committed keeps its files, even while it is computed again.
         let floor = term.state().register.floor_above(job, record).map_or(record.saved_step(), |it| it.step);
         let unsaved = |file: &&FileId| file.kind != Kind::Submission && file.step > floor;
-        let is_first = term.state().jobs[job].live.last_commit.is_none();
-        let mut is_fenced = true;
-        if is_first && inventory.files(job).any(|file| unsaved(&file)) {
-            // An earlier term's commit of these files may yet turn up in a store that goes back.
+        if !term.state().jobs[job].live.is_fenced && inventory.files(job).any(|file| unsaved(&file)) {
+            // Another term's commit of these files may yet turn up in a store that goes back.
             term.handle(Event::Register(Change::RaiseFloor(job)));
-            is_fenced = register::publish_surely(term).await?;
+            if register::publish_surely(term).await? {
+                term.handle(Event::Register(Change::FencePublished(job, number)));
+            }
         }
+        let is_fenced = term.state().jobs[job].live.is_fenced;
         // A holder that has returned keeps its manifest, because the lack of one would end the doubt.
         let may_go = |host: usize, file: &FileId| {
             let host = &inventory.hosts[host].peer.id;
@@ -136,6 +127,7 @@ impl Plan {
         };
         let given_up = inventory.files(job).filter(unsaved).filter(|_| is_fenced);
         term.unless_lapsed(inventory.remove_where(given_up.collect(), may_go)).await;
+        term.handle(Event::Register(Change::GenerationUsed(job)));
         let saved_at = recoveries::saved_at(term, job, &restored).await;
         let name = blake3::hash(format!("{} {job} {number}", term.id).as_bytes());
         let mesh_id = u128::from_le_bytes(*name.as_bytes().first_chunk().expect("a hash has 32 bytes"));

@@ -2,6 +2,7 @@
 //!
 //! `schedule` orders one `driver` task for each job that it has granted hosts. The driver does the I/O: it calls `restore` to
 //! find the saved step, plans a `generation` with the help of `assign`, and commits its steps through `records`.
+//! `fence` keeps a step that is passed over from coming back.
 //!
 //! `suitability` says which hosts a job could use, to train or to keep its copies.
 //!
@@ -16,6 +17,7 @@ pub(crate) mod assign;
 pub(crate) mod blame;
 mod conclusion;
 pub(crate) mod driver;
+pub(crate) mod fence;
 pub(crate) mod following;
 pub(crate) mod full_disks;
 pub(crate) mod generation;

@@ -403,7 +403,12 @@ pub(crate) async fn fetch_manifest(inventory: &Inventory, id: &FileId) -> Result
     })
 }
 
-async fn loadable(term: &Term, job: &Job, id: &FileId, inventory: &Inventory) -> Result<Manifest, String> {
+pub(crate) async fn loadable(
+    term: &Term,
+    job: &Job,
+    id: &FileId,
+    inventory: &Inventory,
+) -> Result<Manifest, String> {
     let manifest = read_manifest(inventory, id).await?;
     if manifest.numerics != NUMERICS_VERSION {
         return Err(format!(

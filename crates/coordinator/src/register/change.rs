@@ -34,6 +34,12 @@ pub(crate) enum Change<'a> {
     Proposed(&'a JobId, &'a JobRecord),
     /// The next revision must list the job's saved step, and the generations that are fenced.
     RaiseFloor(&'a JobId),
+    /// The job's record has this generation, in which nothing has run.
+    GenerationRaised(&'a JobId, u64),
+    /// A safe revision lists the job with this generation.
+    FencePublished(&'a JobId, u64),
+    /// Hosts may now hear of the job's generation.
+    GenerationUsed(&'a JobId),
     /// A safe revision lists this record.
     Witnessed(&'a JobId, &'a JobRecord),
     /// A witness says that this manifest was committed.
@@ -98,7 +104,9 @@ impl State {
                 register.runs.insert(job.clone(), run);
             }
             Change::CommitWritten(file @ FileId { job, .. }, failed) => {
-                jobs.entry(job.clone()).and_modify(|entry| entry.live.last_commit = Some(file.clone()));
+                if let Some(JobEntry { live, .. }) = jobs.get_mut(job) {
+                    (live.last_commit, live.is_fenced) = (Some(file.clone()), true);
+                }
                 let Some(run) = register.runs.get(job).cloned() else { return };
                 if !failed.is_empty() || run.lists_every_commit {
                     let now = Instant::now();
@@ -117,6 +125,12 @@ impl State {
             Change::RaiseFloor(job) => {
                 register.runs.entry(job.clone()).and_modify(|run| run.follow(&jobs[job].record));
             }
+            Change::GenerationRaised(job, number) => self.job(job).live.unused_generation = Some(number),
+            Change::FencePublished(job, number) => {
+                let live = &mut self.job(job).live;
+                live.is_fenced |= live.unused_generation == Some(number);
+            }
+            Change::GenerationUsed(job) => self.job(job).live.unused_generation = None,
             Change::Witnessed(job, witnessed) => {
                 let JobEntry { record, live } = self.job(job);
                 live.is_unwitnessed &=
@@ -179,7 +193,12 @@ impl State {
                     register.safe_accounts = Some(register.head.accounts.clone());
                 }
             }
-            Change::LapsesCleared(lapses) => register.cleared_lapses = lapses,
+            Change::LapsesCleared(lapses) => {
+                register.cleared_lapses = lapses;
+                // A term that could publish no revision may still have adopted a step.
+                self.forget_fences();
+                self.order([Order::Repair]);
+            }
         }
     }
 
@@ -228,7 +247,14 @@ impl State {
         }
     }
 
+    fn forget_fences(&mut self) {
+        for JobEntry { live, .. } in self.jobs.values_mut() {
+            (live.is_fenced, live.unused_generation) = (false, None);
+        }
+    }
+
     fn doubt_every_job(&mut self) {
+        self.forget_fences();
         self.jobs
             .values_mut()
             .for_each(|entry| (entry.live.is_current, entry.live.last_witnessed) = (false, None));
@@ -266,8 +292,14 @@ impl State {
             let is_unwitnessed = self.register.runs.contains_key(id)
                 || !rest_is_listed
                 || copies < witness::copies_needed(self.hosts.len(), submission);
-            let live = &mut self.job(id).live;
-            (live.is_current, live.is_unwitnessed) = (true, is_unwitnessed);
+            self.job(id).live.is_current = true;
+            self.job(id).live.is_unwitnessed = is_unwitnessed || self.needs_a_fence(id, inventory);
+        }
+        for (id, JobEntry { record, live }) in self.jobs.iter_mut().filter(|(_, it)| !it.live.is_current) {
+            // What a step lacks is no loss if that step is about to be taken back.
+            if self.register.step_to_go_back_to(id, record, inventory).is_some() {
+                live.blocked = None;
+            }
         }
         for (id, JobEntry { record, .. }) in self.jobs.iter().filter(|(_, entry)| entry.live.is_current) {
             let register = &mut self.register;

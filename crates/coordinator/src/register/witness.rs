@@ -68,7 +68,7 @@ pub(crate) async fn witness(
     publish_surely(term).await
 }
 
-/// Tries again for the `only` job, or for all, that wait to be witnessed.
+/// Tries again for the `only` job, or for all, that wait to be witnessed or have a fence to publish.
 pub(crate) async fn witness_again(
     term: &Arc<Term>,
     inventory: &Inventory,
@@ -76,7 +76,8 @@ pub(crate) async fn witness_again(
 ) -> Result<(), Deposed> {
     let waiting: Vec<(JobId, JobRecord)> = (term.state().jobs.iter())
         .filter(|(id, it)| {
-            it.live.is_current && it.live.is_unwitnessed && only.is_none_or(|only| only == *id)
+            let is_waiting = it.live.is_unwitnessed || it.has_an_unpublished_fence();
+            it.live.is_current && is_waiting && only.is_none_or(|only| only == *id)
         })
         .map(|(id, entry)| (id.clone(), entry.record.clone()))
         .collect();
@@ -91,8 +92,11 @@ pub(crate) async fn witness_again(
     let stored = stored.await;
     waiting.iter().for_each(|(id, _)| drop(term.handle(Event::Register(Change::RaiseFloor(id)))));
     if publish_surely(term).await? {
-        for ((id, record), _) in waiting.iter().zip(stored).filter(|(_, is_stored)| *is_stored) {
-            term.handle(Event::Register(Change::Witnessed(id, record)));
+        for ((id, record), is_stored) in waiting.iter().zip(stored) {
+            term.handle(Event::Register(Change::FencePublished(id, record.generation)));
+            if is_stored {
+                term.handle(Event::Register(Change::Witnessed(id, record)));
+            }
         }
     }
     Ok(())

@@ -110,8 +110,8 @@ impl<'a> JobRepair<'a> {
 
     /// Says whether the job is current, and has all its copies.
     pub fn publish(&self, term: &Arc<Term>, inventory: &Inventory) -> bool {
-        if term.state().jobs[&self.files.id].live.adopted_step > self.files.snapshot.record.saved_step() {
-            // The files that were counted are those of a step which later ones have replaced.
+        if term.state().jobs[&self.files.id].live.adoptions != self.files.snapshot.adoptions {
+            // The files that were counted are those of a step which has been replaced or taken back.
             return false;
         }
         let mut holder_sets = BTreeMap::new();

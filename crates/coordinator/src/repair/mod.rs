@@ -32,6 +32,7 @@ use trimtab_job::placement::SavePlan;
 
 use crate::election::store::Deposed;
 use crate::inventory::Inventory;
+use crate::jobs::fence::fence_idle_jobs;
 use crate::jobs::records::confirm_last_writes;
 use crate::jobs::restore::{adopt_submission, read_manifest, restore};
 use crate::record::{DesiredState, JobRecord, Saved};
@@ -59,6 +60,7 @@ const RECORDS_CACHED_FOR: Duration = Duration::from_secs(3600);
 /// A job as it was just before the inventory.
 struct Snapshot {
     record: JobRecord,
+    adoptions: u64,
     /// Whether its state is about to be replaced.
     is_short_lived: bool,
     /// Whether somebody is reading an older step.
@@ -184,6 +186,7 @@ impl Repairer {
             }
         }
         term.handle(Event::CaughtUp(inventory));
+        fence_idle_jobs(term, inventory).await?;
         witness::witness_again(term, inventory, None).await
     }
 
@@ -287,6 +290,7 @@ impl Repairer {
             let in_use = entry.pinned_steps().any(|pinned| pinned < step);
             let snapshot = Snapshot {
                 record: entry.record.clone(),
+                adoptions: entry.live.adoptions,
                 is_short_lived: is_about_to_save(entry, now - seen.1),
                 in_use,
                 may_be_given_up: may_be_given_up(entry),

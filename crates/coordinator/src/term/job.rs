@@ -85,14 +85,18 @@ pub(crate) struct Live {
     pub proven_step: u64,
     /// Whether the record is short of that step, and no host can bring it there.
     pub is_step_lost: bool,
-    /// The newest step that the record has been moved to from the disks, with no regard for pins.
-    pub adopted_step: u64,
+    /// How often the record has been moved to a step on the disks, forward or back, with no regard for pins.
+    pub adoptions: u64,
     /// Whether the record is known not to have gone back. See [`crate::register`].
     pub is_current: bool,
     /// Whether its record is in the store alone. See [`crate::register::witness`].
     pub is_unwitnessed: bool,
     /// What clients are shown meanwhile, if this term has witnessed an earlier record.
     pub last_witnessed: Option<JobRecord>,
+    /// Whether no other term's commit of a later step can stand. See [`crate::jobs::fence`].
+    pub is_fenced: bool,
+    /// The generation that this term has given the record, until hosts may hear of it.
+    pub unused_generation: Option<u64>,
     /// The commit file that this term wrote last.
     pub last_commit: Option<FileId>,
     /// The hosts that could not store a commit of the running generation in time, and when.
@@ -209,8 +213,8 @@ impl State {
 
     /// What is known of the step before is out of date.
     pub(super) fn note_adoption(&mut self, job: &JobId) {
-        let JobEntry { record, live } = self.job(job);
-        (live.adopted_step, live.copies) = (record.saved_step(), None);
+        let live = &mut self.job(job).live;
+        (live.adoptions, live.copies) = (live.adoptions + 1, None);
         live.recent.clear();
         self.order([Order::Announce, Order::Repair]);
     }

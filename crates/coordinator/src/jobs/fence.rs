@@ -1,0 +1,112 @@
+//! Fences off the steps that a leader passes over.
+//!
+//! Another term may have committed or adopted a job's next step in a store that has forgotten it, and the store may go back
+//! to that moment. The step is then taken back only if the register shows that a later generation had fenced it.
+//!
+//! Invariants:
+//! - Before a job is shown without such a step, or the step's files are removed, its record has a later generation and a
+//!   revision on the disks says so. That holds whether or not the job can get hosts.
+//! - A term that has fenced a job or committed a step of it need not do so again, until its lease lapses or it finds a loss.
+//! - A job that waits keeps a later step that may have been shown, or without which it cannot be loaded.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::Kind;
+use trimtab_checkpoint::saved::adoptable;
+
+use crate::election::store::Deposed;
+use crate::inventory::Inventory;
+use crate::jobs::records;
+use crate::jobs::restore::{loadable, restore};
+use crate::record::JobRecord;
+use crate::register::Change;
+use crate::term::{Event, JobEntry, State, Term};
+
+/// Gives the job a generation in which nothing has run, if its record is still `record`. Returns that number.
+pub(crate) async fn raise_generation(
+    term: &Arc<Term>,
+    id: &JobId,
+    record: &JobRecord,
+    inventory: &Inventory,
+) -> Result<Option<u64>, Deposed> {
+    let number = {
+        let state = term.state();
+        let listed = state.register.generation(id).max(record.generation);
+        let is_unused = state.jobs[id].live.unused_generation == Some(listed);
+        // The number exceeds every generation on the disks too, in case the store has lost some.
+        let of_steps = inventory.files(id).filter(|file| file.kind != Kind::Submission);
+        of_steps.map(|file| file.generation + 1).fold(listed + u64::from(!is_unused), u64::max)
+    };
+    let raise = |now: Option<&JobRecord>| {
+        let now = now.filter(|now| *now == record && now.wants_hosts())?;
+        Some(JobRecord { generation: number, ..now.clone() })
+    };
+    if !records::update(term, id, raise).await? {
+        return Ok(None);
+    }
+    term.handle(Event::Register(Change::GenerationRaised(id, number)));
+    Ok(Some(number))
+}
+
+/// Raises the generation of each job that needs a fence and has no driver. [`witness_again`] then publishes those.
+///
+/// [`witness_again`]: crate::register::witness::witness_again
+pub(crate) async fn fence_idle_jobs(term: &Arc<Term>, inventory: &Inventory) -> Result<(), Deposed> {
+    let ids = {
+        let state = term.state();
+        Vec::from_iter(state.jobs.keys().filter(|id| state.needs_a_fence(id, inventory)).cloned())
+    };
+    try_join_all(ids.iter().map(|id| fence_if_idle(term, id, inventory))).await.map(drop)
+}
+
+async fn fence_if_idle(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<(), Deposed> {
+    let turn = term.state().jobs[id].live.turn.clone();
+    let Ok(_turn) = turn.try_lock() else { return Ok(()) };
+    let record = term.state().jobs[id].record.clone();
+    if !adoptable(inventory.files(id), record.saved_step(), record.generation).is_empty() {
+        // A record that has just been found current may adopt a step that it could not before.
+        restore(term, id).await?;
+    }
+    let record = term.state().jobs[id].record.clone();
+    let is_whole = match &record.saved {
+        Some(saved) => loadable(term, &record.submission.job, &saved.manifest, inventory).await.is_ok(),
+        None => true,
+    };
+    if is_whole && term.state().needs_a_fence(id, inventory) {
+        raise_generation(term, id, &record, inventory).await?;
+    }
+    Ok(())
+}
+
+impl State {
+    /// Whether the job can be shown at its saved step, and another term may have committed the next.
+    pub fn needs_a_fence(&self, id: &JobId, inventory: &Inventory) -> bool {
+        let (JobEntry { record, live }, register) = (&self.jobs[id], &self.register);
+        let may_be_behind = || {
+            !live.is_current
+                || live.awaits_adoption
+                || live.blocked.is_some()
+                || live.proven_step > record.saved_step()
+                || register.floor_above(id, record).is_some()
+                || register.lost_step(id, record).is_some()
+                || register.doubt(id, record).is_some()
+        };
+        let has_a_later_file = || {
+            inventory.files(id).any(|file| file.kind != Kind::Submission && file.step > record.saved_step())
+        };
+        record.wants_hosts()
+            && !live.is_fenced
+            && live.unused_generation != Some(record.generation)
+            && !may_be_behind()
+            && (register.allows_a_later_step(id, record) || has_a_later_file())
+    }
+}
+
+impl JobEntry {
+    /// Whether its record has a fence that no revision on the disks is known to have.
+    pub fn has_an_unpublished_fence(&self) -> bool {
+        !self.live.is_fenced && self.live.unused_generation == Some(self.record.generation)
+    }
+}
