@@ -22,4 +22,4 @@ The two cases on real processes were run again with the fix, and both jobs were 
 **Cost.** A job that is not current, or is in doubt, may keep its garbage until that ends. A job whose step was saved twice has no status while only absent hosts have the later manifest, even if the earlier one is whole.
 
 **Not tried.** Two histories were thought of and not run. A leader that has committed steps of a job publishes no fence, although another may have adopted a step while its lease had lapsed. And a job that waits for hosts
-begins no generation, so nothing fences an unsaved step whose holders are then forgotten.
+begins no generation, so nothing fences an unsaved step whose holders are then forgotten. Both were real: see [N660 to N662](bug-n660-a-step-that-was-passed-over.md).
