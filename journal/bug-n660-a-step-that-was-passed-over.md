@@ -17,10 +17,10 @@ No unsaved file is removed without the fence. A job that waits is not fenced whi
 A pass drops its count after any move of the record, and a step that is about to be taken back gives no reason for a stall.
 
 **Tests.** In `chaos/tests/forgotten/steps.rs`: `a_job_that_waits_for_hosts_is_not_lost_to_a_step_that_was_passed_over`, `a_step_that_another_leader_adopted_during_a_lapse_is_fenced_before_it_is_given_up` and
-`a_step_that_is_taken_back_is_never_called_lost`. Each fails without the fix. One older test and a function that several share [were changed](tests-replaced.md#the-tests-of-steps-that-were-given-up).
+`a_step_that_is_taken_back_is_never_called_lost`. Each fails without the fix. Two older tests and a function that several share [were changed](tests-replaced.md#the-tests-of-steps-that-were-given-up).
 
 **Cost.** A new leader makes one more swap, and reads one more manifest, for each job that was running. The revision that a first generation used to wait for is saved. After a lapse the next recovery waits for one more revision,
-and unsaved files stay while fewer than two disks take it. A job that waits computes an unseen step again, where it used to adopt it if the missing host came back first. No format or message has changed.
+and unsaved files stay while fewer than two disks take it. A job that waits computes an unseen step again, where it used to adopt it if the missing host came back first. Its generation may rise by one with each leader. No format or message has changed.
 
 **Limit.** After a lapse, a job that is already shown and has no hosts is fenced by the next repair pass, and is not hidden until then. None of its files is removed before that. A loss would take a host that loses the step,
 and a second move of the store, before that pass. This was not run.

@@ -503,9 +503,10 @@ An independent tester judged the old test wrong and the new one stricter, and as
 
 ## The tests of steps that were given up
 
-The author of [N660's fix](bug-n660-a-step-that-was-passed-over.md) made these changes in `chaos/tests/forgotten/steps.rs`, and nobody else has checked them yet. Two tests had failed before their fault, on their own preconditions.
+The author of [N660's fix](bug-n660-a-step-that-was-passed-over.md) made these changes, and nobody else has checked them yet. Two tests in `chaos/tests/forgotten/steps.rs` had failed before their fault, on their own preconditions.
 
 | Change | Why it is as strict |
 |---|---|
 | `await_removal_of_the_next_step` returns once the old files have gone or the store lists the second generation's run. It used to wait for that generation's first shard instead. | The removal races with the first repair pass, which may fence it off. The script then went on so late that the step was committed again before its pause. The new sign comes after the removal and before any shard, so the fault strikes no later than it did. |
 | The test of N440 keeps the holders of the saved step's manifest away until the late commit has landed. | A leader that can load the step now swaps the record before its first revision, so the commit could no longer land. It still lands after that revision and before any generation, and the test now also demands that the store no longer counts as rewound. |
+| `a_restart_of_the_server_does_not_end_a_users_turn` lets the waiting job's generation rise by one. | It took that number as the sign of a start, and a fence now raises it too. It now demands every 10 ms that the register lists no new run of that job, and also that the other job restarts just once. |

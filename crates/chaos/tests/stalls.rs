@@ -174,10 +174,18 @@ fn a_restart_of_the_server_does_not_end_a_users_turn() {
         cluster.submit("bobs", "bob", &["min_hosts=16"]);
         cluster.wait_until("it is Bob's turn", |cluster| cluster.job("bobs").unwrap().saved_step > 3);
 
-        let before = cluster.job("job").unwrap().generation;
+        let [before, bobs] = ["job", "bobs"].map(|id| cluster.job(id).unwrap().generation);
         restart_the_server(cluster);
-        cluster.wait(30_000);
-        assert_eq!(cluster.job("job").unwrap().generation, before);
+        for _ in 0..3000 {
+            // The new leader may raise her generation to fence its last step, but may not begin a run.
+            let register: serde_json::Value =
+                serde_json::from_slice(&cluster.record("register").unwrap()).unwrap();
+            let running = register["edition"]["running"].as_object().unwrap();
+            assert!(running.get("job").is_none_or(|run| run["generation"] == before));
+            cluster.wait(10);
+        }
+        assert!(cluster.job("job").unwrap().generation <= before + 1);
+        assert_eq!(cluster.job("bobs").unwrap().generation, bobs + 1);
         assert_eq!(cluster.job("bobs").unwrap().hosts.len(), HOSTS);
     });
 }
