@@ -9,3 +9,5 @@
 **Test.** `a_member_that_is_cut_off_while_it_joins_tries_again` in `cli/tests/end_to_end/etcd.rs` fails without the fix. It gives a real etcd a dead address for its peers, twice.
 
 **Cost.** A member that can never join, as behind a firewall on the peers' port, logs etcd's complaint every 16 s instead of exiting.
+
+**Attacked.** An independent tester found that a failed join left a file which counted as data, so a store whose other disks were then emptied waited for `recover-etcd`. A joiner without a log now removes it; `a_member_that_fails_to_join_leaves_nothing_that_could_pass_for_data` shows that.

@@ -545,9 +545,7 @@ esac"#
     voters(&workspace);
 }
 
-#[test]
-fn a_member_that_is_cut_off_while_it_joins_tries_again() {
-    let mut workspace = Workspace::new();
+fn cut_off_joiners(workspace: &mut Workspace) -> std::path::PathBuf {
     let cuts = workspace.path("cuts");
     // Once for each line of that file, etcd finds nobody at the other members' addresses. Its name is its second argument.
     let commands = format!(
@@ -559,7 +557,38 @@ fn a_member_that_is_cut_off_while_it_joins_tries_again() {
     fi
 esac"#
     );
-    before_each_etcd(&mut workspace, &commands);
+    before_each_etcd(workspace, &commands);
+    cuts
+}
+
+#[test]
+fn a_member_that_fails_to_join_leaves_nothing_that_could_pass_for_data() {
+    let mut workspace = Workspace::new();
+    let cuts = cut_off_joiners(&mut workspace);
+    workspace.run(&format!("{UP} --no-restart"));
+    let [.., joiner] = members(&workspace);
+    joiner.kill();
+    erase(&workspace, &joiner);
+    fs::write(&cuts, "cut\n".repeat(1000)).unwrap();
+    let _wrapper = joiner.start_by_hand(&workspace);
+    // Its pauses grow, and an attempt that has just begun is empty only for a moment.
+    let (mut since, mut cuts_left) = (std::time::Instant::now(), 0);
+    wait_until("a pause with an empty disk", || {
+        let left = fs::read_to_string(&cuts).unwrap().lines().count();
+        if std::mem::replace(&mut cuts_left, left) != left
+            || left == 1000
+            || joiner.dir.join("data/member").exists()
+        {
+            since = std::time::Instant::now();
+        }
+        since.elapsed().as_secs() >= 3
+    });
+}
+
+#[test]
+fn a_member_that_is_cut_off_while_it_joins_tries_again() {
+    let mut workspace = Workspace::new();
+    let cuts = cut_off_joiners(&mut workspace);
     workspace.run(&format!("{UP} --no-restart"));
     workspace.run("user add witness --dir pool");
     let before = voters(&workspace);

@@ -190,8 +190,8 @@ fn look_at(state: &mut State, job: &JobId, now: Instant) {
             if is_worth_regrouping(&state.jobs[job], cost_s) {
                 cost::acquit_bystanders(&mut state.job(job).live.health.suspects);
                 leave_out_suspects(state, job, now);
-            } else if let Some(host) = stops_again(state, job, now) {
-                state.job(job).live.health.suspects.retain(|id, _| *id == host);
+            } else if let hosts @ [_, ..] = &stop_again(state, job, now)[..] {
+                state.job(job).live.health.suspects.retain(|id, _| hosts.contains(id));
                 leave_out_suspects(state, job, now);
             }
         }
@@ -205,9 +205,9 @@ fn look_at(state: &mut State, job: &JobId, now: Instant) {
     }
 }
 
-/// A host that has only just come back from being lost, whose process stops again, and that the job can do without. Its
-/// loss has already cost a restart, so the job does not wait for it a second time.
-fn stops_again(state: &State, job: &JobId, now: Instant) -> Option<HostId> {
+/// The hosts that have only just come back from being lost, whose processes stop again, and that the job can do without.
+/// Their loss has already cost a restart, so the job does not wait for them a second time.
+fn stop_again(state: &State, job: &JobId, now: Instant) -> Vec<HostId> {
     let live = &state.jobs[job].live;
     let has_relapsed = |(id, suspect): &(&HostId, &Suspect)| {
         suspect.stops_severely()
@@ -222,7 +222,7 @@ fn stops_again(state: &State, job: &JobId, now: Instant) -> Option<HostId> {
                 .is_some_and(|it| it.backoff.was_lost_lately() && it.backoff.slow.is_none())
             && can_do_without(state, job, &[id], now)
     };
-    live.health.suspects.iter().find(has_relapsed).map(|(id, _)| id.clone())
+    live.health.suspects.iter().filter(has_relapsed).map(|(id, _)| id.clone()).collect()
 }
 
 /// For a generation that has failed because of the `silent` hosts. Those that were choked are left out at once, since

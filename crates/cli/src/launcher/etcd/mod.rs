@@ -111,6 +111,10 @@ pub async fn run(config: Config) -> Outcome {
         if has_voted {
             join_pause = JOIN_PAUSE_FIRST;
         } else if is_joining {
+            // It has acknowledged nothing without a log, and what it has left must not pass for data that needs recovery.
+            if !wrapper.disk.data().join("member/wal").exists() {
+                std::fs::remove_dir_all(wrapper.disk.data().join("member")).ok();
+            }
             sleep(join_pause).await;
             join_pause = JOIN_PAUSE_MAX.min(2 * join_pause);
         }
