@@ -570,7 +570,9 @@ fn a_member_that_fails_to_join_leaves_nothing_that_could_pass_for_data() {
     joiner.kill();
     erase(&workspace, &joiner);
     fs::write(&cuts, "cut\n".repeat(1000)).unwrap();
-    let _wrapper = joiner.start_by_hand(&workspace);
+    let mut command = workspace.command(&joiner.argv[0], "");
+    let _wrapper =
+        Background(command.args(&joiner.argv[1..]).stderr(std::process::Stdio::null()).spawn().unwrap());
     // Its pauses grow, and an attempt that has just begun is empty only for a moment.
     let (mut since, mut cuts_left) = (std::time::Instant::now(), 0);
     wait_until("a pause with an empty disk", || {
