@@ -3,13 +3,15 @@
 //! Users are the witnesses here: they live in the store alone, so the hosts' disks cannot make up for one lost.
 
 use std::fs;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::SystemTime;
 
 use rustix::process::Signal;
 use trimtab_coordinator::metastore::{EtcdMember, EtcdTls, MemberInfo};
 
-use crate::support::{Background, Process, Workspace, digests, signal, wait_for, wait_until};
+use crate::support::{Background, PROGRAM, Process, Workspace, digests, signal, wait_for, wait_until};
 
 const UP: &str = "cluster up --dir pool --hosts 2 --store etcd";
 
@@ -127,6 +129,52 @@ fn a_setting_that_etcd_rejects_costs_no_member_its_disk() {
     let _all = all.each_ref().map(|member| member.start_by_hand(&workspace));
     assert_eq!(voters(&workspace), before);
     assert_eq!(users(&workspace), ["witness"]);
+}
+
+#[test]
+fn settings_that_would_escape_the_check_of_a_disk_are_refused() {
+    let workspace = Workspace::new();
+    let assert_refused = |flags: &str, variable: Option<(&str, &str)>| {
+        let line = format!("etcd --id e0 --dir e0 --secret-file secret --members e0=127.0.0.1:1 {flags}");
+        let mut command = workspace.command("timeout", "60");
+        let output = command.arg(PROGRAM).args(line.split_whitespace()).envs(variable).output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && stderr.contains("are not supported"), "{stderr}");
+    };
+    let mut secret =
+        fs::File::options().create_new(true).write(true).mode(0o600).open(workspace.path("secret")).unwrap();
+    secret.write_all(trimtab_net::Secret::generate().expose().as_bytes()).unwrap();
+    for flags in
+        ["--wal-dir=log", "-wal-dir log", "--data-dir=other", "--config-file=job.toml", "--force-new-cluster"]
+    {
+        assert_refused(&format!("-- {flags}"), None);
+    }
+    for variable in
+        [("ETCD_WAL_DIR", "log"), ("ETCD_CONFIG_FILE", "job.toml"), ("ETCD_FORCE_NEW_CLUSTER", "true")]
+    {
+        assert_refused("", Some(variable));
+    }
+}
+
+#[test]
+fn a_member_that_is_tuned_by_variables_restarts_with_its_disk() {
+    let mut workspace = Workspace::new();
+    workspace.environment.insert("ETCD_ELECTION_TIMEOUT", "2000".into());
+    workspace.environment.insert("ETCD_HEARTBEAT_INTERVAL", "200".into());
+    workspace.run(&format!("{UP} --no-restart"));
+    let (before, [.., member]) = (voters(&workspace), members(&workspace));
+    await_notes(&member);
+    member.kill();
+    wait_until("the wrapper to end", || workspace.survivors("pool/etcd/e2").is_empty());
+
+    // etcd refuses this one only at a restart, which sets its flag.
+    let mut command = workspace.command("timeout", "100");
+    command.args(&member.argv).env("ETCD_EXPERIMENTAL_INITIAL_CORRUPT_CHECK", "true");
+    let stderr = String::from_utf8(command.output().unwrap().stderr).unwrap();
+    assert!(stderr.contains("even on an empty disk") && !stderr.contains("giving up"), "{stderr}");
+
+    let _member = Background(workspace.command(&member.argv[0], "").args(&member.argv[1..]).spawn().unwrap());
+    assert_eq!(voters(&workspace), before);
 }
 
 #[test]

@@ -1,9 +1,11 @@
 //! `cluster up --on slurm` and `--on ray`, each against a private one-machine cluster of the real thing.
 //!
 //! They need Slurm, munge and Ray installed, so a plain `cargo test` skips them. `./test.sh` runs them.
+//! Those that set the order of events use a stand-in for Slurm.
 
 use std::fs;
 use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::process::Stdio;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -152,6 +154,53 @@ fn a_pool_on_slurm_starts_without_a_machine_that_is_gone() {
     let mut workspace = Workspace::new();
     let _slurm = start_slurm(&mut workspace, "NodeName=gone NodeAddr=127.0.0.1 Port=1 CPUs=1 State=DOWN\n");
     start_without_a_machine(&workspace, "slurm");
+}
+
+/// A stand-in for Slurm that is slow to place a host on a named machine, and notes each host in `placed`.
+fn imitate_slurm(workspace: &mut Workspace) {
+    let srun = format!(
+        r#"case "$*" in *--nodelist=gone*) exit 1;; *--nodelist=*) sleep 2;; esac
+        while [ "${{1#--}}" != "$1" ]; do case "$1" in --comment=*) echo "${{1#*=}}" >> {:?};; esac; shift; done
+        exec "$@""#,
+        workspace.path("placed")
+    );
+    fs::create_dir(workspace.path("bin")).unwrap();
+    for (name, script) in [("srun", srun.as_str()), ("sinfo", "echo idle $(uname -n)"), ("scancel", "")] {
+        let file = workspace.path("bin").join(name);
+        fs::write(&file, format!("#!/bin/sh\n{script}\n")).unwrap();
+        fs::set_permissions(file, fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    let path = format!("{}:{}", workspace.path("bin").display(), std::env::var("PATH").unwrap());
+    workspace.environment.insert("PATH", path);
+}
+
+#[test]
+fn a_released_host_is_placed_after_those_that_are_bound_to_a_machine() {
+    let mut workspace = Workspace::new();
+    imitate_slurm(&mut workspace);
+    let up = "cluster up --dir pool --hosts 3 --on slurm --host-disks disks";
+    workspace.run(up);
+    workspace.run("cluster down --dir pool");
+    for file in ["pool/control/live/h0", "placed"] {
+        fs::write(workspace.path(file), "").unwrap();
+    }
+    workspace.run(up);
+    let placed = fs::read_to_string(workspace.path("placed")).unwrap();
+    assert_eq!(placed.lines().position(|host| host == "h0"), Some(2), "{placed}");
+}
+
+#[test]
+fn a_host_that_the_pool_does_not_list_is_released_but_not_called_forgotten() {
+    let mut workspace = Workspace::new();
+    imitate_slurm(&mut workspace);
+    let up = |hosts| format!("cluster up --dir pool --hosts {hosts} --on slurm --host-disks disks");
+    workspace.run(&up(3));
+    workspace.run("cluster down --dir pool");
+    let presence = r#"{"pid": 1, "holder_pid": 1, "machine": "gone", "address": ""}"#;
+    fs::write(workspace.path("pool/control/live/h3"), presence).unwrap();
+    assert!(workspace.try_run(&up(4)).stderr.contains("h3 did not come up"));
+    assert_eq!(workspace.run("drain h3 --forget --dir pool")[0]["forgotten"], false);
+    assert_eq!(workspace.run(&up(4))[0]["hosts"], 4);
 }
 
 /// Two Rays on one machine would compete for their default ports.

@@ -62,8 +62,14 @@ pub async fn drain(args: DrainArgs, output: Output) -> Outcome {
     if args.forget {
         for id in &args.hosts {
             match session.client.forget_host(id).await {
-                // It was forgotten before, but not through the cluster's folder.
-                Err(ClientError::Refused { status: 404, .. }) if session.unpin(id)? => {}
+                // It never joined, or the leader has no record of it. The folder may bind it to a machine even so.
+                Err(ClientError::Refused { status: 404, .. }) if session.unpin(id)? => {
+                    let text = format_args!(
+                        "{id} may start on any machine; the pool does not list it, so nothing was forgotten"
+                    );
+                    output.result(&json!({ "id": id, "forgotten": false }), text)?;
+                    continue;
+                }
                 outcome => {
                     outcome?;
                     session.unpin(id)?;

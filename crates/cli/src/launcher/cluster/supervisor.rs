@@ -29,6 +29,8 @@ const TICKS_BETWEEN_REMOTE_LOOKS: u64 = 25;
 const TICKS_BETWEEN_LOG_TRIMS: u64 = 3_000;
 const RESTART_DELAY_MIN: Duration = Duration::from_millis(200);
 const RESTART_DELAY_MAX: Duration = Duration::from_secs(10);
+/// A host that may run anywhere waits this long at most for those that are bound to a machine, whose room it could take.
+const BOUND_HOSTS_LEAD: Duration = Duration::from_secs(30);
 
 /// Runs the cluster that the folder's layout describes, until its lifetime ends or it is told to stop.
 pub async fn supervise(folder: Folder) -> Outcome {
@@ -164,8 +166,15 @@ impl Supervisor {
                 part.after(&ending, restart);
             }
         }
+        let is_due =
+            |part: &Part| matches!(part.state, State::Due(_)) && self.launcher.is_unbound(&part.process);
+        let is_awaited =
+            |part: &Part| part.state != State::Ended && self.launcher.awaits_its_machine(&part.process);
+        let may_start_unbound = self.ticks.is_multiple_of(TICKS_BETWEEN_REMOTE_LOOKS)
+            && self.parts.iter().any(is_due)
+            && !self.parts.iter().any(is_awaited);
         for part in 0..self.parts.len() {
-            self.start_or_adopt(part, restart);
+            self.start_or_adopt(part, restart, may_start_unbound);
         }
         self.point_to_a_live_server();
         let is_awaited =
@@ -182,7 +191,7 @@ impl Supervisor {
         self.ticks += 1;
     }
 
-    fn start_or_adopt(&mut self, part: usize, restart: bool) {
+    fn start_or_adopt(&mut self, part: usize, restart: bool, may_start_unbound: bool) {
         let Part { process, state, .. } = &mut self.parts[part];
         let needs_look = match state {
             State::Launched(_) if self.layout.is_local(process.role) => process.role == Role::Etcd,
@@ -203,6 +212,10 @@ impl Supervisor {
         }
         match *state {
             State::Adopted if !presence::is_taken(&file) => self.parts[part].after(&Ending::Killed, restart),
+            State::Due(time)
+                if !may_start_unbound
+                    && time.elapsed() < BOUND_HOSTS_LEAD
+                    && self.launcher.is_unbound(process) => {}
             State::Due(time) if time <= Instant::now() => match self.launcher.start(process) {
                 Ok(pid) => {
                     (*state, process.pid) = (State::Launched(Instant::now()), pid.or(process.pid));

@@ -4,6 +4,7 @@
 //!
 //! A disk is blamed for a failure of etcd only if etcd runs on an empty one with the same settings.
 
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
@@ -51,6 +52,12 @@ pub async fn run<T>(
         command.current_dir(scratch(config)).args(["--force-new-cluster", "--listen-peer-urls", PEER_URL]);
         command.args(["--listen-client-urls", CLIENT_URL, "--advertise-client-urls", CLIENT_URL]);
         command.args(QUICK_ELECTION);
+        // The operator's variables, like their flags, are for the member. One is no setting, but lets etcd run at all.
+        let is_setting =
+            |name: &OsString| name.to_string_lossy().starts_with("ETCD_") && name != "ETCD_UNSUPPORTED_ARCH";
+        for name in std::env::vars_os().map(|(name, _)| name).filter(is_setting) {
+            command.env_remove(name);
+        }
         std::io::Result::Ok(command)
     };
     let answer = serve(config, on(data)?, ask).await?;
@@ -64,14 +71,11 @@ pub async fn run<T>(
 pub async fn check_settings(config: &Config) -> Outcome {
     check_can_run(config)?;
     clear_scratch(config)?;
-    let data = std::path::absolute(empty_disk(config))?;
-    let mut command = etcd_command(config, &data);
+    let mut command = etcd_command(config, &std::path::absolute(empty_disk(config))?);
+    // A restart sets these too, and etcd refuses a variable that a flag would override.
+    command.args(["--initial-cluster-state=new", "--experimental-initial-corrupt-check=false"]);
     add_settings(config, &mut command);
-    // The last value of a flag counts, so none of the operator's leads to the member's files or addresses.
-    command.arg("--data-dir").arg(&data);
-    if config.flags.iter().any(|flag| flag.contains("-wal-dir")) {
-        command.arg("--wal-dir=");
-    }
+    // The last value of a flag counts, so none of the operator's leads to the member's addresses.
     command.args(["--listen-peer-urls", if config.tls.is_some() { TLS_PEER_URL } else { PEER_URL }]);
     command.args(["--listen-client-urls", CLIENT_URL, "--advertise-client-urls", CLIENT_URL]);
     command.current_dir(scratch(config));

@@ -34,7 +34,7 @@ use trimtab_coordinator::metastore::{EtcdMember, EtcdTls, MemberInfo, MetaStoreE
 pub use self::disk::RECOVERY_REQUEST;
 use self::disk::{Age, Disk};
 pub use self::member::Member;
-use self::process::{Etcd, Start, check_can_run};
+use self::process::{Etcd, Start, check_can_run, check_nothing_is_refused};
 use self::standby::{Contents, Next, Standby, Status};
 use crate::launcher::cluster::require_program;
 use crate::launcher::failure::{BadInput, Failure, Outcome};
@@ -71,6 +71,7 @@ pub struct Config {
 
 /// Runs the member until etcd is killed, or cannot start a new cluster.
 pub async fn run(config: Config) -> Outcome {
+    check_nothing_is_refused(&config)?;
     let connect =
         |member: &Member| EtcdMember::new(&member.client_url(&config), config.tls.as_ref()).bad_input();
     let wrapper = Wrapper {

@@ -30,6 +30,9 @@ const FLAGS: &[&str] = &[
     "--log-level=error",
 ];
 
+/// With any of these, etcd would vote with files, or in a cluster, that we have not checked.
+const REFUSED_SETTINGS: [&str; 4] = ["wal-dir", "data-dir", "config-file", "force-new-cluster"];
+
 /// How etcd comes by its cluster.
 pub enum Start {
     /// From its own disk, as it was. With `compare`, it fails if its keys differ from the other members'.
@@ -106,6 +109,25 @@ pub fn add_settings(config: &Config, command: &mut tokio::process::Command) {
         }
     }
     command.args(&config.flags);
+}
+
+/// Fails if the operator gives one of [`REFUSED_SETTINGS`], as a flag or as a variable.
+pub fn check_nothing_is_refused(config: &Config) -> Outcome {
+    for name in REFUSED_SETTINGS {
+        let variable = format!("ETCD_{}", name.to_uppercase().replace('-', "_"));
+        let is_it = |flag: &String| {
+            flag.starts_with('-') && flag.trim_start_matches('-').split('=').next() == Some(name)
+        };
+        if config.flags.iter().any(is_it)
+            || std::env::var_os(&variable).is_some_and(|value| !value.is_empty())
+        {
+            return Err(Failure::bad_input(format!(
+                "etcd's --{name} and {variable} are not supported: a member's files must all be in --dir, \
+                 and be checked before it votes; see docs/operations.md"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Fails if etcd is missing, does not know a flag, or has no room.

@@ -103,6 +103,20 @@ impl Launcher {
         }
     }
 
+    /// Whether the backend may choose where this process runs, although other hosts are bound to their machines.
+    pub fn is_unbound(&self, process: &Process) -> bool {
+        self.layout.settings.host_disks.is_some()
+            && !self.layout.is_local(process.role)
+            && pin(&self.folder, &self.layout, &process.id).is_none()
+    }
+
+    /// Whether this is a host that is bound to a machine, and does not run there yet.
+    pub fn awaits_its_machine(&self, process: &Process) -> bool {
+        !self.layout.is_local(process.role)
+            && pin(&self.folder, &self.layout, &process.id).is_some()
+            && !presence::is_taken(&self.folder.presences().join(&process.id))
+    }
+
     /// Ends an `srun` that waits for a machine to which its host is no longer bound. Ray never waits for one that is down.
     pub fn follow_pin(&mut self, id: &str) {
         if self.pins.contains_key(id) && presence::is_cleared(&self.folder.presences().join(id)) {
