@@ -202,6 +202,9 @@ pub struct NumericsConfig {
     pub factors: Option<Precision>,
     /// Whether gradients far below the usual ones get finer integers. [`Job::bind`](crate::Job::bind) sets it for a new job
     /// whose weights may be small. A job that was saved without it keeps its bits.
+    // Without it, Muon's second update of attention's queries was 20 to 60% off from weights of 0.002 or less. It is off
+    // for other jobs so that they keep their bits; its cost in time was not measured. Turn it on by hand for a fork of an
+    // older job with such weights. See journal/bug-n265-gradients-below-the-floor.md.
     pub tiny_gradients: Option<bool>,
 }
 
