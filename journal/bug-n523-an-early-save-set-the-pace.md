@@ -1,6 +1,6 @@
 # N523: a save that came early set a job's pace, and a healthy host was left out
 
-**How it showed.** Seed 1302832 with `--gradient-log --equal-contents` saves every fourth step and keeps every fifth. Its usual time was taken from steps 4 and 5. Step 20, which is four steps after 16, was then
+**How it showed.** The simulator found it. Seed 1302832 with `--gradient-log --equal-contents` saves every fourth step and keeps every fifth. Its usual time was taken from steps 4 and 5. Step 20, which is four steps after 16, was then
 overdue. A healthy host was left out for it, and the job saved too few steps in 30 s.
 
 **Cause.** The pace was the time from one commit to the next, however many steps lay between them.

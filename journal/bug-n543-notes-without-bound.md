@@ -1,6 +1,6 @@
 # N543: revoking users who do not exist took the leader's memory without bound
 
-**How it showed.** The entry of [N342](bug-n342-refused-jobs-are-remembered.md) named it. On a real pool, 5,000 revocations of names of 20 kB took the server from 50 to 162 MiB, and 150,000 more of 64 bytes to 242 MiB.
+**How it showed.** The author found it by reading. The entry of [N342](bug-n342-refused-jobs-are-remembered.md) named it. On a real pool, 5,000 revocations of names of 20 kB took the server from 50 to 162 MiB, and 150,000 more of 64 bytes to 242 MiB.
 
 **Cause.** The leader notes each order's sequencer under its subject for the whole term. It must also do so for a user who does not exist, since a late attempt to add that user may follow. The name's length was not checked.
 

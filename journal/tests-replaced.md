@@ -510,3 +510,12 @@ The author of [N660's fix](bug-n660-a-step-that-was-passed-over.md) made these c
 | `await_removal_of_the_next_step` returns once the old files have gone or the store lists the second generation's run. It used to wait for that generation's first shard instead. | The removal races with the first repair pass, which may fence it off. The script then went on so late that the step was committed again before its pause. The new sign comes after the removal and before any shard, so the fault strikes no later than it did. |
 | The test of N440 keeps the holders of the saved step's manifest away until the late commit has landed. | A leader that can load the step now swaps the record before its first revision, so the commit could no longer land. It still lands after that revision and before any generation, and the test now also demands that the store no longer counts as rewound. |
 | `a_restart_of_the_server_does_not_end_a_users_turn` lets the waiting job's generation rise by one. | It took that number as the sign of a start, and a fence now raises it too. It now demands every 10 ms that the register lists no new run of that job, and also that the other job restarts just once. |
+
+**The three changes of N660's fix** were read by an independent tester, who accepted each. `await_removal_of_the_next_step` could let the step be committed again before the fault, and now also asserts that it was not.
+N440's old precondition can no longer arise, since the fence comes before the first revision. Its test keeps every assertion, under a harsher fault, but no longer runs the history in which every host is present.
+The test of a user's turn took a generation's number for a start, which nothing promises. The same tester accepted that `loss_and_gradients` skips `steering` buffers, which no earlier caller had.
+
+**`config_round_trips_and_other_mathematics_is_refused` (N710, N713)** calls `check_understood`, which includes the parser and is what a new job must pass. It keeps every case and has two more. Somebody who did not write that change read it, and accepted it.
+
+**The changes for N264, N265 and N501** were accepted by an independent tester. Four template cases demand Python's text in place of a refusal. Qwen4Moe's `initializer_range` is 0.09 because at 0.1 two scores tie, and plain PyTorch then differs
+from itself by four times the tolerance. The job also passed at 0.099, 0.101 and 0.11. Another tester accepted the changes for N461 and N520 to N523, and saw the old forms of the two changed workloads pass too.

@@ -442,6 +442,7 @@ fn await_removal_of_the_next_step(cluster: &mut Scripted<'_>, step: u64) {
         holders(it, is_old).len() <= 1 || it.record("register").is_some_and(|it| lists_the_run(&it))
     });
     holders(cluster, is_old).into_iter().for_each(|host| unwrite(cluster, host, is_old));
+    assert_eq!(cluster.committed_step(), Some(step));
 }
 
 /// N320. The next leader has removed that step's files, and has committed nothing yet.
