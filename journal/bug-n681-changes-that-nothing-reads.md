@@ -5,12 +5,14 @@ before they called it, and chose another only in steps that the trial does not t
 
 **Cause.** The trial takes a global variable to be made anew only if it sees another object there. Any other change failed the job, whether or not anything reads it.
 
-**Fix.** The guard lets a change pass if the user's source shows that its name is dead: each read follows an unconditional assignment in the same call, or only counts it up (`liveness.py`). Since another package might read it,
-the first such change is also tried as an added item is, against a worker that lacks it. Trying alone was rejected, because it covers four passes, and a value that only a fifth reads would give wrong steps.
-Passes of different steps take turns in one worker, so each now finds such a variable as it left it.
+**What was tried.** The guard let a change pass if the user's source showed that its name was dead: each read followed an unconditional assignment in the same call, or was an augmented assignment. Since another package might read it,
+the first such change was also tried as an added item is, against a worker that lacked it. Trying alone was rejected, because it covers four passes, and a value that only a fifth reads would give wrong steps.
 
-**Tests.** `function_of_a_class_that_every_pass_assigns`, `global_function_that_every_pass_assigns` and `count_that_nothing_reads` in `python/tests/test_research_late.py`, where
-`global_function_that_is_read_before_it_is_assigned` must still fail its job. `test_passes_that_take_turns_each_read_the_global_variable_that_they_assigned` in `python/tests/test_trial.py`.
+**Why it was undone.** An independent tester wrote three models that the guard had stopped before, and that now ended as done with wrong steps. In one, `PHI.loc *= 0` passed for a count, while the experts read it through PyTorch's
+`Normal.cdf`, and the try runs no experts. In another, a count made a dictionary's key of the same name dead. The third read `SLOTS[at].scale` after `at` had changed. Spelling cannot show that nothing reads a value,
+and a wrong step is worse than a refusal. So the bug is open, and [N680](bug-n680-a-replaced-function.md), which was fixed with it, stays fixed.
 
-**Cost.** A worker parses the user's files when it starts. The proof is narrow on purpose: a job still fails, with the variable's name, if one function assigns it and another reads it, if a count is printed,
-or if the code uses `vars`, `globals` or the like. For a class's function or a decorator's attribute, the release before let those pass, as it did the ones that gave wrong steps.
+**Tests.** `test_a_change_that_no_later_pass_reads_does_not_fail_the_job` in `python/tests/test_research_late.py` and `test_passes_that_take_turns_each_read_the_global_variable_that_they_assigned` in `python/tests/test_trial.py` are expected to fail.
+Any later fix must still stop `attribute_that_experts_read_through_another_package` and `global_function_that_is_read_before_it_is_assigned`, in the first of those files.
+
+**Cost.** A new job with such a model fails with the variable's name, before the step is saved. For a class's function or a decorator's attribute, the release before let those pass, as it did the ones that gave wrong steps.

@@ -1,4 +1,4 @@
-"""Models as researchers write them. All but the last three schedules, `LATE` and `UNSEEN` were written without sight of the guard."""
+"""Models as researchers write them. All but the last three schedules and what follows from `LATE` on were written without sight of the guard."""
 
 import dataclasses
 
@@ -643,36 +643,6 @@ LATE = {
                     MODE = Sharp()
                 return MODE.scale * super().forward(tokens)
         """, cause=r"MODE\['__class__'\] changes in step 4"),
-    "function_of_a_class_that_every_pass_assigns": Case("""
-        def sharpen(logits):
-            return logits
-
-        def sharper(logits):
-            return 3 * logits
-
-        class Settings:
-            chosen = sharpen
-
-        class MyNet(Net):
-            def forward(self, tokens):
-                Settings.chosen = sharper if current_step() in (4, 5) else sharpen
-                return Settings.chosen(super().forward(tokens))
-        """),
-    "global_function_that_every_pass_assigns": Case("""
-        def sharpen(logits):
-            return logits
-
-        def sharper(logits):
-            return 3 * logits
-
-        finish = sharpen
-
-        class MyNet(Net):
-            def forward(self, tokens):
-                global finish
-                finish = sharper if current_step() in (4, 5) else sharpen
-                return finish(super().forward(tokens))
-        """),
     "global_function_that_is_read_before_it_is_assigned": Case("""
         def sharpen(logits):
             return logits
@@ -689,22 +659,23 @@ LATE = {
                 finish = sharper if current_step() in (4, 5) else sharpen
                 return logits
         """, cause=r"variable finish changes in step 4"),
-    "count_that_nothing_reads": Case("""
-        class Counted:
-            def __init__(self, method):
-                self.method, self.calls = method, 0
+    "attribute_that_experts_read_through_another_package": Case("""
+        class Gate(torch.distributions.Normal):
+            pass
 
-            def __get__(self, module, kind=None):
-                return functools.partial(self, module)
+        PHI = Gate(-9.0, 1.0)
 
-            def __call__(self, *args):
-                if current_step() == 5:
-                    self.calls += 1
-                return self.method(*args)
+        class MyExpert(SwiGlu):
+            def forward(self, rows):
+                gate, value = self.up(rows).chunk(2, -1)
+                return self.down(3 * gate * PHI.cdf(gate) * value)
 
-        class MyMixer(Attention):
-            attend = Counted(Attention.attend)
-        """),
+        class MyNet(Net):
+            def forward(self, tokens):
+                if current_step() == 4:
+                    PHI.loc *= 0
+                return super().forward(tokens)
+        """, cause=r"variable PHI\['loc'\] changes in step 4"),
     "expert_that_returns_zeros": Case("""
         class MyExpert(SwiGlu):
             is_zero = False
@@ -839,6 +810,75 @@ LATE = {
             return adam
         """, cause="in step 5, the optimizer couples tensors"),
 }
+
+# No later pass reads what these change, yet the guard fails their jobs.
+UNREAD = {
+    "function_of_a_class_that_every_pass_assigns": Case("""
+        def sharpen(logits):
+            return logits
+
+        def sharper(logits):
+            return 3 * logits
+
+        class Settings:
+            chosen = sharpen
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                Settings.chosen = sharper if current_step() in (4, 5) else sharpen
+                return Settings.chosen(super().forward(tokens))
+        """),
+    "global_function_that_every_pass_assigns": Case("""
+        def sharpen(logits):
+            return logits
+
+        def sharper(logits):
+            return 3 * logits
+
+        finish = sharpen
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                global finish
+                finish = sharper if current_step() in (4, 5) else sharpen
+                return finish(super().forward(tokens))
+        """),
+    "count_that_nothing_reads": Case("""
+        class Counted:
+            def __init__(self, method):
+                self.method, self.calls = method, 0
+
+            def __get__(self, module, kind=None):
+                return functools.partial(self, module)
+
+            def __call__(self, *args):
+                if current_step() == 5:
+                    self.calls += 1
+                return self.method(*args)
+
+        class MyMixer(Attention):
+            attend = Counted(Attention.attend)
+        """),
+}
+
+# The guard should stop this, and does not.
+GLOBAL_MODULE = Case("""
+    class Sharpen(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.scale = 1.0
+
+        def forward(self, logits):
+            return self.scale * logits
+
+    sharpen = Sharpen()
+
+    class MyNet(Net):
+        def forward(self, tokens):
+            if current_step() == 4:
+                sharpen.scale = 3.0
+            return sharpen(super().forward(tokens))
+    """, cause=r"variable sharpen\['scale'\] changes in step 4")
 
 # A job trains these as something else, and says nothing.
 UNSEEN = {

@@ -406,6 +406,7 @@ def test_a_job_from_before_the_guard_keeps_the_layout_that_4fcd48e_found(code, l
     assert (old["chunks"], old["expert_optimizer_values"]) == layout and new["chunks"] != old["chunks"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N681 in the README's known issues")
 def test_passes_that_take_turns_each_read_the_global_variable_that_they_assigned(tmp_path, monkeypatch):
     code = """
         from trimtab.torch import current_step
@@ -453,3 +454,29 @@ def test_a_job_whose_trial_did_not_see_methods_may_still_choose_one_late(tmp_pat
     job, tokens_BS = JOB | {"is_trial": False, "observed": '{"variables":["Kernels"]}'}, torch.arange(16)[None]
     worker = Worker(build(job), job)
     worker.run_without_host(worker.start_pass(1, 1, tokens_BS, tokens_BS, False))
+
+
+def test_only_a_job_whose_trial_did_not_see_methods_may_replace_an_object_with_its_like(
+    tmp_path, monkeypatch
+):
+    code = """
+        import datetime
+        LAST = datetime.datetime(2000, 1, 1)
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                global LAST
+                LAST += datetime.timedelta(seconds=1)
+                return super().forward(tokens)
+        """
+    (tmp_path / "model.py").write_text(HEADER + textwrap.dedent(code))
+    monkeypatch.setenv("TRIMTAB_CODE", str(tmp_path))
+
+    def run_a_pass(observed):
+        job, tokens_BS = JOB | {"is_trial": False, "observed": observed}, torch.arange(16)[None]
+        worker = Worker(build(job), job)
+        worker.run_without_host(worker.start_pass(1, 1, tokens_BS, tokens_BS, False))
+
+    run_a_pass('{"variables":["LAST"]}')
+    with pytest.raises(UnsupportedModel, match="variable LAST changes in step 1"):
+        run_a_pass('{"variables":["LAST"],"sees_methods":true}')

@@ -5,8 +5,7 @@ computes, unless a pass leaves something behind that a later one reads.
 
 - No pass may change a weight, a buffer, a submodule, or which weights are trained.
 - The trial finds the attributes that passes read before they assign them. No pass may change one of those, or a global
-  variable or a closure's variable of the user's, unless the trial saw that passes make it anew, as they do a cache,
-  or the source shows that nothing reads what a pass leaves in it.
+  variable or a closure's variable of the user's, unless the trial saw that passes make it anew, as they do a cache.
 - A pass is judged before its last answer, so a step that breaks these rules is never saved.
 """
 
@@ -31,7 +30,6 @@ from .._experts import UnsupportedModel
 from .._layers import ListedLayer
 from .._model import IGNORED_TARGET, Model
 from .._trace import Attributes
-from .liveness import Liveness
 from .marks import CLOSURE, GLOBAL, OF_EVERY_MODULE, SHARED, Marks, Marker, changed, touched
 
 # The first steps of the trial. Its later ones are the job's last.
@@ -62,7 +60,7 @@ class Beginning:
 
     Attributes:
         kind: Equal for passes that should assign the same attributes.
-        added: The items that it has added to a global variable or a closure's, and the dead ones that it has changed.
+        added: The items that it has added to a global variable or a closure's.
         assigned: The attributes that it has assigned. Only the trial knows them.
     """
 
@@ -79,13 +77,12 @@ class Guard:
     """Watches the passes of a model that has been handed over. A job from before this guard has no `observed`.
 
     Attributes:
-        liveness: What the user's source shows that no later pass reads.
         has_schedule: Whether the trial saw a pass ask for the step.
         mixes_masks: Whether the trial saw a sequence's loss change with the others' masks. Only chat data has any.
     """
 
     def __init__(self, model: Model, observed: str | None) -> None:
-        self._model, self._marker, self.liveness = model, Marker(model), Liveness(model)
+        self._model, self._marker = model, Marker(model)
         self._prefixes = {it: f"{path}{'.' * bool(path)}" for path, it in model.module.named_modules()}
         self._members = self._find_members()
         self._added: set[str] = set()
@@ -102,7 +99,7 @@ class Guard:
         }
         self._variables = {GLOBAL + it for it in observed.get("variables", ())}
         self._variables |= {CLOSURE + it for it in self._model.closures if observed}
-        # An earlier version's trial did not note which methods passes make anew.
+        # An earlier version's trial did not note which methods and other such objects passes make anew.
         self._marker.sees_methods = observed.get("sees_methods", not observed)
         self.has_schedule: bool = observed.get("has_schedule", False)
         self.mixes_masks: bool = observed.get("mixes_masks", False)
@@ -138,13 +135,8 @@ class Guard:
     def end(self, beginning: Beginning, asked_for_step: bool) -> None:
         self._judge_tensors(beginning)
         before, after = beginning.attributes, self._attributes()
-        changes = [it for it in changed(before, after) if not self._is_renewed(beginning, it)]
-        self._judge(beginning, [it for it in changes if not self.liveness.is_dead(it)])
-        # Another package may still read what is dead in the user's source, so that is tried as an added item is.
-        beginning.added = [it for it in after if it not in before and it.startswith(SHARED)] + changes
-
-    def _is_renewed(self, beginning: Beginning, name: str) -> bool:
-        return _pattern(name) in self._renewed[beginning.is_training]
+        self._judge(beginning, changed(before, after, by_marks_alone=not self._marker.sees_methods))
+        beginning.added = [it for it in after if it not in before and it.startswith(SHARED)]
 
     def first_of_their_kind(self, added: list[str]) -> list[str]:
         """Of the items that a pass has added, those unlike any that this was given before."""
@@ -204,7 +196,7 @@ class Guard:
 
     def _judge(self, beginning: Beginning, changes: list[str]) -> None:
         for name in changes:
-            if not self._is_renewed(beginning, name):
+            if _pattern(name) not in self._renewed[beginning.is_training]:
                 raise UnsupportedModel(
                     f"{'' if name.startswith(SHARED) else 'the attribute '}{name} changes in step {beginning.step}, and "
                     "other passes or the experts may read it. Every pass of a job begins with the model as it was built, "

@@ -44,20 +44,25 @@ _PRINTED = (int, float, str, type(None), bytes, itertools.count, torch.dtype, nu
 Marks = dict[str, tuple[object, object]]
 
 
-def changed(before: Marks, after: Marks) -> list[str]:
+def changed(before: Marks, after: Marks, *, by_marks_alone: bool = False) -> list[str]:
     """A new global variable is no change, and nor is an item that is added to one, as to a log."""
     names = (it for it in before | after if it in before or not it.startswith(SHARED))
     return [
         it
         for it in names
         # An object that comes or goes shows in its attributes.
-        if (_differs(before[it], after[it]) if it in before and it in after else not it.endswith(_CLASS))
+        if (
+            _differs(before[it], after[it], by_marks_alone)
+            if it in before and it in after
+            else not it.endswith(_CLASS)
+        )
     ]
 
 
-def _differs(before: tuple[object, object], after: tuple[object, object]) -> bool:
+def _differs(before: tuple[object, object], after: tuple[object, object], by_marks_alone: bool) -> bool:
     (old, old_mark), (new, new_mark) = before, after
-    if old is new or old_mark != new_mark or isinstance(new, (*_PRINTED, *_MUTABLE, Tensor, numpy.ndarray)):
+    mark_suffices = by_marks_alone or isinstance(new, (*_PRINTED, *_MUTABLE, Tensor, numpy.ndarray))
+    if old is new or old_mark != new_mark or mark_suffices:
         return old_mark != new_mark
     # A method is bound anew each time that it is looked up.
     with contextlib.suppress(Exception):

@@ -81,7 +81,6 @@ class Suspended:
     is_guarded: bool = True
     checks_model: bool = False
     weights: int = 0
-    shared: list[tuple[Any, str, object]] = dataclasses.field(default_factory=list)
 
 
 class Worker:
@@ -128,7 +127,6 @@ class Worker:
         self.shared = Marker(model).global_containers()
         self.shared_as_built = Attributes((), self.shared)
         self.guard = TrialGuard(model) if job["is_trial"] else Guard(model, job.get("observed"))
-        self._places_of_one_call = self.guard.liveness.places_of_one_call(self.shared)
         self._may_mix = not predates_guard(job) and (runs_users_code or self.guard.has_schedule)
         self.may_differ_by_chance = False
         self._experts_are_training = True
@@ -193,10 +191,6 @@ class Worker:
     def advance(self, suspended: Suspended, *answer: Tensor) -> Stop:
         """Runs a pass to its next stop."""
         suspended.attributes.restore()
-        # A pass of another step may have assigned these in the meantime.
-        for table, name, value in suspended.shared:
-            if table.get(name) is not value:
-                table[name] = value
         self._runtime.sequences = len(suspended.batch[0])
         if suspended.is_training != self.model.module.training:
             self._set_mode(suspended.is_training)
@@ -211,7 +205,6 @@ class Worker:
         if suspended.is_guarded and stop.layer is None:
             self.guard.end(suspended.beginning, suspended.report.asked_for_step)
         suspended.attributes = Attributes(self._modules, self._containers)
-        suspended.shared = [(it, name, it[name]) for it, name in self._places_of_one_call if name in it]
         return stop
 
     def prepare_experts(self, is_training: bool) -> None:
