@@ -476,7 +476,7 @@ The auditor wrote neither of the two checks that are judged here.
 | `3fd401f5` adds to `archive_makes_up_for_every_copy` that `restore --id` gives a job that passes `verify` and reads as before. | **Right, and stricter.** `docs/scheduling.md` prescribes that command, and no earlier demand changed. It is not empty: the first readings had no refusal, with 14 records, 5,376 drops and three exports, and `verify` recomputed the restored step. It failed in each of three runs in which the archive had just lost a shard, or had a bit flipped in a shard or in the records. |
 | The simulator's check of removals fails seed 5164 of `no_answer_goes_back_whatever_was_ordered_and_whichever_processes_live_on`. | **The check was wrong.** The disks' trace shows the new copy synced on h3 at 96.990 s, and both other copies read again by 96.998 s. The script emptied h3 at 97.157 s under its running host, and h1 removed its copy at 97.336 s. No system can learn of that loss in time, and the same loss just after the removal leaves the same one copy. |
 
-The auditor made the next changes, and nobody else has checked them yet.
+The auditor made the next changes, and [the next one](#the-audit-of-4cbee55) has checked them.
 
 | Change | Why it is as strict |
 |---|---|
@@ -500,3 +500,15 @@ The tests that replaced the case `N82` were **weaker** in one respect: all passe
 An independent tester judged the old test wrong and the new one stricter, and asked for 100 opens in place of 40, which it has.
 
 **The case `N460` in `audit/known_issues/`** was expected to fail, and a Rust test has taken its place. The same tester ran the old case on the fixed build, where it holds, and accepted that. At their request a test now also reads `may_be_stale` over HTTP.
+
+## The audit of 4cbee55
+
+The auditor wrote none of these changes.
+
+| Change | Was the old one wrong? | Verdict |
+|---|---|---|
+| `77e3b536` lets the simulator's check of removals count a copy that was read within the last second, and destroyed from outside since. | Yes. No system can learn of a loss while its order to remove is on the way. The trace of seed 5164 was not taken again. | **Accepted.** By reading, a copy that a node removed, that a power cut took or that nobody had just read is not excused, and the two allowances are not added. It is a little wider than the case, since anybody's read counts, and not only the repairer's. `a_removal_on_one_hosts_view_is_caught` and `a_move_of_history_that_copies_nothing_is_caught` pass on a build of that time. |
+| `db2a1269` lets an early `verify` find too few copies under `--patient`. | No, but no promise says how soon a repair ends. | **As strict about answers.** The pattern matches no file without a copy and no other problem, and a last `verify` with no allowance always follows. It allows more time, so only runs without the flag show that repairs end within a minute. |
+| `db2a1269` lets a `delete` that got no answer take effect after its repetition was refused, under `--patient`. | Yes, for a job that ends by itself, as `docs/api.md` says. | **Weaker than it had to be (N481).** It also accepted a made-up record in which that attempt deleted the job after a confirmed `cancel`, which sequencers must prevent. **Closed** in `8f80fb89`, as the auditor proposed: the allowance ends with that `cancel`. The same record now fails, and the one of a job that ends by itself passes. |
+| `d97a113d` compares gradients by the names of `state_dict` in `test_with_a_frozen_bias_loss_and_gradients_are_the_stock_models`. | Yes, since [N600](bug-n600-bias-under-fsdp.md). It compared two lists, and ERNIE's frozen bias, which has no gradient, has left one of them. | **As strict.** In all seven models it covers every stock parameter, with the same tolerance. It caught all 56 planted faults, which changed one gradient or froze one weight. It would miss a new parameter in the steered model, which has none. |
+| `882c3b48` takes the extra save out of `long_history_is_quick_to_read_in_a_small_pool`. | No, but the example now makes that save itself ([N480](bug-n480-the-benchmark-of-a-long-history.md)). | **As strict.** No demand or limit changed, and the pool must still show exactly the last step. It held with 20,000 steps. |
