@@ -27,7 +27,15 @@ pub struct Job {
 
 impl Job {
     /// Binds a spec to the data set at its `data.path`, and to the weights of `[init]`, which it reads whole.
-    pub fn bind(mut spec: JobSpec, data: &Dataset) -> Result<Self, JobError> {
+    pub fn bind(spec: JobSpec, data: &Dataset) -> Result<Self, JobError> {
+        Self::bind_again(spec, data, None)
+    }
+
+    /// Like [`Job::bind`], for a spec that goes on with `earlier` if there is one. A job that was saved without
+    /// `numerics.tiny_gradients` does not get that key unless the spec sets it, and so keeps its fingerprint and its bits.
+    /// The folder of `[init]` is not judged anew, so the caller must refuse other initial weights than `earlier` has.
+    pub fn bind_again(mut spec: JobSpec, data: &Dataset, earlier: Option<&Self>) -> Result<Self, JobError> {
+        let is_asked_for = spec.numerics.tiny_gradients == Some(true);
         if data.path().to_str().is_none() {
             return Err(JobError::key("data.path", "leads to a folder whose path is not UTF-8; rename it"));
         }
@@ -38,25 +46,18 @@ impl Job {
         spec.check_model_size(data.vocab())?;
         spec.own_model()?;
         spec.data.check_sources(data)?;
-        spec.init = spec.init.as_ref().map(|init| init.bind(&spec, data)).transpose()?;
+        let is_admitted = earlier.is_some_and(|job| job.spec.init.is_some());
+        spec.init = spec.init.as_ref().map(|init| init.bind(&spec, data, is_admitted)).transpose()?;
         if spec.expects_tiny_gradients() {
             spec.numerics.tiny_gradients.get_or_insert(true);
         }
         spec.check_storable()?;
-        Ok(Self { spec, vocab: data.vocab(), data_digest: data.digest(), upload: None })
-    }
-
-    /// Like [`Job::bind`], for a spec that goes on with `earlier` if there is one. A job that was saved without
-    /// `numerics.tiny_gradients` does not get that key unless the spec sets it, and so keeps its fingerprint and its bits.
-    pub fn bind_again(spec: JobSpec, data: &Dataset, earlier: Option<&Self>) -> Result<Self, JobError> {
-        let is_asked_for = spec.numerics.tiny_gradients == Some(true);
-        let mut job = Self::bind(spec, data)?;
         if let Some(saved @ (None | Some(false))) = earlier.map(|it| it.spec.numerics.tiny_gradients)
             && !is_asked_for
         {
-            job.spec.numerics.tiny_gradients = saved;
+            spec.numerics.tiny_gradients = saved;
         }
-        Ok(job)
+        Ok(Self { spec, vocab: data.vocab(), data_digest: data.digest(), upload: None })
     }
 
     /// A spec that gives this job's fingerprint wherever it is bound, also where the job is not known.
