@@ -512,6 +512,7 @@ The auditor wrote none of these changes.
 | `db2a1269` lets a `delete` that got no answer take effect after its repetition was refused, under `--patient`. | Yes, for a job that ends by itself, as `docs/api.md` says. | **Weaker than it had to be (N481).** It also accepted a made-up record in which that attempt deleted the job after a confirmed `cancel`, which sequencers must prevent. **Closed** in `8f80fb89`, as the auditor proposed: the allowance ends with that `cancel`. The same record now fails, and the one of a job that ends by itself passes. |
 | `d97a113d` compares gradients by the names of `state_dict` in `test_with_a_frozen_bias_loss_and_gradients_are_the_stock_models`. | Yes, since [N600](bug-n600-bias-under-fsdp.md). It compared two lists, and ERNIE's frozen bias, which has no gradient, has left one of them. | **As strict.** In all seven models it covers every stock parameter, with the same tolerance. It caught all 56 planted faults, which changed one gradient or froze one weight. It would miss a new parameter in the steered model, which has none. |
 | `882c3b48` takes the extra save out of `long_history_is_quick_to_read_in_a_small_pool`. | No, but the example now makes that save itself ([N480](bug-n480-the-benchmark-of-a-long-history.md)). | **As strict.** No demand or limit changed, and the pool must still show exactly the last step. It held with 20,000 steps. |
+
 ## The tests of steps that were given up
 
 The author of [N660's fix](bug-n660-a-step-that-was-passed-over.md) made these changes, and nobody else has checked them yet. Two tests in `chaos/tests/forgotten/steps.rs` had failed before their fault, on their own preconditions.
