@@ -556,3 +556,29 @@ fn a_job_whose_id_has_parts_of_a_lost_step_goes_on_without_them_once_it_is_resum
     pause_after(&workspace, "lost", archived);
     assert_sound(&workspace, "lost");
 }
+
+#[test]
+fn a_resume_does_not_give_up_a_kept_step_along_with_the_parts_of_a_lost_one() {
+    let workspace = Workspace::new();
+    let up = "cluster up --dir pool --hosts 2";
+    let submit = "submit job.toml --id lost --dir pool --set save.keep_every=5";
+    workspace.run(up);
+    workspace.run(submit);
+    let store = workspace.process("pool", "s0").dir;
+    workspace.run("cluster down --dir pool");
+    fs::remove_dir_all(store).unwrap();
+    let newest = ["lost.000000010", "lost.000000011", "lost.000000012"];
+    newest
+        .iter()
+        .flat_map(|step| on_hosts(&workspace, step, ".manifest"))
+        .for_each(|it| fs::remove_file(it).unwrap());
+    let kept = on_hosts(&workspace, "lost.000000005", "");
+
+    workspace.run(up);
+    let (address, token) = (workspace.process("pool", "s0").address, workspace.listing("pool").token);
+    wait_until("the loss to be told", || {
+        crate::security::status_of(&address, "GET", "/v1/jobs/lost", &token, "") == 410
+    });
+    assert_refused(&workspace, "resume id:lost --dir pool", "step 5");
+    assert!(!kept.is_empty() && kept.iter().all(|file| file.exists()));
+}

@@ -232,7 +232,7 @@ async fn why_behind(
             "data was lost: a job with this id had saved step {proven} or the next, and no host has all of that"
         );
         return format!(
-            "{lost}. Bring back a disk that has the rest; or `trimtab resume id:{id}` removes what is left of it, and goes on from \
+            "{lost}. Bring back a disk that has the rest; or `trimtab resume id:{id}` removes what is left of it, if no manifest is, and goes on from \
              step {}; or `trimtab delete id:{id} --force` removes the job",
             record.saved_step()
         );
@@ -249,6 +249,23 @@ pub(crate) async fn give_up_lost_step(term: &Arc<Term>, id: &JobId) -> Result<()
     let record = term.state().jobs[id].record.clone();
     let (job, step) = (&record.submission.job, record.saved_step());
     another_jobs_steps(id, job, &inventory).await.map_or(Ok(()), Err)?;
+    // An earlier step that the record does not know may be whole, or may be made so.
+    let is_later_manifest = |file: &&FileId| file.kind == Kind::Manifest && file.step > step;
+    if let Some(manifest) = inventory.files(id).rfind(is_later_manifest) {
+        return Err(format!(
+            "job {id} is not resumed, since that would remove step {}, of which the disks still have the manifest; bring \
+             back a disk that has the rest of its newest step, or restore or submit the job under another id",
+            manifest.step
+        ));
+    }
+    if let Some(saved) = &record.saved {
+        let nothing_to_go_on_from =
+            |why| format!("job {id} is not resumed, since it cannot go on from step {step}: {why}");
+        let manifest = read_manifest(&inventory, &saved.manifest).await.map_err(nothing_to_go_on_from)?;
+        with_every_chunk(term, job, manifest, &saved.manifest, &inventory)
+            .await
+            .map_err(nothing_to_go_on_from)?;
+    }
     // A disk may have come back meanwhile.
     if inventory.hosts.len() >= inventory.pool_size && !may_have_a_later_step(id, job, step, &inventory).await
     {
