@@ -21,6 +21,7 @@ A pass drops its count after any move of the record, and a step that is about to
 
 **Cost.** A new leader makes one more swap, and reads one more manifest, for each job that was running. The revision that a first generation used to wait for is saved. After a lapse the next recovery waits for one more revision,
 and unsaved files stay while fewer than two disks take it. A job that waits computes an unseen step again, where it used to adopt it if the missing host came back first. Its generation may rise by one with each leader. No format or message has changed.
+The fix also caused a stall, which is open: while fewer than two disks take a revision, a new leader gives no status and no export for a job with files of an unsaved step ([N663](bug-n663-no-status-on-full-disks-after-a-restart.md)).
 
 **Limit.** After a lapse, a job that is already shown and has no hosts is fenced by the next repair pass, and is not hidden until then. None of its files is removed before that. A loss would take a host that loses the step,
 and a second move of the store, before that pass. This was not run.

@@ -424,7 +424,7 @@ fn a_commit_that_arrives_after_the_store_went_back_adds_no_step_to_a_paused_job(
 }
 
 /// Loses one copy of the next step's manifest, and returns the host with the other. Without it, a leader gives that step up.
-fn hide_the_next_manifest(cluster: &mut Scripted<'_>, step: u64) -> Node {
+pub(super) fn hide_the_next_manifest(cluster: &mut Scripted<'_>, step: u64) -> Node {
     let [first, second] = manifest_holders(cluster, step + 1)[..] else { panic!("there are two copies") };
     unwrite(cluster, first, |file| file.kind == Kind::Manifest && file.step > step);
     second
@@ -775,7 +775,7 @@ fn a_pause_that_is_found_before_its_resume_does_not_bring_back_a_step_that_was_g
 
 /// Kills every process when the store has just taken a commit that no witness has. Returns the step before it, and the store as
 /// it was before and after that commit.
-fn crash_in_a_commit(cluster: &mut Scripted<'_>) -> (u64, Files, Files) {
+pub(super) fn crash_in_a_commit(cluster: &mut Scripted<'_>) -> (u64, Files, Files) {
     let let_through = cluster.hold_next_swap("jobs/job");
     let (step, before) = (cluster.committed_step().unwrap(), store(cluster));
     let_through();
