@@ -524,7 +524,7 @@ The author of [N660's fix](bug-n660-a-step-that-was-passed-over.md) made these c
 | `a_restart_of_the_server_does_not_end_a_users_turn` lets the waiting job's generation rise by one. | It took that number as the sign of a start, and a fence now raises it too. It now demands every 10 ms that the register lists no new run of that job, and also that the other job restarts just once. |
 
 **The three changes of N660's fix** were read by an independent tester, who accepted each. `await_removal_of_the_next_step` could let the step be committed again before the fault, and now also asserts that it was not.
-N440's old precondition can no longer arise, since the fence comes before the first revision. Its test keeps every assertion, under a harsher fault, but no longer runs the history in which every host is present.
+N440's old precondition can no longer arise, since the fence comes before the first revision. Its test keeps every assertion, under a harsher fault, and fails with N440's fix reverted. It no longer runs the history in which every host is present.
 The test of a user's turn took a generation's number for a start, which nothing promises. The same tester accepted that `loss_and_gradients` skips `steering` buffers, which no earlier caller had.
 
 **`config_round_trips_and_other_mathematics_is_refused` (N710, N713)** calls `check_understood`, which includes the parser and is what a new job must pass. It keeps every case and has two more. Somebody who did not write that change read it, and accepted it.
