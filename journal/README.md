@@ -260,8 +260,8 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N261](bug-n261-tiny-steps-without-spill.md) | Without spill, hosts were not level if a step had too few tokens to steer by. |
 | [N262](bug-n262-text-in-templates.md) | A chat template treated some text otherwise than Python does. |
 | [N263](bug-n263-tokens-and-templates-of-a-tokenizer.md) | A tokenizer's template for tools, and most of its special tokens, were ignored. |
-| [N264](bug-n264-rare-values-in-templates.md) | A chat template still prints a few values otherwise than Python does. |
-| [N265](bug-n265-gradients-below-the-floor.md) | Muon still magnifies the rounding of gradients that are near the floor. |
+| [N264](bug-n264-rare-values-in-templates.md) | A chat template still gave another text than in Python. |
+| [N265](bug-n265-gradients-below-the-floor.md) | Muon magnified the rounding of gradients that are near the floor. |
 | [N300](bug-n300-a-late-swap.md) | An earlier leader's order could reach the store after a later one was confirmed. |
 | [N301, N302](bug-n301-n302-what-failed-requests-left.md) | Failed forks and refused submissions left keys behind without bound. |
 | [N320](bug-n320-a-step-that-was-given-up.md) | A job was lost to the commit of a step that had been given up. |
@@ -271,7 +271,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N340](bug-n340-a-name-that-moves.md) | A late `cancel NAME` cancelled another job. |
 | [N341](bug-n341-a-starved-cancel.md) | An owner could starve the `cancel` of an administrator on a slow link. |
 | [N342](bug-n342-refused-jobs-are-remembered.md) | Refused submissions took the leader's memory without bound. |
-| [N343](bug-n343-no-sequencer.md) | A late attempt without a sequencer can undo a later order. |
+| [N343](bug-n343-no-sequencer.md) | A late attempt without a sequencer can undo a later order (narrowed; the rest cannot be fixed). |
 | [N360](bug-n360-a-late-swap-before-the-witness.md) | An order that found its job unwitnessed did not stop an earlier leader's swap. |
 | [N380](bug-n380-state-in-a-class.md) | State in a class, a slot or a function's first attribute was trained wrongly. |
 | [N381 and N382](bug-n381-n382-what-the-checks-of-each-step-missed.md) | The checks of each step missed late mixing of the experts' output, and a shared trust ratio. |
@@ -284,6 +284,72 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N440, N441 and N442](bug-n440-a-step-that-was-given-up-comes-back.md) | A step that had been given up came back. |
 | [N460](bug-n460-hosts-during-a-rebuild.md) | `hosts` shows a drained host as idle while a lost store waits to be rebuilt. |
 | [N461](bug-n461-two-faults-and-two-pauses.md) | A PyTorch job saved nothing for 30.8 s after two faults at once. |
+| [N480](bug-n480-the-benchmark-of-a-long-history.md) | The benchmark of a long history waited for ever. |
+| [N482](bug-n482-a-slow-host-while-a-model-loads.md) | A job waits for a slow host that is loading its PyTorch model. |
+| [N483](bug-n483-the-queue-lists-an-unconfirmed-job.md) | The queue lists a job whose submission no disk holds. |
+| [N500, N640, N641](bug-n500-small-weights-that-no-key-announces.md) | Muon was fed rounding by small weights that no key announces. |
+| [N501](bug-n501-plain-pytorch-differs-from-itself.md) | Two differences from plain PyTorch, which differs as much from itself. |
+| [N520](bug-n520-member-exits-while-it-joins.md) | `trimtab etcd` exited if it could not reach the others while it joined. |
+| [N521 and N522](bug-n521-n522-listings-of-hosts-in-backoff.md) | A job did not start while it needed a slow host in backoff. |
+| [N523](bug-n523-an-early-save-set-the-pace.md) | A save that came early set a job's pace, and a healthy host was left out. |
+| [N540, N541, N542](bug-n540-n541-n542-a-budget-for-the-store.md) | Users together could still fill the metadata store. |
+| [N543](bug-n543-notes-without-bound.md) | Revoking users who do not exist took the leader's memory without bound. |
+| [N544](bug-n544-a-link-during-a-look-up.md) | A link that appeared during a look-up told of folders outside the data roots. |
+| [N545](bug-n545-another-pools-job-under-the-same-id.md) | Another pool's folder with no identity was admitted if its ids were this pool's. |
+| [N546](bug-n546-room-that-is-never-freed.md) | Deleted jobs and revoked tokens keep their room in the store for good. |
+| [N547](bug-n547-as-many-hosts-but-others.md) | A leader stays although only a standby with as many hosts could run a job. |
+| [N560 to N563](bug-n560-more-ways-back-for-a-step-that-was-given-up.md) | Four more ways to lose a job to a step that had been given up. |
+| [N564 and N565](bug-n564-n565-a-function-in-a-class-and-a-zero-expert.md) | A class's function could be replaced unseen, and an expert that returns zeros was refused. |
+| [N566](bug-n566-a-host-that-thaws-changes-the-leader.md) | A host that thaws can change the leader. |
+| [N580](bug-n580-a-flipped-bit-in-etcd.md) | One flipped bit on one etcd member gave a job other weights. |
+| [N581](bug-n581-a-deleted-job-blocks-a-drain.md) | A deleted job kept hosts from being drained for good. |
+| [N582, N583](bug-n582-n583-orders-judged-on-a-view.md) | `delete`, `pause` and `cancel` were judged on a view of the job. |
+| [N584](bug-n584-a-forks-first-step.md) | A fork lost the kept step that it had started from. |
+| [N585](bug-n585-a-drain-that-was-undone-meanwhile.md) | `drain` let hosts go that had every copy of a job. |
+| [N586](bug-n586-a-standby-after-a-shrink.md) | After a pool had shrunk, the next leader waited for the forgotten hosts. |
+| [N587, N588](bug-n587-n588-which-job-the-archive-has.md) | The archive took different jobs for one. |
+| [N589, N590](bug-n589-n590-an-archive-that-hangs.md) | An archive whose mount hung took the API down, and kept deleted jobs on the disks. |
+| [N591](bug-n591-a-fork-with-more-copies.md) | A fork was confirmed with fewer copies than it had asked for. |
+| [N592](bug-n592-a-job-that-no-longer-fits.md) | A job was refused for the disk space that it had taken itself. |
+| [N593, N594](bug-n593-n594-an-id-with-later-files.md) | A restored job or a fork had no status for good. |
+| [N595](bug-n595-a-key-that-earlier-hosts-reject.md) | A new job key broke a rolling upgrade. |
+| [N596](bug-n596-forgetting-a-host-that-has-just-stopped.md) | `drain --forget` refused a host that had just been stopped. |
+| [N597](bug-n597-a-job-at-rest-on-a-step-that-was-saved-twice.md) | A job at rest lost a step that had been saved twice. |
+| [N598](bug-n598-a-damaged-shard-of-an-uncommitted-step.md) | A damaged shard of a step that was never committed left a job without a status. |
+| [N599](bug-n599-syncs-of-ten-seconds.md) | A job waits while the hosts with both copies of a file take 8 to 18 s for a sync. |
+| [N600](bug-n600-bias-under-fsdp.md) | Under FSDP, `steer` lost a bias that its class keeps in a parameter. |
+| [N601](bug-n601-ambiguous-init-folders.md) | `init.path` loaded another model than transformers does. |
+| [N602](bug-n602-tokens-beside-the-tokenizer.md) | `data prepare` ignored tokens that only the files beside a `tokenizer.json` declare. |
+| [N603](bug-n603-warnings-in-python.md) | The Python package threw away the program's warnings. |
+| [N604](bug-n604-tokenizer-of-qwen-exports.md) | The export of a Qwen3.5 job tokenized otherwise than its data. |
+| [N605](bug-n605-long-downloads.md) | A download of over a minute was not retried, and one of over an hour could not end. |
+| [N606](bug-n606-outage-in-a-listing.md) | `data prepare` gave up after 3 s if S3 went down while it listed a later source. |
+| [N607](bug-n607-s3-after-a-fork.md) | `Batches` on S3 could not be read in a worker of a `DataLoader`. |
+| [N608](bug-n608-odd-names-of-metrics.md) | Some valid names of metrics broke the MLflow tracker and the page that compares jobs. |
+| [N609](bug-n609-body-of-a-405.md) | A 405 answer had no body. |
+| [N610](bug-n610-long-download-of-a-running-job.md) | The download of a running job's newest step cannot go on in another connection. |
+| [N620](bug-n620-a-failed-slurm-node.md) | On Slurm, a host whose machine failed was never started again. |
+| [N621, N622](bug-n621-n622-a-start-without-one-machine.md) | One dead machine kept a pool from starting. |
+| [N623](bug-n623-a-setting-that-etcd-rejects.md) | A setting that etcd rejects made every member give up its disk. |
+| [N624](bug-n624-members-that-are-no-longer-listed.md) | Members that were taken out of `--members` kept their votes. |
+| [N626, N627](bug-n626-n627-a-stopped-cluster-on-a-full-disk.md) | A stopped cluster on a full disk could not be read or freed. |
+| [N628](bug-n628-run-after-delete.md) | After `delete`, the folder of a `run` took no job again. |
+| [N629, N630](bug-n629-n630-the-line-of-an-order.md) | A job's log lost the line that says who gave an order. |
+| [N642](bug-n642-unlike-tensors-share-a-block.md) | Muon is fed rounding where two unlike tensors of an own model share a block. |
+| [N660 to N662](bug-n660-a-step-that-was-passed-over.md) | A job was lost to a step that had been passed over without a fence. |
+| [N663](bug-n663-no-status-on-full-disks-after-a-restart.md) | With full disks, a restart of the server leaves a stalled job without a status. |
+| [N664](bug-n664-a-job-that-waits-for-its-saved-step-is-not-fenced.md) | A job that waits for its saved step can still be lost to a step that was passed over. |
+| [N665](bug-n665-a-step-that-a-resume-gave-up-comes-back.md) | A step that `resume` gave up comes back with an old store. |
+| [N680](bug-n680-a-replaced-function.md) | A pass could replace a global function, a `partial`, a property or `__call__` unseen. |
+| [N681](bug-n681-changes-that-nothing-reads.md) | Sound models failed for a change that no later pass reads. |
+| [N682](bug-n682-templates-that-abort-or-hang.md) | Some templates aborted `data prepare`, or took very long. |
+| [N683](bug-n683-an-earlier-job-that-replaces-an-object.md) | A sound job of an earlier release failed after the upgrade if it replaced an object. |
+| [N684](bug-n684-a-global-module.md) | The guard does not look into a global `nn.Module`. |
+| [N700, N701](bug-n700-n701-etcd-settings-and-the-check-of-a-disk.md) | The operator's etcd settings reached the check of a disk. |
+| [N702, N703](bug-n702-n703-a-released-host.md) | A released host took another's machine. |
+| [N710](bug-n710-null-in-place-of-a-default.md) | A null in `config.json` was read as the class's default. |
+| [N711 and N712](bug-n711-n712-special-tokens-split-or-listed-twice.md) | Other tokens than in transformers, where special tokens are split or listed twice. |
+| [N713](bug-n713-admitted-job-refused-for-its-init-folder.md) | After an upgrade, an admitted job was refused for its `init.path`. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
 | [S3, A3](bug-s3-a3-drain-forgotten.md) | A confirmed drain was undone when the store was lost. |
