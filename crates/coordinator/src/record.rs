@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - The generation, the saved step and the submission's version never go down. The one exception is a step that a later
-//!   generation had fenced, that a store has after it went back, and that nobody has seen.
+//!   generation had fenced, that a store has after it went back, and that nobody has seen or that was lost before.
 //! - Every change is one compare-and-swap and includes the writer's term, so no two leaders ever write the
 //!   same value.
 //! - A change of desired state raises the generation, so no step is committed after a pause or a cancel has
@@ -10,7 +10,7 @@
 //!
 //! The `serde` renames keep the field names that earlier versions stored.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -202,6 +202,10 @@ pub(crate) struct JobRecord {
     #[serde(rename = "epoch")]
     pub generation: u64,
     pub saved: Option<Saved>,
+    /// The generation was raised from `start` to `end` by fences alone, while the saved step could not be loaded. Nothing has
+    /// run since `start`, so a step of that generation may still be adopted. It is void once a generation beyond `end` exists.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub idle_generations: Option<Range<u64>>,
     #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
     pub recoveries: VecDeque<Recovery>,
     pub term_id: u128,
@@ -212,7 +216,14 @@ impl JobRecord {
         let saved = submission.initial_step.clone();
         // A fork's first files have generation 0, as have those that an interrupted attempt left behind.
         let generation = saved.as_ref().map_or(0, |saved| saved.manifest.generation.max(1));
-        Self { submission, generation, saved, recoveries: VecDeque::new(), term_id: 0 }
+        Self {
+            submission,
+            generation,
+            saved,
+            idle_generations: None,
+            recoveries: VecDeque::new(),
+            term_id: 0,
+        }
     }
 
     pub fn saved_step(&self) -> u64 {
@@ -242,18 +253,24 @@ impl JobRecord {
         self.submission.stop_marker.as_ref().is_some_and(|marker| marker.saved != self.saved)
     }
 
-    /// Whether its last commit could be taken back to `step`, at which generation `fence` had fenced it. Nothing may have been
+    /// The oldest generation whose next step may be adopted, if the register has heard of generations up to `listed`.
+    pub fn oldest_unfenced(&self, listed: u64) -> u64 {
+        let newest = self.generation.max(listed);
+        self.idle_generations.as_ref().filter(|idle| idle.end == newest).map_or(newest, |idle| idle.start)
+    }
+
+    /// Whether its saved step could be taken back to `step`, at which generation `fence` had fenced it. Nothing may have been
     /// built on that commit, not even a stop. The marker of an earlier stop may have raised the record's generation to the fence.
     pub fn may_go_back_to(&self, step: u64, fence: u64) -> bool {
         let has_no_sequel = match self.submission.stop_marker {
             Some(_) => self.is_past_its_stop_marker(),
             None => self.generation <= fence,
         };
+        let first_step = self.submission.initial_step.as_ref().map_or(0, |it| it.manifest.step);
         self.saved.as_ref().is_some_and(|Saved { manifest, .. }| {
-            (manifest.previous_saved_step()..manifest.step).contains(&step)
+            (first_step..manifest.step).contains(&step)
                 && manifest.generation < fence
                 && has_no_sequel
-                && self.saved != self.submission.initial_step
                 && self.submission.desired_state != DesiredState::Delete
         })
     }

@@ -36,6 +36,8 @@ pub struct Store {
     pub moves: Vec<(String, Position, Position)>,
     /// The steps that were taken back since then, with their keys.
     pub withdrawn: Vec<(String, u64)>,
+    /// The same for the steps without which a later generation had gone on before the store went back. They must be lost.
+    pub lost: Vec<(String, u64)>,
     /// The highest step that each job's record has ever held, by key.
     pub newest_steps: BTreeMap<String, u64>,
     /// The highest generation that each job's record has had at each step.
@@ -56,14 +58,18 @@ impl Store {
             let newest_step = self.newest_steps.entry(key.clone()).or_default();
             let mut before = position(&expected).unwrap_or_default();
             let generation = self.generations.entry((key.clone(), after.step)).or_default();
-            let is_fenced = |&(from, by): &(u64, u64)| from == after.step && by < *generation;
+            let is_fenced = |&&(_, by): &&(u64, u64)| after.step < before.step && by < *generation;
             if after.step > before.step {
                 self.commits.insert((key.clone(), after.step), (before.step, after.generation));
-            } else if self.commits.get(&(key.clone(), before.step)).is_some_and(is_fenced) {
-                // A later generation had fenced that commit, so it may be taken back if no client has seen it.
-                self.withdrawn.push((key.clone(), before.step));
-                if *newest_step == before.step {
-                    *newest_step = after.step;
+            } else if let Some(&(from, _)) = self.commits.get(&(key.clone(), before.step)).filter(is_fenced) {
+                if from == after.step {
+                    // A later generation had fenced that commit, so it may be taken back if no client has seen it.
+                    self.withdrawn.push((key.clone(), before.step));
+                    if *newest_step == before.step {
+                        *newest_step = after.step;
+                    }
+                } else {
+                    self.lost.push((key.clone(), before.step));
                 }
                 before.step = after.step;
             }

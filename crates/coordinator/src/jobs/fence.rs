@@ -4,10 +4,12 @@
 //! to that moment. The step is then taken back only if the register shows that a later generation had fenced it.
 //!
 //! Invariants:
-//! - Before a job is shown without such a step, or the step's files are removed, its record has a later generation and a
-//!   revision on the disks says so. That holds whether or not the job can get hosts.
+//! - Before such a step's files are removed, the job's record has a later generation and a revision on the disks says so.
+//! - A job is fenced before it is shown, whether or not it can get hosts or be loaded. If too few disks take that revision, the
+//!   job is shown and the revision is tried again. Hiding the job for longer would not keep the store from going back.
 //! - A term that has fenced a job or committed a step of it need not do so again, until its lease lapses or it finds a loss.
-//! - A job that waits keeps a later step that may have been shown, or without which it cannot be loaded.
+//! - A job that waits keeps a later step that may have been shown. If its saved step cannot be loaded, a later one may be
+//!   all that it has, and so can still be adopted after the fence.
 
 use std::sync::Arc;
 
@@ -25,23 +27,28 @@ use crate::register::Change;
 use crate::term::{Event, JobEntry, State, Term};
 
 /// Gives the job a generation in which nothing has run, if its record is still `record`. Returns that number.
+/// Unless its saved step `is_loadable`, no generation will take that number, and the next step can still be adopted.
 pub(crate) async fn raise_generation(
     term: &Arc<Term>,
     id: &JobId,
     record: &JobRecord,
+    is_loadable: bool,
     inventory: &Inventory,
 ) -> Result<Option<u64>, Deposed> {
-    let number = {
+    let (number, oldest_unfenced) = {
         let state = term.state();
         let listed = state.register.generation(id).max(record.generation);
-        let is_unused = state.jobs[id].live.unused_generation == Some(listed);
+        let is_unused =
+            state.jobs[id].live.unused_generation == Some(listed) && record.idle_generations.is_none();
         // The number exceeds every generation on the disks too, in case the store has lost some.
         let of_steps = inventory.files(id).filter(|file| file.kind != Kind::Submission);
-        of_steps.map(|file| file.generation + 1).fold(listed + u64::from(!is_unused), u64::max)
+        let number = of_steps.map(|file| file.generation + 1).fold(listed + u64::from(!is_unused), u64::max);
+        (number, record.oldest_unfenced(listed))
     };
     let raise = |now: Option<&JobRecord>| {
         let now = now.filter(|now| *now == record && now.wants_hosts())?;
-        Some(JobRecord { generation: number, ..now.clone() })
+        let idle_generations = (!is_loadable).then_some(oldest_unfenced..number);
+        Some(JobRecord { generation: number, idle_generations, ..now.clone() })
     };
     if !records::update(term, id, raise).await? {
         return Ok(None);
@@ -65,17 +72,17 @@ async fn fence_if_idle(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> R
     let turn = term.state().jobs[id].live.turn.clone();
     let Ok(_turn) = turn.try_lock() else { return Ok(()) };
     let record = term.state().jobs[id].record.clone();
-    if !adoptable(inventory.files(id), record.saved_step(), record.generation).is_empty() {
+    if !adoptable(inventory.files(id), record.saved_step(), record.oldest_unfenced(0)).is_empty() {
         // A record that has just been found current may adopt a step that it could not before.
         restore(term, id).await?;
     }
     let record = term.state().jobs[id].record.clone();
-    let is_whole = match &record.saved {
+    let is_loadable = match &record.saved {
         Some(saved) => loadable(term, &record.submission.job, &saved.manifest, inventory).await.is_ok(),
         None => true,
     };
-    if is_whole && term.state().needs_a_fence(id, inventory) {
-        raise_generation(term, id, &record, inventory).await?;
+    if term.state().needs_a_fence(id, inventory) {
+        raise_generation(term, id, &record, is_loadable, inventory).await?;
     }
     Ok(())
 }
@@ -87,7 +94,6 @@ impl State {
         let may_be_behind = || {
             !live.is_current
                 || live.awaits_adoption
-                || live.blocked.is_some()
                 || live.proven_step > record.saved_step()
                 || register.floor_above(id, record).is_some()
                 || register.lost_step(id, record).is_some()
@@ -100,7 +106,9 @@ impl State {
             && !live.is_fenced
             && live.unused_generation != Some(record.generation)
             && !may_be_behind()
-            && (register.allows_a_later_step(id, record) || has_a_later_file())
+            && (register.allows_a_later_step(id, record)
+                || record.idle_generations.is_some()
+                || has_a_later_file())
     }
 }
 

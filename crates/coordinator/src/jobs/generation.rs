@@ -105,7 +105,7 @@ impl Plan {
             // The files that raised it are about to be removed.
             register::publish(term).await?;
         }
-        let Some(number) = fence::raise_generation(term, job, record, inventory).await? else {
+        let Some(number) = fence::raise_generation(term, job, record, true, inventory).await? else {
             return Ok(Err(Ending::Dismissed));
         };
         // The unsaved files of fenced generations can never be committed, and may be what fills a disk.

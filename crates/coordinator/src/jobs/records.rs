@@ -135,15 +135,18 @@ pub(crate) async fn update_on_request(
     write(term, id, None, Write::Request, change).await?
 }
 
-/// Takes back the job's last commit in favour of `saved`, if its record still `is_fenced`. No other change may lower its step.
+/// Takes back the job's saved step in favour of `saved`, if its record still `is_fenced`. No other change may lower its step.
 pub(crate) async fn withdraw(
     term: &Arc<Term>,
     id: &JobId,
     saved: Option<Saved>,
     is_fenced: impl FnOnce(&JobRecord) -> bool,
 ) -> Result<bool, Deposed> {
-    let change =
-        |now: Option<&JobRecord>| Some(JobRecord { saved, ..now.filter(|now| is_fenced(now))?.clone() });
+    let change = |now: Option<&JobRecord>| {
+        let now = now.filter(|now| is_fenced(now))?;
+        let generation = now.generation.max(saved.as_ref().map_or(0, |it| it.manifest.generation));
+        Some(JobRecord { saved, generation, ..now.clone() })
+    };
     write(term, id, None, Write::Withdrawal, change).await?.map_err(|_| term.depose())
 }
 

@@ -409,7 +409,9 @@ async fn newest_step<'a>(
         let state = term.state();
         let has_every_order = state.jobs[id].live.is_current || state.register.may_adopt(id, record);
         let may_adopt = has_every_order && record.submission.stop_marker.is_none();
-        (record.generation.max(state.register.generation(id)), may_adopt)
+        let newest = record.generation.max(state.register.generation(id));
+        // A record that is not current would have a fenced step taken back again.
+        (if state.jobs[id].live.is_current { record.oldest_unfenced(newest) } else { newest }, may_adopt)
     };
     let candidates = adoptable(inventory.files(id), record.saved_step(), generation);
     for candidate in candidates.into_iter().filter(|candidate| may_adopt || candidate.step <= proven) {

@@ -38,6 +38,8 @@ pub(crate) enum Change<'a> {
     GenerationRaised(&'a JobId, u64),
     /// A safe revision lists the job with this generation.
     FencePublished(&'a JobId, u64),
+    /// A pass has published the fences that it could.
+    FencesTried,
     /// Hosts may now hear of the job's generation.
     GenerationUsed(&'a JobId),
     /// A safe revision lists this record.
@@ -129,6 +131,12 @@ impl State {
             Change::FencePublished(job, number) => {
                 let live = &mut self.job(job).live;
                 live.is_fenced |= live.unused_generation == Some(number);
+            }
+            Change::FencesTried => {
+                if jobs.values().any(|job| job.live.awaits_fence) {
+                    jobs.values_mut().for_each(|job| job.live.awaits_fence = false);
+                    self.order([Order::Announce]);
+                }
             }
             Change::GenerationUsed(job) => self.job(job).live.unused_generation = None,
             Change::Witnessed(job, witnessed) => {
@@ -293,7 +301,8 @@ impl State {
                 || !rest_is_listed
                 || copies < witness::copies_needed(self.hosts.len(), submission);
             self.job(id).live.is_current = true;
-            self.job(id).live.is_unwitnessed = is_unwitnessed || self.needs_a_fence(id, inventory);
+            self.job(id).live.is_unwitnessed = is_unwitnessed;
+            self.job(id).live.awaits_fence = self.needs_a_fence(id, inventory);
         }
         for (id, JobEntry { record, live }) in self.jobs.iter_mut().filter(|(_, it)| !it.live.is_current) {
             // What a step lacks is no loss if that step is about to be taken back.

@@ -148,6 +148,11 @@ impl JobList {
         self.present.get(id).into_iter().chain(self.lost.get(id)).map(|job| job.saved_step).max().unwrap_or(0)
     }
 
+    /// The step that its record had reached, which is an earlier one if steps were lost.
+    pub fn present_step(&self, id: &JobId) -> Option<u64> {
+        self.present.get(id).map(|job| job.saved_step)
+    }
+
     /// The newest order that the job with this id is known to have had.
     pub fn order(&self, id: &JobId) -> Option<&(u64, DesiredState)> {
         self.present.get(id).or(self.lost.get(id))?.order.as_ref()

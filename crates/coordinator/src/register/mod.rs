@@ -251,9 +251,18 @@ impl Register {
         self.runs.contains_key(id) || self.lost_step(id, record).is_some()
     }
 
-    /// The manifest that `record` must go back to, or `Some(None)` for the job's start, if a store that went back has a commit
-    /// that a later generation had fenced. Nobody has seen that step, and its files may have been removed.
-    fn before_fenced_step(&self, id: &JobId, record: &JobRecord) -> Option<Option<FileId>> {
+    /// The manifest that `record` must go back to, or `Some(None)` for the job's start, if a store that went back has a step
+    /// that a later generation had fenced. Either nobody has seen that step, and its files may have been removed, or it was
+    /// lost, and the job has gone on without it.
+    ///
+    /// A commit file shows nothing, since a leader may have died before all witnesses had it.
+    pub fn step_to_go_back_to(
+        &self,
+        id: &JobId,
+        record: &JobRecord,
+        inventory: &Inventory,
+    ) -> Option<Option<FileId>> {
+        let saved = &record.saved.as_ref()?.manifest;
         // The store need not be rewound any more, since the commit may have landed after it was rebuilt.
         let (before, generation) = match self.runs.get(id) {
             Some(run) => (run.floor.clone(), run.generation.max(run.fenced_below)),
@@ -261,24 +270,24 @@ impl Register {
         };
         let step = before.as_ref().map_or(0, |manifest| manifest.step);
         // The record's order may be earlier than the listed one, or later if its leader died before confirming it.
-        let is_fenced = record.may_go_back_to(step, generation)
-            && self.listed.order(id).is_some_and(|(_, wish)| *wish != DesiredState::Delete)
-            && self.listed.saved_step(id).max(self.heard.saved_step(id)) <= step;
-        (self.has_quorum && is_fenced).then_some(before)
-    }
-
-    /// The same, unless a later file shows that a host has built on that commit, or the step before it is gone. A commit file
-    /// shows nothing, since a leader may have died before all witnesses had it.
-    pub fn step_to_go_back_to(
-        &self,
-        id: &JobId,
-        record: &JobRecord,
-        inventory: &Inventory,
-    ) -> Option<Option<FileId>> {
-        self.before_fenced_step(id, record).filter(|before| {
-            proven_step(inventory.files(id)) <= before.as_ref().map_or(0, |manifest| manifest.step)
-                && before.as_ref().is_none_or(|manifest| !inventory.is_lost(manifest))
-        })
+        let is_fenced = self.has_quorum
+            && record.may_go_back_to(step, generation)
+            && self.listed.order(id).is_some_and(|(_, wish)| *wish != DesiredState::Delete);
+        let has_no_later_proof = || proven_step(inventory.files(id)) <= step;
+        let is_unseen = || {
+            saved.previous_saved_step() <= step
+                && self.listed.saved_step(id).max(self.heard.saved_step(id)) <= step
+                && has_no_later_proof()
+        };
+        // If its files come back, the record moves forward to it again, as it would have in the store that was replaced.
+        let was_lost = || {
+            let has_saved_since = before.as_ref().is_some_and(|it| it.generation > saved.generation);
+            inventory.holders(saved).intact.is_empty()
+                && self.listed.present_step(id).is_some_and(|listed| listed <= step)
+                && (has_saved_since || has_no_later_proof())
+        };
+        let is_there = || before.as_ref().is_none_or(|manifest| !inventory.is_lost(manifest));
+        (is_fenced && (is_unseen() || was_lost()) && is_there()).then_some(before)
     }
 
     /// Makes `revision` the head.

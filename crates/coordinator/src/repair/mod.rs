@@ -37,7 +37,7 @@ use crate::jobs::records::confirm_last_writes;
 use crate::jobs::restore::{adopt_submission, read_manifest, restore};
 use crate::record::{DesiredState, JobRecord, Saved};
 use crate::register::register_id;
-use crate::register::{upkeep, witness};
+use crate::register::{Change, upkeep, witness};
 use crate::repair::job::{JobFiles, JobRepair};
 use crate::repair::needs::Manifests;
 use crate::repair::queue::RepairQueue;
@@ -187,7 +187,9 @@ impl Repairer {
         }
         term.handle(Event::CaughtUp(inventory));
         fence_idle_jobs(term, inventory).await?;
-        witness::witness_again(term, inventory, None).await
+        witness::witness_again(term, inventory, None).await?;
+        term.handle(Event::Register(Change::FencesTried));
+        Ok(())
     }
 
     /// Runs one pass over all jobs.

@@ -95,6 +95,8 @@ pub(crate) struct Live {
     pub last_witnessed: Option<JobRecord>,
     /// Whether no other term's commit of a later step can stand. See [`crate::jobs::fence`].
     pub is_fenced: bool,
+    /// Whether it is withheld until the repairer has tried to publish a fence.
+    pub awaits_fence: bool,
     /// The generation that this term has given the record, until hosts may hear of it.
     pub unused_generation: Option<u64>,
     /// The commit file that this term wrote last.
@@ -125,7 +127,7 @@ pub(crate) type HolderSets = BTreeMap<Vec<HostId>, usize>;
 impl Live {
     /// Whether clients, hosts and the repairer may act on its record.
     pub fn is_witnessed(&self) -> bool {
-        self.is_current && !self.is_unwitnessed
+        self.is_current && !self.is_unwitnessed && !self.awaits_fence
     }
 
     /// The hosts that must not run it now, and why.
