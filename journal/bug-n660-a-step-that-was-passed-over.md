@@ -13,7 +13,7 @@ and dropped its count if the record had since moved forward, but not if it had m
 
 **Fix.** `jobs/fence.rs` has the one rule. A term knows for each job whether another term's commit of a later step could still stand. It could until this term has published a fence or committed a step, and again after a lapse of the lease or a loss of the store.
 Such a job gets a new generation in its record as soon as it is found current, if it was running or the disks have a later file. The revision that lets it be shown carries that fence, and its next generation takes that number.
-No unsaved file is removed without the fence. A job that waits is not fenced while a later step may have been shown, or while its saved step cannot be loaded, since the later one may then be all that it has.
+No unsaved file is removed without the fence. A job that waits is not fenced while a later step may have been shown. One whose saved step could not be loaded was not fenced either, until [N664](bug-n664-a-job-that-waits-for-its-saved-step-is-not-fenced.md).
 A pass drops its count after any move of the record, and a step that is about to be taken back gives no reason for a stall.
 
 **Tests.** In `chaos/tests/forgotten/steps.rs`: `a_job_that_waits_for_hosts_is_not_lost_to_a_step_that_was_passed_over`, `a_step_that_another_leader_adopted_during_a_lapse_is_fenced_before_it_is_given_up` and
@@ -21,7 +21,7 @@ A pass drops its count after any move of the record, and a step that is about to
 
 **Cost.** A new leader makes one more swap, and reads one more manifest, for each job that was running. The revision that a first generation used to wait for is saved. After a lapse the next recovery waits for one more revision,
 and unsaved files stay while fewer than two disks take it. A job that waits computes an unseen step again, where it used to adopt it if the missing host came back first. Its generation may rise by one with each leader. No format or message has changed.
-The fix also caused a stall, which is open: while fewer than two disks take a revision, a new leader gives no status and no export for a job with files of an unsaved step ([N663](bug-n663-no-status-on-full-disks-after-a-restart.md)).
+The fix also caused a stall, which has since been fixed: while fewer than two disks took a revision, a new leader gave no status and no export for a job with files of an unsaved step ([N663](bug-n663-no-status-on-full-disks-after-a-restart.md)).
 
 **Limit.** After a lapse, a job that is already shown and has no hosts is fenced by the next repair pass, and is not hidden until then. None of its files is removed before that. A loss would take a host that loses the step,
 and a second move of the store, before that pass. This was not run.

@@ -531,3 +531,9 @@ The test of a user's turn took a generation's number for a start, which nothing 
 
 **The changes for N264, N265 and N501** were accepted by an independent tester. Four template cases demand Python's text in place of a refusal. Qwen4Moe's `initializer_range` is 0.09 because at 0.1 two scores tie, and plain PyTorch then differs
 from itself by four times the tolerance. The job also passed at 0.099, 0.101 and 0.11. Another tester accepted the changes for N461 and N520 to N523, and saw the old forms of the two changed workloads pass too.
+
+## A step that was lost before the store went back
+
+The simulator called every swap that lowers a job's step a breach, but for one unseen step that a later generation had fenced. The fix of [N665](bug-n665-a-step-that-a-resume-gave-up-comes-back.md) lowers it by more:
+an old store names a step that had been lost, and the record returns to where the job has gone on since. The check now allows that move if the record had been at the lower step under a later generation, and no disk of any host has the higher step's manifest.
+What clients are told is judged as before.

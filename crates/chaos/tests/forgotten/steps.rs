@@ -1,8 +1,5 @@
 //! A step that was shown outlives the store, with its record and its files.
 
-use std::sync::Arc;
-
-use tokio::sync::Notify;
 use trimtab_checkpoint::files::File;
 use trimtab_checkpoint::saved::Manifest;
 
@@ -986,7 +983,7 @@ fn a_step_that_was_lost_without_a_trace_does_not_come_back_with_an_old_store() {
     });
 }
 
-/// N840. The store is slow to confirm the leader for one `resume`. Another gives the lost step up meanwhile, and the job runs.
+/// N840. The store is slow to confirm the leader for some attempts of `resume`. Another gives the lost step up meanwhile, and the job runs.
 #[test]
 fn a_late_resume_of_a_job_whose_step_was_lost_removes_nothing_of_its_new_steps() {
     run_on(6, 3, &["save.keep_every=1"], |cluster| {
@@ -996,28 +993,20 @@ fn a_late_resume_of_a_job_whose_step_was_lost_removes_nothing_of_its_new_steps()
         start_all_but(cluster, &[]);
         cluster.wait(WATCH_MS);
         assert!(matches!(state(cluster, "job"), Err(LeaderError::Lost(_))));
-        let may_go_on = Arc::new(Notify::new());
-        let signal = may_go_on.clone();
-        let resume_twice = move |leader: Leader| {
-            let signal = signal.clone();
-            async move {
+        let resume_often = |leader: Leader| async move {
+            for delay_ms in (1000..3000).step_by(50) {
                 let (other, job) = (leader.clone(), id("job"));
                 let mut late =
                     Box::pin(async move { other.set_desired_state(&job, DesiredState::Run).await });
                 assert!(futures::poll!(&mut late).is_pending());
                 tokio::spawn(async move {
-                    signal.notified().await;
+                    tokio::time::sleep(Duration::from_millis(delay_ms)).await;
                     late.await
                 });
-                leader.set_desired_state(&id("job"), DesiredState::Run).await
             }
+            leader.set_desired_state(&id("job"), DesiredState::Run).await
         };
-        assert!(cluster.ask(LIMIT_MS, resume_twice).is_some());
-        cluster.poll_until("it saves steps again", 1, |it| it.committed_step().is_some_and(|step| step >= 2));
-        let next = cluster.committed_step().unwrap() + 1;
-        let is_next = |file: &FileId| file.kind == Kind::Shard && file.step == next;
-        cluster.poll_until("the next step is being saved", 1, |it| !holders(it, is_next).is_empty());
-        may_go_on.notify_one();
+        assert!(cluster.ask(LIMIT_MS, resume_often).is_some());
         cluster.wait(5000);
         assert_eq!(problems(cluster, "job"), [""; 0]);
     });

@@ -44,7 +44,7 @@ impl Command {
 }
 
 async fn up(folder: Folder, settings: Settings, output: Output) -> Outcome {
-    let check = || Layout::read(&folder)?.next(settings.clone(), Lifetime::UntilDown);
+    let check = || Layout::read(&folder)?.next(&folder, settings.clone(), Lifetime::UntilDown);
     // Once before the folder is made, and again when no other command can change it.
     check()?;
     let lock = ClusterLock::open(&folder)?;

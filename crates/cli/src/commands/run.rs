@@ -105,7 +105,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     };
     let check = || {
         check_same_job(&folder, &job)?;
-        Layout::read(&folder)?.next(settings.clone(), Lifetime::Run)
+        Layout::read(&folder)?.next(&folder, settings.clone(), Lifetime::Run)
     };
     // Once before the folder is made, and again when no other command can change it.
     check()?;

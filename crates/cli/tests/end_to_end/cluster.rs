@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
 
-use crate::support::{Background, PROGRAM, Workspace, digests, is_alive, signal, wait_until};
+use crate::support::{Background, PROGRAM, Process, Workspace, digests, is_alive, signal, wait_until};
 
 #[test]
 fn a_pool_restarts_what_dies_and_grows_while_it_runs() {
@@ -38,6 +38,28 @@ fn a_pool_restarts_what_dies_and_grows_while_it_runs() {
     workspace.run("cluster down --dir pool");
     assert_eq!(workspace.survivors("pool"), [0; 0]);
     workspace.run("cluster down --dir pool");
+}
+
+#[test]
+fn a_server_that_loses_its_store_after_the_pool_has_grown_denies_no_job() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 1 --no-restart");
+    workspace.run("cluster up --dir pool --hosts 3 --no-restart");
+    workspace.run("submit job.toml --dir pool --hosts 3");
+    let listing = workspace.listing("pool");
+    listing.processes.iter().for_each(Process::kill);
+    let lost = ["s0", "h0"].map(|id| workspace.process("pool", id));
+    lost.iter().for_each(|process| fs::remove_dir_all(&process.dir).unwrap());
+    let _restarted = lost.each_ref().map(|process| process.start_by_hand(&workspace));
+    let header = format!("Authorization: Bearer {}", listing.token);
+    let answer = || {
+        let mut curl = workspace.command("curl", &format!("--silent {}/v1/hosts", listing.url));
+        String::from_utf8(curl.args(["--header", &header]).output().unwrap().stdout).unwrap()
+    };
+    wait_until("the host to report", || answer().contains("h0"));
+    let mut curl = workspace.command("curl", &format!("--silent {}/v1/jobs/small", listing.url));
+    let denial = String::from_utf8(curl.args(["--header", &header]).output().unwrap().stdout).unwrap();
+    assert!(denial.contains("start all 3"), "{denial}");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! They need Slurm, munge and Ray installed, so a plain `cargo test` skips them. `./test.sh` runs them.
 //! Those that set the order of events use a stand-in for Slurm.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
@@ -13,7 +14,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::Value;
 
-use crate::support::{Background, Workspace, digests, is_alive, signal, wait_until};
+use crate::support::{Background, Process, Workspace, digests, is_alive, signal, wait_until};
 
 /// One of a backend's daemons. Dropping it ends every process that it started.
 struct Daemon(Background);
@@ -200,6 +201,72 @@ fn a_host_that_the_pool_does_not_list_is_released_but_not_called_forgotten() {
     fs::write(workspace.path("pool/control/live/h3"), presence).unwrap();
     assert!(workspace.try_run(&up(4)).stderr.contains("h3 did not come up"));
     assert_eq!(workspace.run("drain h3 --forget --dir pool")[0]["forgotten"], false);
+    assert_eq!(workspace.run(&up(4))[0]["hosts"], 4);
+}
+
+/// The host's disk is on a machine that is down.
+fn move_to_a_dead_machine(workspace: &Workspace, host: &Process) {
+    fs::remove_dir_all(&host.dir).unwrap();
+    let presence = r#"{"pid": 1, "holder_pid": 1, "machine": "gone", "address": ""}"#;
+    fs::write(workspace.path("pool/control/live").join(&host.id), presence).unwrap();
+}
+
+/// The ids of the hosts that the pool has submitted since `placed` was emptied, and how many its server expects.
+fn submitted_and_expected(workspace: &Workspace) -> (Vec<String>, String) {
+    let placed = fs::read_to_string(workspace.path("placed")).unwrap();
+    let hosts = BTreeSet::from_iter(placed.lines().map(str::to_owned));
+    (Vec::from_iter(hosts), workspace.process("pool", "s0").flag("--expect-hosts").to_owned())
+}
+
+#[test]
+fn a_start_that_leaves_out_the_backend_does_not_take_hosts_from_their_machines() {
+    let mut workspace = Workspace::new();
+    imitate_slurm(&mut workspace);
+    workspace.run("cluster up --dir pool --hosts 3 --on slurm --host-disks disks");
+    let host = workspace.process("pool", "h1");
+    workspace.run("cluster down --dir pool");
+    move_to_a_dead_machine(&workspace, &host);
+    for line in ["cluster up --dir pool --hosts 3", "run job.toml --dir pool --hosts 3"] {
+        let refusal = workspace.try_run(line).stderr;
+        assert!(refusal.contains("h1 has its disk on the machine gone"), "{refusal}");
+    }
+    assert!(fs::read_to_string(workspace.path("pool/control/live/h1")).unwrap().contains("gone"));
+}
+
+#[test]
+fn hosts_that_were_never_placed_are_not_awaited_once_fewer_are_asked_for() {
+    let mut workspace = Workspace::new();
+    imitate_slurm(&mut workspace);
+    let up = "cluster up --dir pool --hosts 2 --on slurm";
+    workspace.run(up);
+    workspace.run("cluster down --dir pool");
+    // As it is after a start with five hosts, for which Slurm had no room.
+    let file = workspace.path("pool/control/layout.json");
+    let mut layout: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    (layout["disks"], layout["settings"]["hosts"]) = (5.into(), 5.into());
+    fs::write(file, layout.to_string()).unwrap();
+    fs::write(workspace.path("placed"), "").unwrap();
+    assert_eq!(workspace.run("hosts --dir pool").len(), 2);
+    workspace.run(up);
+    assert_eq!(submitted_and_expected(&workspace), (vec!["h0".into(), "h1".into()], "2".into()));
+}
+
+#[test]
+fn a_released_host_is_started_only_if_it_is_to_train() {
+    let mut workspace = Workspace::new();
+    imitate_slurm(&mut workspace);
+    let up = |hosts| format!("cluster up --dir pool --hosts {hosts} --on slurm --host-disks disks");
+    workspace.run(&up(4));
+    let host = workspace.process("pool", "h2");
+    workspace.run("cluster down --dir pool");
+    fs::remove_dir_all(host.dir).unwrap();
+    for file in ["pool/control/live/h2", "placed"] {
+        fs::write(workspace.path(file), "").unwrap();
+    }
+    workspace.run("queue --dir pool");
+    workspace.run(&up(2));
+    let with_disks = ["h0", "h1", "h3"].map(str::to_owned).to_vec();
+    assert_eq!(submitted_and_expected(&workspace), (with_disks, "3".into()));
     assert_eq!(workspace.run(&up(4))[0]["hosts"], 4);
 }
 

@@ -175,6 +175,11 @@ impl Ended {
 }
 
 impl Process {
+    /// The value that its command line gives this flag.
+    pub fn flag(&self, name: &str) -> &str {
+        self.argv.iter().skip_while(|word| *word != name).nth(1).expect("it has that flag")
+    }
+
     /// Kills it, and waits until it is dead.
     pub fn kill(&self) {
         signal(self.pid, Signal::KILL);

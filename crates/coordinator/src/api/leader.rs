@@ -255,9 +255,7 @@ impl Leader {
 
     /// Whether the job has saved a later step than its record names, and that is lost. It can then neither go on nor be shown.
     pub fn has_lost_its_step(&self, id: &JobId) -> bool {
-        let is_lost =
-            |job: &JobEntry| job.live.is_step_lost && job.live.proven_step > job.record.saved_step();
-        self.term.state().jobs.get(id).is_some_and(is_lost)
+        self.term.state().jobs.get(id).is_some_and(JobEntry::has_lost_its_step)
     }
 
     /// Fails until enough hosts have reported. Before that, an empty or old store could go unnoticed.

@@ -10,9 +10,11 @@
 //! - The caller holds the job's `turn` lock, so no generation of this term is running.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
+use tokio::time::timeout;
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, Shard, adoptable, drop_log, history, proven_step};
 use trimtab_checkpoint::{HostId, JobId};
@@ -30,6 +32,7 @@ use crate::register::{Change, witness};
 use crate::term::{Event, Term};
 
 const NAMED_CHUNKS_MAX: usize = 12;
+const TURN_POLL: Duration = Duration::from_millis(100);
 
 /// A job whose saved step can be loaded.
 pub(crate) struct Restored {
@@ -243,8 +246,19 @@ async fn why_behind(
     )
 }
 
-/// Removes what is left of a step that is lost, so that the job can go on from its record.
+/// Removes what is left of a step that is lost, so that the job can go on from its record. Takes the job's turn itself.
 pub(crate) async fn give_up_lost_step(term: &Arc<Term>, id: &JobId) -> Result<(), String> {
+    let (turn, is_lost) =
+        (term.state().jobs[id].live.turn.clone(), || term.state().jobs[id].has_lost_its_step());
+    // The job may have gone on since the request was judged. Its driver then keeps the turn, and its later files are new ones.
+    let _turn = loop {
+        let turn = timeout(TURN_POLL, turn.lock()).await;
+        match turn {
+            _ if !is_lost() => return Ok(()),
+            Ok(turn) => break turn,
+            Err(_) => {}
+        }
+    };
     let inventory = term.inventory(Some(id)).await;
     let record = term.state().jobs[id].record.clone();
     let (job, step) = (&record.submission.job, record.saved_step());

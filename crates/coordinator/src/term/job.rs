@@ -165,6 +165,11 @@ impl JobEntry {
         self.record.saved_step().max(self.live.proven_step)
     }
 
+    /// Whether the disks prove a step beyond its record, and no host can bring it there.
+    pub fn has_lost_its_step(&self) -> bool {
+        self.live.is_step_lost && self.live.proven_step > self.record.saved_step()
+    }
+
     /// Pins the saved step, and with it the one before, which may be the one that is shown.
     pub fn pin(&self) -> Pin {
         Pin(self.live.pin.clone())

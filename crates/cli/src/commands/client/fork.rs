@@ -77,7 +77,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     let mut settings = last.settings.clone();
     // A fork on fewer hosts still keeps its copies on that many.
     settings.hosts = fork.hosts_wanted.max(copies.unwrap_or(0));
-    let layout = last.next(settings, Lifetime::Run)?;
+    let layout = last.next(&folder, settings, Lifetime::Run)?;
     let train = async |cluster: &mut Running, lock| {
         drop(lock);
         follow(cluster, &fork, output).await

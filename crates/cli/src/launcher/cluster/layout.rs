@@ -1,7 +1,7 @@
 //! The settings that a cluster's folder remembers from one start to the next.
 //!
-//! A restart never loses access to saved data. Every host that the cluster ever had is started again, if only
-//! to serve its disk, and neither the metadata store nor the hosts' disks can be moved.
+//! A restart never loses access to saved data. Every host that may have a disk is started again, if only
+//! to serve that, and neither the metadata store nor the hosts' disks can be moved.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
@@ -14,8 +14,11 @@ use trimtab_job::Job;
 
 use super::folder::{Folder, write_private};
 use super::home::Home;
+use super::processes::Role;
 use super::settings::{Backend, Settings, Store};
 use crate::launcher::failure::{BadInput, Failure, Outcome};
+use crate::launcher::process::machine_name;
+use crate::launcher::process::presence::{self, Presence};
 
 const NAME_PREFIX: &str = "trimtab-";
 
@@ -39,8 +42,11 @@ pub struct Layout {
     pub name: String,
     pub lifetime: Lifetime,
     pub settings: Settings,
-    /// The most hosts that it ever had.
+    /// No host from this number on trains or has a disk.
     pub disks: usize,
+    /// The hosts below that number that are not started, since they train nothing and have never run or have been released.
+    #[serde(skip)]
+    pub left_out: BTreeSet<usize>,
     /// Each process's first port, so that addresses outlast a restart.
     pub ports: BTreeMap<String, u16>,
 }
@@ -71,7 +77,48 @@ impl Layout {
         if layout.lifetime != Lifetime::UntilDown && has_only_its_jobs_roots(folder, &layout.settings) {
             layout.settings.data_roots.clear();
         }
+        layout.leave_out_hosts_without_disks(folder);
         Ok(layout)
+    }
+
+    /// A backend may never place such a host, and the pool would then wait for it at every start.
+    fn leave_out_hosts_without_disks(&mut self, folder: &Folder) {
+        let (presences, disks) = (folder.presences(), self.host_folders(folder));
+        let is_absent = |path: &Path| path.try_exists().is_ok_and(|exists| !exists);
+        // If the presence files were lost, the lack of one shows nothing.
+        let are_kept = presences.join(Role::Server.id(0)).exists();
+        let has_no_disk = |index: &usize| {
+            let id = Role::Host.id(*index);
+            let file = presences.join(&id);
+            is_absent(&disks.join(&id)) && (are_kept && is_absent(&file) || presence::is_cleared(&file))
+        };
+        let training = if self.lifetime == Lifetime::Visit { 0 } else { self.settings.hosts };
+        self.left_out = (training..self.disks).filter(has_no_disk).collect();
+        if self.left_out.len() == self.disks {
+            self.left_out.retain(|index| *index >= self.settings.hosts);
+        }
+    }
+
+    /// Fails if hosts would start on this machine, and so lose track of the others that have their disks.
+    fn check_keeps_its_machines(&self, folder: &Folder, was_on: Backend) -> Outcome {
+        if self.settings.host_disks.is_none() || self.settings.on != Backend::Local {
+            return Ok(());
+        }
+        for id in self.indices(Role::Host).map(|index| Role::Host.id(index)) {
+            let Some(Presence { machine, .. }) = Presence::last(&folder.presences().join(&id)) else {
+                continue;
+            };
+            // A machine may have been renamed.
+            let may_be_here = was_on == Backend::Local && self.host_folders(folder).join(&id).exists();
+            if machine != machine_name() && !may_be_here {
+                return Err(Failure::bad_input(format!(
+                    "host {id} has its disk on the machine {machine}; give `trimtab cluster up` the --on that this pool had, \
+                     or give another --dir. If that disk is gone for good, delete {}",
+                    folder.presences().join(&id).display()
+                )));
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn fresh_name() -> Outcome<String> {
@@ -100,7 +147,7 @@ impl Layout {
     }
 
     /// The layout for the next start, or why these settings will not do. Changes nothing on disk.
-    pub fn next(&self, mut settings: Settings, lifetime: Lifetime) -> Outcome<Self> {
+    pub fn next(&self, folder: &Folder, mut settings: Settings, lifetime: Lifetime) -> Outcome<Self> {
         for (flag, path) in settings.inputs_mut().into_iter().filter(|(_, path)| !path.starts_with("s3://")) {
             *path = path.canonicalize().map_err(|error| {
                 Failure::bad_input(format!("{flag} {}: {error}; give one that exists", path.display()))
@@ -116,8 +163,11 @@ impl Layout {
         }
         settings.host_disks = settings.host_disks.or_else(|| before.host_disks.clone());
         let outside = settings.host_disks.as_ref().map_or(0, |root| disks_in(&root.join(&self.name)));
-        let next =
+        let mut next =
             Self { lifetime, disks: self.disks.max(settings.hosts).max(outside), settings, ..self.clone() };
+        next.leave_out_hosts_without_disks(folder);
+        next.disks = next.indices(Role::Host).max().map_or(0, |last| last + 1);
+        next.left_out.retain(|index| *index < next.disks);
 
         if before.local.store.is_some() && discriminant(&self.store()) != discriminant(&next.store()) {
             return Err(Failure::bad_input(format!(
@@ -130,6 +180,7 @@ impl Layout {
                 "this folder's hosts keep their disks elsewhere; leave --host-disks out, or give another --dir",
             ));
         }
+        next.check_keeps_its_machines(folder, before.on)?;
         next.check_needs()?;
         Ok(next)
     }

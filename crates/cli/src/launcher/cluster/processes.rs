@@ -72,9 +72,14 @@ pub struct Machine {
 
 impl Layout {
     /// Every process, in the order in which to start them.
-    pub fn parts(&self) -> impl Iterator<Item = (Role, usize)> + use<> {
-        let roles = [Role::Etcd, Role::Server, Role::Host].map(|role| (role, self.count(role)));
-        roles.into_iter().flat_map(|(role, count)| (0..count).map(move |index| (role, index)))
+    pub fn parts(&self) -> Vec<(Role, usize)> {
+        let roles = [Role::Etcd, Role::Server, Role::Host].into_iter();
+        roles.flat_map(|role| self.indices(role).map(move |index| (role, index))).collect()
+    }
+
+    /// The numbers of the processes with this role that are started.
+    pub fn indices(&self, role: Role) -> impl Iterator<Item = usize> {
+        (0..self.count(role)).filter(move |index| role != Role::Host || !self.left_out.contains(index))
     }
 
     pub fn count(&self, role: Role) -> usize {
@@ -129,6 +134,11 @@ impl Layout {
         SocketAddr::new(self.ip_for_hosts(), self.address(Role::Server, server).port() + 1)
     }
 
+    /// The folder in which each host has its own.
+    pub fn host_folders(&self, folder: &Folder) -> PathBuf {
+        self.settings.host_disks.as_ref().map_or(folder.hosts(), |root| root.join(&self.name))
+    }
+
     /// `pools` has the id of every secret that the cluster has had.
     pub fn process(
         &self,
@@ -140,10 +150,7 @@ impl Layout {
     ) -> Process {
         let id = role.id(index);
         let (command, disks) = match role {
-            Role::Host => (
-                "host",
-                self.settings.host_disks.as_ref().map_or(folder.hosts(), |root| root.join(&self.name)),
-            ),
+            Role::Host => ("host", self.host_folders(folder)),
             Role::Server => ("server", folder.join("servers")),
             Role::Etcd => ("etcd", folder.join("etcd")),
         };
@@ -232,7 +239,8 @@ impl Layout {
         for root in &self.settings.data_roots {
             argv.path("--data-root", root);
         }
-        argv.value("--expect-hosts", self.disks).switch("--no-training", self.lifetime == Lifetime::Visit);
+        argv.value("--expect-hosts", self.indices(Role::Host).count());
+        argv.switch("--no-training", self.lifetime == Lifetime::Visit);
         argv.switch("--encrypt", self.settings.local.encrypt);
     }
 

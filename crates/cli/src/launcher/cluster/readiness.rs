@@ -110,11 +110,12 @@ impl Running {
         let missing_of =
             |count| (0..count).map(|index| Role::Host.id(index)).filter(|id| missing.contains(id));
         let (training, all) = (self.layout.settings.hosts, self.layout.count(Role::Host));
+        let started = self.layout.indices(Role::Host).count();
         Missing {
             text: format!("{} did not come up; {log}", missing.join(", ")),
             ready_hosts: training - missing_of(training).count(),
             is_tolerable: missing_of(training).next().is_none()
-                || 2 * missing_of(all).count() < all
+                || 2 * missing_of(all).count() < started
                     && missing_of(training).all(|id| known.iter().any(|host| host.id == id)),
         }
     }
@@ -166,7 +167,7 @@ impl Running {
 
     fn absent(&self, role: Role, present: impl IntoIterator<Item = String>) -> Vec<String> {
         let present = BTreeSet::from_iter(present);
-        (0..self.layout.count(role)).map(|index| role.id(index)).filter(|id| !present.contains(id)).collect()
+        self.layout.indices(role).map(|index| role.id(index)).filter(|id| !present.contains(id)).collect()
     }
 
     async fn voting_members(&self) -> Vec<String> {

@@ -137,10 +137,16 @@ impl Supervisor {
             part.state = due;
         }
         let pools = Home::read(&self.folder).pools;
-        for (role, index) in layout.parts().skip(self.parts.len()) {
+        for (role, index) in layout.parts() {
             let process = layout.process(role, index, &self.folder, &self.machine, &pools);
-            self.parts.push(Part { process, state: due, restart_delay: RESTART_DELAY_MIN });
+            match self.parts.iter_mut().find(|part| part.process.id == process.id) {
+                // A server that restarts must expect the hosts that were added. One that runs on remembers them.
+                Some(part) if role == Role::Server => part.process.argv = process.argv,
+                Some(_) => {}
+                None => self.parts.push(Part { process, state: due, restart_delay: RESTART_DELAY_MIN }),
+            }
         }
+        self.listing_is_stale = true;
         self.layout = layout;
         Ok(())
     }

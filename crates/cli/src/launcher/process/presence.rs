@@ -118,6 +118,8 @@ impl Claim {
         }
         let claim = Self(file);
         claim.announce(std::process::id(), address).map_err(named)?;
+        // A file that a loss of power had left empty would release its host from this machine.
+        let _ = claim.0.sync_all();
         Ok(claim)
     }
 
