@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use numpy::{PyArray1, PyArray2, PyArrayMethods};
 use pyo3::prelude::*;
-use trimtab_data::{DataError, Dataset, Heldout, NO_LOSS};
+use trimtab_data::{BatchShape, DataError, Dataset, Heldout, NO_LOSS};
 use trimtab_job::{Job, JobSpec};
 
 use crate::value_error;
@@ -18,7 +18,7 @@ type Sequences<'py> = (Bound<'py, PyArray2<i64>>, Bound<'py, PyArray1<i64>>);
 #[pyclass(frozen, module = "trimtab._native")]
 pub struct Batches {
     job: Job,
-    batches: trimtab_data::Batches,
+    data: Arc<Dataset>,
     heldout: Heldout,
     #[pyo3(get)]
     sources: Vec<String>,
@@ -28,15 +28,14 @@ pub struct Batches {
 impl Batches {
     #[new]
     fn new(job_file: PathBuf, overrides: Vec<String>) -> PyResult<Self> {
-        let spec = JobSpec::read(&job_file, &overrides).map_err(value_error)?;
+        let spec = JobSpec::read_resubmitted(&job_file, &overrides).map_err(value_error)?;
         // The batches depend on neither the initial weights nor the model's code.
         let mut spec = JobSpec { init: None, torch: None, ..spec };
         (spec.model.code, spec.model.digest, spec.model.args) = Default::default();
         let data = Arc::new(Dataset::open(&spec.data.path).map_err(value_error)?);
         let job = Job::bind(spec, &data).map_err(value_error)?;
         let sources = data.source_names().into_iter().map(str::to_owned).collect();
-        let batches = job.batches(data.clone()).map_err(value_error)?;
-        Ok(Self { batches, heldout: job.heldout(data), job, sources })
+        Ok(Self { heldout: job.heldout(data.clone()), data, job, sources })
     }
 
     #[getter]
@@ -45,10 +44,8 @@ impl Batches {
     }
 
     fn train<'py>(&self, py: Python<'py>, step: u64) -> PyResult<Sequences<'py>> {
-        self.check_step(step)?;
-        self.collect(py, self.job.batch_layout().sequences, |index, tokens| {
-            self.batches.read(step, index, tokens)
-        })
+        let (batches, sequences) = self.at(step)?;
+        self.collect(py, sequences, |index, tokens| batches.read(step, index, tokens))
     }
 
     fn heldout<'py>(&self, py: Python<'py>) -> PyResult<Sequences<'py>> {
@@ -57,12 +54,12 @@ impl Batches {
 
     /// Of a step's batch, or without a step of the held-out sample.
     fn targets<'py>(&self, py: Python<'py>, step: Option<u64>) -> PyResult<Bound<'py, PyArray2<i64>>> {
-        step.map(|step| self.check_step(step)).transpose()?;
+        let batch = step.map(|step| self.at(step)).transpose()?;
         let seq_len = self.job.spec.model.seq_len;
-        let sequences = step.map_or(self.heldout.sequences(), |_| self.job.batch_layout().sequences);
+        let sequences = batch.as_ref().map_or(self.heldout.sequences(), |(_, sequences)| *sequences);
         let (mut inputs, mut targets) = (vec![0; seq_len], vec![0; sequences * seq_len]);
-        let read = |(index, row)| match step {
-            Some(step) => self.batches.read_example(step, index, &mut inputs, row).map(drop),
+        let read = |(index, row)| match step.zip(batch.as_ref()) {
+            Some((step, (batches, _))) => batches.read_example(step, index, &mut inputs, row).map(drop),
             None => self.heldout.read_example(index, &mut inputs, row).map(drop),
         };
         py.detach(|| targets.chunks_mut(seq_len).enumerate().try_for_each(read)).map_err(value_error)?;
@@ -71,17 +68,23 @@ impl Batches {
     }
 
     fn weights(&self, step: u64) -> PyResult<Vec<f64>> {
-        self.check_step(step).map(|()| self.batches.weights(step))
+        self.at(step).map(|(batches, _)| batches.weights(step))
     }
 }
 
 impl Batches {
-    fn check_step(&self, step: u64) -> PyResult<()> {
-        let steps = self.job.spec.steps;
-        if (1..=steps).contains(&step) {
-            return Ok(());
+    /// The reader of `step`, and its number of sequences. A fork's steps up to its start have its parent's number.
+    fn at(&self, step: u64) -> PyResult<(trimtab_data::Batches, usize)> {
+        let JobSpec { steps, data: config, seed, model, .. } = &self.job.spec;
+        if !(1..=*steps).contains(&step) {
+            return Err(value_error(format!("the job has steps 1 to {steps}, and no step {step}")));
         }
-        Err(value_error(format!("the job has steps 1 to {steps}, and no step {step}")))
+        let phase = config.mixture.iter().rfind(|phase| phase.from_step <= step);
+        let earlier = phase.and_then(|phase| phase.sequences_per_step);
+        let sequences = earlier.map_or(self.job.batch_layout().sequences, |it| it as usize);
+        let shape = BatchShape { sequences, seq_len: model.seq_len };
+        let batches = trimtab_data::Batches::new(self.data.clone(), config, *seed, shape);
+        Ok((batches.map_err(value_error)?, sequences))
     }
 
     fn collect<'py>(

@@ -153,6 +153,8 @@ async fn serve_http(
         .timer(TokioTimer::new())
         .header_read_timeout(OPENING_TIMEOUT)
         .max_buf_size(HEADER_BYTES_MAX)
+        // One read can fill the buffer beyond its size, so that alone is no exact limit.
+        .max_header_size(HEADER_BYTES_MAX)
         .serve_connection(TokioIo::new(stream), service);
     if let Err(error) = connection.await {
         tracing::debug!("an API connection ended: {error}");
@@ -161,7 +163,7 @@ async fn serve_http(
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::AsyncWriteExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::time::Instant;
 
     use super::*;
@@ -175,5 +177,21 @@ mod tests {
             .await
             .unwrap();
         assert!(start.elapsed() >= WRITE_TIMEOUT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn headers_are_refused_exactly_beyond_their_limit() {
+        let (most, too_many) = (HEADER_BYTES_MAX, HEADER_BYTES_MAX + 1);
+        for (bytes, status) in [(most, 200), (40_000, 431), (too_many, 431), (100_000, 431)] {
+            let router = Router::new().route("/", axum::routing::get(async || ""));
+            let (mut client, server) = tokio::io::duplex(1 << 20);
+            let start = "GET / HTTP/1.1\r\nHost: pool\r\nConnection: close\r\nPadding: ";
+            let request = format!("{start}{}\r\n\r\n", "a".repeat(bytes - start.len() - 4));
+            client.write_all(request.as_bytes()).await.unwrap();
+            serve_http(server, router, Duration::default).await;
+            let mut answer = String::new();
+            client.read_to_string(&mut answer).await.unwrap();
+            assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{bytes} bytes got {answer}");
+        }
     }
 }
