@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import re
 from collections import defaultdict
 
 
@@ -56,14 +57,25 @@ class History:
         return stretches
 
     def unreadable(self, job):
-        """When one host of `job` was gone and another's reads hung, if the job then said that it had no copy to read."""
+        """When one host of `job` was gone and another's reads hung, if the job then said that it had no copy to read.
+
+        A manifest that is out of reach counts only if the answer blames one of those two hosts. A step that is saved
+        after the last such answer ends the stretch, since a copy could be read by then.
+        """
         shown = [(call["at"], it) for call, it in self.statuses if it["id"] == job]
         stretches = []
         for hang, heal in zip(self.lines["copies-unreadable"], self.lines["copies-readable"], strict=True):
             before = [it["hosts"] for at, it in shown if at <= hang["at"] and it["hosts"]][-1:]
-            during = [it["reason"] or "" for at, it in shown if hang["at"] < at < heal["at"]]
-            if before and set(hang["hosts"]) <= set(before[0]) and any("a good copy" in it for it in during):
-                stretches.append((hang["at"], heal["at"]))
+            hosts = "|".join(map(re.escape, hang["hosts"]))
+            no_copy = rf"no present host has a good copy|is out of reach \((on )?host ({hosts})[ ,]"
+            said = [
+                at
+                for at, it in shown
+                if hang["at"] < at < heal["at"] and re.search(no_copy, it["reason"] or "")
+            ]
+            if before and set(hang["hosts"]) <= set(before[0]) and said:
+                saves = [it["saved_at"] for it in self.records(job) if it["saved_at"] > said[-1]]
+                stretches.append((hang["at"], min([heal["at"], *saves])))
         return stretches
 
     def waits(self, job):

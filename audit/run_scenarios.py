@@ -22,7 +22,7 @@ from scenarios import (
     newest_step,
     odd_hosts,
 )
-from scenarios import own_models, references, saves, shares, sick_hosts, size, steering, store
+from scenarios import own_models, references, remainders, saves, shares, sick_hosts, size, steering, store
 from scenarios.cluster import Cluster
 
 
@@ -81,12 +81,21 @@ if __name__ == "__main__":
             + odd_hosts.SCENARIOS
             + steering.SCENARIOS
             + documents.SCENARIOS
+            + remainders.SCENARIOS
             + at_length.SCENARIOS
             + launchers.SCENARIOS
             + size.SCENARIOS,
             options.parallel,
         ),
-        (size.ALONE + odd_hosts.ALONE + at_length.ALONE + launchers.ALONE + hostile_user.SCENARIOS, 1),
+        (
+            size.ALONE
+            + odd_hosts.ALONE
+            + at_length.ALONE
+            + launchers.ALONE
+            + remainders.ALONE
+            + hostile_user.SCENARIOS,
+            1,
+        ),
     ):
         with ThreadPoolExecutor(parallel) as workers:
             kept += workers.map(

@@ -59,6 +59,24 @@ def stall_around_a_pause(lines):
         lines.append({**step, "job": "extra", "at": at, "record": {"step": number, "saved_at": at}})
 
 
+def stall_while_reads_hang(lines, reason, saves=(0, 40)):
+    """Adds a job that gives `reason` while one of its hosts is gone and another's reads hang, and then stalls for 40 s."""
+    order, step = last(lines, "call", path="jobs/triple/cancel", code=200), last(lines, "step", job="triple")
+    began, hosts = order["at"] + 3600, ["gone", "hung"]
+    for second, state, why in (0, "running", None), (5, "stalled", reason):
+        status = {**order["statuses"][0], "id": "extra", "state": state, "reason": why, "hosts": hosts}
+        lines.append({**order, "job": "extra", "at": began + second, "statuses": [status]})
+    lines.append({"kind": "copies-unreadable", "at": began + 1, "hosts": hosts})
+    lines.append({"kind": "copies-readable", "at": began + 34})
+    for number, second in enumerate(saves, 1):
+        at = began + second
+        lines.append({**step, "job": "extra", "at": at, "record": {"step": number, "saved_at": at}})
+
+
+def out_of_reach(host):
+    return f"the manifest of step 1, and so every expert, is out of reach (host {host} cannot be reached: timeout)"
+
+
 def misreport(lines, part, **fields):
     """Changes the hosts that play a part in the first fault, in every list."""
     names = next(line for line in lines if line["kind"] == "fault")[part]
@@ -142,6 +160,10 @@ LIES = [
     ("hosts_level", overload_a_host),
     ("recovers", stall),
     ("recovers", stall_around_a_pause),
+    ("recovers", lambda lines: stall_while_reads_hang(lines, out_of_reach("healthy"))),
+    ("recovers", lambda lines: stall_while_reads_hang(lines, "the metadata store is out of reach")),
+    ("recovers", lambda lines: stall_while_reads_hang(lines, "data was lost: no host has a good copy")),
+    ("recovers", lambda lines: stall_while_reads_hang(lines, out_of_reach("hung"), saves=(0, 8, 48))),
     (
         "pause_and_cancel_hold",
         lambda lines: add(
@@ -207,4 +229,6 @@ if __name__ == "__main__":
         if breaches(name, lines) <= breaches(name, truth):
             missed.append(name)
     print(f"{len(LIES) - len(missed)} of {len(LIES)} lies were caught", *missed)
+    stall_while_reads_hang(lines := pickle.loads(frozen), out_of_reach("hung"))
+    assert breaches("recovers", lines) == breaches("recovers", truth), "a stall without a copy was blamed"
     sys.exit(bool(missed))

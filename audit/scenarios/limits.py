@@ -50,7 +50,7 @@ def resident(pid, low, high):
     return [(low + run.start() * mmap.PAGESIZE, low + run.end() * mmap.PAGESIZE) for run in runs]
 
 
-def flip(pid, wanted):
+def flip(pid, wanted, modes=("rw-p",)):
     """Flips the lowest bit of the fragment that the process holds most often, wherever it holds it. Returns how many places that was."""
     with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
         regions = {}
@@ -59,7 +59,7 @@ def flip(pid, wanted):
             if not fields[0].endswith(":"):
                 (low, high), writable = (
                     (int(bound, 16) for bound in fields[0].split("-")),
-                    fields[1] == "rw-p",
+                    fields[1] in modes,
                 )
             elif fields[0] == "Rss:" and int(fields[1]) and writable:
                 for begin, end in resident(pid, low, high):
