@@ -168,6 +168,11 @@ impl Inventory {
         self.jobs.get(job).into_iter().flat_map(BTreeMap::keys)
     }
 
+    /// The newest step that the job's files from this generation on prove to have been committed.
+    pub fn proven_since(&self, job: &JobId, generation: u64) -> u64 {
+        trimtab_checkpoint::saved::proven_step(self.files(job).filter(|file| file.generation >= generation))
+    }
+
     /// The commit files of `job`, oldest first.
     pub fn commits(&self, job: &JobId) -> impl DoubleEndedIterator<Item = &FileId> + use<'_> {
         self.commits.get(job).into_iter().flat_map(BTreeMap::keys)

@@ -1011,3 +1011,38 @@ fn a_late_resume_of_a_job_whose_step_was_lost_removes_nothing_of_its_new_steps()
         assert_eq!(problems(cluster, "job"), [""; 0]);
     });
 }
+
+/// N845. The hosts with the manifests have started without their disks, and the owner has given that step up.
+#[test]
+fn a_disk_that_returns_with_the_manifest_of_a_step_that_was_given_up_does_not_stall_the_job() {
+    for wish in [DesiredState::Pause, DesiredState::Run] {
+        run_on(6, 6, &[], |cluster| {
+            await_shown(cluster, 40);
+            let lost = cluster.committed_step().unwrap();
+            crash(cluster, Files::new());
+            let away = manifest_holders(cluster, lost);
+            let mut disk = cluster.files(away[0]);
+            disk.retain(|name, _| {
+                FileId::parse(name).is_some_and(|file| file.job == id("job") && is_after(0)(&file))
+            });
+            away.iter().for_each(|host| unwrite(cluster, *host, is_after(0)));
+            start_all_but(cluster, &[]);
+            cluster.wait(WATCH_MS);
+            assert!(matches!(state(cluster, "job"), Err(LeaderError::Lost(_))));
+            assert!(order(cluster, "job", DesiredState::Run));
+            cluster.poll_until("it saves steps again", 1, |it| {
+                it.committed_step().is_some_and(|step| step >= 4)
+            });
+            assert!(order(cluster, "job", wish.clone()));
+
+            let (kept, step) = (store(cluster), cluster.committed_step().unwrap());
+            crash(cluster, kept);
+            disk.extend(cluster.files(away[0]));
+            cluster.replace_files(away[0], disk);
+            start_all_but(cluster, &[]);
+            cluster.wait(WATCH_MS);
+            assert!(status(cluster, "job").unwrap().unwrap().saved_step >= step);
+            assert_goes_on_whole(cluster, lost);
+        });
+    }
+}

@@ -4,7 +4,7 @@
 
 use std::fs;
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::SystemTime;
 
@@ -175,6 +175,23 @@ fn a_member_that_is_tuned_by_variables_restarts_with_its_disk() {
 
     let _member = Background(workspace.command(&member.argv[0], "").args(&member.argv[1..]).spawn().unwrap());
     assert_eq!(voters(&workspace), before);
+}
+
+#[test]
+fn a_member_whose_data_is_a_link_restarts_as_one_of_three() {
+    let workspace = Workspace::new();
+    for folder in ["other-disk", "pool/etcd/e2"] {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(workspace.path(folder)).unwrap();
+    }
+    let link = workspace.path("pool/etcd/e2/data");
+    std::os::unix::fs::symlink(workspace.path("other-disk"), &link).unwrap();
+    workspace.run(UP);
+    let (before, [.., member]) = (voters(&workspace), members(&workspace));
+    await_notes(&member);
+    member.kill();
+    workspace.successor("pool", &member);
+    assert_eq!(voters(&workspace), before);
+    assert!(link.is_symlink());
 }
 
 #[test]

@@ -12,7 +12,7 @@ use std::process::Stdio;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use rustix::process::{Pid, Signal, kill_process_group};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::support::{Background, Process, Workspace, digests, is_alive, signal, wait_until};
 
@@ -231,6 +231,29 @@ fn a_start_that_leaves_out_the_backend_does_not_take_hosts_from_their_machines()
         assert!(refusal.contains("h1 has its disk on the machine gone"), "{refusal}");
     }
     assert!(fs::read_to_string(workspace.path("pool/control/live/h1")).unwrap().contains("gone"));
+}
+
+#[test]
+fn hosts_whose_machines_are_no_longer_known_are_not_placed_anywhere() {
+    let mut workspace = Workspace::new();
+    imitate_slurm(&mut workspace);
+    let up = "cluster up --dir pool --hosts 2 --on slurm --host-disks disks";
+    workspace.run(up);
+    let expected = workspace.run("submit job.toml --dir pool --hosts 2");
+    workspace.run("cluster down --dir pool");
+    let read = |file| serde_json::from_slice::<Value>(&fs::read(workspace.path(file)).unwrap()).unwrap();
+    let name = json!({ "name": read("pool/control/identity.json")["name"] });
+    let machine = json!({ "machine": output(&workspace, "uname", "-n").trim() });
+    fs::remove_dir_all(workspace.path("pool/control")).unwrap();
+    assert!(workspace.try_run(up).stderr.contains("name is lost"));
+    fs::write(workspace.path("pool/control/identity.json"), name.to_string()).unwrap();
+    for host in ["h0", "h1"] {
+        let refusal = workspace.try_run(up).stderr;
+        assert!(refusal.contains("which machine") && refusal.contains(&format!("live/{host}")), "{refusal}");
+        fs::write(workspace.path("pool/control/live").join(host), machine.to_string()).unwrap();
+    }
+    workspace.run(up);
+    assert_eq!(workspace.run("steps small --dir pool"), expected);
 }
 
 #[test]

@@ -29,7 +29,7 @@ use crate::jobs::{adoption, hung_disks, records};
 use crate::membership;
 use crate::record::{DesiredState, JobRecord, Saved, Submission};
 use crate::register::{Change, witness};
-use crate::term::{Event, Term};
+use crate::term::{Event, JobEntry, Term};
 
 const NAMED_CHUNKS_MAX: usize = 12;
 const TURN_POLL: Duration = Duration::from_millis(100);
@@ -73,6 +73,7 @@ async fn restore_from(
     restate_lost_order(term, id, &inventory).await?;
 
     term.handle(Event::StepsFound(&inventory));
+    pass_over_superseded_step(term, id, &inventory);
     let proven = term.state().jobs[id].live.proven_step;
     let record = term.state().jobs[id].record.clone();
     let is_deleted = record.submission.desired_state == DesiredState::Delete;
@@ -137,6 +138,22 @@ async fn restore_from(
     Ok(loadable.map(|(manifest, shown_records)| Restored { record, inventory, manifest, shown_records }))
 }
 
+/// A disk may return with parts of a step that was lost, after the job has gone on from an earlier one. Those do not block it.
+/// They stay while the job is at rest, and the step is still adopted if the rest of it returns too.
+fn pass_over_superseded_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) {
+    let (generation, is_superseded) = {
+        let JobEntry { record, live } = &term.state().jobs[id];
+        let (step, generation) = record.saved_position();
+        let is_proved_by_old_files = (step + 1..=inventory.proven_since(id, 0)).contains(&live.proven_step)
+            && inventory.proven_since(id, generation) <= step;
+        (generation, live.is_current && is_proved_by_old_files)
+    };
+    if is_superseded {
+        term.handle(Event::StepSuperseded(id, generation));
+        term.handle(Event::StepsFound(inventory));
+    }
+}
+
 /// Takes back a step that was committed or adopted in a store which knew nothing of the generation that had fenced it.
 async fn withdraw_fenced_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<(), Deposed> {
     let target = |record: &JobRecord| {
@@ -160,11 +177,13 @@ async fn withdraw_fenced_step(term: &Arc<Term>, id: &JobId, inventory: &Inventor
     Ok(())
 }
 
-/// Moves the record to the step that the register or a witness names, whatever the generations of other files say.
+/// Moves the record to the step that the register or a witness names, unless its own or a later generation has proved a later one.
 async fn adopt_floor(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<(), Deposed> {
     let record = term.state().jobs[id].record.clone();
     let floor = term.state().register.floor_above(id, &record);
-    let Some(floor) = floor.filter(|it| it.step >= proven_step(inventory.files(id))) else { return Ok(()) };
+    let Some(floor) = floor.filter(|it| it.step >= inventory.proven_since(id, it.generation)) else {
+        return Ok(());
+    };
     let Ok(manifest) = read_manifest(inventory, &floor).await else { return Ok(()) };
     let is_its_own = manifest.fingerprint == record.submission.job.fingerprint();
     let adopt = |now: Option<&JobRecord>| {

@@ -90,6 +90,8 @@ pub(crate) enum Event<'a> {
     StepLost(&'a JobId, bool),
     /// Nothing is left of that step.
     StepGivenUp(&'a JobId),
+    /// Only files from before this generation prove that step, and the job has saved steps without it since.
+    StepSuperseded(&'a JobId, u64),
     /// A job's record has been moved forward to a step on the disks.
     Adopted(&'a JobId),
     /// A job's newest records are not worth their memory.
@@ -165,6 +167,11 @@ impl State {
             Event::StepGivenUp(job) => {
                 (self.job(job).live.proven_step, self.job(job).live.is_step_lost) = (0, false);
                 self.block(job, None);
+            }
+            Event::StepSuperseded(job, generation) => {
+                let live = &mut self.job(job).live;
+                (live.proven_step, live.proofs_from_generation) = (0, generation);
+                self.order([Order::Announce]);
             }
             Event::Adopted(job) => self.note_adoption(job),
             Event::EvictRecords(job) => self.job(job).live.recent.clear(),

@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use trimtab_checkpoint::files::FileId;
-use trimtab_checkpoint::{HostId, JobId, saved::proven_step};
+use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::StepRecord;
 
 use crate::health::JobHealth;
@@ -83,6 +83,8 @@ pub(crate) struct Live {
     pub over_limit_at: Option<Instant>,
     /// The newest step that the disks have proved to be committed.
     pub proven_step: u64,
+    /// The files of earlier generations prove nothing, since the job has gone on without the steps that they are parts of.
+    pub proofs_from_generation: u64,
     /// Whether the record is short of that step, and no host can bring it there.
     pub is_step_lost: bool,
     /// How often the record has been moved to a step on the disks, forward or back, with no regard for pins.
@@ -210,7 +212,7 @@ impl State {
 
     pub(super) fn note_proven_steps(&mut self, inventory: &Inventory) {
         for (id, JobEntry { record, live }) in &mut self.jobs {
-            live.proven_step = live.proven_step.max(proven_step(inventory.files(id)));
+            live.proven_step = live.proven_step.max(inventory.proven_since(id, live.proofs_from_generation));
             // This ends a running generation, whose driver then restores the job itself.
             if !live.involved.is_empty() && live.proven_step > record.saved_step() {
                 self.orders.push(Order::Announce);

@@ -85,6 +85,7 @@ impl ClusterLock {
         let (folder, home) = (self.folder.clone(), Home::read(&self.folder));
         home.check_is_apart(&folder, &layout)?;
         layout.check_name_is_known(&folder)?;
+        layout.check_machines_are_known(&folder)?;
         self.let_clients_finish()?;
         self.stop()?;
         ballast::release_if_needed(&folder);

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,7 @@ use trimtab_job::Job;
 
 use super::folder::{Folder, write_private};
 use super::home::Home;
+use super::listing::Listing;
 use super::processes::Role;
 use super::settings::{Backend, Settings, Store};
 use crate::launcher::failure::{BadInput, Failure, Outcome};
@@ -86,7 +87,7 @@ impl Layout {
         let (presences, disks) = (folder.presences(), self.host_folders(folder));
         let is_absent = |path: &Path| path.try_exists().is_ok_and(|exists| !exists);
         // If the presence files were lost, the lack of one shows nothing.
-        let are_kept = presences.join(Role::Server.id(0)).exists();
+        let are_kept = has_its_presence_files(folder);
         let has_no_disk = |index: &usize| {
             let id = Role::Host.id(*index);
             let file = presences.join(&id);
@@ -142,6 +143,28 @@ impl Layout {
         )))
     }
 
+    /// Fails if the cluster has run before, and nothing says any more which machine has a host's disk.
+    pub(super) fn check_machines_are_known(&self, folder: &Folder) -> Outcome {
+        let home = Home::read(folder);
+        let was_named_by_hand = !home.name.is_empty() && home.pools.is_empty();
+        let has_run =
+            was_named_by_hand || ["servers/s0", "etcd/e0"].iter().any(|it| folder.join(it).exists());
+        let has_listed_hosts =
+            Listing::read(folder).is_some_and(|it| it.processes.iter().any(|it| it.role == Role::Host));
+        let is_lost = (has_run || has_listed_hosts) && !has_its_presence_files(folder);
+        let is_placed = self.settings.host_disks.is_some() && !self.is_local(Role::Host);
+        let mut files = self.indices(Role::Host).map(|index| folder.presences().join(Role::Host.id(index)));
+        let is_unknown = |file: &PathBuf| Presence::last(file).is_none() && !presence::is_cleared(file);
+        let Some(file) = files.find(is_unknown).filter(|_| is_lost && is_placed) else { return Ok(()) };
+        Err(Failure::bad_input(format!(
+            "it is no longer known which machine has each host's disk. Look for the hosts' folders in {} on your machines, \
+             and for each write {{\"machine\": \"ITS HOST NAME\"}} to a file such as {}. An empty file lets that host start \
+             anywhere, with an empty disk",
+            self.host_folders(folder).display(),
+            file.display()
+        )))
+    }
+
     pub fn write(&self, folder: &Folder) -> io::Result<()> {
         write_private(&folder.layout(), serde_json::to_vec_pretty(self)?)
     }
@@ -163,8 +186,8 @@ impl Layout {
         }
         settings.host_disks = settings.host_disks.or_else(|| before.host_disks.clone());
         let outside = settings.host_disks.as_ref().map_or(0, |root| disks_in(&root.join(&self.name)));
-        let mut next =
-            Self { lifetime, disks: self.disks.max(settings.hosts).max(outside), settings, ..self.clone() };
+        let disks = self.disks.max(settings.hosts).max(outside).max(disks_in(&folder.presences()));
+        let mut next = Self { lifetime, disks, settings, ..self.clone() };
         next.leave_out_hosts_without_disks(folder);
         next.disks = next.indices(Role::Host).max().map_or(0, |last| last + 1);
         next.left_out.retain(|index| *index < next.disks);
@@ -244,7 +267,12 @@ fn has_only_its_jobs_roots(folder: &Folder, settings: &Settings) -> bool {
     settings.data_roots[0] == spec.data.path && settings.data_roots.len() == spec.paths_mut().count()
 }
 
-/// One more than the highest number among the hosts' folders.
+/// Whether the presence files of an earlier start are there. One of these two processes is the first of every start.
+fn has_its_presence_files(folder: &Folder) -> bool {
+    [Role::Etcd, Role::Server].iter().any(|role| folder.presences().join(role.id(0)).exists())
+}
+
+/// One more than the highest number among the hosts' folders, or their presence files.
 fn disks_in(hosts: &Path) -> usize {
     let number = |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix('h')?.parse::<u16>().ok();
     let numbers = fs::read_dir(hosts).into_iter().flatten().flatten().filter_map(number);
@@ -252,7 +280,7 @@ fn disks_in(hosts: &Path) -> usize {
 }
 
 /// Where a program is on PATH.
-pub fn find_program(name: &str) -> Option<std::path::PathBuf> {
+pub fn find_program(name: &str) -> Option<PathBuf> {
     env::split_paths(&env::var_os("PATH")?).map(|folder| folder.join(name)).find(|file| file.is_file())
 }
 

@@ -47,8 +47,8 @@ pub async fn doubt(config: &Config, disk: &Disk) -> Outcome<Option<String>> {
 async fn index_of_a_copy(config: &Config, disk: &Disk) -> Outcome<Option<u64>> {
     alone::clear_scratch(config)?;
     let copy = alone::scratch(config).join("copy");
-    // Most of etcd's log is space that it has reserved and not yet written.
-    let cp = tied_command("cp").args(["-R", "--sparse=always"]).args([&disk.data(), &copy]).output().await?;
+    // Most of etcd's log is space that it has reserved and not yet written. A link would lead back to the real disk.
+    let cp = tied_command("cp").args(["-RL", "--sparse=always"]).args([&disk.data(), &copy]).output().await?;
     if !cp.status.success() {
         let complaint = String::from_utf8_lossy(&cp.stderr);
         return Err(Failure::other(format!("cannot copy etcd's files to check them: {}", complaint.trim())));

@@ -23,18 +23,21 @@ use super::machine_name;
 /// Long enough for a process that was just killed to finish dying.
 const HANDOVER: Duration = Duration::from_secs(2);
 
-/// The content of a presence file.
+/// The content of a presence file. One that is written by hand names only the machine.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Presence {
     /// The process that does the work.
+    #[serde(default)]
     pub pid: u32,
     /// The process that holds the lock: the same one, or its parent.
+    #[serde(default)]
     pub holder_pid: u32,
     pub machine: String,
     /// The boot and the pid namespace in which its pids hold. Earlier versions did not say.
     #[serde(default)]
     pub pid_namespace: Option<String>,
     /// Where it listens, if it does.
+    #[serde(default)]
     pub address: String,
 }
 
