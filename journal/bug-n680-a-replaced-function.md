@@ -11,5 +11,5 @@ found what passes make anew. An object's class and a function's plain default ar
 **Tests.** `global_function`, `partial_in_a_class`, `property_of_a_class`, `special_method_of_a_class` and `object_of_another_class` in `python/tests/test_research_late.py`.
 
 **Cost.** Each pass marks the global functions and imports too, which was not timed. A job now also fails if a step that the trial did not try replaces such an object with one that behaves alike.
-A job that an earlier release began is still not watched for its global functions and its classes' methods. Its trial did not note which of those passes make anew, so a sound job
+A job that an earlier release began [is judged in another way](bug-n720-n721-the-guard-in-earlier-jobs.md) for its global functions and its classes' methods. Its trial did not note which of those passes make anew, so a sound job
 would have failed after the upgrade, as the fix of N564 alone made it do (`test_a_job_whose_trial_did_not_see_methods_may_still_choose_one_late`).

@@ -9,4 +9,4 @@ The release before trained it. After the upgrade, the resumed job and an unchang
 
 **Test.** `test_only_a_job_whose_trial_did_not_see_methods_may_replace_an_object_with_its_like` in `python/tests/test_trial.py`.
 
-**Cost.** Such a job can still replace an object with another of its type unseen, as it could under the release that began it.
+**Cost.** Such a job could still replace an object with another of its type unseen, as under the release that began it. That change [is now tried](bug-n720-n721-the-guard-in-earlier-jobs.md).

@@ -861,7 +861,7 @@ UNREAD = {
         """),
 }
 
-# The guard should stop this, and does not.
+# Its module is no part of the model.
 GLOBAL_MODULE = Case("""
     class Sharpen(nn.Module):
         def __init__(self):

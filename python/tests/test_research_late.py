@@ -22,6 +22,5 @@ def test_a_change_that_no_later_pass_reads_does_not_fail_the_job(name, tmp_path,
     assert_matches_or_is_stopped(UNREAD[name], tmp_path, root, pool)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N684 in the README's known issues")
 def test_a_change_within_a_global_module_is_stopped(tmp_path, root, pool):
     assert_matches_or_is_stopped(GLOBAL_MODULE, tmp_path, root, pool)

@@ -6,6 +6,7 @@ computes, unless a pass leaves something behind that a later one reads.
 - No pass may change a weight, a buffer, a submodule, or which weights are trained.
 - The trial finds the attributes that passes read before they assign them. No pass may change one of those, or a global
   variable or a closure's variable of the user's, unless the trial saw that passes make it anew, as they do a cache.
+- The trial of 27ee6b40 saw fewer values. In its jobs, a change to any other is tried, and fails the job only if it shows.
 - A pass is judged before its last answer, so a step that breaks these rules is never saved.
 """
 
@@ -30,7 +31,7 @@ from .._experts import UnsupportedModel
 from .._layers import ListedLayer
 from .._model import IGNORED_TARGET, Model
 from .._trace import Attributes
-from .marks import CLOSURE, GLOBAL, OF_EVERY_MODULE, SHARED, Marks, Marker, changed, touched
+from .marks import BOOKKEEPING, CLOSURE, GLOBAL, SHARED, Marks, Marker, changed, touched
 
 # The first steps of the trial. Its later ones are the job's last.
 TRIAL_STEPS = 3
@@ -61,6 +62,8 @@ class Beginning:
     Attributes:
         kind: Equal for passes that should assign the same attributes.
         added: The items that it has added to a global variable or a closure's.
+        all_values: As `attributes`, with those that the trial of an earlier version did not see.
+        unjudged: Those of the latter that it has changed or added.
         assigned: The attributes that it has assigned. Only the trial knows them.
     """
 
@@ -70,6 +73,8 @@ class Beginning:
     buffers: Marks = dataclasses.field(default_factory=dict)
     attributes: Marks = dataclasses.field(default_factory=dict)
     added: list[str] = dataclasses.field(default_factory=list)
+    all_values: Marks = dataclasses.field(default_factory=dict)
+    unjudged: list[str] = dataclasses.field(default_factory=list)
     assigned: set[str] = dataclasses.field(default_factory=set)
 
 
@@ -86,6 +91,8 @@ class Guard:
         self._prefixes = {it: f"{path}{'.' * bool(path)}" for path, it in model.module.named_modules()}
         self._members = self._find_members()
         self._added: set[str] = set()
+        self._marker_of_all = Marker(model)
+        self._tried: tuple[tuple[int, bool], set[str]] = (0, True), set()
         self._adopt(json.loads(observed or "{}"))
 
     def _adopt(self, observed: dict[str, Any]) -> None:
@@ -103,6 +110,15 @@ class Guard:
         self._marker.sees_methods = observed.get("sees_methods", not observed)
         self.has_schedule: bool = observed.get("has_schedule", False)
         self.mixes_masks: bool = observed.get("mixes_masks", False)
+
+    def containers(self, modules: Iterable[nn.Module]) -> list[Any]:
+        """Those within the modules' attributes that each pass has for itself."""
+        return self._marker.containers(modules)
+
+    def shared_containers(self, modules: Iterable[nn.Module]) -> list[Any]:
+        """Those that passes share. In a job of 27ee6b40, they also share a module that lies in an attribute's list."""
+        marker = self._marker_of_all
+        return marker.global_containers() + ([] if self._marker.sees_methods else marker.containers(modules))
 
     def admit(self, beginning: Beginning, targets_BS: Tensor) -> None:
         """Comes before all else of a pass."""
@@ -131,12 +147,30 @@ class Guard:
 
     def begin(self, beginning: Beginning) -> None:
         beginning.buffers, beginning.attributes = self._buffers(), self._attributes()
+        beginning.all_values = self._all_values()
 
     def end(self, beginning: Beginning, asked_for_step: bool) -> None:
         self._judge_tensors(beginning)
         before, after = beginning.attributes, self._attributes()
         self._judge(beginning, changed(before, after, by_marks_alone=not self._marker.sees_methods))
         beginning.added = [it for it in after if it not in before and it.startswith(SHARED)]
+        before, after = beginning.all_values, self._all_values()
+        added = (it for it in after if it not in before and it.startswith(SHARED))
+        judged = self._renewed[beginning.is_training] | set(map(_pattern, beginning.added))
+        beginning.unjudged = [it for it in (*changed(before, after), *added) if _pattern(it) not in judged]
+
+    def _all_values(self) -> Marks:
+        if self._marker.sees_methods:
+            return {}
+        return self._marker_of_all.marks(self._values_of(self._read)) | self._marker_of_all.globals()
+
+    def first_of_their_step(self, beginning: Beginning) -> list[str]:
+        """Of a pass's `unjudged` changes, those unlike any that this was given for the same step."""
+        if (phase := (beginning.step, beginning.is_training)) != self._tried[0]:
+            self._tried = phase, set()
+        first = [it for it in beginning.unjudged if _pattern(it) not in self._tried[1]]
+        self._tried[1].update(map(_pattern, first))
+        return first
 
     def first_of_their_kind(self, added: list[str]) -> list[str]:
         """Of the items that a pass has added, those unlike any that this was given before."""
@@ -240,7 +274,7 @@ class TrialGuard(Guard):
         return self._marks_of(self._observed)
 
     def _marks_of(self, modules: Iterable[nn.Module]) -> Marks:
-        named = [(it, sorted((vars(it).keys() | self._names_of(type(it))) - _BOOKKEEPING)) for it in modules]
+        named = [(it, sorted((vars(it).keys() | self._names_of(type(it))) - BOOKKEEPING)) for it in modules]
         return self._marker.marks(self._values_of(named)) | self._marker.globals()
 
     def _names_of(self, kind: type) -> set[str]:
@@ -258,7 +292,7 @@ class TrialGuard(Guard):
         assign = nn.Module.__setattr__
 
         def noting_reads(module: nn.Module, name: str) -> Any:
-            if name not in _BOOKKEEPING and name[:2] != "__" and (notes := getattr(_here, "notes", None)):
+            if name not in BOOKKEEPING and name[:2] != "__" and (notes := getattr(_here, "notes", None)):
                 reads, assigned = notes
                 if (prefix := self._prefixes.get(module)) is not None and prefix + name not in assigned:
                     if self._holds_value(module, name):
@@ -388,9 +422,6 @@ class TrialGuard(Guard):
         return {CLOSURE + closure_name(it, name) for it in methods for name in it.__code__.co_freevars} | {
             self._marker.global_name(it.__module__, name) for it in methods for name in it.__code__.co_names
         }
-
-
-_BOOKKEEPING = OF_EVERY_MODULE - {"training"}
 
 
 def _owner(name: str) -> str:

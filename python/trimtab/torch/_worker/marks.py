@@ -1,8 +1,8 @@
 """Shows whether the values that a model's code keeps have changed, at any depth.
 
 Each number, string or tensor gets a name, such as `blocks.0.statistics['mean']`, and a *mark* that is equal for equal
-values. Only containers, the user's classes, their objects and transformers' configurations are looked into. Anything
-else, such as a function, has changed if another object has taken its place.
+values. Only containers, the user's classes, their objects, transformers' configurations and the modules that are no
+part of the model are looked into. Anything else, such as a function, has changed if another object has taken its place.
 """
 
 from __future__ import annotations
@@ -10,10 +10,11 @@ from __future__ import annotations
 import collections
 import contextlib
 import enum
+import functools
 import itertools
 import numbers
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from types import FunctionType
 from typing import Any
 
@@ -29,6 +30,7 @@ _METHODS = (staticmethod, classmethod)
 # What the names of the values begin with that all the passes of a process share.
 SHARED = GLOBAL, CLOSURE
 OF_EVERY_MODULE = set(vars(nn.Module()))
+BOOKKEEPING = OF_EVERY_MODULE - {"training"}
 
 _CLASS = "['__class__']"
 _DEPTH_MAX = 5
@@ -36,6 +38,8 @@ _DEPTH_MAX = 5
 # tensor, a sample and its count of writes do.
 _ITEMS_MAX = 1024
 _VALUES_MAX = 1 << 18
+# A teacher outside the model may have thousands of parameters.
+_VALUES_OF_A_PARAMETER_MAX = 1 << 10
 _MUTABLE = (dict, collections.OrderedDict, collections.defaultdict, list, set, collections.deque)
 _WHOLE = (int, float, str, type(None), Tensor, nn.Module)
 _PRINTED = (int, float, str, type(None), bytes, itertools.count, torch.dtype, numpy.bool_, numbers.Number)
@@ -79,11 +83,31 @@ def touched(before: Marks, after: Marks) -> set[str]:
 
 
 class Marker:
-    """Without `sees_methods`, it leaves out the methods of classes, and the class of an object."""
+    """Without `sees_methods`, it sees what 27ee6b40 did: no methods of classes, no class of an object, and nothing
+    within a module or a parameter."""
 
     def __init__(self, model: Model) -> None:
-        self._files, self._closures = model.files, model.closures
+        self._model, self._files, self._closures = model, model.files, model.closures
         self.sees_methods = True
+
+    @functools.cached_property
+    def _of_model(self) -> set[int]:
+        """The guard watches the model's own modules and parameters in another way."""
+        module = self._model.module
+        return set(map(id, (*module.modules(), *module.parameters(), *self._model.named.values())))
+
+    def _is_outside(self, value: object) -> bool:
+        """Whether it is a module or a parameter that is no part of the model, such as a loss in a global variable."""
+        is_kind = isinstance(value, nn.Module) or type(value) is nn.Parameter
+        return is_kind and self.sees_methods and id(value) not in self._of_model
+
+    def _modules_in(self, name: str, module: nn.Module, seen: set[int]) -> Iterator[tuple[str, nn.Module]]:
+        """A module outside the model, and its submodules of that kind at any depth."""
+        seen.add(id(module))
+        yield name, module
+        for key, it in module._modules.items():
+            if it is not None and self._is_outside(it) and id(it) not in seen:
+                yield from self._modules_in(_item_name(name, key), it, seen)
 
     def marks(self, named: Iterable[tuple[str, object]]) -> Marks:
         found: Marks = {}
@@ -138,7 +162,13 @@ class Marker:
         found: dict[int, Any] = {}
 
         def add(value: Any, depth: int) -> None:
-            if depth and (items := self._items(value)) is not None:
+            if depth and isinstance(value, nn.Module) and self._is_outside(value):
+                for _, module in self._modules_in("", value, set()):
+                    own = vars(module), module._parameters, module._buffers, module._modules
+                    found.update((id(it), it) for it in own if type(it) in _MUTABLE)
+                    for _, it in _values_in(module):
+                        add(it, depth - 1)
+            elif depth and (items := self._items(value)) is not None:
                 tables = [value] if isinstance(value, _MUTABLE + (tuple,)) else self._tables(value)
                 found.update((id(it), it) for it in tables if type(it) in (*_MUTABLE, Members))
                 for _, it in items:
@@ -153,13 +183,21 @@ class Marker:
             # A set has no first items.
             first = itertools.islice(value, 0 if isinstance(value, set) else _ITEMS_MAX)
             value = {it: value[it] for it in first} if isinstance(value, dict) else list(first)
-        if depth and (items := self._items(value)) is not None:
+        if depth and isinstance(value, nn.Module) and self._is_outside(value):
+            for path, module in self._modules_in(name, value, set()):
+                found[path + _CLASS] = type(module), _mark(type(module))
+                others = (it for it in module._modules.items() if not self._is_outside(it[1]))
+                for key, it in (*_values_in(module), *others):
+                    self._add(found, _item_name(path, key), it, depth - 1)
+        elif isinstance(value, nn.Parameter) and self._is_outside(value):
+            found[name] = value, _mark(value.detach(), _VALUES_OF_A_PARAMETER_MAX)
+        elif depth and (items := self._items(value)) is not None:
             if isinstance(value, type) and not self.sees_methods:
                 items = (it for it in items if not hasattr(type(it[1]), "__get__"))
             if type(value).__module__ in self._files and self.sees_methods:
                 found[name + _CLASS] = type(value), _mark(type(value))
             for key, it in items:
-                self._add(found, f"{name}[{key!r:.60}]", it, depth - 1)
+                self._add(found, _item_name(name, key), it, depth - 1)
         else:
             found[name] = value, _mark(value)
 
@@ -199,11 +237,21 @@ class Marker:
         return [Members(value)] if is_open else []
 
 
-def _mark(value: Any) -> object:
+def _item_name(name: str, key: object) -> str:
+    return f"{name}[{key!r:.60}]"
+
+
+def _values_in(module: nn.Module) -> list[tuple[object, object]]:
+    """Its attributes, parameters and buffers."""
+    attributes = (it for it in vars(module).items() if it[0] not in BOOKKEEPING)
+    return [*attributes, *module._parameters.items(), *module._buffers.items()]
+
+
+def _mark(value: Any, values_max: int = _VALUES_MAX) -> object:
     if isinstance(value, _PRINTED):
         return repr(value)
     if type(value) is Tensor and value.layout == torch.strided and value.is_cpu and not value.is_quantized:
-        stride = value.numel() // _VALUES_MAX | 1
+        stride = value.numel() // values_max | 1
         sample = torch.empty(-(-value.numel() // stride), dtype=value.dtype).copy_(
             value.detach().reshape(-1)[::stride]
         )

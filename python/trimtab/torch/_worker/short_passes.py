@@ -59,23 +59,26 @@ def refuse_mixing(worker: Worker, step: int, is_training: bool, text_BS: Tensor 
         )
 
 
-def refuse_reading(worker: Worker, step: int, added: list[str]) -> None:
-    """Fails unless a new worker, which lacks the items that a pass has `added`, would compute the same as this one.
+def refuse_reading(worker: Worker, step: int, names: list[str], left: Attributes | None = None) -> None:
+    """Fails unless a new worker, which lacks what a pass has added or changed, would compute the same as this one.
 
-    That holds for a cache or a log.
+    That holds for a cache or a log. If the pass has changed values, `left` has the modules' attributes as it left them.
+    Only the next step begins with those, since it may assign them again.
     """
     tokens_BS, last = _tokens(worker, step, 0)[:1], worker.job["steps"]
     later = [(it, True) for it in sorted({step + 1, step + 2, last}) if step < it <= last]
     for at, is_training in [*later, (last, False)]:
         choices: dict[int, Tensor] = {}
         with _leaving_nothing(worker):
-            wanted = _run(worker, at, is_training, tokens_BS, choices, None, is_guarded=True)
+            carried = left if at == step + 1 and is_training or step == last else None
+            wanted = _run(worker, at, is_training, tokens_BS, choices, None, is_guarded=True, left=carried)
         with _leaving_nothing(worker):
             worker.shared_as_built.restore()
             found = _run(worker, at, is_training, tokens_BS, choices, None, is_guarded=True)
         if _first_difference(found, wanted, rounds=False):
             raise UnsupportedModel(
-                f"{' or '.join(added[:4])} appears in step {step}, and {'step' if is_training else 'the evaluation after step'} {at} "
+                f"{' or '.join(names[:4])} {'changes' if left else 'appears'} in step {step}, and "
+                f"{'step' if is_training else 'the evaluation after step'} {at} "
                 "depends on what passes have left there. Each of a job's processes has its own, so compute that value "
                 "in every pass, from trimtab.torch.current_step()"
             )
@@ -179,6 +182,7 @@ def _run(
     choices: dict[int, Tensor],
     halves: Halves | None,
     is_guarded: bool = False,
+    left: Attributes | None = None,
 ) -> _Outcome:
     """Adds any `choices` that are missing. It must be guarded unless a real pass of that step has been."""
     model, forward, samples = worker.model, _Values(), collections.defaultdict[Tensor, _Values](dict)
@@ -195,6 +199,7 @@ def _run(
     # A share of zero leaves out the terms of `add_loss`, which may be those of a chunk.
     this = worker.start_pass(UNIT, step, *batch, is_training, around, target_share=0.0, is_eager=True)
     this.is_silent, this.is_guarded = True, is_guarded
+    this.attributes = left or this.attributes
     kind, number, tensors = worker.advance(this)
     while number is not None:
         layer, first_TX = model.layers[number], tensors[0].detach()

@@ -31,7 +31,6 @@ from .._trace import Attributes
 from . import experts
 from .channel import Channel, GradientWindow, SharedMemory
 from .guard import TRIAL_STEPS, Beginning, Guard, TrialGuard, name_writes
-from .marks import Marker
 from .optimizers import Chunks
 from .own_optimizer import Rate
 from .passes import HostRuntime, Pass, Stop
@@ -122,11 +121,11 @@ class Worker:
         )
         of_experts = {module for expert in listed for module in expert.modules()}
         self._modules = [it for it in model.module.modules() if it not in of_experts]
-        self._containers = Marker(model).containers(self._modules)
-        self._attributes_as_built = Attributes(self._modules, self._containers)
-        self.shared = Marker(model).global_containers()
-        self.shared_as_built = Attributes((), self.shared)
         self.guard = TrialGuard(model) if job["is_trial"] else Guard(model, job.get("observed"))
+        self._containers = self.guard.containers(self._modules)
+        self._attributes_as_built = Attributes(self._modules, self._containers)
+        self.shared = self.guard.shared_containers(self._modules)
+        self.shared_as_built = Attributes((), self.shared)
         self._may_mix = not predates_guard(job) and (runs_users_code or self.guard.has_schedule)
         self.may_differ_by_chance = False
         self._experts_are_training = True
@@ -206,6 +205,13 @@ class Worker:
             self.guard.end(suspended.beginning, suspended.report.asked_for_step)
         suspended.attributes = Attributes(self._modules, self._containers)
         return stop
+
+    def try_what_is_left(self, ended: Suspended) -> None:
+        """Fails if later passes depend on something that this one has left behind, and the guard has let pass."""
+        if added := self.guard.first_of_their_kind(ended.beginning.added):
+            refuse_reading(self, ended.beginning.step, added)
+        if unjudged := self.guard.first_of_their_step(ended.beginning):
+            refuse_reading(self, ended.beginning.step, unjudged, ended.attributes)
 
     def prepare_experts(self, is_training: bool) -> None:
         if not is_training == self._experts_are_training == self.model.module.training:
@@ -292,8 +298,7 @@ class Worker:
         if layer is None:
             del self._passes[id]
             self._window.metrics = suspended.report.values()
-            if added := self.guard.first_of_their_kind(suspended.beginning.added):
-                refuse_reading(self, suspended.beginning.step, added)
+            self.try_what_is_left(suspended)
             if suspended.checks_model and self._may_mix:
                 refuse_mixing(self, suspended.beginning.step, suspended.is_training, suspended.batch[0])
         elif tensors[0].shape[1] != (self.model.experts if kind == "scores" else self.model.hidden):

@@ -1,0 +1,17 @@
+# N720 and N721: the guard in jobs that 27ee6b40 began
+
+**How it showed.** The author, by reading. The fixes of [N564](bug-n564-n565-a-function-in-a-class-and-a-zero-expert.md), [N680](bug-n680-a-replaced-function.md) and [N684](bug-n684-a-global-module.md) did not apply to a job of the release before, or to its forks.
+Such a job could still replace a function or change a global module, and end as done with wrong steps (N720).
+
+**Cause.** Its trial did not note which of those values passes make anew, and its code cannot be changed. To fail it for every such change [failed sound jobs](bug-n683-an-earlier-job-that-replaces-an-object.md).
+
+**Fix.** The guard also marks the values that the job's trial did not see. A change to one is tried as an added item is. Short passes of the next two steps, the last and an evaluation run once with the change and once as a new worker would run them.
+The job fails, before the step is saved, only if they differ. The next step also gets the attributes that the pass has left, as in plain PyTorch. This is repeated in every step that has such a change.
+
+**Tests.** `test_a_job_of_27ee6b40_is_stopped_if_a_later_step_reads_what_its_trial_did_not_see` and `test_a_job_of_27ee6b40_goes_on_after_a_change_that_no_later_step_reads` in `python/tests/test_guard.py`.
+
+**Cost.** Such a job marks its values twice. In a step with such a change, each worker runs up to eight more passes of one short sequence through the dense layers.
+
+**What remains (N721).** The try does not show a change that only the experts read, that only an untried step or rare data reads, or that was written into a tensor in place. Failing the job for those would also fail sound ones,
+and running its trial again would not help, since that [refuses sound changes too](bug-n681-changes-that-nothing-reads.md). A change in a step before the upgrade has left no trace in the saved state.
+`test_a_job_of_27ee6b40_is_stopped_if_only_its_experts_read_such_a_change` is expected to fail.
