@@ -24,4 +24,4 @@ Jobs without the key have the bits that they had, so the version of the arithmet
 **Cost.** An own model's step takes another pass while some matrix has no gradient above about 10^-8. It also does when a chunk whose gradients had all decayed below 2^-22, such as unused rows of an embedding, gets a usual one again. Neither was timed.
 A job that was saved without the key keeps its rounding; fork it with `numerics.tiny_gradients = true` to end that. To repeat it as a new job with the same digests, set the key to `false`.
 
-**What remains** is [N642](bug-n642-unlike-tensors-share-a-block.md).
+[N642](bug-n642-unlike-tensors-share-a-block.md) remained, and was fixed later.

@@ -6,6 +6,6 @@
 
 **Fix.** For a new job, a null is refused in `rope_parameters`, and for every key with a default unless `rope_parameters` gives its value. Reading the null as transformers does would have stalled jobs that were admitted with the other reading.
 
-**Test.** `a_null_rotary_factor_is_refused_unless_the_rope_parameters_give_one` in `crates/model/src/hugging_face.rs`.
+**Test.** `a_null_rotary_factor_is_refused_unless_the_rope_parameters_give_one` in `crates/model/src/hugging_face.rs`. It fails with the fix taken out.
 
 **Cost.** Such a key must be given a value or removed. A job that was admitted earlier keeps the model that it was given.

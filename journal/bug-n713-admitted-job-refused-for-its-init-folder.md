@@ -7,6 +7,6 @@
 **Fix.** Reading a folder and asking whether its meaning is in doubt are now separate, and only a new job is asked. That also covers adapters, shards beside a whole model, and the config of a job's own model.
 `Job::bind_again` gets the job that has the id or the folder already. Sizes and the digest of the weights are still checked each time.
 
-**Test.** `only_a_new_job_is_refused_for_a_folder_whose_meaning_is_in_doubt` in `crates/job/tests/import.rs`.
+**Test.** `only_a_new_job_is_refused_for_a_folder_whose_meaning_is_in_doubt` in `crates/job/tests/import.rs`. It fails with the fix taken out.
 
 **Cost.** A job that an earlier version admitted with a folder that it misread goes on with that reading.

@@ -349,18 +349,35 @@ def test_muon_is_not_fed_rounding_by_the_small_weights_of_an_own_model(data, tmp
     compare_second_update_of_small_own_model(data, tmp_path, hidden=128)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N642 in the README's known issues")
 def test_muon_is_not_fed_rounding_where_two_unlike_tensors_share_a_block(data, tmp_path):
     compare_second_update_of_small_own_model(data, tmp_path, hidden=48)
 
 
-def compare_second_update_of_small_own_model(data, tmp_path, hidden):
-    """The queries share a chunk with the embedding, whose gradient is some 10^7 times theirs."""
+def test_a_job_that_was_saved_with_shared_blocks_keeps_them_and_so_do_its_forks(data, tmp_path):
+    keys = small_own_model(data, tmp_path, hidden=48) | {"hosts": 2, "save.keep_every": 1}
+    with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path, data]) as pool:
+
+        def digest(job):
+            return job.wait().steps().digest.iloc[-1]
+
+        old = pool.submit(keys | {"numerics.tiny_gradients": False}, id="old")
+        assert digest(old) == digest(pool.submit(keys, id="old")) == digest(old.fork(step=1))
+        assert digest(old.fork(step=1, set={"numerics.tiny_gradients": True})) != digest(old)
+        new = pool.submit(keys, id="new")
+        assert digest(new) == digest(pool.submit(keys, id="new")) == digest(new.fork(step=1)) != digest(old)
+
+
+def small_own_model(data, tmp_path, hidden):
     (tmp_path / "code").mkdir()
     (tmp_path / "code" / "model.py").write_text(SMALL_OWN_MODEL + OWN_MUON)
     keys = {key: value for key, value in BASE.items() if not key.startswith("model.")}
     keys |= {"steps": 2, "data.path": str(data), "data.mixture": mixture(text=1), "model.seq_len": 64}
-    keys |= {"model.code": str(tmp_path / "code"), "model.args": {"hidden": hidden}, "exchange.precision": "f32"}
+    return keys | {"model.code": str(tmp_path / "code"), "model.args": {"hidden": hidden}, "exchange.precision": "f32"}
+
+
+def compare_second_update_of_small_own_model(data, tmp_path, hidden):
+    """The queries share a chunk with the embedding, whose gradient is some 10^7 times theirs."""
+    keys = small_own_model(data, tmp_path, hidden)
     before, gradients = pytorchs_gradients(tmp_path, keys, train(tmp_path, keys, [1, 2]), 1)
     after, clipping = load_file(tmp_path / "2" / "model.safetensors"), min(1, 1 / norm_of(gradients))
     for tensor in (f"model.layers.0.self_attn.{it}_proj.weight" for it in "qkvo"):

@@ -240,7 +240,6 @@ def ask_for_weights(job, headers, query="", method="GET"):
         return answer.status, answer.headers["ETag"], answer.read()
 
 
-@pytest.mark.xfail(strict=True, reason="N610: nothing holds a step between two connections")
 def test_a_download_of_a_running_jobs_newest_step_goes_on_in_another_connection(cluster, spec):
     job = cluster.submit(spec, set={"steps": 100_000, "save.keep_every": 100_000})
     try:
@@ -248,6 +247,22 @@ def test_a_download_of_a_running_jobs_newest_step_goes_on_in_another_connection(
         (_, tag, _), step = ask_for_weights(job, {}), job.status().saved_step
         wait_until(job, lambda status: status.saved_step > step)
         assert ask_for_weights(job, {"Range": "bytes=9-", "If-Range": tag})[0] == 206
+    finally:
+        job.cancel()
+
+
+def test_a_held_step_is_sent_unchanged_and_is_let_go_once_the_export_is_complete(cluster, spec, tmp_path):
+    job = cluster.submit(spec, set={"steps": 100_000, "save.keep_every": 100_000})
+    try:
+        wait_until(job, lambda status: status.saved_step)
+        _, tag, whole = ask_for_weights(job, {})
+        for first in (9, len(whole) // 2):
+            step = job.status().saved_step
+            wait_until(job, lambda status: status.saved_step > step + 1)
+            rest = {"Range": f"bytes={first}-", "If-Range": tag}
+            assert ask_for_weights(job, rest) == (206, tag, whole[first:])
+        job.export(tmp_path)
+        assert ask_for_weights(job, rest)[0] == 200
     finally:
         job.cancel()
 

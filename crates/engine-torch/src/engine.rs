@@ -30,6 +30,7 @@ pub fn probe(job: &TorchJob, sandbox: &Sandbox) -> Result<Report, EngineError> {
         memory_bytes: sandbox.limits().memory_bytes,
         predates_check: false,
         observed: None,
+        dense_chunks: 0,
         trial_seq_len: job.model.seq_len,
         ..build_request(job)
     };
@@ -55,6 +56,7 @@ fn build_request(job: &TorchJob) -> Build<'_> {
         chunk_sequences: job.chunk_sequences,
         predates_check: job.torch.probe.as_ref().is_some_and(|probe| probe.notes.is_none()),
         observed: job.torch.probe.as_ref().and_then(|probe| probe.observed.as_deref()),
+        dense_chunks: job.torch.probe.as_ref().map_or(0, |probe| probe.chunks.len()),
         args: &job.model.args,
         optimizer: &job.optimizer,
     }

@@ -36,6 +36,8 @@ pub struct Build<'a> {
     pub predates_check: bool,
     /// See [`Probe::observed`].
     pub observed: Option<&'a str>,
+    /// How many the job has, which tells whether they are [`Probe::aligned_chunks`]. It is 0 for a trial.
+    pub dense_chunks: usize,
     pub args: &'a toml::Table,
     pub optimizer: &'a OptimizerConfig,
 }

@@ -51,12 +51,13 @@ impl Job {
         if spec.expects_tiny_gradients() {
             spec.numerics.tiny_gradients.get_or_insert(true);
         }
-        spec.check_storable()?;
         if let Some(saved @ (None | Some(false))) = earlier.map(|it| it.spec.numerics.tiny_gradients)
             && !is_asked_for
         {
             spec.numerics.tiny_gradients = saved;
         }
+        spec.align_chunks(earlier.map(|job| &job.spec))?;
+        spec.check_storable()?;
         Ok(Self { spec, vocab: data.vocab(), data_digest: data.digest(), upload: None })
     }
 

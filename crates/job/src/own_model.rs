@@ -63,6 +63,20 @@ impl JobSpec {
         self.validate()
     }
 
+    /// Gives a new job with `numerics.tiny_gradients` the [`Probe::aligned_chunks`], if its trial has offered any. Saved
+    /// state cannot be cut anew, so a fork keeps its parent's chunks, and a spec that goes on with `earlier` gets that job's.
+    pub(crate) fn align_chunks(&mut self, earlier: Option<&Self>) -> Result<(), JobError> {
+        let is_new_and_tiny = self.fork.is_none() && self.numerics.tiny_gradients == Some(true);
+        let Some(probe) = self.torch.as_mut().and_then(|torch| torch.probe.as_mut()) else { return Ok(()) };
+        let is_wanted = |aligned: &Vec<_>| {
+            earlier.and_then(Self::probe).map_or(is_new_and_tiny, |saved| saved.chunks == *aligned)
+        };
+        let Some(aligned) = probe.aligned_chunks().filter(is_wanted) else { return Ok(()) };
+        probe.chunks = aligned;
+        // They come from a user, as the others did.
+        self.validate()
+    }
+
     /// What the PyTorch engine needs to know of this job, on data with `vocab` tokens.
     pub fn torch_job(&self, vocab: usize) -> TorchJob {
         let layout = self.batch_layout();

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import functools
 import json
 from collections.abc import Iterable
 from pathlib import Path
@@ -12,7 +11,7 @@ from torch import Tensor, nn
 
 from ._checkpoint import decode_args, describe_checkpoint
 from ._code import keep_files_with
-from ._layers import Layer, StackedLayer
+from ._layers import StackedLayer
 from ._model import Model
 from ._unsaved import differing
 
@@ -25,7 +24,8 @@ def from_pretrained(folder: str | Path) -> nn.Module:
     from safetensors import safe_open
 
     folder = Path(folder)
-    job = json.loads((folder / "config.json").read_text()).get("trimtab")
+    config = json.loads((folder / "config.json").read_text())
+    job = config.get("trimtab")
     if job is None:
         raise ValueError(f"{folder} is not from a job with model.code; load it with transformers")
     # Earlier versions exported no buffers, and did not write this key.
@@ -55,7 +55,7 @@ def from_pretrained(folder: str | Path) -> nn.Module:
         for layer, described in zip(model.layers, checkpoint["layers"]):
             bias = file.get_tensor(described["bias"]["name"])
             if isinstance(layer, StackedLayer) and layer.bias is None:
-                layer.choose_with(functools.partial(_choose, layer, bias))
+                layer.choose_with_bias(bias)
             elif layer.bias is not None:
                 _fill([layer.bias], [bias])
             names = [it["name"] for it in described["expert"]]
@@ -67,13 +67,12 @@ def from_pretrained(folder: str | Path) -> nn.Module:
                     for name in names
                 ]
                 _fill((it.part_of(it.source.detach()) for it in layer.weights(number)), tensors)
+    for module in model.module.modules():
+        # `model()` has given it the token of the class's own tokenizer.
+        if hasattr(generation := getattr(module, "generation_config", None), "eos_token_id"):
+            setattr(generation, "eos_token_id", job.get("end_of_text", config.get("eos_token_id")))
     keep_files_with(model.module, folder / "code", model.files)
     return model.module.eval()
-
-
-def _choose(layer: Layer, bias_E: Tensor, scores_TE: Tensor) -> Tensor:
-    biased_TE = scores_TE + bias_E.to(scores_TE.device)
-    return layer.within_groups(biased_TE).topk(layer.top_k).indices
 
 
 def _fill(weights: Iterable[Tensor], tensors: Iterable[Tensor]) -> None:

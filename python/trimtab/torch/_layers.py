@@ -21,7 +21,7 @@ import torch.nn.functional as F
 from torch import Tensor, nn
 
 from ._experts import Experts, Runtime, UnsupportedModel, within_groups
-from ._top_k import TopK, answer, wrap_forward
+from ._top_k import TopK, answer, answer_with_bias, wrap_forward
 
 # Where `steer()` keeps the bias of a router that has no place for one.
 ADDED_BIAS = "steering.bias"
@@ -282,6 +282,14 @@ class StackedLayer(Layer):
     def choose_with(self, choose: Callable[[Tensor], Tensor]) -> None:
         """`choose` maps the router's scores `[T, E]` to experts `[T, K]`."""
         answer(self._router, self._top_k, self.count, choose)
+
+    def choose_with_bias(self, bias_E: Tensor) -> None:
+        """For a router that has no place for one."""
+
+        def choose(bias_E: Tensor, scores_TE: Tensor) -> Tensor:
+            return self.within_groups(scores_TE + bias_E.to(scores_TE.device)).topk(self.top_k).indices
+
+        answer_with_bias(self._router, self._top_k, choose, bias_E)
 
     def hand_over(self, number: int, runtime: Runtime) -> None:
         def combine(_: Any, *args: Any, **kwargs: Any) -> Tensor:

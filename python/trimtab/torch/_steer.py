@@ -21,6 +21,7 @@ from ._pretrained import OWN_BIAS, saved_states
 from ._ranks import Group, Ranks
 from ._router import Router
 from ._routers import SteeredForward, StockRouter, find_routers
+from ._top_k import SavedBias
 
 
 def steer(
@@ -52,9 +53,13 @@ def steer(
         raise ValueError(
             "the model has no router to steer: no module that calls `topk` beside one named `experts`"
         )
-    if any(hasattr(stock.module, "steering") for stock in found):
+    loaded = [getattr(stock.module, "steering", None) for stock in found]
+    if not all(isinstance(it, SavedBias | None) for it in loaded):
         raise ValueError("the model is steered already; call steer() once")
     states = saved_states(model, found, checkpoint)
+    if not checkpoint:
+        # `trimtab.torch.from_pretrained` has loaded these.
+        states = [state if it is None else {"bias": it.bias} for it, state in zip(loaded, states)]
     # A job adds a bias beside the model's own if that one is in other units than scores, and leaves it alone.
     found = [
         dataclasses.replace(it, bias=None) if "bias" in state else it for it, state in zip(found, states)

@@ -11,6 +11,7 @@ from __future__ import annotations
 import collections
 import contextlib
 import dataclasses
+import functools
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -236,6 +237,46 @@ def answer(router: nn.Module, top_k: TopK, experts: int, choose: Callable[[Tenso
 
     def forward(stock: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
         with _Answer(top_k, experts, choose):
+            return stock(*args, **kwargs)
+
+    wrap_forward(router, forward)
+
+
+class SavedBias(nn.Identity):
+    """A job's bias, as the child `steering` of a router that has no place for one. `steer` takes it over."""
+
+    bias: Tensor
+
+    def __init__(self, bias_E: Tensor) -> None:
+        super().__init__()
+        self.register_buffer("bias", bias_E)
+
+    def _apply(self, fn: Any, recurse: bool = True) -> SavedBias:
+        """It moves with the model, and stays in float32."""
+        self.bias = self.bias.to(fn(self.bias).device)
+        return self
+
+    def _load_from_state_dict(self, state_dict: Any, prefix: str, *rest: Any) -> None:
+        # A stock checkpoint has none.
+        state_dict.setdefault(f"{prefix}bias", self.bias.clone())
+        super()._load_from_state_dict(state_dict, prefix, *rest)
+
+
+def answer_with_bias(
+    router: nn.Module, top_k: TopK, choose: Callable[[Tensor, Tensor], Tensor], bias_E: Tensor
+) -> None:
+    """As `answer`, where `choose` gets the bias first. That becomes part of the router's `state_dict`."""
+    if hasattr(router, "steering"):
+        # The name is taken by something of the user's.
+        return answer(router, top_k, len(bias_E), functools.partial(choose, bias_E))
+    router.add_module("steering", SavedBias(bias_E))
+
+    def forward(stock: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+        # A copy of the router has a bias of its own.
+        saved = getattr(getattr(stock, "__self__", None), "steering", router.steering)
+        if not isinstance(saved, SavedBias):
+            return stock(*args, **kwargs)
+        with _Answer(top_k, len(bias_E), functools.partial(choose, saved.bias)):
             return stock(*args, **kwargs)
 
     wrap_forward(router, forward)

@@ -37,7 +37,7 @@ pub struct SavedStep {
     encoded_job: OnceLock<Bytes>,
     /// Of its chunks, once one has been asked for.
     sources: OnceLock<Vec<Source>>,
-    _pin: Option<Pin>,
+    pin: Option<Pin>,
 }
 
 /// The saved steps through which history was read last, so that not every page asks every host what it holds.
@@ -50,8 +50,19 @@ type Opened = (Arc<Inventory>, FileId, Arc<Manifest>);
 
 impl SavedStep {
     /// Whether its job keeps it for good.
-    pub(super) fn is_kept(&self) -> bool {
+    pub fn is_kept(&self) -> bool {
         self.submission.keeps(self.id.step) || self.newest.iter().any(|newest| newest.kept.contains(&self.id))
+    }
+
+    /// The same step under the same pin, with the places that its files have now.
+    pub async fn reopened(&self) -> Self {
+        let inventory = self.leader.term.inventory(Some(&self.id.job)).await;
+        let opened = (inventory.into(), self.id.clone(), self.manifest.clone());
+        Self {
+            newest: self.newest.clone(),
+            pin: self.pin.clone(),
+            ..self.leader.unpinned(opened, self.submission.clone())
+        }
     }
 
     /// The job.
@@ -238,14 +249,14 @@ impl Leader {
         }
         Ok(SavedStep {
             newest,
-            _pin: Some(pin),
+            pin: Some(pin),
             ..self.unpinned((inventory.into(), id, manifest.into()), record.submission)
         })
     }
 
     fn unpinned(&self, (inventory, id, manifest): Opened, submission: Submission) -> SavedStep {
-        let (leader, (newest, encoded_job, sources, _pin)) = (self.clone(), Default::default());
-        SavedStep { leader, inventory, submission, id, manifest, newest, encoded_job, sources, _pin }
+        let (leader, (newest, encoded_job, sources, pin)) = (self.clone(), Default::default());
+        SavedStep { leader, inventory, submission, id, manifest, newest, encoded_job, sources, pin }
     }
 
     /// Runs `read` on some saved step whose history reaches `step`.

@@ -145,6 +145,7 @@ impl Live {
 }
 
 /// Keeps every file of one saved step on the disks while it lives.
+#[derive(Clone)]
 pub(crate) struct Pin(#[expect(dead_code, reason = "only its lifetime matters")] Arc<()>);
 
 impl JobEntry {

@@ -108,6 +108,16 @@ impl Probe {
         sizes(self) == sizes(other) && (&self.dense, &self.chunks) == (&other.dense, &other.chunks)
     }
 
+    /// Another choice for `chunks`, in which no matrix shares a block of gradient scales with another tensor. The trial
+    /// offers it within `observed`, which earlier servers pass over, and binding the job decides.
+    pub fn aligned_chunks(&self) -> Option<Vec<[usize; 2]>> {
+        #[derive(Deserialize)]
+        struct Observed {
+            aligned_chunks: Vec<[usize; 2]>,
+        }
+        serde_json::from_str::<Observed>(self.observed.as_ref()?).ok().map(|it| it.aligned_chunks)
+    }
+
     pub(crate) fn validate(&self) -> Result<(), ConfigError> {
         let refuse = |remedy: String| Err(ConfigError { key: "model.code", remedy });
         let (dense, expert) = (values_in(&self.dense), values_in(&self.expert));

@@ -8,6 +8,7 @@ use safetensors::tensor::{Metadata, TensorInfo};
 use serde_json::{Value, json};
 
 use crate::weights::TensorList;
+use crate::weights::same_config::computes_with_eos;
 
 /// For these model types `AutoTokenizer` ignores `tokenizer_class`, and splits text in the family's own way, unless the
 /// folder brings a class of its own.
@@ -75,9 +76,14 @@ pub fn safetensors_header(tensors: TensorList) -> (Vec<u8>, u64) {
     (header, file_bytes)
 }
 
-/// The contents of [`ExportFile::Config`], given the model's keys.
+/// The contents of [`ExportFile::Config`], given the model's keys. If the model computes with `eos_token_id`, that
+/// stays, and the token at which generation stops is `trimtab.end_of_text`.
 pub fn config_json(mut json: Value, end_of_text: Option<u32>) -> Vec<u8> {
-    json["eos_token_id"] = json!(end_of_text);
+    if json.as_object().is_some_and(computes_with_eos) && json["trimtab"].is_object() {
+        json["trimtab"]["end_of_text"] = json!(end_of_text);
+    } else {
+        json["eos_token_id"] = json!(end_of_text);
+    }
     pretty(&json)
 }
 

@@ -28,6 +28,8 @@ const IGNORED: [&str; 16] = [
     // It is compared if it scales RoPE.
     "max_position_embeddings",
 ];
+const ROPE_TABLES: [&str; 2] = ["rope_scaling", "rope_parameters"];
+const EOS: &str = "eos_token_id";
 const IGNORED_PARTS: [&str; 6] = ["_token_id", "dropout", "pdrop", "jitter", "aux_loss", "z_loss"];
 
 /// Whether a key is known not to change what the weights compute, in any class.
@@ -36,6 +38,11 @@ pub(crate) fn is_ignored(key: &str) -> bool {
         || key.starts_with('_')
         || key.starts_with("output_") && key.ends_with('s')
         || IGNORED_PARTS.iter().any(|part| key.contains(part))
+}
+
+/// Whether the model computes with `eos_token_id`, as Qwen4's n-gram embedding does to keep documents apart.
+pub(crate) fn computes_with_eos(config: &Keys) -> bool {
+    config.get("ple_layer_ids").and_then(Value::as_array).is_some_and(|layers| !layers.is_empty())
 }
 
 /// transformers heeds these in a class that does not declare them. Each comes with the value that changes nothing.
@@ -62,17 +69,30 @@ pub(crate) fn first_difference(
             theirs.entry(key).or_insert(value);
         }
     }
-    let scales_rope = ours.get("rope_type").is_some_and(|it| it != "default");
+    // A class with several kinds of layers has a table of RoPE's keys for each.
+    let our_rope = of_rope(model);
+    let our_tables = || our_rope.values().filter_map(Value::as_object);
+    let scales_rope =
+        our_tables().chain([&ours]).any(|keys| keys.get("rope_type").is_some_and(|it| it != "default"));
     let counts = |key: &str| !is_ignored(key) || (scales_rope && key == "max_position_embeddings");
     let undeclared = undeclared_keys().into_iter().filter_map(|(key, neutral)| {
         let their = theirs.get(key).filter(|it| !ours.contains_key(key) && !it.is_null())?;
         Some((key.to_owned(), their.clone(), neutral))
     });
-    let of_rope =
-        |keys: &Keys| keys.get("rope_parameters").and_then(Value::as_object).cloned().unwrap_or_default();
-    let only_theirs = of_rope(folder).into_iter().filter(|(key, _)| !ours.contains_key(key));
-    let only_theirs =
-        only_theirs.filter(|(key, it)| key != "type" && (key != "partial_rotary_factor" || *it != 1.0));
+    let only_theirs = of_rope(folder).into_iter().flat_map(|(key, their)| match (their, ours.get(&key)) {
+        (Value::Object(table), Some(Value::Object(our))) => {
+            Vec::from_iter(with_one_spelling(&table).filter(|(key, _)| !our.contains_key(key)))
+        }
+        (their, None) if !our_tables().any(|it| it.get(&key).is_some_and(|our| are_equal(&their, our))) => {
+            vec![(key, their)]
+        }
+        _ => Vec::new(),
+    });
+    let only_theirs = only_theirs.filter(|(key, it)| key != "partial_rotary_factor" || *it != 1.0);
+    let first_eos = |keys: &Keys| keys.get(EOS).map(|ids| ids.get(0).unwrap_or(ids).clone());
+    let eos = (first_eos(&theirs).zip(first_eos(&ours)))
+        .filter(|(their, our)| computes_with_eos(model) && their != our)
+        .map(|(their, our)| (EOS.to_owned(), their, our));
     let pairs = ours.iter().filter_map(|(key, our)| {
         // A key with no plain default is derived from others if the file leaves it out.
         Some((key.clone(), theirs.get(key).or(defaults.get(key))?.clone(), our.clone()))
@@ -81,17 +101,23 @@ pub(crate) fn first_difference(
         .chain(only_theirs.map(|(key, their)| (key, their, Value::Null)))
         .chain(undeclared)
         .find(|(key, their, our)| counts(key) && !are_equal(their, our))
+        .or(eos)
 }
 
 /// Older files have RoPE's keys at the top and in `rope_scaling`.
 fn with_rope_at_top(keys: &Keys) -> Keys {
     let mut flat = keys.clone();
-    for table in ["rope_scaling", "rope_parameters"] {
-        for (key, value) in flat.remove(table).as_ref().and_then(Value::as_object).into_iter().flatten() {
-            flat.insert(if key == "type" { "rope_type".into() } else { key.clone() }, value.clone());
-        }
-    }
+    flat.retain(|key, _| !ROPE_TABLES.contains(&key.as_str()));
+    flat.extend(of_rope(keys));
     flat
+}
+
+fn of_rope(keys: &Keys) -> Keys {
+    ROPE_TABLES.iter().filter_map(|table| keys.get(*table)?.as_object()).flat_map(with_one_spelling).collect()
+}
+
+fn with_one_spelling(rope: &Keys) -> impl Iterator<Item = (String, Value)> {
+    rope.iter().map(|(key, it)| (if key == "type" { "rope_type".into() } else { key.clone() }, it.clone()))
 }
 
 fn are_equal(their: &Value, our: &Value) -> bool {
@@ -149,5 +175,36 @@ mod tests {
         ] {
             assert_eq!(differing(change).as_deref(), Some(key));
         }
+    }
+
+    fn differing(folder: Value, model: &Value) -> Option<String> {
+        let (folder, model, none) = (folder.as_object()?, model.as_object()?, &Keys::new());
+        first_difference(folder, model, none, none).map(|it| it.0)
+    }
+
+    #[test]
+    fn a_key_of_rope_that_the_model_lacks_counts_in_every_layout() {
+        let yarn = json!({ "rope_type": "yarn", "factor": 40 });
+        let more = json!({ "type": "yarn", "factor": 40, "mscale_all_dim": 1 });
+        let flat = json!({ "rope_parameters": yarn });
+        let nested = json!({ "rope_parameters": { "full": yarn }, "max_position_embeddings": 8 });
+        for model in [&flat, &nested] {
+            assert_eq!(differing(model.clone(), model), None);
+            assert_eq!(differing(json!({ "rope_scaling": { "type": "yarn", "factor": 40.0 } }), model), None);
+            assert_eq!(differing(json!({ "rope_scaling": more }), model).unwrap(), "mscale_all_dim");
+        }
+        assert_eq!(
+            differing(json!({ "rope_parameters": { "full": more } }), &nested).unwrap(),
+            "mscale_all_dim"
+        );
+        assert!(differing(json!({ "max_position_embeddings": 9 }), &nested).is_some());
+    }
+
+    #[test]
+    fn the_end_of_sequence_token_counts_only_if_the_model_computes_with_it() {
+        let model = |layers: &[u8]| json!({ "ple_layer_ids": layers, "eos_token_id": 7 });
+        assert_eq!(differing(json!({ "eos_token_id": 0 }), &model(&[])), None);
+        assert_eq!(differing(json!({ "eos_token_id": [7, 0] }), &model(&[1])), None);
+        assert_eq!(differing(json!({ "eos_token_id": 0 }), &model(&[1])).unwrap(), EOS);
     }
 }

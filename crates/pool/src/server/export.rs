@@ -2,7 +2,8 @@
 //!
 //! The step is pinned while its weights are streamed, so a running job can go on saving, and the server holds
 //! only a few chunks in memory. A chunk that is known to be missing is refused at once. If another cannot be read, the
-//! response ends before its declared length. A client may ask for the rest of the weights with `Range` and `If-Range`.
+//! response ends before its declared length. A client may ask for the rest of the weights with `Range` and `If-Range`,
+//! for which the step is [held](super::held_steps).
 //!
 //! Downloads run within their user's budget, so that one user cannot block another. A download ends when its token
 //! is revoked, and the listener closes one that the client has stopped reading.
@@ -75,21 +76,39 @@ pub(super) async fn export(
     let turn = server.budgets.take_turn(&caller, Work::Export)?;
     let ((opened, has_opened), (pieces, mut next_pieces)) = (oneshot::channel(), mpsc::channel(1));
     let (roots, conditions) = (server.data_roots.clone(), request_headers.clone());
+    if file != ExportFile::Weights {
+        server.held_steps.release_sent(&caller.user, &id);
+    }
+    let held = (conditions.get(header::IF_RANGE).filter(|_| file == ExportFile::Weights))
+        .and_then(|tag| server.held_steps.find(&leader, &caller.user, &id, tag.as_bytes()))
+        .filter(|held| step.is_none_or(|step| step == held.manifest().step));
+    let opener = leader.clone();
     let reading = AbortOnDropHandle::new(tokio::spawn(turn.run(async move {
-        let saved = Arc::new(leader.open(&id, step).await?);
+        let saved = Arc::new(match reopen(held).await {
+            Some(saved) => saved,
+            None => opener.open(&id, step).await?,
+        });
         let (extent, mut contents) = contents(&saved, &roots, file, &conditions).await?;
-        let _ = opened.send((saved.manifest().step, extent));
+        let _ = opened.send((saved, extent));
         while let Some(piece) = contents.next().await
             && pieces.send(piece).await.is_ok()
         {}
         Ok(())
     })));
-    let Ok((step, Extent { file_bytes, first_byte, entity_tag })) = has_opened.await else {
+    let Ok((saved, Extent { file_bytes, first_byte, entity_tag })) = has_opened.await else {
         reading.await.map_err(ApiError::internal)??;
         return Err(ApiError::internal("the export ended before it began"));
     };
+    let step = saved.manifest().step;
+    let hold = (entity_tag.clone().filter(|_| !saved.is_kept()))
+        .map(|tag| server.held_steps.hold((caller.user, tag), (leader, saved), file_bytes - first_byte));
     let contents = stream::poll_fn(move |context| next_pieces.poll_recv(context)).map(move |bytes| {
         let _until_the_stream_ends = &reading;
+        match (&hold, &bytes) {
+            (Some(hold), Ok(bytes)) => hold.note_sent(bytes.len()),
+            (Some(hold), Err(_)) => hold.note_failure(),
+            (None, _) => {}
+        }
         authenticate(&request_headers, &server).and(bytes)
     });
     let headers = [
@@ -102,6 +121,12 @@ pub(super) async fn export(
     let (range, entity_tag) =
         (range.map(|it| [(header::CONTENT_RANGE, it)]), entity_tag.map(|it| [(header::ETAG, it)]));
     Ok((status, headers, range, entity_tag, Body::from_stream(contents)).into_response())
+}
+
+/// A step that was held for a download, unless it can no longer be read.
+async fn reopen(held: Option<Arc<SavedStep>>) -> Option<SavedStep> {
+    let saved = held?.reopened().await;
+    saved.check_readable().await.is_ok().then_some(saved)
 }
 
 /// Where a client that has the start of this very file wants to go on. Any other request for a range gets the whole.

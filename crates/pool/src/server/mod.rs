@@ -16,6 +16,7 @@ pub(crate) mod error;
 mod export;
 mod fork;
 mod forward;
+mod held_steps;
 mod history;
 mod hosts;
 mod jobs;
@@ -100,6 +101,7 @@ pub(crate) struct Server {
     summaries: Arc<dashboard::Summaries>,
     recent: Arc<recent::RecentCache>,
     losses: Arc<losses::Losses>,
+    held_steps: Arc<held_steps::HeldSteps>,
     logs: Arc<JobLogs>,
 }
 
@@ -151,6 +153,7 @@ pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(),
         summaries: Arc::default(),
         recent: Arc::default(),
         losses: Arc::default(),
+        held_steps: Arc::default(),
         logs: Arc::new(JobLogs::new(config.store)),
     };
     let (logs, role) = (server.logs.clone(), server.role.clone());

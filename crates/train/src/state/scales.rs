@@ -161,8 +161,11 @@ impl GradientScales {
             end += tensor.values();
             // A vector's gradient may be zero but for rounding in every step, and a tensor that is cut has AdamW.
             let start = (end - tensor.values()).checked_sub(first).filter(|_| tensor.shape.len() > 1)?;
-            let blocks = start.div_ceil(SCALE_BLOCK)..(end - first) / SCALE_BLOCK;
-            let sums = sums.get(..end - first)?.get(blocks.start * SCALE_BLOCK..blocks.end * SCALE_BLOCK)?;
+            // A block that it shares with another tensor is left out. Aligned chunks have none.
+            let stop = end - first;
+            let stop = if stop == sums.len() { stop } else { stop - stop % SCALE_BLOCK };
+            let blocks = start.div_ceil(SCALE_BLOCK)..stop.div_ceil(SCALE_BLOCK);
+            let sums = sums.get(..end - first)?.get(blocks.start * SCALE_BLOCK..stop)?;
             let bits = u32::BITS - sums.iter().map(|sum| sum.unsigned_abs()).max()?.leading_zeros();
             (1..MATRIX_BITS_MIN).contains(&bits).then_some((blocks, bits as i16 - MATRIX_BITS_AIMED as i16))
         }));

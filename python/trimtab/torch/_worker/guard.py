@@ -366,7 +366,7 @@ class TrialGuard(Guard):
         self._ended.append((beginning, changed(before, after), set(map(_pattern, renewed))))
         beginning.attributes = beginning.buffers = {}
 
-    def finish(self) -> str:
+    def finish(self) -> dict[str, Any]:
         """Returns what a job's `Guard` must know."""
         by_kind: dict[tuple[bool, object], set[str]] = {}
         renewed = {True: set[str](), False: set[str]()}
@@ -407,7 +407,7 @@ class TrialGuard(Guard):
         self._adopt(observed)
         for beginning, changes, _ in self._ended:
             self._judge(beginning, [it for it in changes if counts(_pattern(it))])
-        return json.dumps(observed, separators=(",", ":"))
+        return observed
 
     def _globals_of_experts(self) -> set[str]:
         """The global variables and those of closures that the methods of the experts' classes name."""

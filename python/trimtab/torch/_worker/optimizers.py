@@ -40,6 +40,10 @@ from .reference import Halves, WithoutRandomness
 # Smaller chunks would spend their time in Python, and more would make the job file long.
 _CHUNK_PARAMETERS_MIN = 1 << 16
 _DENSE_CHUNKS_WANTED = 256
+# As in crates/numerics. So many consecutive values of a chunk share the scale to which their gradients are rounded.
+_SCALE_BLOCK = 64
+# As in crates/job/src/spec.rs.
+_USUAL_EPSILON = 1e-8
 # Over all steps of a rehearsal.
 _VALUES_REHEARSED = 1 << 26
 # Those whose every update is tried beside other tensors. Each takes five times as long.
@@ -411,6 +415,8 @@ class Chunks:
 
     Attributes:
         dense: Those of the dense vector.
+        aligned: Those, cut further so that no matrix shares a block with another tensor. Only a trial has them, and
+            only if they are more and may be needed. See `Probe::aligned_chunks` in crates/model/src/torch/probe.rs.
         experts: For each layer, that of each expert.
         expert_optimizer_values: The most that an expert's optimizer's state takes. A frozen one takes none.
         own: The optimizer of `model.py`, if it has one.
@@ -521,7 +527,20 @@ class Chunks:
 
         make = narrow if own else functools.partial(_job_optimizers, keys)
         dense = [part(name, it, is_dense=True) for name, it in model.dense.items()]
-        self.dense = [Chunk(run, make, guard, self._peak) for run in _runs(dense, may_split=own is None)]
+        runs = _runs(dense, may_split=own is None)
+        if job.get("dense_chunks", 0) > len(runs):
+            runs = [it for run in runs for it in _aligned(run)]
+        self.dense = [Chunk(run, make, guard, self._peak) for run in runs]
+        self.aligned: list[Chunk] = []
+        small_gradients_count = own or keys["kind"] == "muon" or keys["eps"] < _USUAL_EPSILON
+        if job["is_trial"] and small_gradients_count and any(len(_aligned(it)) > 1 for it in runs):
+            # An optimizer may refuse so few tensors. A job that was saved with the others must still pass its trial.
+            with contextlib.suppress(Exception):
+                self.aligned = [
+                    chunk if run == chunk.parts else Chunk(run, make, guard, self._peak)
+                    for chunk in self.dense
+                    for run in _aligned(chunk.parts)
+                ]
         self.experts: list[list[Chunk]] = [[] for _ in model.layers]
         alike: dict[object, Chunk] = {}
         for layer, chunks in zip(model.layers, self.experts):
@@ -558,6 +577,18 @@ def _runs(parts: list[Part], may_split: bool) -> list[list[Part]]:
             if values:
                 runs[-1].append(piece)
                 size += math.prod(piece.shape)
+    return runs
+
+
+def _aligned(run: list[Part]) -> list[list[Part]]:
+    """A chunk begins with a new block, so this cuts a run wherever a matrix begins or ends within one."""
+    runs, size = [run[:1]], math.prod(run[0].shape)
+    for before, part in itertools.pairwise(run):
+        if size % _SCALE_BLOCK and any(it.is_trained and len(it.shape) > 1 for it in (before, part)):
+            runs.append([])
+            size = 0
+        runs[-1].append(part)
+        size += math.prod(part.shape)
     return runs
 
 

@@ -13,6 +13,7 @@ from torch import Tensor, nn
 from .._checkpoint import describe_checkpoint
 from .check import check
 from .guard import TrialGuard
+from .optimizers import Chunk
 from .short_passes import refuse_mixing
 from .worker import Worker
 
@@ -62,6 +63,10 @@ def _measure_and_check(worker: Worker, costs: dict[str, int]) -> list[str]:
     return notes
 
 
+def _sizes(chunks: list[Chunk]) -> list[list[int]]:
+    return [[it.parameters, it.optimizer_values] for it in chunks]
+
+
 def describe(worker: Worker) -> dict[str, Any]:
     """`Report` of crates/engine-torch/src/protocol.rs."""
     model, job, layers = worker.model, worker.job, len(worker.model.layers)
@@ -70,7 +75,9 @@ def describe(worker: Worker) -> dict[str, Any]:
     if isinstance(worker.guard, TrialGuard):
         with worker.guard.installed(), torch.compiler.set_stance("force_eager"):
             notes = _measure_and_check(worker, costs)
-        observed = worker.guard.finish()
+        found = worker.guard.finish()
+        found |= {"aligned_chunks": _sizes(worker.chunks.aligned)} if worker.chunks.aligned else {}
+        observed = json.dumps(found, separators=(",", ":"))
 
     def shapes(named: Iterable[tuple[str, Tensor]]) -> list[dict[str, Any]]:
         return [{"name": name, "shape": list(weight.shape)} for name, weight in named]
@@ -86,7 +93,7 @@ def describe(worker: Worker) -> dict[str, Any]:
         "ranks_groups_by_best": first.ranks_groups_by_best,
         "dense": shapes(model.dense.items()),
         "expert": shapes(expert),
-        "chunks": [[chunk.parameters, chunk.optimizer_values] for chunk in worker.chunks.dense],
+        "chunks": _sizes(worker.chunks.dense),
         "expert_optimizer_values": worker.chunks.expert_optimizer_values,
         "checkpoint": json.dumps(describe_checkpoint(model), separators=(",", ":")),
         "costs": costs,
