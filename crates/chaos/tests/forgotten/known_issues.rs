@@ -184,18 +184,3 @@ fn a_job_that_waits_on_full_disks_keeps_its_status_when_the_servers_restart() {
         answer.unwrap().unwrap_or_else(|error| panic!("it has no status: {error}"));
     });
 }
-
-/// N483. The job may be listed as unconfirmed, which is how a view that is not current appears.
-#[test]
-#[should_panic(expected = "the queue shows a job that no disk holds")]
-fn the_queue_gives_no_state_to_a_job_whose_submission_no_disk_holds() {
-    run(2, &[], |cluster| {
-        let hosts = Vec::from_iter(cluster.layout().hosts());
-        cluster.disrupt(&hosts, Disruption::Freeze);
-        assert!(!submit(cluster, "other", &[]));
-        assert!(holders(cluster, |file| file.job == id("other")).is_empty());
-        let queue = cluster.ask(WATCH_MS, |leader| async move { leader.queue() }).unwrap_or_default();
-        let shown = queue.iter().find(|view| view.id == id("other") && view.is_current).map(|it| it.state);
-        assert!(shown.is_none(), "the queue shows a job that no disk holds as {shown:?}");
-    });
-}

@@ -610,3 +610,42 @@ fn revisions_of_many_leaders_that_only_one_disk_took_do_not_undo_a_later_drain()
         assert!(is_draining(cluster, 4));
     });
 }
+
+/// N483. The job may be listed as unconfirmed, which is how a view that is not current appears.
+#[test]
+fn the_queue_gives_no_state_to_a_job_whose_submission_no_disk_holds() {
+    run(2, &[], |cluster| {
+        let hosts = Vec::from_iter(cluster.layout().hosts());
+        cluster.disrupt(&hosts, Disruption::Freeze);
+        assert!(!submit(cluster, "other", &[]));
+        assert!(holders(cluster, |file| file.job == id("other")).is_empty());
+        let queue = cluster.ask(WATCH_MS, |leader| async move { leader.queue() }).unwrap_or_default();
+        let shown = queue.iter().find(|view| view.id == id("other") && view.is_current).map(|it| it.state);
+        assert!(shown.is_none(), "the queue shows a job that no disk holds as {shown:?}");
+    });
+}
+
+/// N483, for a job that is imported. Its files reach the disks, and they fill up while its record is on its way to the store.
+#[test]
+fn a_fork_whose_submission_no_disk_holds_has_no_status_until_one_does() {
+    run(2, &[], |cluster| {
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.begin_request(|leader| async move {
+            let fork = leader.begin_fork(&id("job"), None, &id("fork")).await?;
+            let open = |path: &_| Dataset::open(path).map_err(JobError::from);
+            let job = fork.parent.fork(fork.point.clone(), &[], open).unwrap();
+            fork.finish("ada", job).await.map(drop)
+        });
+        // The leader sends the swap again after three seconds.
+        drop(cluster.hold_next_swap("jobs/fork"));
+        cluster.give_up_request();
+        (0..HOSTS).for_each(|host| cluster.set_full(host, true));
+        cluster.wait(WATCH_MS);
+        assert!(holders(cluster, |file| file.job == id("fork") && file.kind == Kind::Submission).is_empty());
+        assert!(!cluster.job("fork").unwrap().is_current, "it is shown");
+
+        (0..HOSTS).for_each(|host| cluster.set_full(host, false));
+        cluster.wait(WATCH_MS);
+        assert!(state(cluster, "fork").is_ok());
+    });
+}

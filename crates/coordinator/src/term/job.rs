@@ -183,6 +183,8 @@ impl State {
         let awaits_adoption = record.saved.is_none() && self.register.is_unclaimed(id);
         let live = || Live { is_current, awaits_adoption, ..Live::default() };
         let fresh = || JobEntry { record: record.clone(), live: live() };
+        // A new job has no earlier record that could be shown in its place.
+        let was_witnessed = self.jobs.get(id).is_some_and(|entry| entry.live.is_witnessed());
         let JobEntry { record: old, live } = self.jobs.entry(id.clone()).or_insert_with(fresh);
         if old.saved_step() != record.saved_step() {
             live.earlier_pins.push((old.saved_step(), Arc::downgrade(&std::mem::take(&mut live.pin))));
@@ -191,7 +193,7 @@ impl State {
         // The files of a deleted job may go at once, since that may be what makes room.
         if record.submission.desired_state == DesiredState::Delete {
             live.last_witnessed = None;
-        } else if !is_witnessed && live.is_witnessed() {
+        } else if !is_witnessed && was_witnessed {
             live.last_witnessed = Some(old.clone());
         }
         (*old, live.written_at) = (record, Some(Instant::now()));
