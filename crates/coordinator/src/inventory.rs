@@ -67,6 +67,8 @@ pub(crate) struct Inventory {
     pub job_lists: BTreeMap<FileId, Holders>,
     /// The files of [`Kind::Drain`].
     pub drains: BTreeMap<FileId, Holders>,
+    /// The files of [`Kind::Log`].
+    pub logs: BTreeMap<FileId, Holders>,
     /// How many hosts may hold files, present or not.
     pub pool_size: usize,
     /// What [`Inventory::write`] has added to each host since, or is adding.
@@ -77,7 +79,7 @@ pub(crate) struct Inventory {
 impl Inventory {
     /// An inventory of `hosts`, sorted by id, that lists no files yet.
     pub fn of_hosts(hosts: Vec<HostInventory>, client: FileClient) -> Self {
-        let (unanswered, overdue, jobs, commits, job_lists, drains, added_bytes) = Default::default();
+        let (unanswered, overdue, jobs, commits, job_lists, drains, logs, added_bytes) = Default::default();
         Self {
             hosts,
             unanswered,
@@ -86,6 +88,7 @@ impl Inventory {
             commits,
             job_lists,
             drains,
+            logs,
             pool_size: usize::MAX,
             added_bytes,
             client,
@@ -131,6 +134,7 @@ impl Inventory {
         let files = match file.kind {
             Kind::JobList => &mut self.job_lists,
             Kind::Drain => &mut self.drains,
+            Kind::Log => &mut self.logs,
             Kind::Commit => self.commits.entry(file.job.clone()).or_default(),
             _ => self.jobs.entry(file.job.clone()).or_default(),
         };
@@ -188,6 +192,7 @@ impl Inventory {
         let files = match file.kind {
             Kind::JobList => Some(&self.job_lists),
             Kind::Drain => Some(&self.drains),
+            Kind::Log => Some(&self.logs),
             Kind::Commit => self.commits.get(&file.job),
             _ => self.jobs.get(&file.job),
         };

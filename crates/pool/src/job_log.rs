@@ -1,9 +1,10 @@
 //! Each job's log: the changes of its state, every line that a leading server wrote about it, and what its model prints.
 //!
 //! The newest lines of each job are one small record in the metadata store, so they outlive the server that wrote
-//! them. Invariants:
-//! - Nothing that trains or commits waits for the log, and no decision reads it. Lines may be lost with a server or
-//!   with the store.
+//! them. That record is then copied to two hosts, so they outlive the store. Invariants:
+//! - Nothing that trains or commits waits for the log, and no decision reads it. Lines that are not written yet may be lost
+//!   with a server.
+//! - Every write merges the hosts' copies into the store's log, so neither needs to be known to be the newer one.
 //! - All logs together keep to the store's [`budget`]. The more jobs a user has, the less room each of their logs gets, and
 //!   when all room is taken, the user who keeps the most loses their oldest logs.
 //! - A job's lines have rising numbers, so a follower sees each once.
@@ -15,15 +16,19 @@ use std::fmt::{Debug, Write};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use bytes::Bytes;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::time::timeout;
 use tracing::field::{Field, Visit};
 use tracing::{Level, Subscriber};
 use tracing_subscriber::filter::filter_fn;
 use tracing_subscriber::layer::{Context, Layer};
 use tracing_subscriber::registry::LookupSpan;
 use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::File;
 use trimtab_coordinator::metastore::budget::{self, RateLimiter, footprint_bytes};
 use trimtab_coordinator::metastore::{MetaStore, MetaStoreError};
 use trimtab_coordinator::{JobState, JobView, Leader, LeaderError, MODEL_OUTPUT, Role};
@@ -38,6 +43,9 @@ const MODEL_LEVEL: &str = "model";
 const REPEAT_SECONDS: f64 = 5.0;
 const PENDING_JOBS_MAX: usize = 4096;
 const WRITE_INTERVAL: Duration = Duration::from_millis(500);
+const WRITES_AT_ONCE: usize = 16;
+/// The longest wait for the hosts' disks. A copy that takes longer is finished in the background.
+const DISKS_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A log that is written may take this, divided by the number of its owner's jobs.
 const USER_BYTES: usize = 64 << 20;
 /// A longer state is compared by its hash.
@@ -145,6 +153,21 @@ impl Log {
         // From the clock, so that numbers go on rising even if the store is lost.
         line.number = self.lines.back().map_or(0, |last| last.number + 1).max((line.at * 1e6) as u64);
         self.lines.push_back(line);
+        keep_newest(&mut self.lines, LOG_BYTES_MAX);
+    }
+
+    /// Takes in the lines of another version of this log. They keep their numbers.
+    fn merge(&mut self, other: Self) {
+        let newest = |log: &Self| log.lines.back().map(|line| line.number);
+        if newest(&other) > newest(self) {
+            self.state = other.state;
+        }
+        for line in other.lines {
+            let is_new = self.lines.iter().all(|old| old.at != line.at || old.message != line.message);
+            if is_new && let Err(index) = self.lines.binary_search_by_key(&line.number, |old| old.number) {
+                self.lines.insert(index, line);
+            }
+        }
         keep_newest(&mut self.lines, LOG_BYTES_MAX);
     }
 
@@ -315,7 +338,7 @@ fn state_line(view: &JobView) -> LogLine {
     line(level, &format!("{} at step {}{reason}", view.state, view.saved_step))
 }
 
-/// Reads and writes the logs in the store.
+/// Reads and writes the logs in the store and on the hosts.
 pub(crate) struct JobLogs {
     store: Arc<dyn MetaStore>,
     /// Held from reading a record to writing it back.
@@ -327,15 +350,37 @@ impl JobLogs {
         Self { store, writing: tokio::sync::Mutex::default() }
     }
 
+    /// Like [`Self::update`], for a reader, who must get the lines on a host that has only just come back too.
+    pub async fn read(&self, leader: &Leader, id: &JobId) -> Result<Vec<LogLine>, MetaStoreError> {
+        let _ = timeout(DISKS_TIMEOUT, leader.find_log_copies()).await;
+        self.update(leader, id).await
+    }
+
     /// Writes what is new about a job, and returns its whole log. Removes the log of a job that is deleted.
     pub async fn update(&self, leader: &Leader, id: &JobId) -> Result<Vec<LogLine>, MetaStoreError> {
+        // The disks are used outside the lock, so that a slow one holds up no other job's log.
+        let stored = self.store.get(&format!("{KEY_PREFIX}{id}")).await?;
+        let copies = leader.read_log_copies(id, stored.unwrap_or_default().into()).await;
+        let Some(log) = self.update_store(leader, id, &copies).await? else { return Ok(Vec::new()) };
+        let (leader, id, content) = (leader.clone(), id.clone(), Bytes::from(encode(&log)));
+        let copy = tokio::spawn(async move { leader.write_log_copy(&id, content, &copies).await });
+        let _ = timeout(DISKS_TIMEOUT, copy).await;
+        Ok(log.lines.into())
+    }
+
+    async fn update_store(
+        &self,
+        leader: &Leader,
+        id: &JobId,
+        copies: &[File],
+    ) -> Result<Option<Log>, MetaStoreError> {
         let mut limits = self.writing.lock().await;
         let (pending, view) = (pending_lines(id), leader.job(id));
         let key = format!("{KEY_PREFIX}{id}");
         let old = self.store.get(&key).await?;
         let log = match &view {
             Ok(view) => {
-                let mut log = updated(old.as_deref(), view, pending.iter().cloned());
+                let mut log = updated(old.as_deref(), copies, view, pending.iter().cloned());
                 if Some(encode(&log)) != old {
                     log.fit(limits.log_bytes_max(&view.submission.user));
                 }
@@ -360,7 +405,7 @@ impl JobLogs {
             usage.swap(&*self.store, &key, old.as_deref(), new).await?;
         }
         forget_pending(id, &pending);
-        Ok(log.map(|log| log.lines.into()).unwrap_or_default())
+        Ok(log)
     }
 
     /// While this server leads, writes new lines and changes of state as they come.
@@ -375,7 +420,7 @@ impl JobLogs {
                 continue;
             };
             let mut due: BTreeMap<JobId, Option<String>> =
-                pending_jobs().into_iter().map(|id| (id, None)).collect();
+                pending_jobs().into_iter().chain(leader.take_logs_to_copy()).map(|id| (id, None)).collect();
             let (views, mut jobs_by_user) = (leader.jobs(), BTreeMap::new());
             views.iter().for_each(|view| *jobs_by_user.entry(view.submission.user.clone()).or_default() += 1);
             self.writing.lock().await.jobs_by_user = jobs_by_user;
@@ -385,8 +430,12 @@ impl JobLogs {
                     due.insert(view.id, state);
                 }
             }
-            for (id, state) in due {
-                if self.update(&leader, &id).await.is_ok() {
+            let leader = &leader;
+            let updates =
+                due.into_iter().map(|(id, state)| async move { (self.update(leader, &id).await, id, state) });
+            let mut updates = stream::iter(Vec::from_iter(updates)).buffer_unordered(WRITES_AT_ONCE);
+            while let Some((outcome, id, state)) = updates.next().await {
+                if outcome.is_ok() {
                     written.remove(&id);
                     written.extend(state.map(|state| (id, state)));
                 }
@@ -395,12 +444,19 @@ impl JobLogs {
     }
 }
 
-fn updated(stored: Option<&[u8]>, view: &JobView, lines: impl Iterator<Item = LogLine>) -> Log {
+fn updated(
+    stored: Option<&[u8]>,
+    copies: &[File],
+    view: &JobView,
+    lines: impl Iterator<Item = LogLine>,
+) -> Log {
     let submitted_at = view.submission.submitted_at;
-    let stored = stored.and_then(|bytes| serde_json::from_slice::<Log>(bytes).ok());
-    let mut log = stored
-        .filter(|log| log.submitted_at == submitted_at)
-        .unwrap_or(Log { submitted_at, ..Log::default() });
+    let parse = |bytes: &[u8]| {
+        serde_json::from_slice::<Log>(bytes).ok().filter(|log| log.submitted_at == submitted_at)
+    };
+    let mut log = stored.and_then(parse).unwrap_or(Log { submitted_at, ..Log::default() });
+    let others = copies.iter().map(|file| &file.bytes()[..]).filter(|&bytes| Some(bytes) != stored);
+    others.filter_map(parse).for_each(|other| log.merge(other));
     lines.for_each(|line| log.append(line));
     if view.is_current && log.state != state_key(view) {
         log.state = state_key(view);
@@ -432,6 +488,24 @@ mod tests {
         }
         assert_eq!(log.lines.len(), kept.len() + LINES_MAX);
         assert_eq!(log.lines[kept.len()].message, (500 - LINES_MAX).to_string());
+    }
+
+    #[test]
+    fn versions_of_a_log_merge_in_any_order_and_stay_bounded() {
+        let version = |seconds: &mut dyn Iterator<Item = u32>| {
+            let mut log = Log::default();
+            for second in seconds {
+                log.append(LogLine { at: second.into(), ..line(Level::INFO, "a line") });
+                log.state = second.to_string();
+            }
+            log
+        };
+        let (lost, later) = (|| version(&mut (1..150)), || version(&mut (1..20).chain(150..300)));
+        for (mut log, other) in [(lost(), later()), (later(), lost())] {
+            log.merge(other);
+            log.merge(lost());
+            assert_eq!(encode(&log), encode(&version(&mut (1..300))));
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -35,6 +35,8 @@ pub enum Kind {
     JobList,
     /// An order to drain a host, or to stop that, which no revision of the register has yet. Its `step` is its time.
     Drain,
+    /// A copy of a job's log. It is filed with the register, and its `step` and `generation` are a hash of the job's id.
+    Log,
 }
 
 impl Kind {
@@ -44,7 +46,7 @@ impl Kind {
     }
 }
 
-const KIND_NAMES: [(Kind, &str); 10] = [
+const KIND_NAMES: [(Kind, &str); 11] = [
     (Kind::Shard, "shard"),
     (Kind::Manifest, "manifest"),
     (Kind::Records, "records"),
@@ -55,6 +57,7 @@ const KIND_NAMES: [(Kind, &str); 10] = [
     (Kind::Commit, "commit"),
     (Kind::JobList, "jobs"),
     (Kind::Drain, "drain"),
+    (Kind::Log, "log"),
 ];
 
 /// The full name of a file. Ids of one job sort by step, then by generation.

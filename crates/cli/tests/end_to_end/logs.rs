@@ -1,8 +1,9 @@
-//! A job's log is read while the leader writes to it.
+//! A job's log is read while the leader writes to it, and outlives the leader and the store.
 
+use std::collections::BTreeSet;
 use std::process::Stdio;
 
-use crate::support::{Background, Workspace};
+use crate::support::{Background, Workspace, wait_until};
 
 /// The leader logs each start of a generation under its own lock, and a reader of the log needs that lock too.
 #[test]
@@ -52,7 +53,6 @@ fn the_line_of_a_confirmed_order_outlives_the_leader() {
 }
 
 #[test]
-#[should_panic(expected = "the line is lost")]
 fn the_line_of_a_confirmed_order_outlives_the_store() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 2");
@@ -61,4 +61,55 @@ fn the_line_of_a_confirmed_order_outlives_the_store() {
     workspace.run("cluster down --dir pool");
     std::fs::remove_dir_all(workspace.path("pool/servers/s0")).unwrap();
     assert!(says(&workspace, "submitted by=admin"), "the line is lost");
+}
+
+/// The copies of logs that each host has.
+fn copies(workspace: &Workspace, host: &str) -> Vec<std::ffi::OsString> {
+    let files = std::fs::read_dir(workspace.path("pool/hosts").join(host)).unwrap().flatten();
+    files.map(|file| file.file_name()).filter(|name| name.to_string_lossy().ends_with(".log")).collect()
+}
+
+#[test]
+fn a_store_that_goes_back_takes_no_line_from_a_log_and_repeats_none() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 4");
+    workspace.run("submit job.toml --id j --dir pool --no-wait --set steps=100000");
+    workspace.run("pause j --dir pool");
+    workspace.run("cluster down --dir pool");
+    assert!(workspace.command("cp", "-a pool/servers/s0 backup").status().unwrap().success());
+    workspace.run("cluster up --dir pool --hosts 4");
+    workspace.run("resume j --dir pool");
+    workspace.run("cancel j --dir pool");
+    let before = workspace.run("logs j --dir pool");
+    workspace.run("cluster down --dir pool");
+    std::fs::remove_dir_all(workspace.path("pool/servers/s0")).unwrap();
+    std::fs::rename(workspace.path("backup"), workspace.path("pool/servers/s0")).unwrap();
+
+    workspace.run("cluster up --dir pool --hosts 4");
+    let after = workspace.run("logs j --dir pool");
+    assert!(says(&workspace, "asked to cancel by=admin"), "{after:?}");
+    for line in before {
+        assert_eq!(after.iter().filter(|it| **it == line).count(), 1, "{line} in {after:?}");
+    }
+}
+
+#[test]
+fn the_copies_of_a_log_leave_hosts_that_are_drained_and_go_with_their_job() {
+    let (workspace, hosts) = (Workspace::new(), ["h0", "h1", "h2", "h3"]);
+    let holders = || Vec::from_iter(hosts.into_iter().filter(|host| !copies(&workspace, host).is_empty()));
+    workspace.run("cluster up --dir pool --hosts 4");
+    workspace.run("submit job.toml --id j --dir pool");
+    workspace.run("logs j --dir pool");
+    wait_until("one version to be left", || {
+        let all = BTreeSet::from_iter(hosts.iter().flat_map(|host| copies(&workspace, host)));
+        all.len() == 1 && holders().len() >= 2
+    });
+    let drained = holders()[..2].to_vec();
+    workspace.run(&format!("drain {} --dir pool", drained.join(" ")));
+    wait_until("the drain", || {
+        workspace.run("hosts --dir pool").iter().filter(|host| host["state"] == "drained").count() == 2
+    });
+    assert!(holders().iter().any(|host| !drained.contains(host)));
+    workspace.run("delete j --dir pool");
+    wait_until("the copies to go", || holders().is_empty());
 }

@@ -4,6 +4,7 @@ pub(crate) mod drops;
 pub(crate) mod fork;
 pub(crate) mod import;
 pub(crate) mod leader;
+pub(crate) mod log_copies;
 pub(crate) mod losses;
 pub(crate) mod missing;
 mod quarantine;

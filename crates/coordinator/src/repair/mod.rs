@@ -30,6 +30,7 @@ use trimtab_checkpoint::saved::{Manifest, adoptable};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::placement::SavePlan;
 
+use crate::api::log_copies::{self, Listing};
 use crate::election::store::Deposed;
 use crate::inventory::Inventory;
 use crate::jobs::fence::fence_idle_jobs;
@@ -125,7 +126,10 @@ impl Repairer {
 
     /// Moves the store forward to whatever the disks prove.
     pub async fn reconcile(&self) -> Result<(), Deposed> {
-        self.catch_up(&self.term.inventory(None).await).await
+        let listing = Listing::begin(&self.term);
+        let inventory = self.term.inventory(None).await;
+        listing.end(&self.term, &inventory);
+        self.catch_up(&inventory).await
     }
 
     pub async fn run(&mut self) -> Result<Infallible, Deposed> {
@@ -197,7 +201,9 @@ impl Repairer {
         let (snapshots, mut drained) = self.snapshot();
         let term = self.term.clone();
         let no_import = term.imports.try_write().ok().filter(|_| !term.state().register.imports().is_empty());
+        let listing = Listing::begin(&term);
         let inventory = term.fencing_inventory(None).await;
+        listing.end(&term, &inventory);
         self.catch_up(&inventory).await?;
         if let Some(_no_import) = no_import {
             sweep::sweep(&term, &inventory).await?;
@@ -207,9 +213,9 @@ impl Repairer {
         let mut known = std::mem::take(&mut self.manifests);
         let mut all_safe = self.term.state().register.is_settled();
         drained.retain(|host| inventory.host(host).is_some());
-        for peer in
-            self.unclaimed(&inventory, &snapshots).into_iter().flat_map(|file| inventory.sources(file))
-        {
+        let logs = log_copies::review(&term, &inventory);
+        let needed = self.unclaimed(&inventory, &snapshots).into_iter().chain(logs.stranded);
+        for peer in needed.flat_map(|file| inventory.sources(file)) {
             drained.remove(&peer.id);
         }
         let mut files = Vec::new();
@@ -224,7 +230,7 @@ impl Repairer {
         all_safe &= !jobs.iter().any(|job| job.saves_too_close(&inventory));
         jobs.iter().for_each(|job| job.publish_if_short(&term, &inventory));
         // First, since the copies may need the space, and a job that has lost a host is writing new steps beside the old.
-        let garbage = jobs.iter().flat_map(|job| job.garbage(&inventory));
+        let garbage = jobs.iter().flat_map(|job| job.garbage(&inventory)).chain(logs.garbage);
         inventory.remove(garbage.chain(witness::spent_commits(&term, &inventory)).collect()).await;
         let is_finished = self.queue.run(&mut jobs, &inventory).await;
         for job in &jobs {

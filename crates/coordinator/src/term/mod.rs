@@ -32,6 +32,7 @@ pub use self::job::Copies;
 pub(crate) use self::job::{HolderSets, Interruption, JobEntry, Live, Pin};
 pub(crate) use self::order::{Duty, Order, Task};
 pub(crate) use self::state::State;
+use crate::api::log_copies::LogCopies;
 use crate::config::CoordinatorConfig;
 use crate::election::store::{Deposed, POLL, TermStore};
 use crate::election::{self, Tenure};
@@ -52,6 +53,7 @@ pub(crate) struct Term {
     pub imports: Arc<RwLock<()>>,
     /// The imports in the register that this term has put there. No earlier term can add their records.
     pub own_imports: Mutex<BTreeSet<JobId>>,
+    pub log_copies: Mutex<LogCopies>,
     pub over: CancellationToken,
     pub store: TermStore,
     pub tenure: watch::Receiver<Tenure>,
@@ -66,7 +68,7 @@ impl Term {
         state: State,
     ) -> Self {
         let (files, over) = (FileClient::new(config.endpoint.clone(), None), store.over.clone());
-        let (control, progress, repair, imports, own_imports) = Default::default();
+        let (control, progress, repair, imports, own_imports, log_copies) = Default::default();
         Self {
             id,
             config,
@@ -77,6 +79,7 @@ impl Term {
             repair,
             imports,
             own_imports,
+            log_copies,
             over,
             store,
             tenure,

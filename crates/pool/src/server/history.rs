@@ -131,7 +131,7 @@ pub(super) async fn logs(
     let _turn = server.budgets.wait_for_turn(&caller, Work::Log).await?;
     // First, so that the lines cover all that the status shows.
     let view = leader.status(&view.id)?;
-    let mut lines = server.logs.update(&leader, &view.id).await.map_err(ApiError::unavailable)?;
+    let mut lines = server.logs.read(&leader, &view.id).await.map_err(ApiError::unavailable)?;
     lines.retain(|line| Some(line.number) > after);
     Ok(Json(LogsPage { job: (&view).into(), lines }))
 }

@@ -111,8 +111,8 @@ impl Server {
         }
     }
 
-    /// Writes a job's log before an order is answered, so that the line which says who gave it outlives this server. The
-    /// order has taken effect, so it is confirmed even if that fails, and the line is then written later.
+    /// Writes a job's log before an order is answered, so that the line which says who gave it outlives this server and
+    /// the store. The order has taken effect, so it is confirmed even if that fails, and the line is then written later.
     async fn flush_log(&self, leader: &Leader, id: &JobId) {
         let _ = tokio::time::timeout(LOG_FLUSH_TIMEOUT, self.logs.update(leader, id)).await;
     }
