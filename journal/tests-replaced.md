@@ -531,3 +531,6 @@ The test of a user's turn took a generation's number for a start, which nothing 
 
 **The changes for N264, N265 and N501** were accepted by an independent tester. Four template cases demand Python's text in place of a refusal. Qwen4Moe's `initializer_range` is 0.09 because at 0.1 two scores tie, and plain PyTorch then differs
 from itself by four times the tolerance. The job also passed at 0.099, 0.101 and 0.11. Another tester accepted the changes for N461 and N520 to N523, and saw the old forms of the two changed workloads pass too.
+
+**`a_pool_that_has_revoked_all_its_tokens_may_issue_another` (N546)** now compacts the tokens before it adds one, as the leader does, since that needs the number of a confirmed revision. Its 6,000 tombstones and its assertion are as they were.
+`revoked_tokens_give_up_their_room_and_an_old_store_brings_none_back` asks the same of a real leader. `a_revocation_wins_whichever_copy_has_it` only passes two more arguments.
