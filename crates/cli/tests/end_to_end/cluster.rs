@@ -194,7 +194,11 @@ fn a_stopped_cluster_on_a_full_disk_can_be_read_and_freed() {
 }
 
 #[test]
-#[should_panic(expected = "no server is ready")]
 fn a_stopped_cluster_with_etcd_on_a_full_disk_can_be_read() {
     on_a_full_disk("etcd", 1000, &["status small"]);
+}
+
+#[test]
+fn a_stopped_cluster_with_etcd_on_a_full_disk_can_be_freed() {
+    on_a_full_disk("etcd", 1000, &["status small", "export small weights", "delete small"]);
 }

@@ -593,6 +593,33 @@ esac"#
     voters(&workspace);
 }
 
+/// N750. Members that share a disk take room from each other for a moment, so it is free again when a failure is looked into.
+#[test]
+fn a_member_whose_etcd_finds_no_room_keeps_its_disk() {
+    let mut workspace = Workspace::new();
+    let full = workspace.path("full");
+    // Each member's etcd fails once on the copy, and once on the disk itself. Its name is its second argument.
+    let commands = format!(
+        r#"case "$*" in */recovery/copy*) on=copy;; *--initial-cluster-state=existing*) on=disk;; *) on=;; esac
+if [ "$on" ] && mkdir {full:?}/$2-$on 2> /dev/null; then
+    echo '{{"level":"fatal","msg":"failed to read WAL","error":"no space left on device"}}' >&2
+    exit 1
+fi"#
+    );
+    before_each_etcd(&mut workspace, &commands);
+    workspace.run(UP);
+    let ids = voters(&workspace);
+    workspace.run("user add witness --dir pool");
+    members(&workspace).iter().for_each(await_notes);
+    workspace.run("cluster down --dir pool");
+
+    fs::create_dir(&full).unwrap();
+    workspace.run(UP);
+    assert_eq!(voters(&workspace), ids);
+    assert_eq!(fs::read_dir(full).unwrap().count(), 6);
+    assert_eq!(users(&workspace), ["witness"]);
+}
+
 fn cut_off_joiners(workspace: &mut Workspace) -> std::path::PathBuf {
     let cuts = workspace.path("cuts");
     // Once for each line of that file, etcd finds nobody at the other members' addresses. Its name is its second argument.

@@ -87,7 +87,7 @@ impl ClusterLock {
         layout.check_name_is_known(&folder)?;
         self.let_clients_finish()?;
         self.stop()?;
-        ballast::release_if_needed(&folder);
+        ballast::release_if_needed(&folder, &layout);
         let is_untried = !folder.layout().exists();
         home.settle(&folder, &mut layout)?;
         let _ = fs::remove_file(folder.listing());
@@ -157,8 +157,8 @@ impl ClusterLock {
         let layout = Layout::read(&self.folder).unwrap_or_default();
         // The Slurm jobs that have a copy's name are its original's.
         let is_copy = Home::read(&self.folder).original(&self.folder, &layout.name).is_some();
-        sweep(&self.folder, &if is_copy { Layout::default() } else { layout })?;
-        ballast::refill(&self.folder);
+        sweep(&self.folder, &if is_copy { Layout::default() } else { layout.clone() })?;
+        ballast::refill(&self.folder, &layout);
         Ok(())
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: such a cluster never serves the pool, and its data directory can never vote again.
 //!
-//! A disk is blamed for a failure of etcd only if etcd runs on an empty one with the same settings.
+//! A disk is blamed for a failure of etcd only if etcd had room, and runs on an empty one with the same settings.
 
 use std::ffi::OsString;
 use std::fs::{self, File};
@@ -15,6 +15,7 @@ use trimtab_coordinator::metastore::EtcdMember;
 
 use super::Config;
 use super::process::{add_settings, check_can_run, etcd_command};
+use super::room::Watched;
 use crate::launcher::failure::{Failure, Outcome};
 
 /// etcd wants a port even in the name of a Unix socket. The names are relative to the scratch folder.
@@ -99,14 +100,14 @@ async fn check_serves(config: &Config, command: Command) -> Outcome {
 
 async fn serve<T>(
     config: &Config,
-    mut command: Command,
+    command: Command,
     ask: impl AsyncFnOnce(EtcdMember) -> Outcome<T>,
 ) -> Outcome<Option<T>> {
     // An etcd that has crashed leaves its sockets behind, and the next could not listen.
     for (_, socket) in [CLIENT_URL, PEER_URL].iter().filter_map(|url| url.split_once("://")) {
         let _ = fs::remove_file(scratch(config).join(socket));
     }
-    let mut etcd = command.spawn()?;
+    let mut etcd = Watched::spawn(command)?;
     // A socket's path may have only 107 bytes, so the folder is named by a descriptor.
     let folder = File::open(scratch(config))?;
     let url = CLIENT_URL.replace("//", &format!("///proc/self/fd/{}/", folder.as_raw_fd()));
@@ -119,12 +120,16 @@ async fn serve<T>(
         ask(member).await
     };
     let answer = tokio::select! {
-        ending = etcd.wait() => {
+        ending = etcd.ended() => {
             let ending = ending?;
+            etcd.check_had_room(config)?;
             return if ending.code().is_some() { Ok(None) } else { Err(super::ended(ending)) };
         }
         answer = tokio::time::timeout(TIMEOUT, answer) => answer.ok(),
     };
-    etcd.kill().await?;
+    etcd.child.kill().await?;
+    if answer.is_none() {
+        etcd.check_had_room(config)?;
+    }
     answer.transpose()
 }

@@ -20,6 +20,7 @@ mod log_marker;
 mod member;
 mod process;
 mod raft_index;
+pub mod room;
 mod snapshot;
 mod standby;
 mod unlisted;
@@ -80,7 +81,9 @@ pub async fn run(config: Config) -> Outcome {
         disk: Disk::open(&config.dir, &config.me)?,
         config: &config,
     };
+    let turn = room::take_turn(&config).await;
     check_can_run(&config)?;
+    drop(turn);
     let mut join_pause = JOIN_PAUSE_FIRST;
     loop {
         let Some(start) = wrapper.prepare().await? else { continue };
@@ -94,6 +97,7 @@ pub async fn run(config: Config) -> Outcome {
             ending = etcd.ended() => match ending? {
                 // By itself: it has found its disk damaged, or its membership gone, or could not reach the others to join them.
                 ending if ending.code().is_some() && (has_voted || !is_alone) => {
+                    etcd.check_had_room(&config)?;
                     alone::check_settings(&config).await?;
                     tracing::warn!("etcd failed ({ending}); giving up this disk");
                 }

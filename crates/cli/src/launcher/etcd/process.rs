@@ -8,11 +8,9 @@ use anyhow::Context;
 use trimtab_coordinator::metastore::MemberInfo;
 
 use super::Config;
+use super::room::{self, Watched};
 use crate::launcher::failure::{BadInput, Failure, Outcome};
 use crate::launcher::process::parent_watch;
-
-/// etcd reserves its log 64 MB at a time, and one segment ahead.
-const FREE_MIB_MIN: u64 = 192;
 
 const FLAGS: &[&str] = &[
     // A job rewrites its record at every step, and nothing reads old revisions. Compacting each minute
@@ -46,7 +44,7 @@ pub enum Start {
 }
 
 /// A running etcd.
-pub struct Etcd(tokio::process::Child);
+pub struct Etcd(Watched);
 
 impl Etcd {
     pub fn start(config: &Config, data: &Path, start: Start) -> Outcome<Self> {
@@ -58,15 +56,20 @@ impl Etcd {
         command.args(["--initial-advertise-peer-urls", &me.peer_url(config)]);
         command.args(cluster_flags(config, start)?);
         add_settings(config, &mut command);
-        let child = command.spawn()?;
-        if let (Some(claim), Some(pid)) = (&config.claim, child.id()) {
+        let etcd = Watched::spawn(command)?;
+        if let (Some(claim), Some(pid)) = (&config.claim, etcd.child.id()) {
             claim.announce(pid, &me.client_address())?;
         }
-        Ok(Self(child))
+        Ok(Self(etcd))
     }
 
     pub async fn ended(&mut self) -> std::io::Result<ExitStatus> {
-        self.0.wait().await
+        self.0.ended().await
+    }
+
+    /// Fails if it has said that its disk is full.
+    pub fn check_had_room(&self, config: &Config) -> Outcome {
+        self.0.check_had_room(config)
     }
 
     /// Ends etcd while the wrapper goes on.
@@ -74,8 +77,8 @@ impl Etcd {
         if let Some(claim) = &config.claim {
             claim.announce(std::process::id(), &config.me.client_address())?;
         }
-        if self.0.try_wait()?.is_none() {
-            self.0.kill().await?;
+        if self.0.child.try_wait()?.is_none() {
+            self.0.child.kill().await?;
         }
         Ok(())
     }
@@ -142,14 +145,7 @@ pub fn check_can_run(config: &Config) -> Outcome {
             complaint.lines().next().unwrap_or_default()
         )));
     }
-    let disk = rustix::fs::statvfs(&config.dir)?;
-    if disk.f_bavail.saturating_mul(disk.f_frsize) < FREE_MIB_MIN << 20 {
-        return Err(Failure::other(format!(
-            "etcd needs {FREE_MIB_MIN} MiB free in {}",
-            config.dir.display()
-        )));
-    }
-    Ok(())
+    room::check(config)
 }
 
 /// etcd listens only on numeric addresses. The port is tried first, so that an etcd which then fails can

@@ -13,7 +13,7 @@ use trimtab_coordinator::metastore::EtcdMember;
 
 use super::disk::Disk;
 use super::process::{check_can_run, tied_command};
-use super::{Config, alone};
+use super::{Config, alone, room};
 use crate::launcher::failure::{Failure, Outcome};
 
 const NOTE_EVERY: Duration = Duration::from_millis(500);
@@ -35,6 +35,7 @@ pub async fn follow(member: &EtcdMember, disk: &Disk) -> ! {
 /// Why the stopped member's disk may have forgotten something, if it may.
 pub async fn doubt(config: &Config, disk: &Disk) -> Outcome<Option<String>> {
     let Some(noted) = disk.raft_index() else { return Ok(None) };
+    let _turn = room::take_turn(config).await;
     let reached = index_of_a_copy(config, disk).await;
     alone::discard_scratch(config);
     Ok(match reached? {
