@@ -7,6 +7,6 @@
 
 **Fix.** If a cluster has run and its presence files are gone, a start is refused until each host has one again. The message says how to find a host's machine and write it down, or release the host.
 
-**Test.** `hosts_whose_machines_are_no_longer_known_are_not_placed_anywhere`.
+**Test.** `hosts_whose_machines_are_no_longer_known_are_not_placed_anywhere`. The tester's script now ends at that refusal, and the test goes on from there.
 
 **Cost.** The operator must look for the disks.

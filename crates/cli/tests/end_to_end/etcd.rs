@@ -190,6 +190,7 @@ fn a_member_whose_data_is_a_link_restarts_as_one_of_three() {
     await_notes(&member);
     member.kill();
     workspace.successor("pool", &member);
+    assert_eq!(wait_for("it to vote", || member_list(&workspace, &member)).len(), 3);
     assert_eq!(voters(&workspace), before);
     assert!(link.is_symlink());
 }
