@@ -10,9 +10,11 @@
 //! - The caller holds the job's `turn` lock, so no generation of this term is running.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
+use tokio::time::timeout;
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, Shard, adoptable, drop_log, history, proven_step};
 use trimtab_checkpoint::{HostId, JobId};
@@ -27,9 +29,10 @@ use crate::jobs::{adoption, hung_disks, records};
 use crate::membership;
 use crate::record::{DesiredState, JobRecord, Saved, Submission};
 use crate::register::{Change, witness};
-use crate::term::{Event, Term};
+use crate::term::{Event, JobEntry, Term};
 
 const NAMED_CHUNKS_MAX: usize = 12;
+const TURN_POLL: Duration = Duration::from_millis(100);
 
 /// A job whose saved step can be loaded.
 pub(crate) struct Restored {
@@ -70,6 +73,7 @@ async fn restore_from(
     restate_lost_order(term, id, &inventory).await?;
 
     term.handle(Event::StepsFound(&inventory));
+    pass_over_superseded_step(term, id, &inventory);
     let proven = term.state().jobs[id].live.proven_step;
     let record = term.state().jobs[id].record.clone();
     let is_deleted = record.submission.desired_state == DesiredState::Delete;
@@ -134,6 +138,22 @@ async fn restore_from(
     Ok(loadable.map(|(manifest, shown_records)| Restored { record, inventory, manifest, shown_records }))
 }
 
+/// A disk may return with parts of a step that was lost, after the job has gone on from an earlier one. Those do not block it.
+/// They stay while the job is at rest, and the step is still adopted if the rest of it returns too.
+fn pass_over_superseded_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) {
+    let (generation, is_superseded) = {
+        let JobEntry { record, live } = &term.state().jobs[id];
+        let (step, generation) = record.saved_position();
+        let is_proved_by_old_files = (step + 1..=inventory.proven_since(id, 0)).contains(&live.proven_step)
+            && inventory.proven_since(id, generation) <= step;
+        (generation, live.is_current && is_proved_by_old_files)
+    };
+    if is_superseded {
+        term.handle(Event::StepSuperseded(id, generation));
+        term.handle(Event::StepsFound(inventory));
+    }
+}
+
 /// Takes back a step that was committed or adopted in a store which knew nothing of the generation that had fenced it.
 async fn withdraw_fenced_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<(), Deposed> {
     let target = |record: &JobRecord| {
@@ -157,11 +177,13 @@ async fn withdraw_fenced_step(term: &Arc<Term>, id: &JobId, inventory: &Inventor
     Ok(())
 }
 
-/// Moves the record to the step that the register or a witness names, whatever the generations of other files say.
+/// Moves the record to the step that the register or a witness names, unless its own or a later generation has proved a later one.
 async fn adopt_floor(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<(), Deposed> {
     let record = term.state().jobs[id].record.clone();
     let floor = term.state().register.floor_above(id, &record);
-    let Some(floor) = floor.filter(|it| it.step >= proven_step(inventory.files(id))) else { return Ok(()) };
+    let Some(floor) = floor.filter(|it| it.step >= inventory.proven_since(id, it.generation)) else {
+        return Ok(());
+    };
     let Ok(manifest) = read_manifest(inventory, &floor).await else { return Ok(()) };
     let is_its_own = manifest.fingerprint == record.submission.job.fingerprint();
     let adopt = |now: Option<&JobRecord>| {
@@ -243,8 +265,19 @@ async fn why_behind(
     )
 }
 
-/// Removes what is left of a step that is lost, so that the job can go on from its record.
+/// Removes what is left of a step that is lost, so that the job can go on from its record. Takes the job's turn itself.
 pub(crate) async fn give_up_lost_step(term: &Arc<Term>, id: &JobId) -> Result<(), String> {
+    let (turn, is_lost) =
+        (term.state().jobs[id].live.turn.clone(), || term.state().jobs[id].has_lost_its_step());
+    // The job may have gone on since the request was judged. Its driver then keeps the turn, and its later files are new ones.
+    let _turn = loop {
+        let turn = timeout(TURN_POLL, turn.lock()).await;
+        match turn {
+            _ if !is_lost() => return Ok(()),
+            Ok(turn) => break turn,
+            Err(_) => {}
+        }
+    };
     let inventory = term.inventory(Some(id)).await;
     let record = term.state().jobs[id].record.clone();
     let (job, step) = (&record.submission.job, record.saved_step());
@@ -409,7 +442,9 @@ async fn newest_step<'a>(
         let state = term.state();
         let has_every_order = state.jobs[id].live.is_current || state.register.may_adopt(id, record);
         let may_adopt = has_every_order && record.submission.stop_marker.is_none();
-        (record.generation.max(state.register.generation(id)), may_adopt)
+        let newest = record.generation.max(state.register.generation(id));
+        // A record that is not current would have a fenced step taken back again.
+        (if state.jobs[id].live.is_current { record.oldest_unfenced(newest) } else { newest }, may_adopt)
     };
     let candidates = adoptable(inventory.files(id), record.saved_step(), generation);
     for candidate in candidates.into_iter().filter(|candidate| may_adopt || candidate.step <= proven) {
