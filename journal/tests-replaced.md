@@ -539,3 +539,14 @@ an old store names a step that had been lost, and the record returns to where th
 What clients are told is judged as before.
 **`a_pool_that_has_revoked_all_its_tokens_may_issue_another` (N546)** now compacts the tokens before it adds one, as the leader does, since that needs the number of a confirmed revision. Its 6,000 tombstones and its assertion are as they were.
 `revoked_tokens_give_up_their_room_and_an_old_store_brings_none_back` asks the same of a real leader. `a_revocation_wins_whichever_copy_has_it` only passes two more arguments.
+
+## The audit of d4b8eae
+
+The auditor made these changes, and nobody else has checked them yet.
+
+| Change | Why it is as strict |
+|---|---|
+| `unreadable` in `audit/history.py` also counts a manifest that is "out of reach". | That is the answer when a listed copy cannot be read, which is the very fault. It counts only if it blames one of the two harmed hosts. "Data was lost" no longer counts, and a step that is saved after the last such answer now ends the allowance. `selftest.py` plants four stalls that must be caught, and one that must not. |
+| `family` in `audit/pool.py` allows for a process that has just ended. | That race ended a thread of faults in seed 12010. No check changed. |
+| The new `held_out_sample_is_fixed` first demanded one held-out loss for every mixture. | That loss is weighted by the mixture, as documented. It now demands that the loss is linear in the mixture. |
+| The new `torch_weights_flip_in_memory` first flipped only stale copies, and then demanded that the job goes on. | Its model's own optimizer had moved the weights. It now shows that they stand still and that the flips are noticed. Such a job may fail once a second host differs, and it did, with no wrong step. |
