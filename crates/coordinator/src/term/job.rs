@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use trimtab_checkpoint::files::FileId;
-use trimtab_checkpoint::{HostId, JobId, saved::proven_step};
+use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::StepRecord;
 
 use crate::health::JobHealth;
@@ -83,6 +83,8 @@ pub(crate) struct Live {
     pub over_limit_at: Option<Instant>,
     /// The newest step that the disks have proved to be committed.
     pub proven_step: u64,
+    /// The files of earlier generations prove nothing, since the job has gone on without the steps that they are parts of.
+    pub proofs_from_generation: u64,
     /// Whether the record is short of that step, and no host can bring it there.
     pub is_step_lost: bool,
     /// How often the record has been moved to a step on the disks, forward or back, with no regard for pins.
@@ -147,6 +149,7 @@ impl Live {
 }
 
 /// Keeps every file of one saved step on the disks while it lives.
+#[derive(Clone)]
 pub(crate) struct Pin(#[expect(dead_code, reason = "only its lifetime matters")] Arc<()>);
 
 impl JobEntry {
@@ -190,6 +193,8 @@ impl State {
         let awaits_adoption = record.saved.is_none() && self.register.is_unclaimed(id);
         let live = || Live { is_current, awaits_adoption, ..Live::default() };
         let fresh = || JobEntry { record: record.clone(), live: live() };
+        // A new job has no earlier record that could be shown in its place.
+        let was_witnessed = self.jobs.get(id).is_some_and(|entry| entry.live.is_witnessed());
         let JobEntry { record: old, live } = self.jobs.entry(id.clone()).or_insert_with(fresh);
         if old.saved_step() != record.saved_step() {
             live.earlier_pins.push((old.saved_step(), Arc::downgrade(&std::mem::take(&mut live.pin))));
@@ -198,7 +203,7 @@ impl State {
         // The files of a deleted job may go at once, since that may be what makes room.
         if record.submission.desired_state == DesiredState::Delete {
             live.last_witnessed = None;
-        } else if !is_witnessed && live.is_witnessed() {
+        } else if !is_witnessed && was_witnessed {
             live.last_witnessed = Some(old.clone());
         }
         (*old, live.written_at) = (record, Some(Instant::now()));
@@ -210,7 +215,7 @@ impl State {
 
     pub(super) fn note_proven_steps(&mut self, inventory: &Inventory) {
         for (id, JobEntry { record, live }) in &mut self.jobs {
-            live.proven_step = live.proven_step.max(proven_step(inventory.files(id)));
+            live.proven_step = live.proven_step.max(inventory.proven_since(id, live.proofs_from_generation));
             // This ends a running generation, whose driver then restores the job itself.
             if !live.involved.is_empty() && live.proven_step > record.saved_step() {
                 self.orders.push(Order::Announce);

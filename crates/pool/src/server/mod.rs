@@ -16,6 +16,7 @@ pub(crate) mod error;
 mod export;
 mod fork;
 mod forward;
+mod held_steps;
 mod history;
 mod hosts;
 mod jobs;
@@ -100,6 +101,7 @@ pub(crate) struct Server {
     summaries: Arc<dashboard::Summaries>,
     recent: Arc<recent::RecentCache>,
     losses: Arc<losses::Losses>,
+    held_steps: Arc<held_steps::HeldSteps>,
     logs: Arc<JobLogs>,
 }
 
@@ -111,8 +113,8 @@ impl Server {
         }
     }
 
-    /// Writes a job's log before an order is answered, so that the line which says who gave it outlives this server. The
-    /// order has taken effect, so it is confirmed even if that fails, and the line is then written later.
+    /// Writes a job's log before an order is answered, so that the line which says who gave it outlives this server and
+    /// the store. The order has taken effect, so it is confirmed even if that fails, and the line is then written later.
     async fn flush_log(&self, leader: &Leader, id: &JobId) {
         let _ = tokio::time::timeout(LOG_FLUSH_TIMEOUT, self.logs.update(leader, id)).await;
     }
@@ -151,6 +153,7 @@ pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(),
         summaries: Arc::default(),
         recent: Arc::default(),
         losses: Arc::default(),
+        held_steps: Arc::default(),
         logs: Arc::new(JobLogs::new(config.store)),
     };
     let (logs, role) = (server.logs.clone(), server.role.clone());

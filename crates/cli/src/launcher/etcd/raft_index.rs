@@ -13,7 +13,7 @@ use trimtab_coordinator::metastore::EtcdMember;
 
 use super::disk::Disk;
 use super::process::{check_can_run, tied_command};
-use super::{Config, alone};
+use super::{Config, alone, room};
 use crate::launcher::failure::{Failure, Outcome};
 
 const NOTE_EVERY: Duration = Duration::from_millis(500);
@@ -35,6 +35,7 @@ pub async fn follow(member: &EtcdMember, disk: &Disk) -> ! {
 /// Why the stopped member's disk may have forgotten something, if it may.
 pub async fn doubt(config: &Config, disk: &Disk) -> Outcome<Option<String>> {
     let Some(noted) = disk.raft_index() else { return Ok(None) };
+    let _turn = room::take_turn(config).await;
     let reached = index_of_a_copy(config, disk).await;
     alone::discard_scratch(config);
     Ok(match reached? {
@@ -47,8 +48,8 @@ pub async fn doubt(config: &Config, disk: &Disk) -> Outcome<Option<String>> {
 async fn index_of_a_copy(config: &Config, disk: &Disk) -> Outcome<Option<u64>> {
     alone::clear_scratch(config)?;
     let copy = alone::scratch(config).join("copy");
-    // Most of etcd's log is space that it has reserved and not yet written.
-    let cp = tied_command("cp").args(["-R", "--sparse=always"]).args([&disk.data(), &copy]).output().await?;
+    // Most of etcd's log is space that it has reserved and not yet written. A link would lead back to the real disk.
+    let cp = tied_command("cp").args(["-RL", "--sparse=always"]).args([&disk.data(), &copy]).output().await?;
     if !cp.status.success() {
         let complaint = String::from_utf8_lossy(&cp.stderr);
         return Err(Failure::other(format!("cannot copy etcd's files to check them: {}", complaint.trim())));
