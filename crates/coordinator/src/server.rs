@@ -84,11 +84,15 @@ async fn lead(
     let work = async {
         // A store that was rolled back looks healthy until it is compared with the disks.
         membership::await_hosts(&term).await;
-        let mut repairer = Repairer::new(term.clone());
-        repairer.reconcile().await?;
+        // A pass over many files computes for seconds, and this task also renews the lease and hears the hosts.
+        let (first, mut repairer) = (Repairer::new(term.clone()), Repairer::new(term.clone()));
+        config.platform.compute(async move { first.reconcile().await }).await.map_err(|_| Deposed)??;
+        let repair = async {
+            config.platform.compute(async move { repairer.run().await }).await.map_err(|_| Deposed)?
+        };
         register::publish(&term).await?;
         role.send_replace(Role::Leading(Leader::new(term.clone())));
-        futures::try_join!(jobs::run(&term).map(Ok), repairer.run(), membership::remember(&term))
+        futures::try_join!(jobs::run(&term).map(Ok), repair, membership::remember(&term))
     };
     tokio::select! {
         biased;

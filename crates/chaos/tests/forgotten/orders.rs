@@ -285,6 +285,26 @@ fn another_job_is_refused_the_id_of_steps_that_have_lost_their_record() {
     });
 }
 
+/// N849. A fork or a restore that begins beyond those steps would have them removed as its own old ones.
+#[test]
+fn an_import_of_another_job_is_refused_that_id_too() {
+    run(2, &[], |cluster| {
+        crash(cluster, Files::new());
+        (0..HOSTS).for_each(|host| unwrite(cluster, host, |file| file.kind == Kind::Submission));
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        for (settings, is_refused) in [("seed=99", true), ("save.keep_every=0", false)] {
+            let job = cluster.job_file(&[settings]);
+            let reserve = move |leader: Leader| {
+                let job = job.clone();
+                async move { Ok(leader.reserve_id(&id("job"), &job, 1000).await.err()) }
+            };
+            let refusal = cluster.ask(LIMIT_MS, reserve).unwrap();
+            assert_eq!(refusal.is_some_and(|it| it.to_string().contains("another job")), is_refused);
+        }
+    });
+}
+
 #[test]
 fn a_revocation_that_no_disk_has_taken_is_not_shown() {
     run(HOSTS, &[], |cluster| {

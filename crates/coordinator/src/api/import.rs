@@ -22,7 +22,7 @@ use crate::api::leader::{Leader, LeaderError};
 use crate::api::sequencer::Subject;
 use crate::api::view::JobView;
 use crate::jobs::records;
-use crate::jobs::restore::{may_have_a_later_step, read_manifest};
+use crate::jobs::restore::{check_replaces_nothing, may_have_a_later_step, read_manifest};
 use crate::record::{JobRecord, Saved, Submission};
 use crate::register::{self, Change};
 use crate::term::Event;
@@ -71,8 +71,8 @@ impl Leader {
         Ok(importing)
     }
 
-    /// Reserves `id` for an import of `job` at `step`. Fails while another import has it, or while the disks have files under
-    /// it that would prove later steps, unless the job can go on from those.
+    /// Reserves `id` for an import of `job` at `step`. Fails while another import has it, or while the disks have another
+    /// job's steps under it, or files that would prove later steps, unless the job can go on from those.
     pub async fn reserve_id(&self, id: &JobId, job: &Job, step: u64) -> Result<Reservation, LeaderError> {
         if !self.reserved_ids.lock().insert(id.clone()) {
             return Err(LeaderError::Unavailable(format!(
@@ -85,6 +85,7 @@ impl Leader {
         if inventory.files(id).any(|file| file.step > step && file.generation > 0) {
             self.check_no_import(id)?;
         }
+        check_replaces_nothing(&self.term, id, job).await.map_err(LeaderError::Conflict)?;
         let proven = proven_step(inventory.files(id));
         if proven <= step || may_have_a_later_step(id, job, step, &inventory).await {
             return Ok(reservation);

@@ -95,6 +95,14 @@ impl<'a> JobRepair<'a> {
         self.needs.wanted.iter().zip(&self.holders).filter(|(_, holders)| holders.len() < self.files.copies())
     }
 
+    /// Whether the wanted file with this index lacks a copy or a failure domain, or has a damaged copy.
+    pub fn needs_repair(&self, index: usize, inventory: &Inventory) -> bool {
+        let (holders, copies) = (&self.holders[index], self.files.copies());
+        holders.len() < copies
+            || inventory.are_too_close(holders, copies)
+            || !inventory.holders(self.needs.wanted[index].file).damaged.is_empty()
+    }
+
     /// Whether it is running, and some of its files are in fewer failure domains than they could be.
     pub fn saves_too_close(&self, inventory: &Inventory) -> bool {
         self.files.snapshot.is_short_lived

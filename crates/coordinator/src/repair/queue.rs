@@ -4,6 +4,7 @@
 //! - Every job's state comes before any history, and a small job's before a large one's.
 //! - Content that forks share travels once. Its other names become links.
 //! - What failed in the last pass comes last in this one, so that it cannot take every pass's time.
+//! - Files that have all their copies take none of that time, however many they are.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,8 +35,9 @@ pub(super) struct RepairQueue {
 impl RepairQueue {
     /// Makes copies, and notes the new holders in `jobs`. Says whether it came to every file.
     pub async fn run(&mut self, jobs: &mut [JobRepair<'_>], inventory: &Inventory) -> bool {
+        let groups = self.in_order(jobs, inventory);
         let deadline = Instant::now() + COPYING_TIME;
-        let repairs = self.in_order(jobs).into_iter().map(|twins| repair(jobs, twins, inventory, deadline));
+        let repairs = groups.into_iter().map(|twins| repair(jobs, twins, inventory, deadline));
         let outcomes: Vec<_> =
             stream::iter(Vec::from_iter(repairs)).buffer_unordered(REPAIRS_AT_ONCE).collect().await;
         self.failed.clear();
@@ -52,8 +54,9 @@ impl RepairQueue {
         is_finished
     }
 
-    /// The files that last, grouped by their content. Within a group, the one with the most copies is first.
-    fn in_order(&self, jobs: &[JobRepair<'_>]) -> Vec<Vec<Place>> {
+    /// The files that last, grouped by their content, if one of a group needs repair. Within a group, the one with the most
+    /// copies is first.
+    fn in_order(&self, jobs: &[JobRepair<'_>], inventory: &Inventory) -> Vec<Vec<Place>> {
         let mut groups: BTreeMap<_, Vec<Place>> = BTreeMap::new();
         for (job, JobRepair { needs, .. }) in jobs.iter().enumerate() {
             for (index, wanted) in
@@ -71,7 +74,9 @@ impl RepairQueue {
             let file = jobs[job].needs.wanted[index].file;
             (self.failed.contains(file), is_history(file), state_bytes[job], (job, index))
         };
-        let mut groups = Vec::from_iter(groups.into_values());
+        let has_work =
+            |twins: &Vec<Place>| twins.iter().any(|&(job, index)| jobs[job].needs_repair(index, inventory));
+        let mut groups = Vec::from_iter(groups.into_values().filter(has_work));
         groups
             .iter_mut()
             .for_each(|twins| twins.sort_by_key(|&(job, index)| Reverse(jobs[job].holders[index].len())));
@@ -92,6 +97,10 @@ async fn repair(
         let (JobRepair { files, needs, .. }, has_none) =
             (&jobs[job], |file| inventory.holders(file).intact.is_empty());
         let wanted = &needs.wanted[index];
+        if !jobs[job].needs_repair(index, inventory) {
+            first.get_or_insert((wanted.file, jobs[job].holders[index].clone()));
+            continue;
+        }
         // A file without an intact copy would otherwise be reported as lost.
         if Instant::now() >= deadline && !has_none(wanted.file) {
             outcomes.push(((job, index), None));
@@ -110,4 +119,35 @@ async fn repair(
         outcomes.push(((job, index), Some(holders)));
     }
     outcomes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::tests::record_at;
+    use crate::repair::Snapshot;
+    use crate::repair::job::JobFiles;
+
+    /// N848. In a large pool the time can be over before the pass has come to such files.
+    #[tokio::test]
+    async fn files_that_have_all_their_copies_never_leave_a_pass_unfinished() {
+        let (id, record) = ("j".parse().unwrap(), record_at(0));
+        let submission = record.submission.to_file(&id);
+        let inventory = Inventory::for_test("abc", &[(submission.id(), "ab")]);
+        let (is_short_lived, in_use, may_be_given_up, may_be_behind) = Default::default();
+        let snapshot = Snapshot {
+            record,
+            adoptions: 0,
+            is_short_lived,
+            in_use,
+            may_be_given_up,
+            may_be_behind,
+            pin: None,
+        };
+        let files = JobFiles::new(id, snapshot, Vec::new(), &inventory);
+        let jobs = [JobRepair::new(&files, &inventory)];
+        let outcomes = repair(&jobs, vec![(0, 0)], &inventory, Instant::now()).await;
+        assert!(outcomes.iter().all(|(_, holders)| holders.is_some()));
+        assert!(RepairQueue::default().in_order(&jobs, &inventory).is_empty());
+    }
 }

@@ -1,6 +1,7 @@
 //! A whole cluster in one process, on real sockets and real folders, through the leader's handle.
 
 mod long_history;
+mod long_passes;
 mod lost_steps;
 mod old_store;
 mod small_records;
