@@ -11,7 +11,7 @@ Padding would have done the same, but would have changed import and export. Refi
 The trial does not know whether the job is new, so it reports both ways to cut, and binding chooses. A saved job and all forks keep the chunks that they have, and so their bits. A worker tells the two apart by the number of chunks.
 
 **Tests.** In `python/tests/test_default_precision.py`, `test_muon_is_not_fed_rounding_where_two_unlike_tensors_share_a_block` was expected to fail and now passes.
-`test_a_job_that_was_saved_with_shared_blocks_keeps_them_and_so_do_its_forks` covers saved jobs.
+`test_a_job_that_was_saved_with_shared_blocks_keeps_them_and_so_do_its_forks` covers saved jobs. By hand, `run` accepted a folder of this model that 27ee6b40 had saved, and a fork at step 1 had that version's digest at step 4.
 
 **Cost.** A model whose sizes are not multiples of 64 has up to two more chunks for each matrix, and its trial builds the optimizer for those too. Neither was timed.
 A job that was saved with shared blocks keeps their rounding, even in a fork with the key; export it and start another with `init.path`. So does a job whose own optimizer raises an error when it is made for the smaller chunks.

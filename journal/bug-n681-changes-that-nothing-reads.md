@@ -12,6 +12,9 @@ the first such change was also tried as an added item is, against a worker that 
 `Normal.cdf`, and the try runs no experts. In another, a count made a dictionary's key of the same name dead. The third read `SLOTS[at].scale` after `at` had changed. Spelling cannot show that nothing reads a value,
 and a wrong step is worse than a refusal. So the bug is open, and [N680](bug-n680-a-replaced-function.md), which was fixed with it, stays fixed.
 
+**What is left to try.** Any sound fix must show in every later pass, on any worker, that the value is not read, since the saved state does not record the change. The trial would have to find the names that each pass assigns before it reads them,
+and every pass and expert would have to run with those names removed, and with its own values for them. That was not built. It would not help the count, which is read in order to be raised.
+
 **Tests.** `test_a_change_that_no_later_pass_reads_does_not_fail_the_job` in `python/tests/test_research_late.py` and `test_passes_that_take_turns_each_read_the_global_variable_that_they_assigned` in `python/tests/test_trial.py` are expected to fail.
 Any later fix must still stop `attribute_that_experts_read_through_another_package` and `global_function_that_is_read_before_it_is_assigned`, in the first of those files.
 

@@ -9,6 +9,7 @@ Such a job could still replace a function or change a global module, and end as 
 The job fails, before the step is saved, only if they differ. The next step also gets the attributes that the pass has left, as in plain PyTorch. This is repeated in every step that has such a change.
 
 **Tests.** `test_a_job_of_27ee6b40_is_stopped_if_a_later_step_reads_what_its_trial_did_not_see` and `test_a_job_of_27ee6b40_goes_on_after_a_change_that_no_later_step_reads` in `python/tests/test_guard.py`.
+By hand, 27ee6b40 trained three steps of several models. Forks of `global_function` and of N684's model were then stopped in step 4, and those of two sound ones had that version's digests at step 8.
 
 **Cost.** Such a job marks its values twice. In a step with such a change, each worker runs up to eight more passes of one short sequence through the dense layers.
 

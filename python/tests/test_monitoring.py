@@ -269,3 +269,13 @@ def test_a_job_without_a_metric_has_no_value_for_it_whatever_its_name(pool, page
     }"""
     address = page.locator("script[type=module]").evaluate("script => script.src")
     assert page.evaluate(script, address) == [["2", "undefined"], ["1", "undefined"]]
+
+
+def test_a_job_that_is_trained_again_is_a_run_of_its_own_in_tensorboard(pool, tmp_path):
+    path = Path(pool.ask("tensorboard", "finished", tmp_path)[0]["path"])
+    # As if an earlier job with this name and id had written it.
+    path.rename(path.with_name("events.out.tfevents.1.trimtab"))
+    for _ in range(2):
+        pool.ask("tensorboard", "finished", tmp_path)
+    runs = [EventAccumulator(str(it)).Reload().Scalars("loss/train") for it in tmp_path.iterdir()]
+    assert [len(it) for it in runs] == [STEPS, STEPS]

@@ -105,3 +105,31 @@ def test_an_optimizer_goes_on_with_a_model_that_was_saved_and_loaded(tmp_path):
     (model := steered("Ernie4_5_Moe")).save_pretrained(tmp_path)
     trimtab.torch.steer(loaded := type(model).from_pretrained(tmp_path))
     optimizer(loaded).load_state_dict(optimizer(model).state_dict())
+
+
+@pytest.mark.parametrize("is_projected", [False, True])
+@pytest.mark.parametrize("family", ["Qwen3_5Moe", "Laguna"])
+def test_a_loaded_model_stays_steered_and_projected_when_its_mode_changes(family, is_projected, tmp_path):
+    """Only a model from `from_pretrained` has its routers' `forward` reset by `train()`."""
+    (first := steered(family))(skewed(0), use_cache=False)
+    first.save_pretrained(tmp_path)
+    found = []
+    for options in ({}, {"use_kernels": False}):
+        routers = trimtab.torch.steer(model := type(first).from_pretrained(tmp_path, **options))
+        optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+        if is_projected:
+            trimtab.torch.project_routers(model, optimizer)
+        torch.manual_seed(0)
+        model.train()(skewed(1), labels=skewed(1), use_cache=False).loss.backward()
+        optimizer.step()
+        assert [it.steps for it in routers] == [2] * len(routers)
+        found.append(model.eval()(skewed(2), use_cache=False).logits)
+    torch.testing.assert_close(*found, atol=1e-4, rtol=0)
+
+
+def test_a_model_that_is_steered_on_the_meta_device_has_new_routers_after_to_empty(monkeypatch):
+    with torch.device("meta"):
+        model = steered("Qwen3Moe")
+    monkeypatch.setattr(torch, "empty_like", lambda like, **options: torch.ones_like(like, **options))
+    state = model.to_empty(device="cpu").state_dict()
+    assert not any(it.any() for name, it in state.items() if ".steering." in name)

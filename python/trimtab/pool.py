@@ -7,7 +7,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Self
 
 from ._job_file import JobFile, file_and_overrides
-from ._program import Path, options, run, stream
+from ._program import Path, TrimtabWarning, options, run, stream
 from .job import Job, table
 
 if TYPE_CHECKING:
@@ -75,7 +75,12 @@ class Cluster(Pool):
         self._flags = [*options(hosts=hosts), *(f"--data-root={root}" for root in data_roots)]
 
     def __enter__(self) -> Self:
-        self._run("cluster", "up", *self._flags)
+        try:
+            self._run("cluster", "up", *self._flags)
+        except TrimtabWarning:
+            # Warnings are errors here. The cluster has started, and Python will not call `__exit__`.
+            self.__exit__()
+            raise
         return self
 
     def __exit__(self, *exception: object) -> None:

@@ -84,6 +84,13 @@ impl SpecialTokens {
         }
         config
     }
+
+    /// The number of the chat template's `eos_token`, if that is another token than `end_of_text`.
+    pub(crate) fn end_of_turn(&self, tokenizer_json: &[u8]) -> Option<u32> {
+        let (text, outline) =
+            (self.eos_token.as_ref()?, serde_json::from_slice::<Outline>(tokenizer_json).ok()?);
+        outline.added_tokens.iter().find(|added| added.content == *text)?.id
+    }
 }
 
 /// The little that an export needs of a tokenizer. A server reads this, and all of a user's file could take gigabytes.
@@ -99,6 +106,8 @@ struct Outline<'a> {
 
 #[derive(Deserialize)]
 struct Added {
+    #[serde(default)]
+    id: Option<u32>,
     content: String,
     #[serde(default)]
     special: bool,

@@ -109,7 +109,10 @@ impl InitConfig {
                 folder.check_config_understood()?;
             }
         }
-        if folder.has_other_tokenizer(&data.tokenizer_json()?)? {
+        let tokenizer = data.tokenizer_json()?;
+        if folder.has_other_tokenizer(&tokenizer)?
+            || !is_admitted && folder.has_other_added_tokens(&tokenizer)?
+        {
             return Err(Self::other_tokenizer());
         }
         let mut tensors = spec.tensors(data.vocab())?;

@@ -23,7 +23,11 @@ impl JobSpec {
 
 impl Job {
     /// The contents of `config.json`, in the export of a step that version `numerics` of the arithmetic computed.
-    pub fn config_json(&self, end_of_text: Option<u32>, numerics: u32) -> Result<Vec<u8>, JobError> {
+    pub fn config_json(
+        &self,
+        stop_tokens: impl IntoIterator<Item = u32>,
+        numerics: u32,
+    ) -> Result<Vec<u8>, JobError> {
         let twin = with_twin_experts(&self.spec.model);
         let native = || hugging_face::config_json(twin.as_ref().unwrap_or(&self.spec.model), self.vocab);
         let mut config = self.spec.own_model()?.map_or_else(native, |it| it.config());
@@ -34,7 +38,7 @@ impl Job {
         {
             keys.insert("unmasks_gates".into(), true.into());
         }
-        Ok(trimtab_model::weights::config_json(config, end_of_text))
+        Ok(trimtab_model::weights::config_json(config, stop_tokens))
     }
 
     /// Opens the folder of `[init]`, if the job has one. No weights are read yet.

@@ -119,7 +119,7 @@ class Router(nn.Module):
         self.reset_parameters()
 
     def reset_parameters(self) -> None:
-        """Forgets all training. Call it after `to_empty`."""
+        """Forgets all training."""
         for buffer in self.buffers():
             buffer.zero_()
         nothing_E = torch.zeros(self._settings.experts, dtype=torch.int64, device="cpu")
@@ -253,10 +253,13 @@ class Router(nn.Module):
 
     def _apply(self, fn: Callable[[Tensor], Tensor], recurse: bool = True) -> Self:
         # `model.bfloat16()` would round away the differences between biases that choose experts.
-        exact = self.bias
+        exact, was_meta = self.bias, self.step_count.is_meta
         super()._apply(fn, recurse)  # type: ignore[no-untyped-call]
         if exact is not None and self.bias is not None and self.bias.dtype != exact.dtype:
             self.bias = exact.to(self.bias.device)
+        # `to_empty` leaves any values in the buffers, and the code that initialises a model does not know of them.
+        if was_meta:
+            self.reset_parameters()
         return self
 
     def _load_from_state_dict(self, state_dict: Any, prefix: str, *rest: Any) -> None:

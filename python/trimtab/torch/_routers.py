@@ -91,20 +91,33 @@ def _describe(path: str, block: nn.Module, name: str, experts: nn.Module) -> Sto
     return StockRouter(path, block, module, count, top_k, groups, top_groups, bias)
 
 
+def replaced_forward(module: nn.Module) -> Any:
+    """The module's `forward`, if a library such as accelerate has wrapped it. A fused kernel's does not count."""
+    forward = vars(module).get("forward")
+    is_kernel = "_kernel_repo" in vars(module) and getattr(forward, "__self__", None) is module
+    return None if is_kernel else forward
+
+
+def keep_forward(module: nn.Module, forward: Any, wrapped: Any) -> None:
+    """Puts `forward` back if it is gone. transformers resets that of some routers at each `train()` and `eval()`."""
+    if replaced_forward(module) in (None, wrapped):
+        module.forward = forward
+
+
 class SteeredForward:
     """Takes the place of a router's `forward`. Its class stays as it is, so the model still copies and pickles."""
 
     def __init__(self, stock: StockRouter, steering: Router, padding: Padding) -> None:
         self.stock, self.steering, self.padding = stock, steering, padding
-        # Set if another library, such as accelerate, has replaced `forward` already.
-        self._wrapped = vars(stock.module).get("forward")
+        self._wrapped = replaced_forward(stock.module)
         self.positions = 1
-        stock.block.register_forward_pre_hook(self._note_positions, with_kwargs=True)
+        stock.block.register_forward_pre_hook(self._before_block, with_kwargs=True)
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
-    def _note_positions(self, _block: nn.Module, args: Any, kwargs: Any) -> None:
+    def _before_block(self, _block: nn.Module, args: Any, kwargs: Any) -> None:
         """Most routers get their tokens flattened, so the length of a sequence is read from their block."""
         self.positions = (args[0] if args else next(iter(kwargs.values()))).shape[-2]
+        keep_forward(self.stock.module, self, self._wrapped)
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def __call__(self, *args: Any, **kwargs: Any) -> Any:

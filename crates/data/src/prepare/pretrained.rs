@@ -5,7 +5,8 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use serde_json::Value;
+use serde_json::value::{RawValue, to_raw_value};
+use serde_json::{Value, json};
 
 use super::added_tokens::{Declared, entries, text_of};
 use crate::{DataError, TOKENIZER_FILE};
@@ -48,6 +49,7 @@ impl Pretrained {
             splits_special: config["split_special_tokens"] == true,
         };
         let json = declared.add_to(json).map_err(|problem| DataError::bad_input(&path, problem))?;
+        let json = as_its_class_splits_text(json, &config, &path)?;
         let tokens =
             named.into_iter().filter_map(|(name, token)| Some((name.clone(), text_of(token)?.to_owned())));
         let templates = &config["chat_template"];
@@ -66,6 +68,39 @@ impl Pretrained {
             };
         Ok(Self { tokens: tokens.collect(), chat_template, tool_use_template, path, json })
     }
+}
+
+/// transformers' `LlamaTokenizer` replaces the normalizer of Llama 2's file, which marks the start of a text after every
+/// special token. The model's type decides whether `AutoTokenizer` takes that class.
+fn as_its_class_splits_text(file: Vec<u8>, config: &Value, path: &Path) -> Result<Vec<u8>, DataError> {
+    let is_llama =
+        matches!(config["tokenizer_class"].as_str(), Some("LlamaTokenizer" | "LlamaTokenizerFast"));
+    let parts = is_llama.then(|| serde_json::from_slice::<BTreeMap<String, &RawValue>>(&file).ok()).flatten();
+    let Some(mut parts) = parts else { return Ok(file) };
+    let normalizer: Value =
+        parts.get("normalizer").and_then(|it| serde_json::from_str(it.get()).ok()).unwrap_or_default();
+    if !normalizer["normalizers"].as_array().into_iter().flatten().any(|it| it["type"] == "Prepend") {
+        return Ok(file);
+    }
+    match read_json(&path.with_file_name("config.json"))?["model_type"].as_str() {
+        None | Some("llama") => {}
+        Some("mistral" | "mixtral" | "phi3" | "jamba") => return Ok(file),
+        Some(_) => {
+            let problem = "has a normalizer that transformers may replace for this type of model; load the folder with \
+                           AutoTokenizer, and use what its save_pretrained writes";
+            return Err(DataError::bad_input(path, problem));
+        }
+    }
+    let scheme = match (config["add_prefix_space"] == false, config["legacy"] == true) {
+        (true, _) => "never",
+        (false, true) => "always",
+        (false, false) => "first",
+    };
+    let metaspace =
+        json!({ "type": "Metaspace", "replacement": "▁", "prepend_scheme": scheme, "split": false });
+    let metaspace = to_raw_value(&metaspace).expect("it is JSON");
+    parts.extend([("normalizer".into(), RawValue::NULL), ("pre_tokenizer".into(), &*metaspace)]);
+    Ok(serde_json::to_vec(&parts).expect("it is JSON"))
 }
 
 /// The special tokens without names. Of the four lists that the files may have, transformers heeds only some.

@@ -76,13 +76,20 @@ pub fn safetensors_header(tensors: TensorList) -> (Vec<u8>, u64) {
     (header, file_bytes)
 }
 
-/// The contents of [`ExportFile::Config`], given the model's keys. If the model computes with `eos_token_id`, that
-/// stays, and the token at which generation stops is `trimtab.end_of_text`.
-pub fn config_json(mut json: Value, end_of_text: Option<u32>) -> Vec<u8> {
-    if json.as_object().is_some_and(computes_with_eos) && json["trimtab"].is_object() {
-        json["trimtab"]["end_of_text"] = json!(end_of_text);
-    } else {
-        json["eos_token_id"] = json!(end_of_text);
+/// The contents of [`ExportFile::Config`], given the model's keys and the tokens at which generation stops.
+///
+/// The class of a job's own model may compute with `eos_token_id`, or take only one. They are then `trimtab.end_of_text`.
+pub fn config_json(mut json: Value, stop_tokens: impl IntoIterator<Item = u32>) -> Vec<u8> {
+    let tokens = Vec::from_iter(stop_tokens);
+    let (first, are_several) = (json!(tokens.first()), tokens.len() > 1);
+    let all = if are_several { json!(tokens) } else { first.clone() };
+    let is_own = json.get("trimtab").is_some_and(Value::is_object);
+    let keeps_eos = is_own && json.as_object().is_some_and(computes_with_eos);
+    if !keeps_eos {
+        json["eos_token_id"] = if is_own { first } else { all.clone() };
+    }
+    if keeps_eos || is_own && are_several {
+        json["trimtab"]["end_of_text"] = all;
     }
     pretty(&json)
 }

@@ -218,6 +218,14 @@ impl ModelFolder {
         Ok(ours.is_some_and(|ours| ours != vocabulary(tokenizer_json).unwrap_or_default()))
     }
 
+    /// Whether the folder's tokenizer and `tokenizer_json` have an added token under different numbers.
+    pub fn has_other_added_tokens(&self, tokenizer_json: &[u8]) -> Result<bool, FolderError> {
+        let path = self.path.join(ExportFile::Tokenizer.name());
+        let ours = read_if_present(&path, &self.open, |file| added_tokens(&read_text(file)?))?;
+        let theirs = added_tokens(tokenizer_json).unwrap_or_default();
+        Ok(ours.iter().flatten().any(|(text, id)| theirs.get(text).is_some_and(|their| their != id)))
+    }
+
     /// Fills `values` with those of a tensor from index `first` on, and returns their share of the digest.
     pub fn read(
         &self,
@@ -382,6 +390,19 @@ fn vocabulary(tokenizer_json: &[u8]) -> io::Result<Value> {
     }
     let vocab = serde_json::from_slice::<Tokenizer>(tokenizer_json)?.model.and_then(|model| model.vocab);
     vocab.map_or(Ok(Value::Null), |vocab| parse_json(vocab.get().as_bytes()))
+}
+
+/// The numbers of a tokenizer's added tokens, which its vocabulary need not have.
+fn added_tokens(tokenizer_json: &[u8]) -> io::Result<BTreeMap<String, u64>> {
+    #[derive(Deserialize)]
+    struct Tokenizer<'a> {
+        #[serde(borrow)]
+        added_tokens: Option<&'a RawValue>,
+    }
+    let list = serde_json::from_slice::<Tokenizer>(tokenizer_json)?.added_tokens;
+    let list = list.map_or(Ok(Value::Null), |list| parse_json(list.get().as_bytes()))?;
+    let numbered = |token: &Value| Some((token["content"].as_str()?.to_owned(), token["id"].as_u64()?));
+    Ok(list.as_array().into_iter().flatten().filter_map(numbered).collect())
 }
 
 fn read_if_present<T>(

@@ -147,8 +147,8 @@ async fn contents(
     let whole = match file {
         ExportFile::Config => {
             // The weights stay usable when the data is gone. The tokenizer's files then report that.
-            let end_of_text = from_data(job, roots, |data| Ok(data.end_of_text())).unwrap_or_default();
-            job.config_json(end_of_text, saved.manifest().numerics).map_err(ApiError::internal)?
+            let stop_tokens = from_data(job, roots, Dataset::stop_tokens).unwrap_or_default();
+            job.config_json(stop_tokens, saved.manifest().numerics).map_err(ApiError::internal)?
         }
         ExportFile::Tokenizer => from_data(job, roots, Dataset::exported_tokenizer_json)?,
         ExportFile::TokenizerConfig => {

@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufReader, Read, Seek, SeekFrom, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use trimtab_pool::api::{JobStatus, StepRecord, StepsQuery};
@@ -31,7 +31,7 @@ pub struct Args {
 
 pub async fn run(args: Args, output: Output) -> Outcome {
     let (mut session, job) = args.target.find().await?;
-    let path = args.out.join(tensorboard::file_path(&job));
+    let path = apart_from_other_jobs(args.out.join(tensorboard::file_path(&job)), &job);
     let open = || {
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
         let mut file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
@@ -106,6 +106,18 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     }
     output
         .result(&serde_json::json!({ "path": path, "steps": steps }), format!("The file has {steps} steps."))
+}
+
+/// TensorBoard joins a folder's files into one run. A job whose folder holds the events of another with its name and id,
+/// such as an earlier run of the same job file, therefore gets a folder that also has the time of its submission.
+fn apart_from_other_jobs(path: PathBuf, job: &JobStatus) -> PathBuf {
+    let (Some(folder), Some(name)) = (path.parent(), path.file_name()) else { return path };
+    let mut apart = folder.as_os_str().to_owned();
+    apart.push(format!("-{}", job.submitted_at as u64));
+    let apart = Path::new(&apart).join(name);
+    let mut files = fs::read_dir(folder).into_iter().flatten().flatten();
+    let is_taken = !path.exists() && files.any(|it| it.path().extension() == path.extension());
+    if is_taken || apart.exists() { apart } else { path }
 }
 
 /// `None` if one of them is lost.

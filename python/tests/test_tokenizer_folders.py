@@ -1,0 +1,108 @@
+"""Data that is prepared with a tokenizer's folder, against what transformers makes of that folder."""
+
+import json
+import warnings
+
+import numpy as np
+import pytest
+from test_data import llama_2_style_tokenizer, write_jsonl
+from tokenizers import Regex, Tokenizer, decoders, models, pre_tokenizers, trainers
+from transformers import AutoTokenizer, PreTrainedTokenizerFast
+
+import trimtab
+
+CHAT = [{"role": "user", "content": "the thing"}, {"role": "assistant", "content": " the class"}]
+TEMPLATE = (
+    "{% for m in messages %}{{ m.role + ':' + m.content + eos_token }}{% endfor %}"
+    "{{ 'assistant:' if add_generation_prompt }}"
+)
+QWENS_PATTERN = r"[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+"
+JOB = {"steps": 1, "tokens_per_step": 128, "eval.tokens": 32}
+JOB |= {"model": dict(layers=1, hidden=16, heads=2, seq_len=32, experts=4, expert_width=8)}
+
+
+def qwen_style_tokenizer(folder, added=()):
+    model = Tokenizer(models.BPE())
+    words = pre_tokenizers.Split(Regex(QWENS_PATTERN), "isolated")
+    model.pre_tokenizer = pre_tokenizers.Sequence([words, pre_tokenizers.ByteLevel(False, use_regex=False)])
+    model.decoder, alphabet = decoders.ByteLevel(), pre_tokenizers.ByteLevel.alphabet()
+    trainer = trainers.BpeTrainer(special_tokens=["</s>"], initial_alphabet=alphabet, show_progress=False)
+    model.train_from_iterator(["中文。\n" * 9], trainer)
+    tokenizer = PreTrainedTokenizerFast(tokenizer_object=model, eos_token="</s>", chat_template=TEMPLATE)
+    tokenizer.add_tokens(list(added), special_tokens=True)
+    tokenizer.save_pretrained(folder)
+    return tokenizer
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory):
+    root = tmp_path_factory.getbasetemp()
+    with trimtab.Cluster(tmp_path_factory.mktemp("pool"), hosts=2, data_roots=[root]) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("keys", [{}, {"legacy": False}, {"legacy": True}, {"add_prefix_space": False}], ids=str)
+@pytest.mark.parametrize("model_type", [None, "llama", "mistral", "mixtral", "phi3", "jamba", "phimoe"])
+def test_a_folder_in_the_layout_of_llama_2_gives_the_tokens_of_its_class(model_type, keys, tmp_path):
+    llama_2_style_tokenizer(folder := tmp_path / "llama")
+    config = {"tokenizer_class": "LlamaTokenizer", "eos_token": "</s>"}
+    config["chat_template"] = "{% for m in messages %}{{ m.content + eos_token }}{% endfor %}"
+    (folder / "tokenizer_config.json").write_text(json.dumps(config | keys))
+    if model_type:
+        (folder / "config.json").write_text(json.dumps({"model_type": model_type}))
+    sources = {"chat": write_jsonl(tmp_path / "chat.jsonl", [{"messages": CHAT * 2}] * 9)}
+    theirs = AutoTokenizer.from_pretrained(folder)
+    if model_type == "phimoe":
+        with pytest.raises(trimtab.BadInput, match="use what its save_pretrained writes"):
+            trimtab.prepare(tmp_path / "data", sources, tokenizer=folder)
+        theirs.save_pretrained(folder := tmp_path / "saved")
+    vocab = trimtab.prepare(tmp_path / "data", sources, tokenizer=folder)["vocab"]
+    wanted = theirs.apply_chat_template(CHAT * 2)["input_ids"]
+    tokens = np.fromfile(tmp_path / "data/chat.tokens", "u1" if 2 * vocab <= 256 else "<u2") % vocab
+    assert tokens[: len(wanted)].tolist() == wanted
+
+
+def test_a_long_document_without_spaces_has_the_tokens_of_transformers(tmp_path):
+    theirs, text = qwen_style_tokenizer(tmp_path / "qwen"), "中文。\n" * 30_000
+    (tmp_path / "text.txt").write_text(text)
+    trimtab.prepare(tmp_path / "data", {"text": tmp_path / "text.txt"}, tokenizer=tmp_path / "qwen")
+    assert np.array_equal(np.fromfile(tmp_path / "data/text.tokens", "<u2")[:-1], theirs(text).input_ids)
+
+
+def prepare_chat(folder, added, **options):
+    tokenizer = qwen_style_tokenizer(folder / "tokenizer", added)
+    sources = {"chat": write_jsonl(folder / "chat.jsonl", [{"messages": CHAT}] * 200)}
+    trimtab.prepare(folder / "data", sources, tokenizer=folder / "tokenizer", **options)
+    return tokenizer
+
+
+@pytest.mark.parametrize("separator", ["\n", "<end>"])
+def test_generation_stops_at_the_end_of_a_turn_whatever_the_separator(separator, pool, tmp_path):
+    tokenizer = prepare_chat(tmp_path, ["<end>"], separator=separator)
+    model, _ = pool.submit(JOB | {"data.path": tmp_path / "data"}).wait().load()
+    wanted = 0 if separator == "\n" else [0, tokenizer.convert_tokens_to_ids(separator)]
+    assert model.generation_config.eos_token_id == wanted
+
+
+def test_weights_are_refused_for_data_that_gives_added_tokens_other_numbers(pool, tmp_path):
+    for name, added in dict(same=["<a>", "<b>"], swapped=["<b>", "<a>"], renamed=["<a>", "<c>"]).items():
+        prepare_chat(tmp_path / name, added)
+    pool.submit(JOB | {"data.path": tmp_path / "same/data"}).wait().export(tmp_path / "export")
+    keys = JOB | {"init.path": tmp_path / "export"}
+    pool.submit(keys | {"data.path": tmp_path / "renamed/data"}).wait()
+    with pytest.raises(trimtab.BadInput, match="another tokenizer"):
+        pool.submit(keys | {"data.path": tmp_path / "swapped/data"})
+
+
+def test_a_cluster_whose_warning_is_an_error_is_stopped(tmp_path, monkeypatch):
+    cluster, commands = trimtab.Cluster(tmp_path, hosts=2), []
+    run = cluster._run
+    monkeypatch.setattr(cluster, "_run", lambda *arguments: commands.append(arguments[1]) or run(*arguments))
+    try:
+        with warnings.catch_warnings(), pytest.raises(trimtab.TrimtabWarning):
+            warnings.simplefilter("error")
+            with cluster:
+                pass
+    finally:
+        run("cluster", "down")
+    assert commands == ["up", "down"]
