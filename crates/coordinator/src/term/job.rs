@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use trimtab_checkpoint::files::FileId;
-use trimtab_checkpoint::{HostId, JobId, saved::proven_step};
+use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::StepRecord;
 
 use crate::health::JobHealth;
@@ -83,6 +83,8 @@ pub(crate) struct Live {
     pub over_limit_at: Option<Instant>,
     /// The newest step that the disks have proved to be committed.
     pub proven_step: u64,
+    /// The files of earlier generations prove nothing, since the job has gone on without the steps that they are parts of.
+    pub proofs_from_generation: u64,
     /// Whether the record is short of that step, and no host can bring it there.
     pub is_step_lost: bool,
     /// How often the record has been moved to a step on the disks, forward or back, with no regard for pins.
@@ -95,6 +97,8 @@ pub(crate) struct Live {
     pub last_witnessed: Option<JobRecord>,
     /// Whether no other term's commit of a later step can stand. See [`crate::jobs::fence`].
     pub is_fenced: bool,
+    /// Whether it is withheld until the repairer has tried to publish a fence.
+    pub awaits_fence: bool,
     /// The generation that this term has given the record, until hosts may hear of it.
     pub unused_generation: Option<u64>,
     /// The commit file that this term wrote last.
@@ -125,7 +129,7 @@ pub(crate) type HolderSets = BTreeMap<Vec<HostId>, usize>;
 impl Live {
     /// Whether clients, hosts and the repairer may act on its record.
     pub fn is_witnessed(&self) -> bool {
-        self.is_current && !self.is_unwitnessed
+        self.is_current && !self.is_unwitnessed && !self.awaits_fence
     }
 
     /// The hosts that must not run it now, and why.
@@ -162,6 +166,11 @@ impl JobEntry {
     /// The newest step that its record or the disks show to be committed.
     pub fn known_step(&self) -> u64 {
         self.record.saved_step().max(self.live.proven_step)
+    }
+
+    /// Whether the disks prove a step beyond its record, and no host can bring it there.
+    pub fn has_lost_its_step(&self) -> bool {
+        self.live.is_step_lost && self.live.proven_step > self.record.saved_step()
     }
 
     /// Pins the saved step, and with it the one before, which may be the one that is shown.
@@ -204,7 +213,7 @@ impl State {
 
     pub(super) fn note_proven_steps(&mut self, inventory: &Inventory) {
         for (id, JobEntry { record, live }) in &mut self.jobs {
-            live.proven_step = live.proven_step.max(proven_step(inventory.files(id)));
+            live.proven_step = live.proven_step.max(inventory.proven_since(id, live.proofs_from_generation));
             // This ends a running generation, whose driver then restores the job itself.
             if !live.involved.is_empty() && live.proven_step > record.saved_step() {
                 self.orders.push(Order::Announce);
