@@ -10,7 +10,7 @@ The author found by reading that this also held for one in a closure or in an at
 Jobs that were admitted without this are [judged in another way](bug-n720-n721-the-guard-in-earlier-jobs.md).
 
 **Tests.** `test_a_change_within_a_global_module_is_stopped` in `python/tests/test_research_late.py` was expected to fail and now passes. In `python/tests/test_guard.py`,
-`test_a_change_within_a_module_outside_the_model_is_stopped` has ten more cases, and `test_a_module_outside_the_model_may_be_used_soundly` has seven that must go on.
+`test_a_change_within_a_module_outside_the_model_is_stopped` has ten more cases, and `test_a_module_outside_the_model_may_be_used_soundly` has others that must go on.
 
 **Cost.** Each pass marks those modules twice. To keep that short for a teacher, a parameter is known by its count of writes and a sample of about 1,024 values, so a write through `data` to a few values of a large one is not seen.
 A harmless change to such a module in a step that the trial did not try now fails a new job, as in [N681](bug-n681-changes-that-nothing-reads.md).

@@ -22,6 +22,10 @@ class Scale(nn.Module):
     def forward(self, logits):
         return self.scale * logits
 
+class Sharp(Scale):
+    def forward(self, logits):
+        return 3 * logits
+
 def plain(logits):
     return logits
 
@@ -34,12 +38,13 @@ def nested(module, depth):
 class MyNet(Net):
     def __init__(self, *args):
         super().__init__(*args)
+        self.last = Scale()
         self.hidden, self.finish = [Scale()], functools.partial(torch.mul, other=1.0)
 
     def forward(self, tokens):
         global it
         {change}
-        return self.finish(self.hidden[0](it(super().forward(tokens))))
+        return self.finish(self.hidden[0](it(self.last(super().forward(tokens)))))
 """
 IN_STEP_4 = "if current_step() == 4: "
 
@@ -63,12 +68,19 @@ OF_FUNCTIONS = {
     "method": ("Scale()", "Scale.forward = lambda _, logits: 3 * logits", r"Scale\['forward'\]"),
     "partial_in_an_attribute": ("plain", "self.finish = functools.partial(torch.mul, other=3.0)", "finish"),
 }
+OF_THE_MODEL = {
+    "hidden_method": ("plain", "self.last.forward = sharp", "last.forward"),
+    "class_of_a_module": ("plain", "self.last.__class__ = Sharp", "last.__class__"),
+}
 # What `it` is, and what every pass does.
 SOUND = {
     "teacher": ("nn.Sequential(nn.Linear(256, 256), nn.LayerNorm(256))", "it.eval()"),
     "mode_that_follows_the_model": ("nn.Dropout(0.1)", "it.train(self.training)"),
     "schedule": ("Scale()", "it.scale = 1 + current_step() / 9; it.last = tokens"),
     "schedule_in_a_list": ("plain", "self.hidden[0].scale = 1 + current_step() / 9"),
+    "method_that_every_pass_hides": ("plain", "self.last.forward = sharp if current_step() > 3 else plain"),
+    "method_from_some_step_on": ("plain", "if current_step() > 3: self.last.forward = sharp"),
+    "class_from_some_step_on": ("plain", "if current_step() > 3: self.last.__class__ = Sharp"),
     "count": ("Scale(); it.calls = 0", "it.calls += 1"),
     "module_that_holds_itself": ("Scale(); it.parent = it", "pass"),
     "module_that_holds_the_model": ("Scale()", "it.net, it.weight = self, self.head.weight"),
@@ -95,7 +107,9 @@ def train(tmp_path, monkeypatch):
         if is_old:
             del observed["sees_methods"]
             observed["variables"] = [it for it in observed["variables"] if it not in ("plain", "sharp")]
-            observed["renewed"] = [it for it in observed["renewed"] if "[" not in it]
+            observed["renewed"] = [it for it in observed["renewed"] if "[" not in it and "last." not in it]
+            for names in observed["read"].values():
+                names[:] = [it for it in names if it not in ("forward", "__class__")]
         job = JOB | {"is_trial": False, "observed": json.dumps(observed)}
         worker, tokens_BS = Worker(build(job), job), torch.arange(16)[None]
         for step in range(1, 8):
@@ -113,9 +127,16 @@ def test_a_change_within_a_module_outside_the_model_is_stopped(name, train):
         train(value, IN_STEP_4 + change)
 
 
-@pytest.mark.parametrize("name", WITHIN_MODULES | OF_FUNCTIONS)
+@pytest.mark.parametrize("name", OF_THE_MODEL)
+def test_a_module_that_gets_another_method_or_class_in_one_step_is_stopped(name, train):
+    value, change, cause = OF_THE_MODEL[name]
+    with pytest.raises(UnsupportedModel, match=f"attribute {cause} changes in step 4"):
+        train(value, IN_STEP_4 + change)
+
+
+@pytest.mark.parametrize("name", WITHIN_MODULES | OF_FUNCTIONS | OF_THE_MODEL)
 def test_a_job_of_27ee6b40_is_stopped_if_a_later_step_reads_what_its_trial_did_not_see(name, train):
-    value, change, cause = (WITHIN_MODULES | OF_FUNCTIONS)[name]
+    value, change, cause = (WITHIN_MODULES | OF_FUNCTIONS | OF_THE_MODEL)[name]
     with pytest.raises(UnsupportedModel, match=f"{cause}.* changes in step 4, and step 5 depends"):
         train(value, IN_STEP_4 + change, is_old=True)
 

@@ -43,6 +43,20 @@ class Attributes:
             (current.update if isinstance(current, MutableMapping | set) else current.extend)(saved)
 
 
+class AttributesAndClasses(Attributes):
+    """The same, with each module's class."""
+
+    def __init__(self, modules: list[nn.Module], containers: Iterable[Any]) -> None:
+        super().__init__(modules, containers)
+        self._classes = [(it, type(it)) for it in modules]
+
+    def restore(self) -> None:
+        super().restore()
+        for module, kind in self._classes:
+            if type(module) is not kind:
+                object.__setattr__(module, "__class__", kind)
+
+
 class Trace:
     """Stands in for the runtime.
 

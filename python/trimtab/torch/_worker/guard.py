@@ -20,6 +20,7 @@ import inspect
 import json
 import re
 import signal
+import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
@@ -31,7 +32,7 @@ from .._experts import UnsupportedModel
 from .._layers import ListedLayer
 from .._model import IGNORED_TARGET, Model
 from .._trace import Attributes
-from .marks import BOOKKEEPING, CLOSURE, GLOBAL, SHARED, Marks, Marker, changed, touched
+from .marks import BOOKKEEPING, CLOSURE, GLOBAL, OF_EVERY_MODULE, SHARED, Marks, Marker, changed, touched
 
 # The first steps of the trial. Its later ones are the job's last.
 TRIAL_STEPS = 3
@@ -40,6 +41,7 @@ _EXPERTS_OBSERVED_MAX = 16
 _SA_SIGINFO = 4
 
 _ABSENT = object()
+_CLASS = "__class__"
 _here = threading.local()
 
 
@@ -53,6 +55,12 @@ def changed_weight(name: str) -> UnsupportedModel:
 def _pattern(name: str) -> str:
     """Layers and experts that differ only in their number are judged alike."""
     return re.sub(r"\b\d+\b", "*", name)
+
+
+def _is_method(module: nn.Module, name: str) -> bool:
+    """Whether its class has a function of this name, which an attribute would hide. Those of every module do not count."""
+    found = getattr(type(module), name, None)
+    return inspect.isfunction(found) and found is not getattr(nn.Module, name, None)
 
 
 @dataclasses.dataclass
@@ -162,7 +170,11 @@ class Guard:
     def _all_values(self) -> Marks:
         if self._marker.sees_methods:
             return {}
-        return self._marker_of_all.marks(self._values_of(self._read)) | self._marker_of_all.globals()
+        hiding = (
+            (it, [_CLASS, *(name for name in vars(it).keys() - OF_EVERY_MODULE if _is_method(it, name))])
+            for it in self._prefixes
+        )
+        return self._marker_of_all.marks(self._values_of([*self._read, *hiding])) | self._marker_of_all.globals()
 
     def first_of_their_step(self, beginning: Beginning) -> list[str]:
         """Of a pass's `unjudged` changes, those unlike any that this was given for the same step."""
@@ -207,7 +219,11 @@ class Guard:
         for module, names in modules:
             for name in names:
                 value = vars(module).get(name, _ABSENT)
-                value = getattr(type(module), name, _ABSENT) if value is _ABSENT else value
+                if name == _CLASS:
+                    # The class itself would be looked into, once for each of its modules.
+                    value = sys.intern(str(id(type(module))))
+                elif value is _ABSENT and not _is_method(module, name):
+                    value = getattr(type(module), name, _ABSENT)
                 if value is not _ABSENT:
                     yield self._prefixes[module] + name, value
 
@@ -274,7 +290,7 @@ class TrialGuard(Guard):
         return self._marks_of(self._observed)
 
     def _marks_of(self, modules: Iterable[nn.Module]) -> Marks:
-        named = [(it, sorted((vars(it).keys() | self._names_of(type(it))) - BOOKKEEPING)) for it in modules]
+        named = [(it, sorted({*vars(it), *self._names_of(type(it)), _CLASS} - BOOKKEEPING)) for it in modules]
         return self._marker.marks(self._values_of(named)) | self._marker.globals()
 
     def _names_of(self, kind: type) -> set[str]:
@@ -297,6 +313,8 @@ class TrialGuard(Guard):
                 if (prefix := self._prefixes.get(module)) is not None and prefix + name not in assigned:
                     if self._holds_value(module, name):
                         reads.add((_pattern(prefix), name))
+                    if prefix + _CLASS not in assigned:
+                        reads.add((_pattern(prefix), _CLASS))
             return object.__getattribute__(module, name)
 
         def noting_writes(module: nn.Module, name: str, value: Any) -> None:
@@ -313,9 +331,9 @@ class TrialGuard(Guard):
             setattr(nn.Module, "__setattr__", assign)
 
     def _holds_value(self, module: nn.Module, name: str) -> bool:
-        """An attribute that is missing counts too, since a later pass may find it."""
+        """An attribute that is missing counts too, since a later pass may find it. So does a method, which one may hide."""
         own = vars(module)
-        if name in own or name in self._names_of(type(module)):
+        if name in own or name in self._names_of(type(module)) or _is_method(module, name):
             return True
         is_member = any(name in own[it] for it in ("_parameters", "_buffers", "_modules"))
         return not is_member and not hasattr(type(module), name)

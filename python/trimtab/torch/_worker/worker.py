@@ -27,7 +27,7 @@ from .._layers import ListedLayer
 from .._model import IGNORED_TARGET, Model
 from .._reporting import Report, reporting_to
 from .._seeds import seed
-from .._trace import Attributes
+from .._trace import Attributes, AttributesAndClasses
 from . import experts
 from .channel import Channel, GradientWindow, SharedMemory
 from .guard import TRIAL_STEPS, Beginning, Guard, TrialGuard, name_writes
@@ -123,7 +123,7 @@ class Worker:
         self._modules = [it for it in model.module.modules() if it not in of_experts]
         self.guard = TrialGuard(model) if job["is_trial"] else Guard(model, job.get("observed"))
         self._containers = self.guard.containers(self._modules)
-        self._attributes_as_built = Attributes(self._modules, self._containers)
+        self._attributes_as_built = AttributesAndClasses(self._modules, self._containers)
         self.shared = self.guard.shared_containers(self._modules)
         self.shared_as_built = Attributes((), self.shared)
         self._may_mix = not predates_guard(job) and (runs_users_code or self.guard.has_schedule)
@@ -203,7 +203,7 @@ class Worker:
             stop = suspended.this.resume(*answer)
         if suspended.is_guarded and stop.layer is None:
             self.guard.end(suspended.beginning, suspended.report.asked_for_step)
-        suspended.attributes = Attributes(self._modules, self._containers)
+        suspended.attributes = AttributesAndClasses(self._modules, self._containers)
         return stop
 
     def try_what_is_left(self, ended: Suspended) -> None:
