@@ -70,6 +70,7 @@ impl Store {
                     }
                 } else {
                     self.lost.push((key.clone(), before.step));
+                    *newest_step = after.step;
                 }
                 before.step = after.step;
             }

@@ -1046,3 +1046,105 @@ fn a_disk_that_returns_with_the_manifest_of_a_step_that_was_given_up_does_not_st
         });
     }
 }
+
+/// A job that has been paused and resumed loses its store and its steps' files, and with `loses_submission` that too. It
+/// goes on from its start, and is paused. Returns the step that it had, with the store and the hosts' files of that time.
+fn go_on_after_a_loss(cluster: &mut Scripted<'_>, loses_submission: bool) -> (u64, Files, Vec<Files>) {
+    for (wish, step) in [(DesiredState::Pause, 0), (DesiredState::Run, 40)] {
+        assert!(order(cluster, "job", wish));
+        await_shown(cluster, step);
+    }
+    let (lost, backup) = (cluster.committed_step().unwrap(), store(cluster));
+    crash(cluster, Files::new());
+    let is_of_a_step = |file: &FileId| file.job == id("job") && is_after(0)(file) && file.step <= lost;
+    let steps_on = |host| {
+        let mut files = cluster.files(host);
+        files.retain(|name, _| FileId::parse(name).is_some_and(|file| is_of_a_step(&file)));
+        files
+    };
+    let disks = Vec::from_iter((0..HOSTS).map(steps_on));
+    (0..HOSTS).for_each(|host| unwrite(cluster, host, |file| loses_submission || is_after(0)(file)));
+    start_all_but(cluster, &[]);
+    cluster.wait(if loses_submission { WATCH_MS } else { 0 });
+    assert!(!loses_submission || submit(cluster, "job", &["save.keep_every=0"]));
+    cluster.poll_until("it saves steps again", 1, |it| it.committed_step().is_some_and(|step| step >= 4));
+    assert!(order(cluster, "job", DesiredState::Pause));
+    cluster.wait(WATCH_MS);
+    (lost, backup, disks)
+}
+
+/// Restarts the pool with this `store`, and gives each host those of its old files that `return`.
+fn bring_back(
+    cluster: &mut Scripted<'_>,
+    store: Files,
+    disks: Vec<Files>,
+    returns: impl Fn(&FileId) -> bool,
+) {
+    crash(cluster, store);
+    for (host, mut files) in disks.into_iter().enumerate() {
+        files.retain(|name, _| FileId::parse(name).is_some_and(|file| returns(&file)));
+        files.extend(cluster.files(host));
+        cluster.replace_files(host, files);
+    }
+    start_all_but(cluster, &[]);
+    cluster.wait(WATCH_MS);
+}
+
+fn assert_rests_whole_at(cluster: &mut Scripted<'_>, step: u64) {
+    assert_eq!(problems(cluster, "job"), [""; 0]);
+    assert_eq!(status(cluster, "job").unwrap().unwrap().saved_step, step);
+}
+
+/// N851.
+#[test]
+fn a_job_that_is_submitted_again_has_later_generations_than_the_one_that_was_lost() {
+    run(3, &[], |cluster| {
+        let (_, _, disks) = go_on_after_a_loss(cluster, true);
+        let (kept, step) = (store(cluster), cluster.committed_step().unwrap());
+        bring_back(cluster, kept, disks, |file| file.kind == Kind::Manifest);
+        assert_rests_whole_at(cluster, step);
+    });
+}
+
+/// N852.
+#[test]
+fn an_old_store_brings_a_lost_step_back_only_together_with_all_its_files() {
+    for is_whole in [false, true] {
+        run(3, &[], |cluster| {
+            let (lost, backup, disks) = go_on_after_a_loss(cluster, false);
+            let step = cluster.committed_step().unwrap();
+            bring_back(cluster, backup, disks, |file| is_whole || file.kind == Kind::Manifest);
+            assert_rests_whole_at(cluster, if is_whole { lost } else { step });
+        });
+    }
+}
+
+/// N853. The step before the lost one has its state, but the hosts have merged its newest records into the next step's.
+#[test]
+fn a_paused_job_takes_up_a_lost_step_that_returns_only_with_its_history() {
+    for is_whole in [false, true] {
+        run(3, &[], |cluster| {
+            let (lost, _, disks) = go_on_after_a_loss(cluster, false);
+            let (kept, step) = (store(cluster), cluster.committed_step().unwrap());
+            bring_back(cluster, kept, disks, |file| match file.kind {
+                Kind::Records => is_whole && file.step != lost - 1,
+                _ => true,
+            });
+            assert_rests_whole_at(cluster, if is_whole { lost } else { step });
+        });
+    }
+}
+
+/// N854. No revision can end the job's run.
+#[test]
+fn a_job_that_was_running_when_the_disks_filled_up_keeps_its_status_when_the_servers_restart() {
+    run(HOSTS, &[], |cluster| {
+        let step = await_shown(cluster, 20).step;
+        (0..HOSTS).for_each(|host| cluster.set_full(host, true));
+        let servers = Vec::from_iter(cluster.layout().servers());
+        cluster.disrupt(&servers, Disruption::Kill);
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert_eq!(status(cluster, "job").map(|it| it.unwrap().saved_step), Some(step));
+    });
+}

@@ -146,7 +146,9 @@ impl Leader {
                 return Err(LeaderError::Conflict(format!("the id {id} was taken meanwhile")));
             }
             let initial_step = Some(Saved { manifest: name.clone(), digest: manifest.digest().to_string() });
-            Ok(Some(JobRecord::new(Submission { initial_step, ..submission })))
+            let record = JobRecord::new(Submission { initial_step, ..submission });
+            let generation = record.generation.max(self.term.state().register.last_generation(id) + 1);
+            Ok(Some(JobRecord { generation, ..record }))
         })
         .await?;
         self.job(id)

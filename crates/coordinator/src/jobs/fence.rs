@@ -42,7 +42,8 @@ pub(crate) async fn raise_generation(
             state.jobs[id].live.unused_generation == Some(listed) && record.idle_generations.is_none();
         // The number exceeds every generation on the disks too, in case the store has lost some.
         let of_steps = inventory.files(id).filter(|file| file.kind != Kind::Submission);
-        let number = of_steps.map(|file| file.generation + 1).fold(listed + u64::from(!is_unused), u64::max);
+        let least = if is_unused { listed } else { listed.max(state.register.last_generation(id)) + 1 };
+        let number = of_steps.map(|file| file.generation + 1).fold(least, u64::max);
         (number, record.oldest_unfenced(listed))
     };
     let raise = |now: Option<&JobRecord>| {

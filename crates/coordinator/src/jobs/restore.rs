@@ -161,6 +161,12 @@ async fn withdraw_fenced_step(term: &Arc<Term>, id: &JobId, inventory: &Inventor
         state.register.step_to_go_back_to(id, record, inventory).filter(|_| !state.jobs[id].live.is_current)
     };
     let record = term.state().jobs[id].record.clone();
+    if let (Some(_), Some(Saved { manifest: name, .. })) = (target(&record), &record.saved)
+        && read_manifest(inventory, name).await.is_ok_and(|it| has_every_file(&it, name, inventory))
+    {
+        // That saves a step which was lost. One that nobody has seen goes all the same, since it may be being removed.
+        term.handle(Event::Register(Change::FoundAgain(name)));
+    }
     let Some(before) = target(&record) else { return Ok(()) };
     let saved = match (before.clone(), record.stopped_at()) {
         (None, _) => None,
@@ -198,6 +204,12 @@ async fn adopt_floor(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Res
         term.handle(Event::Adopted(id));
     }
     Ok(())
+}
+
+/// Whether the present hosts have the state and the history of the step `name`, and the manifests of its kept steps.
+fn has_every_file(manifest: &Manifest, name: &FileId, inventory: &Inventory) -> bool {
+    let manifest = prefer_whole_forms(manifest.clone(), name, inventory);
+    manifest.files().chain(&manifest.kept).all(|file| !inventory.holders(file).intact.is_empty())
 }
 
 fn may_return(term: &Term, host: &HostId, inventory: &Inventory) -> bool {
@@ -443,12 +455,24 @@ async fn newest_step<'a>(
         let has_every_order = state.jobs[id].live.is_current || state.register.may_adopt(id, record);
         let may_adopt = has_every_order && record.submission.stop_marker.is_none();
         let newest = record.generation.max(state.register.generation(id));
-        // A record that is not current would have a fenced step taken back again.
-        (if state.jobs[id].live.is_current { record.oldest_unfenced(newest) } else { newest }, may_adopt)
+        let is_behind_its_floor = state.register.floor_above(id, record).is_some();
+        match state.jobs[id].live.is_current {
+            // It would have a fenced step taken back again.
+            false => (newest, may_adopt),
+            // A step that was lost has returned. The record's fences and stops were set without it, and say nothing of it.
+            true if record.saved_step() < proven && !is_behind_its_floor => (0, true),
+            true => (record.oldest_unfenced(newest), may_adopt),
+        }
     };
     let candidates = adoptable(inventory.files(id), record.saved_step(), generation);
     for candidate in candidates.into_iter().filter(|candidate| may_adopt || candidate.step <= proven) {
         let manifest = read_manifest(inventory, candidate).await.ok();
+        // The job has saved steps without this one since, and must not exchange those for less.
+        if candidate.generation < record.saved_position().1
+            && !manifest.as_ref().is_some_and(|it| has_every_file(it, candidate, inventory))
+        {
+            continue;
+        }
         let is_ready = match adoption::decide(record, candidate, manifest.as_ref(), inventory, known_hosts) {
             Adoption::Skip => continue,
             Adoption::Wait => false,

@@ -52,6 +52,8 @@ pub(crate) enum Change<'a> {
     Witnessed(&'a JobId, &'a JobRecord),
     /// A witness says that this manifest was committed.
     CommitFound(&'a FileId),
+    /// The job had gone on without the step of this manifest, and the disks have all of it.
+    FoundAgain(&'a FileId),
     /// Only the jobs that have a driver, or are in doubt, may still save steps.
     RunsEnd,
     ImportBegins(&'a JobId),
@@ -161,6 +163,9 @@ impl State {
             }
             Change::CommitFound(manifest) => {
                 register.runs.entry(manifest.job.clone()).and_modify(|run| run.raise_floor(Some(manifest)));
+            }
+            Change::FoundAgain(manifest) => {
+                drop(register.found_again.insert(manifest.job.clone(), manifest.clone()))
             }
             Change::RunsEnd | Change::ImportsEnd(_) if !register.is_settled() => {}
             Change::RunsEnd => register.runs.retain(|id, run| {

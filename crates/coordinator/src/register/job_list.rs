@@ -143,6 +143,11 @@ impl JobList {
         self.present.get(id).map_or(0, |job| job.generation)
     }
 
+    /// The generation that a job with this id had reached before it was lost.
+    pub fn lost_generation(&self, id: &JobId) -> u64 {
+        self.lost.get(id).map_or(0, |job| job.generation)
+    }
+
     /// The latest step that the job with this id is listed with, whether or not that was lost.
     pub fn saved_step(&self, id: &JobId) -> u64 {
         self.present.get(id).into_iter().chain(self.lost.get(id)).map(|job| job.saved_step).max().unwrap_or(0)

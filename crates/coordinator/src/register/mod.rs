@@ -113,6 +113,8 @@ pub(crate) struct Register {
     drain_orders: BTreeMap<HostId, DrainOrder>,
     /// The submissions on the disks that are of another job than the record with their id.
     foreign_submissions: BTreeSet<FileId>,
+    /// For each job, the manifest of a step that was lost, and of which every file has been found again.
+    found_again: BTreeMap<JobId, FileId>,
     /// The ids that have a manifest on some disk, and no record.
     unclaimed: BTreeSet<JobId>,
 }
@@ -231,6 +233,12 @@ impl Register {
         of_run.max(self.listed.generation(id))
     }
 
+    /// The same, counting a job that had this id and was lost. Whatever goes on in its place must have higher numbers, so
+    /// that the lost job's record and files can be told from its own.
+    pub fn last_generation(&self, id: &JobId) -> u64 {
+        self.generation(id).max(self.listed.lost_generation(id))
+    }
+
     /// Whether no order that `record` lacks can have cut off a step which is durable and not known to be committed.
     pub fn may_adopt(&self, id: &JobId, record: &JobRecord) -> bool {
         let has_every_order = |run: &Run| record.submission.version >= run.submission_version;
@@ -282,9 +290,10 @@ impl Register {
         // If its files come back, the record moves forward to it again, as it would have in the store that was replaced.
         let was_lost = || {
             let has_saved_since = before.as_ref().is_some_and(|it| it.generation > saved.generation);
-            inventory.holders(saved).intact.is_empty()
-                && self.listed.present_step(id).is_some_and(|listed| listed <= step)
-                && (has_saved_since || has_no_later_proof())
+            let has_left_no_trace = || inventory.holders(saved).intact.is_empty() && has_no_later_proof();
+            self.listed.present_step(id).is_some_and(|listed| listed <= step)
+                && self.found_again.get(id) != Some(saved)
+                && (has_saved_since || has_left_no_trace())
         };
         let is_there = || before.as_ref().is_none_or(|manifest| !inventory.is_lost(manifest));
         (is_fenced && (is_unseen() || was_lost()) && is_there()).then_some(before)

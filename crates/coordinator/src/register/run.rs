@@ -66,6 +66,20 @@ impl Run {
         (is_beyond && self.generation >= self.fenced_below).then_some(newest)
     }
 
+    /// Whether a leader that finds this run is sure to learn of the order and the saved step of `record`.
+    pub fn witnesses_record(&self, job: &JobId, record: &JobRecord, inventory: &Inventory) -> bool {
+        let is_on_every_witness = |commit: &FileId| {
+            let holders = inventory.holders(commit).intact;
+            let has_it = |id: &HostId| holders.iter().any(|&host| inventory.hosts[host].peer.id == *id);
+            (commit.step, commit.generation) == record.saved_position() && self.witnesses.keys().all(has_it)
+        };
+        let is_listed = self.floor.as_ref() == record.saved.as_ref().map(|saved| &saved.manifest);
+        let is_committed = !self.lists_every_commit
+            && self.generation >= self.fenced_below
+            && inventory.commits(job).filter(|it| it.generation == self.generation).any(is_on_every_witness);
+        self.submission_version == record.submission.version && (is_listed || is_committed)
+    }
+
     /// Takes in the witnesses that have restarted or lost files, for a `record` that is current. Each can vouch for the
     /// commits after it.
     pub fn renew_witnesses(&mut self, record: &JobRecord, inventory: &Inventory) {

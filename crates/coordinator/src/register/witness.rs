@@ -22,6 +22,7 @@ use trimtab_checkpoint::saved::history;
 use trimtab_checkpoint::{HostId, JobId};
 
 use super::Change;
+use super::revision::{Revision, register_id};
 use super::run::Witnesses;
 use super::sync::publish_surely;
 use crate::election::store::Deposed;
@@ -98,8 +99,24 @@ pub(crate) async fn witness_again(
                 term.handle(Event::Register(Change::Witnessed(id, record)));
             }
         }
+    } else if let Some(revision) = revision_on_most_disks(inventory).await {
+        // The disks may be full. What an earlier leader has witnessed on them needs no further write.
+        for ((id, record), is_stored) in waiting.iter().zip(stored) {
+            if is_stored
+                && revision.running.get(id).is_some_and(|run| run.witnesses_record(id, record, inventory))
+            {
+                term.handle(Event::Register(Change::Witnessed(id, record)));
+            }
+        }
     }
     Ok(())
+}
+
+/// The newest revision on the disks, if more than half of the pool's hosts have it.
+async fn revision_on_most_disks(inventory: &Inventory) -> Option<Revision> {
+    let newest = inventory.files(&register_id()).next_back()?;
+    let is_spread = 2 * inventory.holders(newest).intact.len() > inventory.pool_size;
+    serde_json::from_slice(inventory.fetch(newest).await.ok().filter(|_| is_spread)?.bytes()).ok()
 }
 
 /// As many as a revision needs, unless the job keeps fewer. The repairer makes any further copies that are missing.

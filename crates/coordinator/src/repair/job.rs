@@ -116,10 +116,14 @@ impl<'a> JobRepair<'a> {
         }
     }
 
+    /// Whether its files are those of a step which has been replaced or taken back since.
+    pub fn is_outdated(&self, term: &Term) -> bool {
+        term.state().jobs[&self.files.id].live.adoptions != self.files.snapshot.adoptions
+    }
+
     /// Says whether the job is current, and has all its copies.
     pub fn publish(&self, term: &Arc<Term>, inventory: &Inventory) -> bool {
-        if term.state().jobs[&self.files.id].live.adoptions != self.files.snapshot.adoptions {
-            // The files that were counted are those of a step which has been replaced or taken back.
+        if self.is_outdated(term) {
             return false;
         }
         let mut holder_sets = BTreeMap::new();

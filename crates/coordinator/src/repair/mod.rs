@@ -232,7 +232,12 @@ impl Repairer {
         all_safe &= !jobs.iter().any(|job| job.saves_too_close(&inventory));
         jobs.iter().for_each(|job| job.publish_if_short(&term, &inventory));
         // First, since the copies may need the space, and a job that has lost a host is writing new steps beside the old.
-        let garbage = jobs.iter().flat_map(|job| job.garbage(&inventory)).chain(logs.garbage);
+        // A step that was adopted since the snapshot may come from a lost history, and name files that the snapshot's does not.
+        let garbage = jobs
+            .iter()
+            .filter(|job| !job.is_outdated(&term))
+            .flat_map(|job| job.garbage(&inventory))
+            .chain(logs.garbage);
         inventory.remove(garbage.chain(witness::spent_commits(&term, &inventory)).collect()).await;
         let is_finished = self.queue.run(&mut jobs, &inventory).await;
         for job in &jobs {
