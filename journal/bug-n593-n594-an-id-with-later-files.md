@@ -17,4 +17,4 @@ and none can complete the step, requests for the job answer `data was lost` (410
 A third tester showed that such a job may have whole steps of its own, which deleting it would destroy. `resume` now removes only the parts of the lost step, and the job goes on from its record; the message offers that first.
 `a_job_whose_id_has_parts_of_a_lost_step_goes_on_without_them_once_it_is_resumed` shows it. The message of a job that waits for hosts also names `--expect-hosts` now.
 A fourth tester found that this had caused a loss of data, before it was released: `resume` removed whole kept steps that the record did not know, and could leave the job with nothing. It is now refused if the disks have any manifest after the record's step,
-or if that step cannot be read. `a_resume_does_not_give_up_a_kept_step_along_with_the_parts_of_a_lost_one` shows it. No command exports such a kept step; its files stay until the job is deleted.
+or if that step cannot be read. `a_resume_does_not_give_up_a_kept_step_along_with_the_parts_of_a_lost_one` shows it. Since [N811](bug-n811-kept-steps-behind-a-lost-one.md), such a kept step can be exported and forked.

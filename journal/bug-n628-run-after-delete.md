@@ -8,4 +8,4 @@
 
 **Test.** `a_folder_takes_any_job_or_fork_once_its_own_is_deleted`.
 
-**Cost.** Two more requests for each earlier deletion of the same job. `control/job.json` has a new field, `is_deleted`.
+**Cost.** Two more requests for each earlier deletion of the same job. `control/job.json` had a new field, `is_deleted`, until [N821](bug-n821-a-deletion-that-the-folder-missed.md) replaced that note.

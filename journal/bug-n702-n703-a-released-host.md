@@ -10,4 +10,4 @@ Excluding their machines would not do, since a machine can have room for several
 
 **Tests.** `a_released_host_is_placed_after_those_that_are_bound_to_a_machine` and `a_host_that_the_pool_does_not_list_is_released_but_not_called_forgotten`.
 
-**Cost.** A new or released host starts after the others, and 30 s late while a bound host is down. It can still get the machine of a host that the backend does not place in that time, if the backend later prefers it.
+**Cost.** A new or released host starts after the others, and 30 s late while a bound host is down. [N810](bug-n810-a-new-host-takes-anothers-room.md) covers a host that the backend does not place in that time.

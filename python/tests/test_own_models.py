@@ -1,8 +1,10 @@
 """Users' own models as real jobs, against the same models in plain PyTorch."""
 
 import json
+import re
 import shutil
 import subprocess
+import tomllib
 import urllib.request
 from pathlib import Path
 
@@ -182,3 +184,33 @@ def test_a_dry_run_and_the_dashboard_know_the_models_sizes(pool, lossy, parent):
     with urllib.request.urlopen(request) as response:
         timeline = json.load(response)
     assert [point["loss"] for point in timeline["points"]] == pytest.approx(list(parent.steps().loss))
+
+
+def test_a_job_with_an_earlier_versions_probe_and_its_fork_are_submitted_again(pool, lossy, parent, tmp_path):
+    def call(path, body=None):
+        cluster = json.loads(Path(pool.dir, "cluster.json").read_text())
+        headers = {"Authorization": f"Bearer {cluster['token']}", "Content-Type": "application/json"}
+        request = urllib.request.Request(f"{cluster['url']}/v1/{path}", body, headers)
+        with urllib.request.urlopen(request) as response:
+            return response.read().decode()
+
+    def job_file_of(id):
+        return json.loads(call(f"jobs/{id}/report"))["job_file"]
+
+    # As if another version had described the same model in other words.
+    bound = job_file_of(parent.id)
+    probe = tomllib.loads(bound)["torch"]["probe"]
+    probe["checkpoint"] += " "
+    sections = (it for it in re.split(r"(?m)^(?=\[)", bound) if not re.match(r"\[+torch\.probe", it))
+    job_file, code = re.sub(r"(?m)^digest = .*", "", "".join(sections)), call(f"jobs/{parent.id}/export/code")
+    call("jobs", json.dumps({"id": "old", "job_file": job_file, "code": code, "probe": probe}).encode())
+
+    old = pool.submit(lossy, id="old", set={"priority": 3}).wait()
+    with pytest.raises(trimtab.BadInput, match="belongs to another job"):
+        pool.submit(lossy, id="old", set={"seed": 99})
+    fork = old.fork(set={"optimizer.lr": 1e-4})
+    (tmp_path / "fork.toml").write_text(job_file_of(fork.id))
+    pool.submit(tmp_path / "fork.toml", id=fork.id, set={"priority": 4})
+    for job, priority in (old, 3), (fork, 4):
+        now = tomllib.loads(job_file_of(job.id))
+        assert (now["priority"], now["torch"]["probe"]) == (priority, probe)

@@ -51,6 +51,15 @@ pub(crate) struct HostInventory {
 pub(crate) struct Holders {
     pub intact: Vec<usize>,
     pub damaged: Vec<usize>,
+    /// Whether one of the `damaged` is so only because its disk cannot sync.
+    pub has_unsynced: bool,
+}
+
+impl Holders {
+    /// Whether some copy has the right content, as far as its host knows.
+    pub fn have_its_content(&self) -> bool {
+        !self.intact.is_empty() || self.has_unsynced
+    }
 }
 
 pub(crate) struct Inventory {
@@ -120,6 +129,7 @@ impl Inventory {
             host.is_sealed = listing.is_sealed;
             for held in listing.files {
                 let (host, holders) = (inventory.hosts.len(), inventory.holders_mut(held.id));
+                holders.has_unsynced |= held.is_only_unsynced;
                 if held.damaged { &mut holders.damaged } else { &mut holders.intact }.push(host);
             }
             inventory.hosts.push(host);
@@ -146,9 +156,9 @@ impl Inventory {
         self.host(id).is_some_and(|host| !host.gone.is_cancelled())
     }
 
-    /// Whether every host of the pool has answered, and none has an intact copy of `file`.
+    /// Whether every host of the pool has answered, and none has the content of `file`.
     pub fn is_lost(&self, file: &FileId) -> bool {
-        self.hosts.len() >= self.pool_size && self.holders(file).intact.is_empty()
+        self.hosts.len() >= self.pool_size && !self.holders(file).have_its_content()
     }
 
     /// Says that `what`, which lies in `file`, cannot be read, and whether hosts that are away may have it.
@@ -196,7 +206,7 @@ impl Inventory {
 
     /// The hosts from which `file` can be read, most reliable first.
     pub fn sources(&self, file: &FileId) -> Vec<Peer> {
-        let Holders { mut intact, damaged } = self.holders(file);
+        let Holders { mut intact, damaged, .. } = self.holders(file);
         intact.sort_by_key(|&host| self.hosts[host].in_backoff);
         intact.iter().chain(&damaged).map(|&host| self.hosts[host].peer.clone()).collect()
     }
@@ -243,7 +253,7 @@ impl Inventory {
         twin: Option<(&FileId, &[usize])>,
     ) -> Vec<usize> {
         let twin_on = |host: usize| twin.filter(|(_, holders)| holders.contains(&host)).map(|(twin, _)| twin);
-        let Holders { intact, damaged } = self.holders(file);
+        let Holders { intact, damaged, .. } = self.holders(file);
         let mut holders = self.lasting_holders(file);
         if intact.is_empty() && content.is_none() {
             return holders;
@@ -341,7 +351,7 @@ impl Inventory {
     pub async fn remove_where(&self, files: Vec<&FileId>, may_go: impl Fn(usize, &FileId) -> bool) {
         let mut by_host: BTreeMap<usize, Vec<FileId>> = BTreeMap::new();
         for file in files {
-            let Holders { intact, damaged } = self.holders(file);
+            let Holders { intact, damaged, .. } = self.holders(file);
             intact
                 .into_iter()
                 .chain(damaged)
@@ -393,7 +403,8 @@ impl Inventory {
                     .map(|(index, _)| index)
                     .collect()
             };
-            let holders = Holders { intact: find(hosts), damaged: find(&hosts.to_uppercase()) };
+            let holders =
+                Holders { intact: find(hosts), damaged: find(&hosts.to_uppercase()), has_unsynced: false };
             if !holders.intact.is_empty() || !holders.damaged.is_empty() {
                 *inventory.holders_mut(file.clone()) = holders;
             }

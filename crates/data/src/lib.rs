@@ -13,6 +13,7 @@ mod error;
 mod heldout;
 mod manifest;
 mod mixture;
+mod mounts;
 #[cfg(feature = "prepare")]
 pub mod prepare;
 mod roots;
@@ -31,6 +32,7 @@ pub use encoding::NO_LOSS;
 pub use error::DataError;
 pub use heldout::Heldout;
 pub use manifest::{TOKENIZER_FILE, VOCAB_MAX};
+pub use mounts::within_time;
 pub use roots::{DataRoots, Opener, follow_links, is_private, name_of, open_without_links};
 pub use s3::{canonical_s3_url, is_s3};
 pub use special_tokens::{SpecialTokens, Token};

@@ -18,6 +18,7 @@ use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
+use crate::mounts::within_time;
 use crate::s3::{canonical_s3_url, is_s3};
 
 /// As in Linux.
@@ -34,10 +35,12 @@ pub struct DataRoots(Vec<OsString>);
 impl DataRoots {
     /// Resolves the roots that a server was given.
     pub fn new(roots: &[PathBuf]) -> Result<Self, String> {
+        use io::ErrorKind::{NotADirectory, PermissionDenied};
         let resolve = |root: &PathBuf| {
-            let real = match canonicalize(root) {
-                // Saved jobs must stay readable when their data is gone, or is not mounted yet.
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            let path = root.clone();
+            let real = match within_time(move || canonicalize(&path)) {
+                // Saved jobs must stay readable when their data is gone, is not mounted yet, or has a mount that hangs or fails.
+                Err(error) if !is_s3(root) && ![NotADirectory, PermissionDenied].contains(&error.kind()) => {
                     tracing::warn!("--data-root {}: {error}", root.display());
                     std::path::absolute(root)
                 }
@@ -45,7 +48,11 @@ impl DataRoots {
             };
             real.map(OsString::from).map_err(|error| format!("--data-root {}: {error}", root.display()))
         };
-        roots.iter().map(resolve).collect::<Result<_, _>>().map(Self)
+        std::thread::scope(|scope| {
+            let lookups = Vec::from_iter(roots.iter().map(|root| scope.spawn(move || resolve(root))));
+            let resolved = lookups.into_iter().map(|lookup| lookup.join().expect("a look-up does not panic"));
+            resolved.collect::<Result<_, _>>().map(Self)
+        })
     }
 
     /// Whether there are none.

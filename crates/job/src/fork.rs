@@ -116,6 +116,17 @@ impl Job {
         overrides: &[String],
         open_data: impl FnOnce(&std::path::Path) -> Result<Dataset, E>,
     ) -> Result<Self, E> {
+        self.fork_again(point, overrides, None, open_data)
+    }
+
+    /// Like [`Job::fork`], for a request that may have `made` its fork already, perhaps in an earlier version.
+    pub fn fork_again<E: From<JobError>>(
+        &self,
+        point: ForkPoint,
+        overrides: &[String],
+        made: Option<&Self>,
+        open_data: impl FnOnce(&std::path::Path) -> Result<Dataset, E>,
+    ) -> Result<Self, E> {
         // The initial weights are not needed again, so the fork does not depend on their folder.
         let parent = JobSpec { init: None, fork: None, ..self.spec.clone() };
         let mut table = parent.to_current_table();
@@ -142,7 +153,7 @@ impl Job {
         }
         spec.fork = Some(point);
         // A fork that changes nothing has its parent's digests. Only one that makes small gradients count decides anew.
-        let earlier = parent.small_gradients_count().then_some(self);
+        let earlier = made.or(parent.small_gradients_count().then_some(self));
         Ok(Self { upload: self.upload.clone(), ..Self::bind_again(spec, &data, earlier)? })
     }
 }

@@ -57,7 +57,17 @@ impl Job {
         {
             spec.numerics.tiny_gradients = saved;
         }
-        Ok(Self { spec, vocab: data.vocab(), data_digest: data.digest(), upload: None })
+        let job = Self { spec, vocab: data.vocab(), data_digest: data.digest(), upload: None };
+        Ok(earlier.and_then(|earlier| job.with_probe_of(earlier)).unwrap_or(job))
+    }
+
+    /// This job with the probe of `earlier`, if that is all that keeps it from being the same job. Another version may describe
+    /// the same code otherwise, and the saved steps have the layout that was found first.
+    fn with_probe_of(&self, earlier: &Self) -> Option<Self> {
+        let (probe, mut job) = (earlier.spec.probe()?.clone(), self.clone());
+        job.spec.torch.as_mut()?.probe = Some(probe);
+        (self.fingerprint() != earlier.fingerprint() && job.fingerprint() == earlier.fingerprint())
+            .then_some(job)
     }
 
     /// A spec that gives this job's fingerprint wherever it is bound, also where the job is not known.

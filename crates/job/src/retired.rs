@@ -40,6 +40,15 @@ pub(crate) fn refuse_in(job_file: &mut Table) -> Result<(), JobError> {
     }
 }
 
+/// Takes what was found in a model's own code out of a fork's job file as a report gives it. A fork has no other job file.
+pub(crate) fn unbind_fork(job_file: &mut Table) {
+    if job_file.contains_key("fork") && take(job_file, "torch.probe").is_some() {
+        for key in ["digest", "layers", "hidden", "experts", "top_k", "heads", "gate"] {
+            take(job_file, &format!("model.{key}"));
+        }
+    }
+}
+
 /// Takes the retired keys out of a saved job, and returns its [`JobSpec::retired`].
 pub(crate) fn take_from(saved: &mut Table) -> Table {
     let mut retired = Table::new();

@@ -87,6 +87,8 @@ pub struct Held {
     pub id: FileId,
     /// Whether its content is known not to match its name, or the disk cannot guarantee that it is durable.
     pub damaged: bool,
+    /// Whether it is only the latter, so that the file may still be read.
+    pub is_only_unsynced: bool,
 }
 
 /// What a disk holds.
@@ -382,9 +384,11 @@ impl BlobStore {
         )
         .await;
         let damaged = self.0.damaged.lock();
-        files
-            .iter_mut()
-            .for_each(|held| held.damaged |= folder_synced.is_err() || damaged.contains(&held.id));
+        for held in &mut files {
+            let is_corrupt = held.damaged && !held.is_only_unsynced || damaged.contains(&held.id);
+            held.damaged |= is_corrupt || folder_synced.is_err();
+            held.is_only_unsynced = held.damaged && !is_corrupt;
+        }
         files.sort_by(|left, right| left.id.cmp(&right.id));
         Ok(DiskListing { files, free_bytes, stored_bytes, is_sealed, continuity, fencing_token })
     }
@@ -409,11 +413,11 @@ impl BlobStore {
     async fn sync_found(&self, id: FileId, entry: DiskEntry) -> Option<Held> {
         let is_whole = entry.bytes == id.bytes;
         if entry.is_synced || !is_whole || planted(Bug::NoFsync) {
-            return Some(Held { id, damaged: !is_whole });
+            return Some(Held { id, damaged: !is_whole, is_only_unsynced: false });
         }
         match with_timeout(id.bytes, self.0.disk.sync(&entry.name)).await {
             Err(BlobStoreError::Absent) => None,
-            outcome => Some(Held { id, damaged: outcome.is_err() }),
+            outcome => Some(Held { id, damaged: outcome.is_err(), is_only_unsynced: outcome.is_err() }),
         }
     }
 

@@ -39,6 +39,17 @@ pub fn adoptable<'a>(
     manifests
 }
 
+/// The manifests of the steps up to `saved_step`, which is known to have been committed, newest first. Those that a later
+/// generation has given up are left out.
+pub fn saved_up_to<'a>(files: impl Iterator<Item = &'a FileId> + Clone, saved_step: u64) -> Vec<&'a FileId> {
+    let is_saved = |file: &&FileId| {
+        file.kind == Kind::Manifest && file.step <= saved_step && !was_given_up(file, files.clone())
+    };
+    let mut manifests = Vec::from_iter(files.clone().filter(is_saved));
+    manifests.sort_by(|left, right| right.cmp(left));
+    manifests
+}
+
 /// Whether a later generation has computed the step of `manifest` again.
 ///
 /// A higher number alone does not show that, since the numbers may begin lower again when the store is lost. No generation

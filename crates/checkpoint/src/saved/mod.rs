@@ -13,7 +13,7 @@ mod manifest;
 mod shards;
 
 pub use copies::{copysets, repair_targets, scattered_copysets};
-pub use evidence::{adoptable, proven_step};
+pub use evidence::{adoptable, proven_step, saved_up_to};
 pub use gradient_log::GradientLog;
 pub use history::Segment;
 pub use manifest::{Chunk, Contribution, Manifest, ManifestError, Shard, state_digest};

@@ -13,9 +13,9 @@ use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::{Identity, IdentityError, Owner, SEAL_RENEWAL, pool_id};
 use trimtab_net::{Acceptor, Endpoint, Network, Secret, Tcp};
 
-use crate::launcher::cluster::create_private;
+use crate::launcher::cluster::{Role, create_private};
 use crate::launcher::failure::{BadInput, Failure, Outcome};
-use crate::launcher::process::presence::Claim;
+use crate::launcher::process::presence::{self, Claim, Presence};
 use crate::launcher::process::{machine_name, raise_open_file_limit};
 
 /// The mode bit of folders such as /tmp.
@@ -61,6 +61,23 @@ impl Daemon {
             .as_ref()
             .map(|folder| Claim::take(&folder.join(id.as_str()), address))
             .transpose()?)
+    }
+
+    /// Fails if this host is bound to no machine, and may have been given the room of one that is bound to this machine. Call
+    /// this before [`Daemon::claim_id`], which binds it.
+    pub fn check_displaces_no_host(&self) -> Outcome {
+        let Some(folder) = &self.register else { return Ok(()) };
+        if Presence::last(&folder.join(self.id()?.as_str())).is_some() {
+            return Ok(());
+        }
+        match presence::absent_from_this_machine(folder).iter().find(|id| Role::Host.has(id)) {
+            None => Ok(()),
+            Some(host) => Err(Failure::other(format!(
+                "host {host} has its disk on {} and is not running, so this host leaves the room there to it; if it will \
+                 not return, run `trimtab drain {host} --forget --dir DIR`",
+                machine_name()
+            ))),
+        }
     }
 
     /// Takes this process's folder, unless it is somebody else's.

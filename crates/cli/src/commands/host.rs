@@ -80,6 +80,12 @@ pub struct Args {
     // does for the spare disks of a cluster that has shrunk. See journal/bug-d2-copies-in-one-rack.md.
     #[arg(long)]
     storage_only: bool,
+    /// Exit instead of starting for the first time on a machine to which an absent host of --register is bound
+    // It keeps Slurm or Ray from giving a new host the room of one whose disk is there. There is no gain to measure. It is
+    // off because hosts that are placed by hand take nobody's room. The launcher turns it on with --host-disks on those
+    // two. See journal/bug-n810-a-new-host-takes-anothers-room.md.
+    #[arg(long, hide = true)]
+    yield_machine: bool,
     /// Encrypt every connection to and from this host
     // It keeps whoever is on the network from reading or altering the traffic. It is off because it took a step's
     // exchanges from 78 to 104 ms at 8 processes, and costs about 0.65 s of processor time for each gigabyte. Turn it
@@ -120,6 +126,9 @@ pub fn run(args: Args) -> Outcome {
 }
 
 async fn serve(args: Args) -> Outcome {
+    if args.yield_machine {
+        args.daemon.check_displaces_no_host()?;
+    }
     args.daemon.close_folder();
     let address = match &args.listen {
         Some(address) => address.clone(),

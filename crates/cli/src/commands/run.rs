@@ -5,12 +5,14 @@
 //!   is deleted, the folder takes any job.
 //! - The cluster ends with this command, however this command ends.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
+use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_data::{Dataset, Opener};
 use trimtab_job::{Change, Job, JobSpec, Upload};
 use trimtab_numerics::NUMERICS_VERSION;
@@ -49,18 +51,28 @@ struct Recorded {
     job: Job,
     /// Version 1 did not say.
     numerics: Option<u32>,
-    #[serde(default)]
-    is_deleted: bool,
 }
 
 fn first_id(job: &Job) -> String {
     format!("run-{:.10}", job.fingerprint().to_hex())
 }
 
-/// Frees the folder for another job, if `id` is that of its own.
-pub(super) fn note_deletion(folder: &Folder, id: &str) -> Outcome {
-    let Some(own) = recorded(folder).filter(|own| id.starts_with(&first_id(&own.job))) else { return Ok(()) };
-    Ok(write_private(&folder.job(), serde_json::to_vec(&Recorded { is_deleted: true, ..own })?)?)
+/// Whether the hosts' disks say that `job` is deleted, under every id that it has had. They keep that order for good.
+fn is_deleted(folder: &Folder, job: &Job) -> bool {
+    let entries = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten();
+    let Ok(layout) = Layout::read(folder) else { return false };
+    let (first, mut newest) = (first_id(job), BTreeMap::new());
+    for file in entries(layout.host_folders(folder)).flat_map(|disk| entries(disk.path())) {
+        let name = file.file_name().to_str().filter(|name| name.starts_with(&first)).and_then(FileId::parse);
+        let Some(name) = name.filter(|name| name.kind == Kind::Submission) else { continue };
+        let content = fs::read(file.path()).ok().and_then(|bytes| File::checked(&name, bytes.into()));
+        let submission =
+            content.and_then(|it| serde_json::from_slice::<trimtab_coordinator::Submission>(it.bytes()).ok());
+        let order =
+            ((name.step, name.generation), submission.is_some_and(|it| it.desired_state.is_deleted()));
+        newest.entry(name.job).and_modify(|other| *other = order.max(*other)).or_insert(order);
+    }
+    !newest.is_empty() && newest.values().all(|&(_, is_deleted)| is_deleted)
 }
 
 /// Calls `create` with the first of the ids `first`, `first-2`, `first-3` and so on that no deleted job has used up.
@@ -177,11 +189,13 @@ fn load(file: &JobFile, cluster: &LocalSettings, dir: Option<&Path>) -> Outcome<
 }
 
 fn recorded(folder: &Folder) -> Option<Recorded> {
-    serde_json::from_slice(&fs::read(folder.job()).ok()?).ok().filter(|it: &Recorded| !it.is_deleted)
+    serde_json::from_slice(&fs::read(folder.job()).ok()?)
+        .ok()
+        .filter(|it: &Recorded| !is_deleted(folder, &it.job))
 }
 
 fn check_same_job(folder: &Folder, job: &Job) -> Outcome {
-    let Some(Recorded { job: saved, numerics, .. }) = recorded(folder) else { return Ok(()) };
+    let Some(Recorded { job: saved, numerics }) = recorded(folder) else { return Ok(()) };
     let (dir, changes, numerics) =
         (folder.path().display(), saved.spec.changes(&job.spec), numerics.unwrap_or(1));
     let fork = fork_command(folder, &saved.spec, &changes);
@@ -283,7 +297,7 @@ pub(super) async fn follow(cluster: &mut Running, status: &JobStatus, output: Ou
 async fn submit(client: &Client, folder: &Folder, job: &Job) -> Outcome<JobStatus> {
     // Written first, so that no crash leaves a job in the folder unrecorded.
     let (is_first, earlier) = (recorded(folder).is_none(), fs::read(folder.job()));
-    let recorded = Recorded { job: job.clone(), numerics: Some(NUMERICS_VERSION), is_deleted: false };
+    let recorded = Recorded { job: job.clone(), numerics: Some(NUMERICS_VERSION) };
     write_private(&folder.job(), serde_json::to_vec(&recorded)?)?;
     let code = job.upload.clone().map(|upload| upload.code);
     let submit =

@@ -6,11 +6,13 @@ use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::Instant;
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use trimtab_checkpoint::files::{File, Kind};
 
-use crate::support::{Background, Workspace, digests, wait_for, wait_until};
+use crate::support::{Background, Workspace, digests, is_alive, signal, wait_for, wait_until};
 
 const ENDLESS: &str = "--set steps=1000000";
 
@@ -581,4 +583,123 @@ fn a_resume_does_not_give_up_a_kept_step_along_with_the_parts_of_a_lost_one() {
     });
     assert_refused(&workspace, "resume id:lost --dir pool", "step 5");
     assert!(!kept.is_empty() && kept.iter().all(|file| file.exists()));
+}
+
+/// Trains `lost` to its end, and destroys the manifests of its last steps. Gives the records that it had.
+fn lose_the_last_steps(workspace: &Workspace, with_the_store: bool) -> Vec<Value> {
+    let up = "cluster up --dir pool --hosts 2";
+    workspace.run(up);
+    let records = workspace.run("submit job.toml --id lost --dir pool --set save.keep_every=3");
+    workspace.ask("export lost before --step 6");
+    let store = workspace.process("pool", "s0").dir;
+    workspace.run("cluster down --dir pool");
+    if with_the_store {
+        fs::remove_dir_all(store).unwrap();
+    }
+    let manifests = (10..=12).flat_map(|step| on_hosts(workspace, &format!("lost.{step:09}"), ".manifest"));
+    manifests.for_each(|it| fs::remove_file(it).unwrap());
+    workspace.run(up);
+    records
+}
+
+#[test]
+fn the_kept_steps_of_a_job_whose_newest_step_is_lost_are_exported_and_forked() {
+    for with_the_store in [true, false] {
+        let workspace = Workspace::new();
+        let records = lose_the_last_steps(&workspace, with_the_store);
+        assert_eq!(workspace.ask("export small after --step 6")["step"], 6);
+        for file in ["model.safetensors", "config.json", "tokenizer.json"] {
+            let read = |folder| fs::read(workspace.path(folder).join(file)).unwrap();
+            assert!(read("before") == read("after"), "{file}");
+        }
+        for other in ["", "--step 7", "--step 12"] {
+            let refused = workspace.try_run(&format!("export lost other --dir pool {other}"));
+            assert!(refused.status != Some(0) && refused.stderr.contains("data was lost"), "{refused:?}");
+        }
+        let fork = "fork lost --step 6 --id again --no-wait";
+        assert_eq!(workspace.ask(fork)["id"], workspace.ask(fork)["id"]);
+        let last = workspace.run("steps again --from 12 --follow --dir pool");
+        assert_eq!(last[0]["digest"], records[11]["digest"]);
+    }
+}
+
+/// Archives the unfinished job `moved`, from a pool of one host that has no data roots.
+fn archive_from_one_host(workspace: &Workspace) -> u64 {
+    workspace.run("cluster up --dir pool --hosts 1 --archive archive");
+    workspace.ask(&format!("submit job.toml --id moved --no-wait --hosts 1 --set save.copies=1 {ENDLESS}"));
+    let step = pause_after(workspace, "moved", 1);
+    workspace.ask("archive moved");
+    workspace.run("cluster down --dir pool");
+    fs::remove_dir_all(workspace.path("pool")).unwrap();
+    step
+}
+
+#[test]
+fn a_job_that_had_one_copy_is_restored_with_two_where_there_are_the_hosts() {
+    let workspace = Workspace::new();
+    let step = archive_from_one_host(&workspace);
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.ask("restore moved");
+    assert_eq!(on_hosts(&workspace, &format!("moved.{step:09}"), ".manifest").len(), 2);
+    let later = pause_after(&workspace, "moved", step);
+    assert_eq!(on_hosts(&workspace, &format!("moved.{later:09}"), ".manifest").len(), 2);
+}
+
+#[test]
+fn a_restored_job_reads_nothing_outside_the_data_roots() {
+    let workspace = Workspace::new();
+    let step = archive_from_one_host(&workspace);
+    fs::create_dir(workspace.path("root")).unwrap();
+    workspace.run("cluster up --dir pool --hosts 1 --archive archive --data-root root");
+    workspace.ask("restore moved");
+    workspace.ask("export moved weights");
+    assert!(!workspace.path("weights/tokenizer.json").exists());
+
+    fs::rename(workspace.path("data"), workspace.path("root/data")).unwrap();
+    pause_after(&workspace, "moved", step);
+}
+
+#[test]
+fn a_server_starts_while_a_data_root_gives_errors_and_uses_it_once_it_works() {
+    let workspace = Workspace::new();
+    fs::create_dir(workspace.path("root")).unwrap();
+    workspace.run("cluster up --dir pool --hosts 2 --data-root root --no-restart");
+    let server = workspace.process("pool", "s0");
+    server.kill();
+    // A link to itself stands for a mount that has failed.
+    fs::remove_dir(workspace.path("root")).unwrap();
+    std::os::unix::fs::symlink("root", workspace.path("root")).unwrap();
+    let _server = server.start_by_hand(&workspace);
+    assert_refused(&workspace, "submit job.toml --dir pool", "is not a folder under this pool's --data-root");
+    fs::remove_file(workspace.path("root")).unwrap();
+    fs::create_dir(workspace.path("root")).unwrap();
+    fs::rename(workspace.path("data"), workspace.path("root/data")).unwrap();
+    assert_eq!(workspace.run("submit job.toml --dir pool").len(), 12);
+}
+
+#[test]
+fn two_pools_that_delete_one_job_at_once_do_not_remove_each_others_files() {
+    let workspace = Workspace::new();
+    for dir in ["pool", "other"] {
+        workspace.run(&format!("cluster up --dir {dir} --hosts 2 --archive archive"));
+        workspace
+            .run(&format!("submit job.toml --id twin --dir {dir} --set steps=100 --set save.keep_every=1"));
+    }
+    let digest = workspace.ask("status twin")["digest"].clone();
+    workspace.ask("archive twin");
+    let is_a_manifest = |file: &PathBuf| file.extension().is_some_and(|it| it == "manifest");
+    let early = files(&workspace, "archive").into_iter().find(is_a_manifest).unwrap();
+
+    // The other pool's server stops while it removes this pool's files.
+    let server = workspace.process("other", "s0").pid;
+    let (slow, mut slow_outcome) = workspace.start("delete twin --dir other");
+    while early.exists() && is_alive(slow.0.id()) {}
+    signal(server, Signal::STOP);
+    let ((fast, mut fast_outcome), start) = (workspace.start("delete twin --dir pool"), Instant::now());
+    wait_until("it to end or to wait", || !is_alive(fast.0.id()) || start.elapsed().as_secs() >= 10);
+    signal(server, Signal::CONT);
+    // A request that its server's pause has outlasted may fail, though the job is deleted.
+    slow_outcome.next();
+    assert_eq!(fast_outcome.next().unwrap()["deleted"], true);
+    assert_eq!(workspace.ask("restore twin --id again")["digest"], digest);
 }

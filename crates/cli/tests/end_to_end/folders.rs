@@ -514,3 +514,21 @@ fn a_damaged_revision_does_not_keep_a_folder_with_no_identity_out_of_its_own_poo
         host.dir.join("_seal").exists()
     });
 }
+
+#[test]
+fn a_copy_whose_links_lead_to_its_originals_disks_does_not_start() {
+    let workspace = Workspace::new();
+    fs::create_dir_all(workspace.path("pool/hosts")).unwrap();
+    for host in ["h0", "h1"] {
+        let drive = workspace.path(&format!("drive-{host}"));
+        fs::create_dir(&drive).unwrap();
+        std::os::unix::fs::symlink(drive, workspace.path("pool/hosts").join(host)).unwrap();
+    }
+    workspace.run("cluster up --dir pool --hosts 2");
+    let records = workspace.run("submit job.toml --dir pool");
+    workspace.run("cluster down --dir pool");
+    copy(&workspace, "pool", "copy");
+    let ended = workspace.try_run("delete small --dir copy");
+    assert!(ended.status == Some(2) && ended.stderr.contains("through a link"), "{ended:?}");
+    assert_eq!(workspace.run("steps small --dir pool"), records);
+}

@@ -157,6 +157,23 @@ fn a_pool_on_slurm_starts_without_a_machine_that_is_gone() {
     start_without_a_machine(&workspace, "slurm");
 }
 
+#[test]
+#[ignore = "needs Slurm"]
+fn a_new_host_that_waits_in_the_queue_does_not_take_the_room_of_one_that_is_restarted() {
+    let mut workspace = Workspace::new();
+    let _slurm = start_slurm(&mut workspace, "");
+    let up =
+        |hosts| format!("cluster up --dir pool --hosts {hosts} --threads 2 --on slurm --host-disks disks");
+    workspace.run(&up(2));
+    let host = workspace.process("pool", "h1");
+    let _growth = workspace.start(&up(3));
+    wait_until("h2 to wait", || output(&workspace, "squeue", "--noheader --format=%k").contains("h2"));
+    host.kill();
+    let is_bound = || fs::read(workspace.path("pool/control/live/h2")).is_ok_and(|text| !text.is_empty());
+    wait_until("a host to take that room", || is_bound() || workspace.process("pool", "h1").pid != host.pid);
+    assert!(!is_bound());
+}
+
 /// A stand-in for Slurm that is slow to place a host on a named machine, and notes each host in `placed`.
 fn imitate_slurm(workspace: &mut Workspace) {
     let srun = format!(
@@ -188,6 +205,26 @@ fn a_released_host_is_placed_after_those_that_are_bound_to_a_machine() {
     workspace.run(up);
     let placed = fs::read_to_string(workspace.path("placed")).unwrap();
     assert_eq!(placed.lines().position(|host| host == "h0"), Some(2), "{placed}");
+}
+
+#[test]
+fn a_released_host_does_not_stay_on_a_machine_whose_own_host_has_yet_to_be_placed() {
+    let mut workspace = Workspace::new();
+    imitate_slurm(&mut workspace);
+    workspace.run("cluster up --dir pool --hosts 4 --on slurm --host-disks disks --no-restart");
+    let [released, bound] = ["h0", "h1"].map(|id| workspace.process("pool", id));
+    [&released, &bound].iter().for_each(|host| host.kill());
+    workspace.run("drain h0 --forget --dir pool");
+    let is_bound = || !fs::read(workspace.path("pool/control/live/h0")).unwrap().is_empty();
+
+    // The backend places the two in the wrong order.
+    let mut early = released.start_by_hand(&workspace);
+    wait_until("it to stay or to leave", || is_bound() || early.0.try_wait().unwrap().is_some());
+    assert!(!is_bound());
+    let _bound = bound.start_by_hand(&workspace);
+    workspace.successor("pool", &bound);
+    let _released = released.start_by_hand(&workspace);
+    workspace.successor("pool", &released);
 }
 
 #[test]

@@ -98,3 +98,92 @@ fn an_event_file_keeps_the_steps_whose_records_are_lost_and_goes_on_after_them()
     let anew = workspace.try_run("tensorboard small anew --dir run --json");
     assert!(anew.stderr.contains("steps 1 to 8 are left out") && anew.records()[0]["steps"] == 6, "{anew:?}");
 }
+
+/// Pauses the job `dear` in a pool of four, and destroys the store and its submissions. Gives its status before that.
+fn lose_its_submission(workspace: &Workspace) -> serde_json::Value {
+    wait_until("some steps", || workspace.saved_step("dear") > 20);
+    workspace.ask("pause dear");
+    let status = workspace.ask("status dear");
+    fs::write(workspace.path("again.toml"), status["job_file"].as_str().unwrap()).unwrap();
+    workspace.run("cluster down --dir pool");
+    fs::remove_dir_all(workspace.path("pool/servers")).unwrap();
+    for file in walkdir::WalkDir::new(workspace.path("pool/hosts")).into_iter().flatten() {
+        if file.file_name().to_str().is_some_and(|name| name.starts_with("dear.") && name.ends_with(".card"))
+        {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+    workspace.run("cluster up --dir pool --hosts 6");
+    wait_until("the loss to be told", || answer(workspace, "jobs/dear").contains("data was lost"));
+    status
+}
+
+fn assert_goes_on_from(workspace: &Workspace, before: &serde_json::Value) {
+    let step = before["saved_step"].as_u64().unwrap();
+    let again = workspace.ask("submit again.toml --id dear --no-wait");
+    assert!(again["saved_step"].as_u64() >= Some(step), "{again}");
+    wait_until("a later step", || workspace.saved_step("dear") > step);
+    workspace.ask("pause dear");
+    assert_eq!(workspace.run("steps dear --dir pool")[step as usize - 1]["digest"], before["digest"]);
+}
+
+#[test]
+fn a_drain_moves_the_steps_of_a_job_that_waits_to_be_submitted_again() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 4");
+    workspace.ask("submit job.toml --id dear --no-wait --hosts 2 --set steps=1000000");
+    let before = lose_its_submission(&workspace);
+    workspace.run("drain h0 h1 h2 h3 --dir pool");
+    workspace.run("cluster down --dir pool");
+    (0..4).for_each(|host| fs::remove_dir_all(workspace.path(&format!("pool/hosts/h{host}"))).unwrap());
+    workspace.run("cluster up --dir pool --hosts 6");
+    assert_goes_on_from(&workspace, &before);
+}
+
+#[test]
+fn a_fork_that_has_lost_its_submission_goes_on_once_it_is_submitted_again() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 4");
+    workspace.run("submit job.toml --id parent --dir pool --set optimizer.kind=muon");
+    workspace.ask("fork parent --id dear --no-wait --hosts 2 --set steps=1000000");
+    workspace.ask("delete parent");
+    let before = lose_its_submission(&workspace);
+    let other = workspace.try_run("submit again.toml --id dear --no-wait --dir pool --set optimizer.lr=1");
+    assert!(other.stderr.contains("steps of another job"), "{other:?}");
+    assert_goes_on_from(&workspace, &before);
+}
+
+#[test]
+fn a_job_is_not_called_lost_while_its_disks_only_refuse_to_sync() {
+    const SOURCE: &str = r#"
+        #define _GNU_SOURCE
+        #include <errno.h>
+        #include <stdio.h>
+        #include <string.h>
+        #include <stdlib.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int fsync(int file) {
+            char link[64], path[4096] = "";
+            sprintf(link, "/proc/self/fd/%d", file);
+            int is_a_hosts = readlink(link, path, 4095) > 0 && strstr(path, "/pool/hosts/");
+            return is_a_hosts && !access(getenv("NO_SYNC"), F_OK) ? (errno = ENOSPC, -1) : syscall(SYS_fsync, file);
+        }
+    "#;
+    let mut workspace = Workspace::new();
+    fs::write(workspace.path("sync.c"), SOURCE).unwrap();
+    assert!(workspace.command("cc", "-shared -fPIC -o sync.so sync.c").status().unwrap().success());
+    for (name, file) in [("LD_PRELOAD", "sync.so"), ("NO_SYNC", "no-sync")] {
+        workspace.environment.insert(name, workspace.path(file).display().to_string());
+    }
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("submit job.toml --id dear --dir pool");
+    fs::write(workspace.path("no-sync"), "").unwrap();
+    wait_until("no copy to count", || {
+        let report = serde_json::from_str::<serde_json::Value>(&answer(&workspace, "jobs/dear/report"));
+        report.is_ok_and(|report| report["copies"]["files_short"].as_u64() > Some(1))
+    });
+    let status = answer(&workspace, "jobs/dear");
+    fs::remove_file(workspace.path("no-sync")).unwrap();
+    assert!(status.contains("done") && !status.contains("data was lost"), "{status}");
+}

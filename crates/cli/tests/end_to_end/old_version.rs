@@ -130,3 +130,39 @@ fn a_format_that_is_no_longer_read_names_the_commit_that_reads_it_and_keeps_its_
     let submission = workspace.path("run/hosts/h0").join(now.iter().find(is_its_submission).unwrap());
     assert!(fs::read_to_string(submission).unwrap().contains(r"\nwaves = 2\n"));
 }
+
+/// Every key that a saved job can have under `path`. They are found in the refusal of one that it cannot have.
+fn keys_under(path: &[&str]) -> Vec<String> {
+    let fields = |unknown: serde_json::Value| {
+        let file = path.iter().rev().fold(unknown, |value, key| json!({ *key: value }));
+        let refusal = serde_json::from_value::<trimtab_job::JobSpec>(file).err()?.to_string();
+        let known = refusal.strip_prefix("unknown field `?`")?.split('`').skip(1).step_by(2);
+        Some(Vec::from_iter(known.map(str::to_owned)))
+    };
+    match fields(json!({"?": 0})) {
+        Some(fields) => fields.iter().flat_map(|field| keys_under(&[path, &[field]].concat())).collect(),
+        None => match fields(json!([{"?": 0}])) {
+            Some(fields) => fields.iter().map(|field| format!("{}.{field}", path.join("."))).collect(),
+            None => vec![path.join(".")],
+        },
+    }
+}
+
+/// A process drops the connection on which it gets a job with a key that it does not know.
+#[test]
+fn a_job_key_that_the_last_release_cannot_read_comes_with_a_later_protocol() {
+    let mut first_protocols = std::collections::BTreeMap::new();
+    for line in include_str!("job_keys.txt").lines().filter(|line| !line.starts_with('#')) {
+        let (protocol, keys) = line.split_once(':').unwrap();
+        first_protocols.extend(keys.split_whitespace().map(|key| (key, protocol.parse::<u32>().unwrap())));
+    }
+    let keys = keys_under(&[]);
+    for key in &keys {
+        let first = first_protocols.remove(key.as_str());
+        assert!(
+            first.is_some_and(|first| first <= trimtab_net::PROTOCOL_VERSION),
+            "list `{key}` in job_keys.txt, and raise PROTOCOL_VERSION if it has been released; all keys: {keys:?}"
+        );
+    }
+    assert!(first_protocols.is_empty(), "these keys were not found: {first_protocols:?}");
+}

@@ -240,3 +240,16 @@ fn a_folder_takes_any_job_or_fork_once_its_own_is_deleted() {
     workspace.run("delete small --dir run");
     assert_ne!(digests(&workspace.run(&other)), first);
 }
+
+#[test]
+fn a_folder_takes_another_job_whoever_has_deleted_its_own() {
+    let workspace = Workspace::new();
+    let run = "run job.toml --dir run --hosts 2";
+    let first = digests(&workspace.run(run));
+    let recorded = std::fs::read(workspace.path("run/control/job.json")).unwrap();
+    workspace.run("delete small --dir run");
+    // Neither an earlier version nor a client of the API changes that file.
+    std::fs::write(workspace.path("run/control/job.json"), recorded).unwrap();
+    assert_ne!(digests(&workspace.run(&format!("{run} --set seed=2"))), first);
+    assert!(workspace.try_run(run).stderr.contains("holds a different job"));
+}

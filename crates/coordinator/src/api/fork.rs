@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::saved::fork::{Names, Share, inherit};
-use trimtab_checkpoint::saved::{Manifest, history};
+use trimtab_checkpoint::saved::{Manifest, adoptable, history, proven_step, saved_up_to};
 use trimtab_history::sealed;
 use trimtab_job::{ForkPoint, Job};
 use trimtab_numerics::NUMERICS_VERSION;
@@ -30,7 +30,8 @@ use crate::api::leader::{Leader, LeaderError};
 use crate::api::reading::SavedStep;
 use crate::api::view::JobView;
 use crate::jobs::records;
-use crate::record::Submission;
+use crate::jobs::restore::{check_computed_from, read_manifest};
+use crate::record::{Saved, Submission};
 use crate::repair::whole_forms::replay_on_holders;
 
 const FILES_AT_ONCE: usize = 64;
@@ -66,6 +67,7 @@ impl Leader {
         let (leader, id, job) = (self.clone(), id.clone(), parent.to_string());
         if self.is_unused(&id) {
             let saved = self.open(parent, step).await?;
+            check_computed_from(saved.job(), saved.manifest()).map_err(LeaderError::Conflict)?;
             let point = ForkPoint { job, step: saved.manifest().step };
             return Ok(Fork { leader, id, point, parent: saved.job().clone(), step: Some(saved) });
         }
@@ -78,6 +80,30 @@ impl Leader {
                 Err(LeaderError::Conflict(format!("the id {id} belongs to another job; fork under a new id")))
             }
         }
+    }
+
+    /// Whether the disks have steps under this id that are all that is left of a job.
+    pub fn has_steps_without_a_job(&self, id: &JobId) -> bool {
+        self.is_unused(id) && self.term.state().register.is_unclaimed(id)
+    }
+
+    /// The step with which a fork that has lost its record and its submission begins again, if `job` is such a fork. Unlike
+    /// any other job, it can never begin at step 0.
+    pub(super) async fn step_of_lost_fork(&self, id: &JobId, job: &Job) -> Option<Saved> {
+        let point = job.spec.fork.as_ref().filter(|_| self.has_steps_without_a_job(id))?;
+        let inventory = self.term.inventory(Some(id)).await;
+        let proven = proven_step(inventory.files(id)).max(point.step);
+        // From a step that is proved, the record moves forward as any other does.
+        for name in
+            [saved_up_to(inventory.files(id), proven), adoptable(inventory.files(id), proven, 0)].concat()
+        {
+            if let Ok(manifest) = read_manifest(&inventory, name).await
+                && manifest.fingerprint == job.fingerprint()
+            {
+                return Some(Saved { manifest: name.clone(), digest: manifest.digest().to_string() });
+            }
+        }
+        None
     }
 
     /// Fails if the register has no room for one more fork of this user.
@@ -143,8 +169,11 @@ async fn check_present(leader: &Leader, id: &JobId, point: &ForkPoint) -> Result
     if missing.is_some_and(|file| saved.is_lost_history(file))
         && let Ok(parent) = point.job.parse()
     {
-        let parent = leader.open(&parent, None).await?;
-        missing.take_if(|_| parent.manifest().history_files().any(|file| parent.is_lost_history(file)));
+        let has_lost_history = match leader.open(&parent, None).await {
+            Err(LeaderError::Lost(_)) => true,
+            parent => parent.map(|it| it.manifest().history_files().any(|file| it.is_lost_history(file)))?,
+        };
+        missing.take_if(|_| has_lost_history);
     }
     missing.map_or(Ok(()), |file| Err(saved.missing(file, &format!("part of step {forked_at} of job {id}"))))
 }

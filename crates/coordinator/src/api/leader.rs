@@ -357,14 +357,15 @@ impl Leader {
         let job = Arc::new(job);
         self.check_may_change(id)?;
         restore::check_replaces_nothing(&self.term, id, &job).await.map_err(LeaderError::Conflict)?;
+        let initial_step = self.step_of_lost_fork(id, &job).await;
         self.change(id, Subject::JobFile, |record| {
             let Some(record) = record else {
-                if job.spec.fork.is_some() {
+                if job.spec.fork.is_some() && initial_step.is_none() {
                     return Err(no_such_job(id));
                 }
                 self.check_no_import(id)?;
                 let submitted_at = (self.term.config.platform.unix_time_s)();
-                return Ok(Some(JobRecord::new(Submission::new(user, job, submitted_at))));
+                return Ok(Some(JobRecord::new(Submission { initial_step, ..Submission::new(user, job, submitted_at) })));
             };
             let submission = &record.submission;
             if submission.user == user && submission.job.spec.model.digest != job.spec.model.digest && job.runs_code() {

@@ -18,6 +18,14 @@ pub(super) fn describe_lost_job(state: &State, id_or_name: &str) -> Option<Strin
     let (id, job) = lost.find(|(id, job)| {
         !state.jobs.contains_key(id) && (id.as_str() == id_or_name || job.name == id_or_name)
     })?;
+    if state.register.is_unclaimed(id) {
+        return Some(format!(
+            "data was lost: job {id} ({}) had saved at least {} steps, but the metadata store lost its record and no \
+             host has its submission. The disks still have steps of it; submit it again under that id to go on from \
+             them, or `trimtab restore` the job from the archive",
+            job.name, job.saved_step
+        ));
+    }
     Some(format!(
         "data was lost: job {id} ({}) had saved at least {} steps, but the metadata store lost its record and no \
          host has a copy; bring back a disk that has one, `trimtab restore` the job from the archive, or submit it \

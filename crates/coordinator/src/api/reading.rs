@@ -1,7 +1,8 @@
 //! Reads saved steps: their records, drop logs and state.
 //!
 //! Invariant: everything read here is reached from the committed manifest through hashes, so neither an
-//! unsaved step nor data that a disk has corrupted can be returned.
+//! unsaved step nor data that a disk has corrupted can be returned. If that manifest is lost, an earlier step is reached from
+//! its own, which must have the job's fingerprint.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
@@ -11,18 +12,19 @@ use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{BlobStoreError, File, FileError, FileId, Kind, Source};
 use trimtab_checkpoint::saved::history::Section;
-use trimtab_checkpoint::saved::{Manifest, Segment, history};
+use trimtab_checkpoint::saved::{Manifest, Segment, history, saved_up_to};
 use trimtab_history::{FormatError, sealed};
 use trimtab_job::Job;
 use trimtab_protocol::replay::encode_job;
 
 use crate::api::leader::{Leader, LeaderError, no_such_job};
 use crate::inventory::Inventory;
-use crate::jobs::restore::{describe_chunks, describe_file, fetch_manifest, prefer_whole_forms};
+use crate::jobs::restore::{describe_chunks, describe_file, fetch_manifest, name_some, prefer_whole_forms};
 use crate::record::{DesiredState, Submission};
 use crate::term::{JobEntry, Pin};
 
 const OPENED_STEPS_MAX: usize = 4;
+const NAMED_STEPS_MAX: usize = 8;
 
 /// A saved step whose files stay on the disks for as long as this lives and its server leads.
 pub struct SavedStep {
@@ -202,6 +204,50 @@ pub(crate) fn garbled(step: u64, error: impl std::fmt::Display) -> LeaderError {
 impl Leader {
     /// Opens the newest saved step, or an earlier one whose state is still kept.
     pub async fn open(&self, id: &JobId, step: Option<u64>) -> Result<SavedStep, LeaderError> {
+        match (self.open_through_newest(id, step).await, step) {
+            (Err(LeaderError::Lost(why)), Some(step)) if self.job(id).is_ok() => {
+                self.open_without_newest(id, step, &why).await
+            }
+            (outcome, _) => outcome,
+        }
+    }
+
+    /// Finds an earlier `step` by the names on the disks. `why` says what is lost.
+    async fn open_without_newest(&self, id: &JobId, step: u64, why: &str) -> Result<SavedStep, LeaderError> {
+        let (submission, known_step, pin) = {
+            let entry = &self.term.state().jobs[id];
+            let record = entry.shown_record();
+            (record.submission.clone(), record.saved_step().max(entry.live.proven_step), entry.pin())
+        };
+        let inventory = Arc::new(self.term.inventory(Some(id)).await);
+        let (names, fingerprint) =
+            (saved_up_to(inventory.files(id), known_step), submission.job.fingerprint());
+        let Some(&name) = names.iter().find(|name| name.step == step) else {
+            let steps = name_some(names.iter().map(|name| name.step.to_string()), NAMED_STEPS_MAX);
+            let left =
+                if names.is_empty() { "no saved step".into() } else { format!("the saved steps {steps}") };
+            return Err(LeaderError::Lost(format!(
+                "{why}. The disks have the manifests of {left}, and not of step {step}"
+            )));
+        };
+        let manifest = read_manifest(&inventory, name).await?;
+        if manifest.fingerprint != fingerprint {
+            return Err(LeaderError::Lost(format!("{why}. Step {step} on the disks is of another job file")));
+        }
+        // The later a manifest is, the fewer of its history's files have been merged into others since.
+        let mut newest = None;
+        for later in names.iter().take_while(|later| later.step > step) {
+            newest =
+                read_manifest(&inventory, later).await.ok().filter(|it| it.earlier().any(|it| it == name));
+            if newest.is_some() {
+                break;
+            }
+        }
+        let opened = (inventory.clone(), name.clone(), manifest.into());
+        Ok(SavedStep { newest: newest.map(Arc::new), _pin: Some(pin), ..self.unpinned(opened, submission) })
+    }
+
+    async fn open_through_newest(&self, id: &JobId, step: Option<u64>) -> Result<SavedStep, LeaderError> {
         self.status(id)?;
         let (record, pin) = {
             let entry @ JobEntry { live, .. } = &self.term.state().jobs[id];

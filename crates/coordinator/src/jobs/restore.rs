@@ -236,7 +236,7 @@ async fn why_behind(
         );
         return format!(
             "{lost}. Bring back a disk that has the rest; or `trimtab resume id:{id}` removes what is left of it, if no manifest is, and goes on from \
-             step {}; or `trimtab delete id:{id} --force` removes the job",
+             step {}; or `trimtab delete id:{id} --force` removes the job. `export` and `fork` still take a kept step, with --step",
             record.saved_step()
         );
     }
@@ -483,14 +483,20 @@ pub(crate) async fn loadable(
             id.step, manifest.numerics, id.job
         ));
     }
-    if manifest.fingerprint != job.fingerprint() {
-        return Err(format!(
-            "step {} was computed from another job file than the pool's record has, so that record is damaged; `trimtab \
-             export` still gives its weights",
-            id.step
-        ));
-    }
+    check_computed_from(job, &manifest)?;
     with_every_chunk(term, job, manifest, id, inventory).await
+}
+
+/// A record that an earlier version wrote has no checksum, so nothing may be trained from it without this check.
+pub(crate) fn check_computed_from(job: &Job, manifest: &Manifest) -> Result<(), String> {
+    if manifest.fingerprint == job.fingerprint() {
+        return Ok(());
+    }
+    Err(format!(
+        "step {} was computed from another job file than the pool's record has, so that record is damaged; `trimtab \
+         export` still gives its weights",
+        manifest.step
+    ))
 }
 
 /// The `manifest` with this `id`, if all of its chunks can be read.

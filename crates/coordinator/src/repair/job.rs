@@ -131,7 +131,7 @@ impl<'a> JobRepair<'a> {
         let is_gone = |(wanted, holders): &(&Wanted<'_>, &Vec<usize>)| {
             holders.is_empty()
                 && wanted.file.kind != Kind::Submission
-                && inventory.holders(wanted.file).intact.is_empty()
+                && !inventory.holders(wanted.file).have_its_content()
         };
         let (Wanted { file, shard, .. }, _) = self.short().find(is_gone)?;
         let job = &self.files.snapshot.record.submission.job;

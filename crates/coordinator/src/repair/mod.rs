@@ -11,6 +11,7 @@
 
 mod job;
 mod needs;
+mod orphans;
 mod queue;
 mod spread;
 mod spread_plan;
@@ -209,6 +210,8 @@ impl Repairer {
         let mut known = std::mem::take(&mut self.manifests);
         let mut all_safe = self.term.state().register.is_settled();
         drained.retain(|host| inventory.host(host).is_some());
+        // Before the next look at the records, so that a job which gets one meanwhile is covered by either.
+        let orphans = orphans::find(&term, &inventory);
         for peer in
             self.unclaimed(&inventory, &snapshots).into_iter().flat_map(|file| inventory.sources(file))
         {
@@ -234,6 +237,11 @@ impl Repairer {
             for peer in job.needing_every_copy(&term, &inventory).flat_map(|file| inventory.sources(file)) {
                 drained.remove(&peer.id);
             }
+        }
+        let (orphans_short, has_tried_all) = orphans::repair(orphans, &inventory).await;
+        all_safe &= has_tried_all;
+        for peer in orphans_short.into_iter().flat_map(|file| inventory.sources(file)) {
+            drained.remove(&peer.id);
         }
         let spread = is_finished.then(|| Spread::plan(&term, &jobs, &inventory));
         drop(jobs);

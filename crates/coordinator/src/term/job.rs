@@ -187,7 +187,8 @@ impl State {
         self.register.note_change(id, self.jobs.get(id).map(|entry| &entry.record), &record);
         let is_current = self.register.is_settled();
         // A job that is submitted again after its record was lost goes on from the steps on the disks.
-        let awaits_adoption = record.saved.is_none() && self.register.is_unclaimed(id);
+        let awaits_adoption =
+            record.saved == record.submission.initial_step && self.register.is_unclaimed(id);
         let live = || Live { is_current, awaits_adoption, ..Live::default() };
         let fresh = || JobEntry { record: record.clone(), live: live() };
         let JobEntry { record: old, live } = self.jobs.entry(id.clone()).or_insert_with(fresh);

@@ -319,6 +319,27 @@ async fn a_job_does_not_go_on_under_another_job_file_than_its_steps_had() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_job_whose_record_is_damaged_is_not_forked() {
+    let mut cluster = Cluster::new();
+    let (mut job, store) =
+        (cluster.job(0), Arc::new(Embedded::open(&cluster.folder.path().join("store")).unwrap()));
+    job.spec.optimizer.lr = 0.003;
+    let leader = cluster.start_on(store.clone(), &[0, 1]).await;
+    leader.submit(&id(), "ada", job).await.unwrap();
+    job_when(&leader, |job| job.state == JobState::Done).await;
+    cluster.stop().await;
+    let key = format!("jobs/{}", id());
+    let sound = String::from_utf8(store.get(&key).await.unwrap().unwrap()).unwrap();
+    let damaged = sound.replace("lr = 0.003", "lr = 0.007");
+    assert!(store.swap(&key, Some(sound.as_bytes()), Some(damaged.as_bytes())).await.unwrap());
+
+    let leader = cluster.start_on(store, &[0, 1]).await;
+    until(async || leader.check_informed().is_ok() && leader.open(&id(), None).await.is_ok()).await;
+    let refusal = leader.begin_fork(&id(), None, &"fork".parse().unwrap()).await.err();
+    assert!(refusal.is_some_and(|why| why.to_string().contains("another job file")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_host_that_would_compute_other_bits_is_refused() {
     let mut cluster = Cluster::new();
     let leader = cluster.start_without_store(&[0]).await;

@@ -7,11 +7,9 @@ use std::fs::{self, DirBuilder, Permissions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
-use std::time::Duration;
 
-/// How long a server that starts waits for the archive's folder.
-const OPEN_TIMEOUT: Duration = Duration::from_secs(4);
+use trimtab_data::within_time;
+
 const WRONG_PATH: [io::ErrorKind; 5] = {
     use io::ErrorKind::{AlreadyExists, NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
     [NotFound, PermissionDenied, NotADirectory, AlreadyExists, ReadOnlyFilesystem]
@@ -37,13 +35,6 @@ fn without_parents(path: &Path) -> io::Result<PathBuf> {
     let start = within_time(move || start.canonicalize())
         .map_err(|error| io::Error::new(error.kind(), format!("{error}; give a path without `..`")))?;
     Ok(start.join(rest))
-}
-
-/// The work goes on if its time has passed.
-fn within_time<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
-    let (report, outcome) = mpsc::channel();
-    std::thread::spawn(move || drop(report.send(work())));
-    outcome.recv_timeout(OPEN_TIMEOUT).unwrap_or(Err(io::ErrorKind::TimedOut.into()))
 }
 
 fn create(root: &Path) -> io::Result<()> {

@@ -4,6 +4,7 @@
 //! JOB/files/NAME    shards, manifests and history, under the names that they have on the hosts
 //! JOB/STEP.json     an index: the job's submission, and the manifest of that step
 //! JOB/claim         which job has the id, for the time before its first index
+//! JOB/removals/X    the files that a writer is removing just now
 //! ```
 //!
 //! Invariants:
@@ -162,8 +163,9 @@ impl Archive {
             let id = id.clone();
             let _ = tokio::task::spawn_blocking(move || folder::close_job(&root, id.as_str())).await;
         }
-        self.check_may_replace(leader, &job, &saved).await?;
         let named = files_of(&saved).await?;
+        self.await_removals(id, &named).await?;
+        self.check_may_replace(leader, &job, &saved).await?;
         let mut copied = Copied::default();
         self.copy_missing(&saved, &named, damaged, &mut copied).await?;
 
@@ -175,6 +177,7 @@ impl Archive {
         let replaced = self.replaced_by(&saved, &named, &copied.lost, leftovers_stay).await?;
         self.write_index(job.submission, saved.manifest_id(), &copied.lost).await?;
         // Now that the index leads to them, no other pool begins to remove them.
+        self.await_removals(id, &named).await?;
         self.copy_missing(&saved, &named, &BTreeSet::new(), &mut copied).await?;
         self.retire(saved.manifest_id(), replaced).await?;
         let lost_files = copied.lost.len();

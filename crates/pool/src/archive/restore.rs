@@ -12,6 +12,7 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_coordinator::{DesiredState, JobView, Leader, LeaderError, Submission};
+use trimtab_job::Job;
 
 use super::index::Index;
 use super::{Archive, ArchiveError, FILES_AT_ONCE};
@@ -19,11 +20,13 @@ use super::{Archive, ArchiveError, FILES_AT_ONCE};
 impl Archive {
     /// Adds the archived job to the pool as `id`. An unfinished job is added paused, because its data may be
     /// at another path in this pool. If the pool has the job already, this puts back the files that it has lost.
+    /// `admit` may change the keys that do not change the result.
     pub(crate) async fn restore(
         &self,
         leader: &Leader,
         archived: &JobId,
         id: &JobId,
+        admit: impl Fn(&mut Job),
     ) -> Result<JobView, ArchiveError> {
         let _reading = self.lock(archived).read_owned().await;
         let index = self.newest_index(archived).await?;
@@ -52,6 +55,7 @@ impl Archive {
         let _importing = leader.begin_import(id).await?;
         let imported = Mutex::default();
         loop {
+            admit(Arc::make_mut(&mut index.submission.job));
             let copies = index.submission.job.spec.save.copies;
             let importer =
                 Importer { archive: self, leader, id, copies, imported: &imported, names: BTreeMap::new() };
@@ -212,7 +216,7 @@ impl Importer<'_> {
 
 #[cfg(test)]
 mod tests {
-    use trimtab_job::{Job, JobSpec, Upload};
+    use trimtab_job::{JobSpec, Upload};
     use trimtab_model::torch::Code;
 
     use super::*;

@@ -3,21 +3,31 @@
 //! Invariants:
 //! - An index is replaced only by one that gives all that it gives. Any other stays, with its files.
 //! - Nothing is removed once another writer's index is the newest.
+//! - A writer posts a notice of its removals before it looks whether its index is the newest. Another looks for notices after
+//!   it has written its own index, waits for those that name its files, and then copies what is missing. So one of the two
+//!   always sees the other.
 //! - A file that no index leads to may be part of another pool's copy in progress, so it stays for a day unless a
 //!   client has asked for the update. Such a writer finds it missing before it writes its index, and copies it again.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
-use object_store::ObjectStoreExt;
+use futures::TryStreamExt;
 use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_coordinator::{LeaderError, SavedStep};
 
 use super::{Archive, ArchiveError, Files, file_path, index_path, keeps};
+use crate::client::fresh_job_id;
 
 pub(super) const LEFTOVERS_STAY: Duration = Duration::from_secs(24 * 3600);
+/// The writer of an older notice has died. One that lives posts it again well before that, which allows for pauses and clocks.
+const NOTICE_LASTS: Duration = Duration::from_secs(600);
+const NOTICE_RENEWAL: Duration = Duration::from_secs(60);
+const NOTICE_POLL: Duration = Duration::from_millis(500);
 
 impl Archive {
     /// What may be removed once `saved`, whose files are `named` and lack those that are `lost`, has its index. The
@@ -84,17 +94,63 @@ impl Archive {
 
     /// Removes the `replaced` paths, provided that the newest index still leads to `manifest`.
     pub(super) async fn retire(&self, manifest: &FileId, replaced: Vec<Path>) -> Result<(), ArchiveError> {
-        let Some(newest) = self.newest_index(&manifest.job).await? else { return Ok(()) };
-        if newest.manifest_id()? != *manifest {
+        if replaced.is_empty() {
             return Ok(());
         }
-        for path in replaced {
-            match self.objects.delete(&path).await {
-                Err(object_store::Error::NotFound { .. }) => {}
-                outcome => outcome?,
+        let notice = Path::from(format!("{}/removals/{}", manifest.job, fresh_job_id()));
+        let removal = async {
+            let mut posted_at = SystemTime::UNIX_EPOCH;
+            for (done, path) in replaced.iter().enumerate() {
+                if !posted_at.elapsed().is_ok_and(|age| age < NOTICE_RENEWAL) {
+                    posted_at = SystemTime::now();
+                    let lines: String =
+                        replaced[done..].iter().flat_map(|path| [path.as_ref(), "\n"]).collect();
+                    self.objects.put(&notice, lines.into()).await?;
+                    let newest = self.newest_index(&manifest.job).await?;
+                    if newest.map(|index| index.manifest_id()).transpose()?.as_ref() != Some(manifest) {
+                        break;
+                    }
+                }
+                self.remove(path).await?;
+            }
+            Ok(())
+        };
+        let outcome: Result<(), ArchiveError> = removal.await;
+        outcome.and(self.remove(&notice).await)
+    }
+
+    /// Returns once no writer is about to remove any of the files that are `named`.
+    pub(super) async fn await_removals(&self, id: &JobId, named: &Files) -> Result<(), ArchiveError> {
+        let names_one = |line: &str| {
+            line.rsplit('/').next().and_then(FileId::parse).is_some_and(|file| named.contains_key(&file))
+        };
+        let notices: Vec<_> =
+            self.objects.list(Some(&Path::from(format!("{id}/removals")))).try_collect().await?;
+        // Whoever posts a later one sees the index that has been written.
+        for notice in notices {
+            loop {
+                let object = match self.objects.get(&notice.location).await {
+                    Err(object_store::Error::NotFound { .. }) => break,
+                    object => object?,
+                };
+                if SystemTime::from(object.meta.last_modified).elapsed().is_ok_and(|age| age > NOTICE_LASTS) {
+                    self.remove(&notice.location).await?;
+                    break;
+                }
+                if !String::from_utf8_lossy(&object.bytes().await?).lines().any(names_one) {
+                    break;
+                }
+                tokio::time::sleep(NOTICE_POLL).await;
             }
         }
         Ok(())
+    }
+
+    async fn remove(&self, path: &Path) -> Result<(), ArchiveError> {
+        match self.objects.delete(path).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
+            outcome => Ok(outcome?),
+        }
     }
 }
 

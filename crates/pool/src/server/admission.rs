@@ -6,7 +6,7 @@ use std::path::Path;
 use bytesize::ByteSize;
 use trimtab_checkpoint::saved::history::SEAL_BYTES;
 use trimtab_coordinator::{HostView, Leader, host_shapes};
-use trimtab_data::{DataError, DataRoots, Dataset, is_private};
+use trimtab_data::{DataError, DataRoots, Dataset, is_private, is_s3};
 use trimtab_job::placement::{HostShape, MachineSpeeds, Parallelism, footprint, resident_bytes};
 use trimtab_job::{Job, JobSpec, Upload};
 use trimtab_model::torch::Code;
@@ -35,11 +35,15 @@ pub(super) fn admit(
 ) -> Result<(Job, Estimate), ApiError> {
     check_may_submit(server, caller)?;
     // `Leader::submit` checks that a job with this id is the same job, and lets no submission create a fork.
-    let exists = id.as_ref().and_then(|id| id.parse().ok()).is_some_and(|id| !leader.is_unused(&id));
+    let known_id = id.as_ref().and_then(|id| id.parse().ok());
     let mut spec = JobSpec::parse_resubmitted(&job_file, &[])?;
-    if spec.fork.is_some() && !exists {
+    if spec.fork.is_some() && known_id.as_ref().is_none_or(|id| leader.is_unused(id)) {
         leader.check_informed()?;
-        spec = spec.refuse_fork()?;
+        if !known_id.is_some_and(|id| leader.has_steps_without_a_job(&id)) {
+            spec = spec.refuse_fork()?;
+        }
+        // A fork's job file is one that was bound already.
+        spec.numerics.tiny_gradients.get_or_insert(false);
     }
     let code = code.map(Code::try_from).transpose().map_err(ApiError::invalid)?;
     spec.attach(code.as_ref(), probe).map_err(ApiError::invalid)?;
@@ -84,15 +88,31 @@ fn trainers(leader: &Leader) -> Vec<HostView> {
 pub(super) fn check_fits(leader: &Leader, job: &Job, saved_step: u64) -> Result<(), ApiError> {
     job.spec.check_cost().map_err(ApiError::invalid)?;
     let hosts = trainers(leader);
-    // A disconnected host may come back, but a storage-only host never holds a copy of a new step.
-    let may_train = |host: &&HostView| host.info.as_ref().is_none_or(|info| info.threads > 0);
-    if job.spec.save.copies < 2 && leader.hosts().iter().filter(may_train).count() > 1 {
+    if job.spec.save.copies < copies_min(leader) {
         return Err(ApiError::invalid(
             "`save.copies` is 1: set it to 2 or more, since this pool has the hosts",
         ));
     }
     check_can_run_code(job, &hosts)?;
     check_room(job, saved_step, &hosts)
+}
+
+fn copies_min(leader: &Leader) -> usize {
+    // A disconnected host may come back, but a storage-only host never holds a copy of a new step.
+    let may_train = |host: &&HostView| host.info.as_ref().is_none_or(|info| info.threads > 0);
+    leader.hosts().iter().filter(may_train).count().clamp(1, 2)
+}
+
+/// Makes a job that another pool has admitted keep this pool's rules. It is not refused, since its steps may be all that is
+/// wanted, and a job that no host suits stalls with the reason. Its result stays the same.
+pub(super) fn admit_restored(roots: &DataRoots, leader: &Leader, job: &mut Job) {
+    job.spec.save.copies = job.spec.save.copies.max(copies_min(leader));
+    // A job may always read the folders that it is bound to. Its digests tell whether the one of that name is the same.
+    for (_, path) in job.spec.paths_mut().filter(|(_, path)| !roots.allow(path)) {
+        if let Some(root) = roots.iter().min_by_key(|root| is_s3(root)) {
+            *path = root.join(path.file_name().filter(|name| !is_private(name.as_ref())).unwrap_or_default());
+        }
+    }
 }
 
 /// Refuses a job's own code if there are hosts, and none of them may run it.

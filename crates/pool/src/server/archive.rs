@@ -7,6 +7,7 @@ use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{DesiredState, HostState, JobView, Leader, LeaderError};
 
 use super::Server;
+use super::admission::admit_restored;
 use super::error::{ApiError, Path, Query};
 use super::lookup::OwnJob;
 use crate::api::{Archived, JobStatus, RestoreQuery, Ticket, User, by_id};
@@ -114,6 +115,10 @@ pub(super) async fn restore(
     let archived: JobId = job.parse().map_err(ApiError::not_found)?;
     let id: JobId = query.id.unwrap_or(job).parse().map_err(ApiError::invalid)?;
     let what = format!("restore {archived} as {id}");
-    let work = async move { Ok(JobStatus::from(&archive.restore(&leader, &archived, &id).await?)) };
+    let roots = server.data_roots.clone();
+    let work = async move {
+        let admit = |job: &mut _| admit_restored(&roots, &leader, job);
+        Ok(JobStatus::from(&archive.restore(&leader, &archived, &id, admit).await?))
+    };
     server.run_long_task(&caller, what, ticket, work).await
 }

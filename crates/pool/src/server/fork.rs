@@ -51,9 +51,12 @@ async fn queue(
     let fork = leader.begin_fork(&parent.id, step, &id).await?;
     set.insert(0, format!("name=\"{}\"", default_name(&leader, &parent, &id)));
     let (roots, parent_job, point) = (server.data_roots.clone(), fork.parent.clone(), fork.point.clone());
+    let made = leader.job(&id).ok().map(|view| view.submission.job);
     // On another thread, so that a fork whose data hangs can still be abandoned, and let go of its parent.
-    let derive =
-        async move { parent_job.fork(point, &set, |path| open_checked(&roots, path, Some(&parent_job))) };
+    let derive = async move {
+        parent_job
+            .fork_again(point, &set, made.as_deref(), |path| open_checked(&roots, path, Some(&parent_job)))
+    };
     let mut job = server.budgets.run(&caller, Work::Admission, derive).await?;
     if let Some(upload) = &mut job.upload {
         // Forking another user's job does not vouch for its code.

@@ -5,7 +5,6 @@ use trimtab_pool::api::{DeleteQuery, ID_PREFIX, JobStatus};
 use trimtab_pool::{Client, ClientError};
 
 use super::{Target, note_if_stopped};
-use crate::commands::run::note_deletion;
 use crate::launcher::failure::Outcome;
 use crate::output::Output;
 
@@ -43,7 +42,6 @@ pub async fn delete(DeleteArgs { target, force }: DeleteArgs, output: Output) ->
     // A cluster that runs only for this command would stop before it has removed anything.
     let query = DeleteQuery { force, wait: session.stopped, ticket: None };
     let awaits_archive = session.client.delete(&id, query).await?;
-    session.folder().map_or(Ok(()), |folder| note_deletion(folder, &id))?;
     let files = match awaits_archive {
         true => "it is not archived yet, so its files stay until the hosts that are down have returned",
         false => "hosts free its space shortly",

@@ -26,7 +26,8 @@ pub struct Args {
 
 pub async fn run(Args { target, out, step }: Args, output: Output) -> Outcome {
     let staged = StagedFolder::create(&out).bad_input()?;
-    let (session, job) = target.find().await?;
+    let session = target.connect().await?;
+    let job = target.find_step(&session.client, step).await?;
     let fetch = async |file: ExportFile, step| {
         session.client.export(&job.id, file, step, &staged.path().join(file.name())).await
     };
@@ -35,14 +36,18 @@ pub async fn run(Args { target, out, step }: Args, output: Output) -> Outcome {
     };
     let step = fetch(ExportFile::Weights, step).await?;
     // The other files are the same at every step, and a running job may have left this one behind by now.
-    fetch(ExportFile::Config, None).await?;
-    match fetch(ExportFile::Tokenizer, None).await {
+    let fetch = async |file| match fetch(file, None).await {
+        Err(ClientError::Refused { status: 410, .. }) => fetch(file, Some(step)).await,
+        fetched => fetched,
+    };
+    fetch(ExportFile::Config).await?;
+    match fetch(ExportFile::Tokenizer).await {
         // Data gets moved and deleted. That must not lock the weights in.
         Err(ClientError::Refused { status: 409, message }) => {
             output.note(format_args!("warning: no tokenizer: {message}"))
         }
         fetched => {
-            fetched.and(fetch(ExportFile::TokenizerConfig, None).await)?;
+            fetched.and(fetch(ExportFile::TokenizerConfig).await)?;
             if read_json(ExportFile::TokenizerConfig)?.get("auto_map").is_some() {
                 fs::write(staged.path().join(TOKENIZER_MODULE.0), TOKENIZER_MODULE.1)?;
             }
@@ -51,7 +56,7 @@ pub async fn run(Args { target, out, step }: Args, output: Output) -> Outcome {
     let config = read_json(ExportFile::Config)?;
     let mut loader = "AutoModelForCausalLM";
     if let Some(own_model) = config.get("trimtab") {
-        fetch(ExportFile::Code, None).await?;
+        fetch(ExportFile::Code).await?;
         let path = staged.path().join(ExportFile::Code.name());
         let code = Code::try_from(fs::read_to_string(&path)?)?;
         fs::remove_file(&path)?;

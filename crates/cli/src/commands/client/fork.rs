@@ -37,7 +37,7 @@ pub struct Args {
 pub async fn run(args: Args, output: Output) -> Outcome {
     let pool = Pool { dir: args.parent.dir()? };
     let session = cluster::connect(pool.dir.as_deref()).await?;
-    let parent = session.client.status(&args.parent.job).await?;
+    let parent = args.parent.find_step(&session.client, args.step).await?;
     let folder = pool.dir.as_deref().map(Folder::at).transpose()?;
     let run_folder = folder.filter(|folder| session.stopped && folder.job().exists());
 
@@ -59,7 +59,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
             _ => None,
         };
         let step = args.step.or(session.client.queue().await?.iter().rev().find_map(unfinished));
-        let first = repeatable_id(step.unwrap_or(parent.saved_step));
+        let first = repeatable_id(step.unwrap_or(parent.step));
         past_deleted_ids(&session.client, &first, async |id| fork_as(Some(id)).await).await?
     } else {
         fork_as(args.id).await?

@@ -21,8 +21,8 @@ mod verify;
 use std::path::{Path, PathBuf};
 
 use clap::Subcommand;
-use trimtab_pool::Client;
-use trimtab_pool::api::JobStatus;
+use trimtab_pool::api::{JobStatus, QueueEntry};
+use trimtab_pool::{Client, ClientError};
 
 pub use self::follow::until_done;
 pub use self::submit::{DryRun, JobFile, describe_estimate};
@@ -138,6 +138,12 @@ pub struct Target {
     pub pool: Pool,
 }
 
+struct StepOfJob {
+    id: String,
+    name: String,
+    step: u64,
+}
+
 impl Target {
     pub async fn connect(&self) -> Outcome<Session> {
         cluster::connect(self.dir()?.as_deref()).await
@@ -148,6 +154,28 @@ impl Target {
         let session = self.connect().await?;
         let job = session.client.status(&self.job).await?;
         Ok((session, job))
+    }
+
+    /// Looks the job up for one of its steps, by default the newest. A job that has lost that one has no status, but may
+    /// still have earlier ones.
+    async fn find_step(&self, client: &Client, step: Option<u64>) -> Outcome<StepOfJob> {
+        let refusal = match client.status(&self.job).await {
+            Ok(JobStatus { id, name, saved_step, .. }) => {
+                return Ok(StepOfJob { id, name, step: step.unwrap_or(saved_step) });
+            }
+            Err(refusal) => refusal,
+        };
+        if let (ClientError::Refused { status: 410, message }, Some(step)) = (&refusal, step) {
+            for entry in client.queue().await? {
+                // Only the server knows which job a name means to this user.
+                if let QueueEntry::Unconfirmed(job) = entry
+                    && message.starts_with(&format!("job {}: ", job.id))
+                {
+                    return Ok(StepOfJob { id: job.id, name: job.name, step });
+                }
+            }
+        }
+        Err(refusal.into())
     }
 
     /// The local cluster's folder, if it is one. Where no pool is named, that is where `trimtab run` puts the job.

@@ -60,7 +60,13 @@ impl Home {
 
     /// Fails if the folder is a copy whose saved steps or records are its original's.
     pub fn check_is_apart(&self, folder: &Folder, layout: &Layout) -> Outcome {
-        match self.original(folder, &layout.name).zip(layout.outside_state()) {
+        let sharing = self.original(folder, &layout.name).and_then(|original| {
+            let (ours, theirs) = (disks_of(folder.path()), disks_of(original));
+            let linked =
+                ours.intersection(&theirs).next().map(|disk| format!("{}, through a link", disk.display()));
+            Some(original).zip(layout.outside_state().map(str::to_owned).or(linked))
+        });
+        match sharing {
             None => Ok(()),
             Some((original, what)) => Err(Failure::bad_input(format!(
                 "{} is a copy of {}, and the two would share {what}; use the original, or delete it if the copy is to \
@@ -141,6 +147,13 @@ impl Layout {
         let disks = self.settings.host_disks.as_ref().map(|_| "the disks under --host-disks");
         disks.or(has_shared_etcd.then_some("the records in etcd"))
     }
+}
+
+/// Where the processes of the cluster in `folder` keep their data, once links are followed.
+fn disks_of(folder: &Path) -> BTreeSet<PathBuf> {
+    let roles = ["hosts", "servers", "etcd"].into_iter().flat_map(|role| fs::read_dir(folder.join(role)));
+    let disks = roles.flatten().flatten().flat_map(|disk| [disk.path(), disk.path().join("data")]);
+    disks.filter_map(|disk| disk.canonicalize().ok()).filter(|disk| disk.is_dir()).collect()
 }
 
 fn secret(folder: &Folder) -> Option<Secret> {

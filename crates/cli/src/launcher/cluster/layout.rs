@@ -149,7 +149,8 @@ impl Layout {
     /// The layout for the next start, or why these settings will not do. Changes nothing on disk.
     pub fn next(&self, folder: &Folder, mut settings: Settings, lifetime: Lifetime) -> Outcome<Self> {
         for (flag, path) in settings.inputs_mut().into_iter().filter(|(_, path)| !path.starts_with("s3://")) {
-            *path = path.canonicalize().map_err(|error| {
+            let given = path.clone();
+            *path = trimtab_data::within_time(move || given.canonicalize()).map_err(|error| {
                 Failure::bad_input(format!("{flag} {}: {error}; give one that exists", path.display()))
             })?;
         }

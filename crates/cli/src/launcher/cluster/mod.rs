@@ -24,5 +24,6 @@ pub use control::{ClusterLock, Running};
 pub use folder::{Folder, create_private, write_private};
 pub(crate) use layout::require_program;
 pub use layout::{Layout, Lifetime, find_program};
+pub use processes::Role;
 pub use session::{Session, connect};
 pub use settings::{ApiTlsArgs, EtcdTlsArgs, LocalSettings, NamedPython, Settings, Store};

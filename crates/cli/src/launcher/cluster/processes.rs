@@ -40,6 +40,11 @@ impl Role {
         }
     }
 
+    /// Whether `id` is that of a process with this role.
+    pub fn has(self, id: &str) -> bool {
+        id.get(1..).and_then(|index| index.parse().ok()).is_some_and(|index| self.id(index) == id)
+    }
+
     /// A server's are for its API and for hosts. For etcd's, see [`crate::launcher::etcd::Member`].
     pub fn ports(self) -> u16 {
         match self {
@@ -197,6 +202,7 @@ impl Layout {
         {
             argv.value("--python", format!("{name}={}", path.display()));
         }
+        argv.switch("--yield-machine", self.settings.host_disks.is_some() && !self.is_local(Role::Host));
         argv.switch("--storage-only", index >= self.settings.hosts);
         argv.switch("--encrypt", self.settings.local.encrypt);
     }

@@ -50,11 +50,6 @@ pub async fn connect(dir: Option<&Path>) -> Outcome<Session> {
 }
 
 impl Session {
-    /// The folder of the pool, if it was reached through one.
-    pub fn folder(&self) -> Option<&Folder> {
-        self.local.as_ref().map(|(running, _)| &running.folder)
-    }
-
     /// Lets a host that is bound to a machine start on any. Says whether it was bound.
     pub fn unpin(&self, host: &str) -> Outcome<bool> {
         let Some((Running { folder, layout, .. }, _)) = &self.local else { return Ok(false) };

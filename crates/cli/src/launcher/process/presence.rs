@@ -80,6 +80,15 @@ pub fn clear(file: &Path) -> io::Result<bool> {
     held.set_len(0).and_then(|()| held.sync_all()).map(|()| true)
 }
 
+/// Those in `folder` that last ran on this machine, and do not run now. The caller must hold none of its files.
+pub fn absent_from_this_machine(folder: &Path) -> Vec<String> {
+    let is_absent = |file: &Path| {
+        Presence::last(file).is_some_and(|last| last.machine == machine_name()) && !is_taken(file)
+    };
+    let files = fs::read_dir(folder).into_iter().flatten().flatten().filter(|file| is_absent(&file.path()));
+    files.filter_map(|file| file.file_name().into_string().ok()).collect()
+}
+
 /// Whether `file` is as [`clear`] has left it, as opposed to unreadable.
 pub fn is_cleared(file: &Path) -> bool {
     fs::read(file).is_ok_and(|text| text.is_empty())
