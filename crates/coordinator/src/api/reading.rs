@@ -39,7 +39,7 @@ pub struct SavedStep {
     encoded_job: OnceLock<Bytes>,
     /// Of its chunks, once one has been asked for.
     sources: OnceLock<Vec<Source>>,
-    _pin: Option<Pin>,
+    pin: Option<Pin>,
 }
 
 /// The saved steps through which history was read last, so that not every page asks every host what it holds.
@@ -52,8 +52,19 @@ type Opened = (Arc<Inventory>, FileId, Arc<Manifest>);
 
 impl SavedStep {
     /// Whether its job keeps it for good.
-    pub(super) fn is_kept(&self) -> bool {
+    pub fn is_kept(&self) -> bool {
         self.submission.keeps(self.id.step) || self.newest.iter().any(|newest| newest.kept.contains(&self.id))
+    }
+
+    /// The same step under the same pin, with the places that its files have now.
+    pub async fn reopened(&self) -> Self {
+        let inventory = self.leader.term.inventory(Some(&self.id.job)).await;
+        let opened = (inventory.into(), self.id.clone(), self.manifest.clone());
+        Self {
+            newest: self.newest.clone(),
+            pin: self.pin.clone(),
+            ..self.leader.unpinned(opened, self.submission.clone())
+        }
     }
 
     /// The job.
@@ -244,7 +255,7 @@ impl Leader {
             }
         }
         let opened = (inventory.clone(), name.clone(), manifest.into());
-        Ok(SavedStep { newest: newest.map(Arc::new), _pin: Some(pin), ..self.unpinned(opened, submission) })
+        Ok(SavedStep { newest: newest.map(Arc::new), pin: Some(pin), ..self.unpinned(opened, submission) })
     }
 
     async fn open_through_newest(&self, id: &JobId, step: Option<u64>) -> Result<SavedStep, LeaderError> {
@@ -284,14 +295,14 @@ impl Leader {
         }
         Ok(SavedStep {
             newest,
-            _pin: Some(pin),
+            pin: Some(pin),
             ..self.unpinned((inventory.into(), id, manifest.into()), record.submission)
         })
     }
 
     fn unpinned(&self, (inventory, id, manifest): Opened, submission: Submission) -> SavedStep {
-        let (leader, (newest, encoded_job, sources, _pin)) = (self.clone(), Default::default());
-        SavedStep { leader, inventory, submission, id, manifest, newest, encoded_job, sources, _pin }
+        let (leader, (newest, encoded_job, sources, pin)) = (self.clone(), Default::default());
+        SavedStep { leader, inventory, submission, id, manifest, newest, encoded_job, sources, pin }
     }
 
     /// Runs `read` on some saved step whose history reaches `step`.
