@@ -237,20 +237,17 @@ impl Client {
         Ok(serde_json::from_slice(&self.transport.send(call, |request| request.json(body)).await?)?)
     }
 
-    /// Repeats a request until its answer has a body.
+    /// Begins a task under a new ticket, and waits for its result.
     async fn long_task<T: DeserializeOwned>(
         &self,
         path: &[&str],
         fill_in: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Answer<T> {
         let ticket = Ticket { ticket: random_hex(TICKET_BYTES) };
-        loop {
-            let call = Call { method: Method::POST, path, timeout: SLOW };
-            let body = self.transport.send(call, |request| fill_in(request.query(&ticket))).await?;
-            if !body.is_empty() {
-                return Ok(serde_json::from_slice(&body)?);
-            }
-        }
+        let call = Call { method: Method::POST, path, timeout: SLOW };
+        Ok(serde_json::from_slice(
+            &self.transport.send(call, |request| fill_in(request.query(&ticket))).await?,
+        )?)
     }
 
     /// If the thing `existed` and a later try finds it gone, an earlier one whose answer was lost took effect.
@@ -261,20 +258,60 @@ impl Client {
             tries.fetch_add(1, Ordering::Relaxed);
             request.query(query)
         };
-        loop {
-            match self.transport.status(Call { method: Method::DELETE, path, timeout: SLOW }, count).await {
-                Ok(StatusCode::ACCEPTED) => {}
-                Err(ClientError::Refused { status: 404, .. })
-                    if existed && tries.load(Ordering::Relaxed) > 1 =>
-                {
-                    return Ok(StatusCode::NO_CONTENT);
-                }
-                answer => return answer,
+        match self.transport.status(Call { method: Method::DELETE, path, timeout: SLOW }, count).await {
+            Err(ClientError::Refused { status: 404, .. }) if existed && tries.load(Ordering::Relaxed) > 1 => {
+                Ok(StatusCode::NO_CONTENT)
             }
+            answer => answer,
         }
     }
 }
 
 pub(crate) fn fresh_job_id() -> String {
     format!("j{}", random_hex(JOB_ID_BYTES))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    /// A client with 100 ms for an outage, of a server whose answer to each numbered attempt at an order has this status.
+    async fn client(status: fn(u32) -> u16) -> Client {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let urls = vec![format!("http://{}", listener.local_addr().unwrap())];
+        let attempts = Arc::new(AtomicU32::new(0));
+        let answer = move |method: Method| async move {
+            if method.is_safe() {
+                return StatusCode::NOT_FOUND;
+            }
+            tokio::time::sleep(Duration::from_millis(2)).await;
+            StatusCode::from_u16(status(attempts.fetch_add(1, Ordering::Relaxed))).unwrap()
+        };
+        tokio::spawn(async { axum::serve(listener, axum::Router::new().fallback(answer)).await });
+        let config = ClientConfig { urls, token: crate::Token::from("secret".to_owned()), authority: None };
+        Client::new(config).unwrap().with_timeout(Duration::from_millis(100))
+    }
+
+    /// N900. The refusal at the end only keeps a client that never gives up from hanging the test.
+    #[tokio::test]
+    async fn a_long_task_that_fails_each_time_it_is_begun_is_given_up() {
+        let status = |attempt| if attempt < 200 { [202, 503][attempt as usize % 2] } else { 409 };
+        let deleted = client(status).await.delete("j", DeleteQuery::default()).await;
+        assert!(matches!(deleted, Err(ClientError::Unavailable { .. })), "{deleted:?}");
+        let archived = client(status).await.archive("j").await.map(drop);
+        assert!(matches!(archived, Err(ClientError::Unavailable { .. })), "{archived:?}");
+    }
+
+    #[tokio::test]
+    async fn a_long_task_outlasts_the_timeout_and_a_few_changes_of_leader() {
+        let status = |attempt| match attempt {
+            60 | 120 | 180 | 240 => 503,
+            300 => 204,
+            _ => 202,
+        };
+        let client = client(status).await;
+        client.delete("j", DeleteQuery::default()).await.unwrap();
+    }
 }

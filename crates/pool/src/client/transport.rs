@@ -3,6 +3,7 @@
 //! Invariants:
 //! - Every request of the API is idempotent. Without a definite answer it is retried on the next server,
 //!   until the timeout expires. A download that has moved gets the whole timeout again, and goes on where it was.
+//! - A request that gets 202 is repeated for as long as its task runs, but not for ever if that keeps failing.
 //! - Each attempt at an order carries a new sequencer, so one that was given up cannot undo a later order.
 //! - A token is never sent unencrypted except to loopback, and redirects are never followed.
 
@@ -33,6 +34,9 @@ const RETRY_DELAY_MAX: Duration = Duration::from_millis(500);
 const QUIET_OUTAGE: Duration = Duration::from_secs(3);
 /// A download that begins anew more often than this no longer counts as moving, since it may never end.
 const DOWNLOAD_STARTS_MAX: u32 = 8;
+/// A long task is given up once it has been begun and has failed so often, over at least the timeout. A change of leader ends
+/// it too, so a few failures are no reason.
+const TASK_FAILURES_MAX: u32 = 5;
 
 /// How to reach a pool.
 #[derive(Clone, Debug)]
@@ -215,7 +219,10 @@ impl Transport {
         let mut started = Instant::now();
         let mut delay = RETRY_DELAY_MIN;
         let mut warned = false;
-        let mut limit = if self.urls.len() > 1 { call.timeout.min(FIRST_TRY_TIMEOUT) } else { call.timeout };
+        let first_limit =
+            if self.urls.len() > 1 { call.timeout.min(FIRST_TRY_TIMEOUT) } else { call.timeout };
+        let mut limit = first_limit;
+        let (mut is_task_running, mut task_failures, mut first_task_failure) = (false, 0, None);
         loop {
             let server = self.preferred.load(Ordering::Relaxed);
             let attempt = async {
@@ -225,10 +232,18 @@ impl Transport {
                 {
                     request = request.header(SEQUENCER_HEADER, sequencer);
                 }
-                receive(try_once(complete(request), limit).await?).await
+                match try_once(complete(request), limit).await? {
+                    response if response.status() == StatusCode::ACCEPTED => Ok(None),
+                    response => receive(response).await.map(Some),
+                }
             };
             let (why, has_moved) = match attempt.await {
-                Ok(body) => return Ok(body),
+                Ok(Some(body)) => return Ok(body),
+                Ok(None) => {
+                    (started, delay, limit, is_task_running) =
+                        (Instant::now(), RETRY_DELAY_MIN, first_limit, true);
+                    continue;
+                }
                 Err(AttemptError::Final(error)) => return Err(error),
                 Err(AttemptError::Transient(why)) => (why, false),
                 Err(AttemptError::Interrupted(why)) => {
@@ -238,6 +253,13 @@ impl Transport {
             };
             let last = format!("{}: {why}", self.urls[server].origin().ascii_serialization());
             self.preferred.store((server + 1) % self.urls.len(), Ordering::Relaxed);
+            if std::mem::take(&mut is_task_running) {
+                task_failures += 1;
+                let failing_for = first_task_failure.get_or_insert_with(Instant::now).elapsed();
+                if task_failures >= TASK_FAILURES_MAX && failing_for >= self.timeout {
+                    return Err(ClientError::Unavailable { seconds: failing_for.as_secs(), last });
+                }
+            }
             if !has_moved && started.elapsed() >= self.timeout {
                 return Err(ClientError::Unavailable { seconds: started.elapsed().as_secs(), last });
             }
