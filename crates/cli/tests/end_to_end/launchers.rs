@@ -256,6 +256,19 @@ fn hosts_whose_machines_are_no_longer_known_are_not_placed_anywhere() {
     assert_eq!(workspace.run("steps small --dir pool"), expected);
 }
 
+/// N751. The machine on which the command runs has none of the hosts' folders.
+#[test]
+fn hosts_whose_machines_are_no_longer_known_do_not_start_here_with_empty_disks() {
+    let mut workspace = Workspace::new();
+    imitate_slurm(&mut workspace);
+    workspace.run("cluster up --dir pool --hosts 2 --on slurm --host-disks disks");
+    workspace.run("cluster down --dir pool");
+    fs::rename(workspace.path("disks"), workspace.path("elsewhere")).unwrap();
+    fs::remove_dir_all(workspace.path("pool/control/live")).unwrap();
+    let refusal = workspace.try_run("cluster up --dir pool --hosts 2").stderr;
+    assert!(refusal.contains("which machine") && refusal.contains("--on"), "{refusal}");
+}
+
 #[test]
 fn hosts_that_were_never_placed_are_not_awaited_once_fewer_are_asked_for() {
     let mut workspace = Workspace::new();

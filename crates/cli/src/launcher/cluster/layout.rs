@@ -152,14 +152,22 @@ impl Layout {
         let has_listed_hosts =
             Listing::read(folder).is_some_and(|it| it.processes.iter().any(|it| it.role == Role::Host));
         let is_lost = (has_run || has_listed_hosts) && !has_its_presence_files(folder);
-        let is_placed = self.settings.host_disks.is_some() && !self.is_local(Role::Host);
-        let mut files = self.indices(Role::Host).map(|index| folder.presences().join(Role::Host.id(index)));
+        let was_local =
+            folder.layout().exists() && Self::read(folder).is_ok_and(|it| it.is_local(Role::Host));
+        let may_be_elsewhere = |id: &String| {
+            !self.is_local(Role::Host) || !was_local && !self.host_folders(folder).join(id).exists()
+        };
+        let hosts = self.indices(Role::Host).map(|index| Role::Host.id(index)).filter(may_be_elsewhere);
+        let mut files = hosts.map(|id| folder.presences().join(id));
         let is_unknown = |file: &PathBuf| Presence::last(file).is_none() && !presence::is_cleared(file);
-        let Some(file) = files.find(is_unknown).filter(|_| is_lost && is_placed) else { return Ok(()) };
+        let Some(file) = files.find(is_unknown).filter(|_| is_lost && self.settings.host_disks.is_some())
+        else {
+            return Ok(());
+        };
         Err(Failure::bad_input(format!(
             "it is no longer known which machine has each host's disk. Look for the hosts' folders in {} on your machines, \
              and for each write {{\"machine\": \"ITS HOST NAME\"}} to a file such as {}. An empty file lets that host start \
-             anywhere, with an empty disk",
+             anywhere, with an empty disk. Then start the pool with the --on that it had",
             self.host_folders(folder).display(),
             file.display()
         )))
