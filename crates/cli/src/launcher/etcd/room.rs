@@ -47,7 +47,7 @@ pub fn bytes_to_start(dir: &Path) -> u64 {
         let entries = fs::read_dir(path).into_iter().flatten().flatten();
         // A segment that etcd has reserved ahead has no content.
         let entries = entries.filter(|entry| entry.path().extension().is_none_or(|it| it != "tmp"));
-        let bytes = |entry: fs::DirEntry| match entry.metadata() {
+        let bytes = |entry: fs::DirEntry| match fs::metadata(entry.path()) {
             Ok(folder) if folder.is_dir() => allocated_bytes(&entry.path()),
             file => file.map_or(0, |file| 512 * file.blocks()),
         };
