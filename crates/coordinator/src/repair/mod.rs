@@ -11,6 +11,7 @@
 
 mod job;
 mod needs;
+mod orphans;
 mod queue;
 mod spread;
 mod spread_plan;
@@ -215,6 +216,8 @@ impl Repairer {
         let mut known = std::mem::take(&mut self.manifests);
         let mut all_safe = self.term.state().register.is_settled();
         drained.retain(|host| inventory.host(host).is_some());
+        // Before the next look at the records, so that a job which gets one meanwhile is covered by either.
+        let orphans = orphans::find(&term, &inventory);
         let logs = log_copies::review(&term, &inventory);
         let needed = self.unclaimed(&inventory, &snapshots).into_iter().chain(logs.stranded);
         for peer in needed.flat_map(|file| inventory.sources(file)) {
@@ -245,6 +248,11 @@ impl Repairer {
             for peer in job.needing_every_copy(&term, &inventory).flat_map(|file| inventory.sources(file)) {
                 drained.remove(&peer.id);
             }
+        }
+        let (orphans_short, has_tried_all) = orphans::repair(orphans, &inventory).await;
+        all_safe &= has_tried_all;
+        for peer in orphans_short.into_iter().flat_map(|file| inventory.sources(file)) {
+            drained.remove(&peer.id);
         }
         let spread = is_finished.then(|| Spread::plan(&term, &jobs, &inventory));
         drop(jobs);
