@@ -189,7 +189,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [K7](bug-k7-checks-that-excused-too-much.md) | Two checks of the audit excused what they should find. |
 | [K8](bug-k8-fault-tests-in-one-group.md) | Some fault tests no longer exercised what they were written for. |
 | [K9](bug-k9-memory-of-a-killed-process.md) | A killed job's memory was not counted while a hung mount kept it. |
-| [K10](bug-k10-loss-above-an-auxiliary-loss.md) | held-out loss is up to 3% above that of an auxiliary loss. |
+| [K10](bug-k10-loss-above-an-auxiliary-loss.md) | Held-out loss is up to 3% above that of an auxiliary loss. |
 | [K11](bug-k11-one-wrong-result.md) | A processor that computes wrongly can get a wrong step saved. |
 | [K12](bug-k12-tests-train-on-the-journal.md) | Nine Python tests trained on the journal, so each new entry changed their workload. |
 | [K13](bug-k13-verdicts-for-older-commits.md) | The documents contradicted each other, and called broken promises held. |
@@ -242,7 +242,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N140](bug-n140-header-of-a-model.md) | The header of a weights file could take 6 GB of a server's memory. |
 | [N141](bug-n141-a-flood-of-orders.md) | One user's orders held up every other user's orders and starts. |
 | [N142](bug-n142-failed-forks.md) | Forks that failed while a host was away made the register grow without bound. |
-| [N143](bug-n143-logs-in-the-store.md) | jobs' logs reached the metadata store past its limits. |
+| [N143](bug-n143-logs-in-the-store.md) | Jobs' logs reached the metadata store past its limits. |
 | [N144, N145](bug-n144-n145-refusals-of-hosts.md) | A host's refusal tells of files outside the data roots. |
 | [N150](bug-n150-old-job-with-groups-could-not-be-forked.md) | A job with DeepSeek-V2's routing that `4fcd48e` saved could not be forked. |
 | [N151](bug-n151-gradient-rounded-by-its-neighbour.md) | A small tensor's gradient was rounded by the size of its neighbour's. |
@@ -327,7 +327,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N607](bug-n607-s3-after-a-fork.md) | `Batches` on S3 could not be read in a worker of a `DataLoader`. |
 | [N608](bug-n608-odd-names-of-metrics.md) | Some valid names of metrics broke the MLflow tracker and the page that compares jobs. |
 | [N609](bug-n609-body-of-a-405.md) | A 405 answer had no body. |
-| [N610](bug-n610-long-download-of-a-running-job.md) | The download of a running job's newest step cannot go on in another connection. |
+| [N610](bug-n610-long-download-of-a-running-job.md) | The download of a running job's newest step could not go on in another connection. |
 | [N620](bug-n620-a-failed-slurm-node.md) | On Slurm, a host whose machine failed was never started again. |
 | [N621, N622](bug-n621-n622-a-start-without-one-machine.md) | One dead machine kept a pool from starting. |
 | [N623](bug-n623-a-setting-that-etcd-rejects.md) | A setting that etcd rejects made every member give up its disk. |
@@ -335,21 +335,59 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N626, N627](bug-n626-n627-a-stopped-cluster-on-a-full-disk.md) | A stopped cluster on a full disk could not be read or freed. |
 | [N628](bug-n628-run-after-delete.md) | After `delete`, the folder of a `run` took no job again. |
 | [N629, N630](bug-n629-n630-the-line-of-an-order.md) | A job's log lost the line that says who gave an order. |
-| [N642](bug-n642-unlike-tensors-share-a-block.md) | Muon is fed rounding where two unlike tensors of an own model share a block. |
+| [N642](bug-n642-unlike-tensors-share-a-block.md) | Muon was fed rounding where two unlike tensors of an own model shared a block. |
 | [N660 to N662](bug-n660-a-step-that-was-passed-over.md) | A job was lost to a step that had been passed over without a fence. |
-| [N663](bug-n663-no-status-on-full-disks-after-a-restart.md) | With full disks, a restart of the server leaves a stalled job without a status. |
-| [N664](bug-n664-a-job-that-waits-for-its-saved-step-is-not-fenced.md) | A job that waits for its saved step can still be lost to a step that was passed over. |
-| [N665](bug-n665-a-step-that-a-resume-gave-up-comes-back.md) | A step that `resume` gave up comes back with an old store. |
+| [N663](bug-n663-no-status-on-full-disks-after-a-restart.md) | With full disks, a restart of the server left a stalled job without a status. |
+| [N664](bug-n664-a-job-that-waits-for-its-saved-step-is-not-fenced.md) | A job that waits for its saved step could still be lost to a step that was passed over. |
+| [N665](bug-n665-a-step-that-a-resume-gave-up-comes-back.md) | A step that `resume` gave up came back with an old store. |
 | [N680](bug-n680-a-replaced-function.md) | A pass could replace a global function, a `partial`, a property or `__call__` unseen. |
 | [N681](bug-n681-changes-that-nothing-reads.md) | Sound models failed for a change that no later pass reads. |
 | [N682](bug-n682-templates-that-abort-or-hang.md) | Some templates aborted `data prepare`, or took very long. |
 | [N683](bug-n683-an-earlier-job-that-replaces-an-object.md) | A sound job of an earlier release failed after the upgrade if it replaced an object. |
-| [N684](bug-n684-a-global-module.md) | The guard does not look into a global `nn.Module`. |
+| [N684](bug-n684-a-global-module.md) | The guard did not look into a global `nn.Module`. |
 | [N700, N701](bug-n700-n701-etcd-settings-and-the-check-of-a-disk.md) | The operator's etcd settings reached the check of a disk. |
 | [N702, N703](bug-n702-n703-a-released-host.md) | A released host took another's machine. |
 | [N710](bug-n710-null-in-place-of-a-default.md) | A null in `config.json` was read as the class's default. |
 | [N711 and N712](bug-n711-n712-special-tokens-split-or-listed-twice.md) | Other tokens than in transformers, where special tokens are split or listed twice. |
 | [N713](bug-n713-admitted-job-refused-for-its-init-folder.md) | After an upgrade, an admitted job was refused for its `init.path`. |
+| [N720 and N721](bug-n720-n721-the-guard-in-earlier-jobs.md) | The guard in jobs that 27ee6b40 began. |
+| [N722 and N724](bug-n722-n724-a-loaded-export.md) | A loaded export stopped at the wrong token, and lost its bias when it was saved. |
+| [N723](bug-n723-a-class-that-computes-with-its-eos-token.md) | An export overwrote an `eos_token_id` that the model computes with. |
+| [N725](bug-n725-rope-scaling-with-more-keys.md) | `init.path` passed over keys of `rope_scaling` that the job's model lacks. |
+| [N726 and N733](bug-n726-n733-steering-that-was-removed-or-left-empty.md) | `train()` removed `steer` from a loaded model, and `to_empty` left its state uninitialised. |
+| [N727 and N732](bug-n727-n732-tokens-unlike-those-of-transformers.md) | `data prepare` gave other tokens than transformers for Llama 2's layout, and in long Chinese documents. |
+| [N728](bug-n728-added-tokens-with-other-numbers.md) | `init.path` accepted data that gives the added tokens other numbers. |
+| [N729](bug-n729-the-end-of-a-turn-in-an-export.md) | `generate` did not stop after conversations that were prepared with `--separator`. |
+| [N730 and N731](bug-n730-n731-repeated-events-and-a-cluster-left-running.md) | TensorBoard repeated a job that was trained again, and a `Cluster` could be left running. |
+| [N734](bug-n734-a-hidden-method-or-another-class.md) | A pass could give one of the model's modules another method or class unseen. |
+| [N750](bug-n750-a-nearly-full-disk-cost-etcd-its-majority.md) | A start on a nearly full disk cost etcd its majority. |
+| [N751](bug-n751-lost-machines-and-a-start-without-its-backend.md) | With `control/live` lost, a start without `--on` took the hosts from their machines. |
+| [N810](bug-n810-a-new-host-takes-anothers-room.md) | A new host took the room of a host that is bound to its machine. |
+| [N811](bug-n811-kept-steps-behind-a-lost-one.md) | Whole kept steps could not be read once the job's newest step was lost. |
+| [N812, N813](bug-n812-n813-an-own-model-is-submitted-again.md) | A job with its own model could not be submitted again. |
+| [N814, N815](bug-n814-n815-a-restored-job-and-the-pools-rules.md) | A restored job did not keep its new pool's rules. |
+| [N816](bug-n816-a-fork-of-a-damaged-record.md) | A fork took over the damage of its parent's record. |
+| [N817](bug-n817-an-earlier-releases-fork-command.md) | A `fork` command of the last release no longer found its fork. |
+| [N818](bug-n818-a-data-root-that-hangs.md) | A server did not start while the mount of a data root hung or failed. |
+| [N819, N820](bug-n819-n820-steps-without-a-submission.md) | The steps of a job that had lost its submission were not safe. |
+| [N821](bug-n821-a-deletion-that-the-folder-missed.md) | The folder of a `run` took no other job if an earlier release had deleted its own. |
+| [N822](bug-n822-two-pools-remove-each-others-files.md) | Two pools that deleted one job at once left the archive without it. |
+| [N823](bug-n823-a-copy-with-links-to-the-disks.md) | A copy of a cluster shared the disks that its links led to. |
+| [N824](bug-n824-disks-that-cannot-sync.md) | Jobs were called lost while their disks only refused to sync. |
+| [N840](bug-n840-a-late-resume-removes-new-files.md) | A late `resume` removed the files of a running job. |
+| [N841](bug-n841-a-start-without-its-backend.md) | A start without `--on` took the hosts from their machines. |
+| [N842](bug-n842-expected-hosts-after-growth.md) | A server that restarted after the pool had grown expected too few hosts. |
+| [N843, N844](bug-n843-n844-hosts-without-a-disk.md) | A pool waited for hosts that had no disk. |
+| [N845](bug-n845-a-disk-returns-with-a-step-that-was-given-up.md) | A disk that returned with a part of a lost step stalled a healthy job. |
+| [N846](bug-n846-a-link-to-etcds-data.md) | The check of an etcd member's disk ran on the disk itself, through a link. |
+| [N847](bug-n847-the-machines-of-a-pool-that-lost-control.md) | After `control/` was lost, hosts started on other machines. |
+| [N848](bug-n848-a-pool-with-many-files.md) | With a quarter of a million files, repair stopped and the leader lost its hosts. |
+| [N849](bug-n849-a-fork-takes-the-id-of-a-lost-job.md) | A fork could take the id of a job that waited to be submitted again. |
+| [N851 to N853](bug-n851-n852-n853-a-lost-step-returns.md) | More ways in which a lost step returned and harmed the job. |
+| [N854](bug-n854-a-run-that-no-revision-can-end.md) | A job that was running when the disks filled up had no status after a restart. |
+| [N860](bug-n860-headers-beyond-their-limit.md) | A server answered requests whose headers were over the limit of 32 KiB. |
+| [N861](bug-n861-batches-of-a-fork.md) | `Batches` refused the job file of a fork. |
+| [N900](bug-n900-a-long-task-that-keeps-failing.md) | `delete` never ended while the archive's server was down. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
 | [S3, A3](bug-s3-a3-drain-forgotten.md) | A confirmed drain was undone when the store was lost. |
