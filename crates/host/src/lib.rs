@@ -37,7 +37,7 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
-use trimtab_checkpoint::files::{self, BlobStore, Disk, FileClient, FileId, Kind};
+use trimtab_checkpoint::files::{self, BlobStore, Disk, DiskEntry, FileClient, FileId, Kind};
 use trimtab_net::ConnectionError::{NotTrimtab, Version, WrongSecret};
 use trimtab_net::collectives::MeshListener;
 use trimtab_net::{Acceptor, ConnectionError, Endpoint, Purpose, Receiver, Sender};
@@ -85,7 +85,7 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     assert!(!servers.is_empty(), "a host needs the address of a server");
     let disk_meter = Meter::default();
     let metered = vitals::MeteredDisk { disk: disk.clone(), meter: disk_meter.clone() };
-    let blob_store = BlobStore::new(info.peer.id.clone(), Arc::new(metered));
+    let blob_store = BlobStore::new(info.peer.id.clone(), Arc::new(metered)).on(machine.platform);
     blob_store.begin_incarnation(((machine.platform.unix_time_s)() * 1e9) as u64);
     let config = JobConfig { info: info.clone(), endpoint: endpoint.clone(), disk, machine, python };
     let (starter, mesh_listener) =
@@ -96,7 +96,7 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     let follow = async {
         let mut last_work = LastWork::default();
         loop {
-            let unclaimed = unclaimed_files(&*starter.config.disk).await;
+            let unclaimed = unclaimed_files(&*starter.config.disk, &blob_store).await;
             let lost_at = Instant::now();
             let hello = || Hello {
                 numerics: NUMERICS_VERSION,
@@ -140,22 +140,23 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
 }
 
 /// What a leader would learn from, if the folder may be another pool's.
-async fn unclaimed_files(disk: &dyn Disk) -> Option<Vec<FileId>> {
+async fn unclaimed_files(disk: &dyn Disk, blob_store: &BlobStore) -> Option<Vec<FileId>> {
+    let telling_files = |entries: Vec<DiskEntry>| {
+        let files = entries.iter().filter_map(|entry| FileId::parse(&entry.name));
+        let (mut read, mut others): (Vec<_>, Vec<_>) =
+            files.partition(|it| matches!(it.kind, Kind::Register | Kind::Submission | Kind::Manifest));
+        // Of a job's state, only the name that proves the latest step matters.
+        others.retain(|it| it.kind.is_state());
+        others.sort_by(|one, other| {
+            (&one.job, other.previous_saved_step()).cmp(&(&other.job, one.previous_saved_step()))
+        });
+        others.dedup_by(|one, other| one.job == other.job);
+        read.extend(others);
+        read
+    };
     while disk.is_unclaimed() {
-        match disk.list().await {
-            Ok(entries) => {
-                let files = entries.iter().filter_map(|entry| FileId::parse(&entry.name));
-                let (mut read, mut others): (Vec<_>, Vec<_>) = files
-                    .partition(|it| matches!(it.kind, Kind::Register | Kind::Submission | Kind::Manifest));
-                // Of a job's state, only the name that proves the latest step matters.
-                others.retain(|it| it.kind.is_state());
-                others.sort_by(|one, other| {
-                    (&one.job, other.previous_saved_step()).cmp(&(&other.job, one.previous_saved_step()))
-                });
-                others.dedup_by(|one, other| one.job == other.job);
-                read.extend(others);
-                return Some(read);
-            }
+        match blob_store.survey(telling_files).await {
+            Ok(files) => return Some(files),
             Err(error) => tracing::error!("cannot list this host's folder: {error}"),
         }
         sleep(REDIAL_AFTER_REFUSAL).await;

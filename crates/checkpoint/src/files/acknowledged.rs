@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{DiskEntry, File, FileId, Kind};
+use super::{File, FileId, Kind};
 use crate::JobId;
 
 /// How far a leader may rely on a disk to have kept what its host acknowledged.
@@ -73,15 +73,11 @@ impl Acknowledged {
         self.revision.iter().map(File::id).chain(self.commits.values()).cloned().collect()
     }
 
-    /// Compares the disk's `entries` with the files that were `expected` before those were listed. Returns the revision if
+    /// Takes note of the files that were expected before a listing, and are `missing` from it. Returns the revision if
     /// the disk lacks it.
-    pub fn compare(&mut self, expected: &[FileId], entries: &[DiskEntry]) -> Option<File> {
-        let is_listed = |file: &FileId| {
-            let name = file.to_string();
-            entries.iter().any(|entry| entry.name == name && entry.bytes == file.bytes)
-        };
+    pub fn compare(&mut self, missing: &[FileId]) -> Option<File> {
         let mut lost = self.files();
-        lost.retain(|file| expected.contains(file) && !is_listed(file));
+        lost.retain(|file| missing.contains(file));
         if !lost.is_empty() {
             (self.incarnation, self.has_gone_back) = (self.incarnation + 1, true);
             self.commits.retain(|_, commit| !lost.contains(commit));

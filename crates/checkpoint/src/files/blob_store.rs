@@ -15,6 +15,8 @@
 //! - A removal that comes with the token of a listing takes no file once a later listing has fenced that one off, however
 //!   long it was held up.
 //! - A damaged file is marked and kept, because its other chunks may be the last good copies.
+//! - Work that grows with the number of files never runs on the caller's thread, which may be the one that sends
+//!   heartbeats, and holds no lock that a put takes.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -35,6 +37,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep, timeout};
+use trimtab_net::Platform;
 
 use super::acknowledged::{Acknowledged, Continuity};
 use super::disk_limit::{Usage, has_ample_room, stored_bytes};
@@ -110,7 +113,7 @@ pub struct DiskListing {
 
 /// A host's files. Cheap to clone.
 #[derive(Clone)]
-pub struct BlobStore(Arc<Inner>);
+pub struct BlobStore(Arc<Inner>, Platform);
 
 struct Inner {
     host: HostId,
@@ -145,19 +148,49 @@ impl BlobStore {
     }
 
     fn with_writer(host: HostId, disk: Arc<dyn Disk>, writer: &'static str) -> Self {
-        Self(Arc::new(Inner {
-            host,
-            disk,
-            damaged: Mutex::default(),
-            acknowledged: Mutex::default(),
-            fencing_token: AtomicU64::new(0),
-            removing: RwLock::default(),
-            writing: Mutex::default(),
-            puts: AtomicU64::new(0),
-            stored_bytes: Mutex::default(),
-            writer,
-            job_writes: Mutex::default(),
-        }))
+        Self(
+            Arc::new(Inner {
+                host,
+                disk,
+                damaged: Mutex::default(),
+                acknowledged: Mutex::default(),
+                fencing_token: AtomicU64::new(0),
+                removing: RwLock::default(),
+                writing: Mutex::default(),
+                puts: AtomicU64::new(0),
+                stored_bytes: Mutex::default(),
+                writer,
+                job_writes: Mutex::default(),
+            }),
+            Platform::REAL,
+        )
+    }
+
+    /// The same store, on a `platform` that may be simulated. Others wait for its listings, so they keep their priority.
+    pub fn on(self, platform: Platform) -> Self {
+        Self(self.0, Platform { compute_nice: 0, ..platform })
+    }
+
+    /// Runs `work`, which grows with the number of files.
+    pub(super) async fn compute<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, BlobStoreError>> + Send + 'static,
+    ) -> Result<T, BlobStoreError> {
+        self.1.compute(work).await.map_err(|crash| BlobStoreError::Disk(crash.to_string()))?
+    }
+
+    /// What `summarize` makes of the disk's entries.
+    pub async fn survey<T: Send + 'static>(
+        &self,
+        summarize: impl FnOnce(Vec<DiskEntry>) -> T + Send + 'static,
+    ) -> Result<T, BlobStoreError> {
+        let disk = self.0.disk.clone();
+        self.compute(async move { with_timeout(0, disk.list()).await.map(summarize) }).await
+    }
+
+    async fn usage(&self, job: &JobId) -> Result<Usage, BlobStoreError> {
+        let job = job.clone();
+        self.survey(move |entries| Usage::of(&job, &entries)).await
     }
 
     /// Gives this process a number that is far from that of any other which has served these files.
@@ -246,8 +279,7 @@ impl BlobStore {
         }
         let claimed = with_timeout(0, disk.write(partial, Bytes::new())).await;
         if claimed.is_err() && free_bytes < id.bytes {
-            let entries = with_timeout(0, disk.list()).await?;
-            let used_bytes = Usage::of(&id.job, &entries).used_bytes;
+            let used_bytes = self.usage(&id.job).await?.used_bytes;
             return Err(BlobStoreError::NoRoom(NoRoom { used_bytes, free_bytes, missing_bytes: id.bytes }));
         }
         claimed?;
@@ -261,7 +293,7 @@ impl BlobStore {
         counted: fn(Usage) -> Usage,
     ) -> Result<(), BlobStoreError> {
         // In this order, what is written between the two counts twice, and nothing is missed.
-        let usage = Usage::of(job, &with_timeout(0, self.0.disk.list()).await?);
+        let usage = self.usage(job).await?;
         let free_bytes = with_timeout(0, self.0.disk.free_bytes()).await?;
         counted(usage).check(limit, free_bytes).map_err(BlobStoreError::NoRoom)
     }
@@ -271,7 +303,7 @@ impl BlobStore {
         if let Some((bytes, _)) = recent {
             return Ok(bytes);
         }
-        let bytes = stored_bytes(&with_timeout(0, self.0.disk.list()).await?);
+        let bytes = self.survey(|entries| stored_bytes(&entries)).await?;
         *self.0.stored_bytes.lock() = Some((bytes, Instant::now()));
         Ok(bytes)
     }
@@ -363,6 +395,11 @@ impl BlobStore {
 
     /// Lists the files of one job, or of all.
     pub async fn listing(&self, job: Option<&JobId>) -> Result<DiskListing, BlobStoreError> {
+        let (this, job) = (self.clone(), job.cloned());
+        self.compute(async move { this.list_here(job.as_ref()).await }).await
+    }
+
+    async fn list_here(&self, job: Option<&JobId>) -> Result<DiskListing, BlobStoreError> {
         let fencing_token = self.0.fencing_token.load(Ordering::SeqCst);
         let free_bytes = with_timeout(0, self.0.disk.free_bytes()).await?;
         // The folder may be sealed, or swapped, while it is read.
@@ -383,7 +420,7 @@ impl BlobStore {
             with_timeout(0, self.0.disk.sync_folder()),
         )
         .await;
-        let damaged = self.0.damaged.lock();
+        let damaged = self.0.damaged.lock().clone();
         for held in &mut files {
             let is_corrupt = held.damaged && !held.is_only_unsynced || damaged.contains(&held.id);
             held.damaged |= is_corrupt || folder_synced.is_err();
@@ -397,9 +434,16 @@ impl BlobStore {
     async fn entries_with_revision(&self) -> Result<(Vec<DiskEntry>, Continuity), BlobStoreError> {
         let expected = self.0.acknowledged.lock().files();
         let mut entries = with_timeout(0, self.0.disk.list()).await?;
+        let mut missing = BTreeMap::from_iter(expected.into_iter().map(|file| (file.to_string(), file)));
+        for entry in &entries {
+            if missing.get(&entry.name).is_some_and(|file| file.bytes == entry.bytes) {
+                missing.remove(&entry.name);
+            }
+        }
+        let missing = Vec::from_iter(missing.into_values());
         let (lost_revision, continuity) = {
             let mut acknowledged = self.0.acknowledged.lock();
-            (acknowledged.compare(&expected, &entries), acknowledged.continuity())
+            (acknowledged.compare(&missing), acknowledged.continuity())
         };
         if let Some(revision) = lost_revision
             && self.write(&revision, None).await.is_ok()
@@ -426,16 +470,19 @@ impl BlobStore {
     pub async fn scrub(&self) {
         let mut seen_before = BTreeSet::new();
         loop {
-            let listing = with_timeout(0, self.0.disk.list()).await.unwrap_or_default();
-            let seen: BTreeSet<String> = listing.into_iter().map(|entry| entry.name).collect();
             // Most files are garbage collected within two steps, so only those that are in two listings are
             // read.
-            for name in seen.intersection(&seen_before) {
-                if let Some(id) = FileId::parse(name) {
+            let surveyed = self.survey(move |entries| {
+                let seen = BTreeSet::from_iter(entries.into_iter().map(|entry| entry.name));
+                (Vec::from_iter(seen.intersection(&seen_before).cloned()), seen)
+            });
+            let (old, seen) = surveyed.await.unwrap_or_default();
+            for name in old {
+                if let Some(id) = FileId::parse(&name) {
                     let _ = self.check(&id).await;
                     sleep(Duration::from_secs_f64(id.bytes.min(1 << 32) as f64 / SCRUB_BYTES_PER_S)).await;
-                } else if name.ends_with(PARTIAL_SUFFIX) && !self.is_being_written(name) {
-                    let _ = with_timeout(0, self.0.disk.remove(name)).await;
+                } else if name.ends_with(PARTIAL_SUFFIX) && !self.is_being_written(&name) {
+                    let _ = with_timeout(0, self.0.disk.remove(&name)).await;
                 }
             }
             seen_before = seen;

@@ -243,9 +243,12 @@ fn write_directly(path: &Path, bytes: &[u8], progress: &Progress) -> io::Result<
 #[async_trait]
 impl Disk for LocalDisk {
     async fn write(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        self.synced.forget(name);
-        let name = name.to_owned();
-        self.change(move |folder, progress| write_file(&folder.join(name), &bytes, progress)).await
+        let (name, synced) = (name.to_owned(), self.synced.clone());
+        self.change(move |folder, progress| {
+            synced.forget(&name);
+            write_file(&folder.join(name), &bytes, progress)
+        })
+        .await
     }
 
     async fn sync(&self, name: &str) -> io::Result<()> {
@@ -259,8 +262,8 @@ impl Disk for LocalDisk {
     }
 
     async fn link(&self, from: &str, to: &str) -> io::Result<()> {
-        let (from, to) = (from.to_owned(), to.to_owned());
-        self.change(move |folder, _| fs::hard_link(folder.join(from), folder.join(to))).await
+        let (from, to, synced) = (from.to_owned(), to.to_owned(), self.synced.clone());
+        self.change(move |folder, _| synced.link(folder, &from, &to)).await
     }
 
     async fn sync_folder(&self) -> io::Result<()> {
@@ -293,9 +296,12 @@ impl Disk for LocalDisk {
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {
-        self.synced.forget(name);
-        let name = name.to_owned();
-        self.change(move |folder, _| fs::remove_file(folder.join(name))).await
+        let (name, synced) = (name.to_owned(), self.synced.clone());
+        self.change(move |folder, _| {
+            synced.forget(&name);
+            fs::remove_file(folder.join(name))
+        })
+        .await
     }
 
     async fn list(&self) -> io::Result<Vec<DiskEntry>> {
@@ -374,6 +380,25 @@ mod tests {
         while disk.write("file", Bytes::new()).await.is_err() {
             tokio::task::yield_now().await;
         }
+    }
+
+    /// N862. Each fork would otherwise cost the next listing a sync for every name of every file that it shares.
+    #[tokio::test]
+    async fn a_new_link_leaves_every_name_of_a_durable_file_synced() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = LocalDisk::new(folder.path().to_owned());
+        let synced = async || disk.list().await.unwrap().iter().filter(|entry| entry.is_synced).count();
+        disk.write("file", Bytes::from_static(b"weights")).await.unwrap();
+        disk.link("file", "first").await.unwrap();
+        assert_eq!(synced().await, 0);
+        disk.sync("file").await.unwrap();
+        // Change times advance only with the kernel's tick.
+        std::thread::sleep(Duration::from_millis(20));
+        disk.link("file", "second").await.unwrap();
+        assert_eq!(synced().await, 3);
+        std::thread::sleep(Duration::from_millis(20));
+        fs::write(folder.path().join("first"), "weights").unwrap();
+        assert_eq!(synced().await, 0);
     }
 
     #[tokio::test]

@@ -36,10 +36,13 @@ pub async fn serve(
         loop {
             let finished = tokio::time::timeout(WORKING_NOTICE, &mut work).await;
             let (reply, payload) = finished.unwrap_or((Reply::Working, Bytes::new()));
-            if sender.send(&reply, payload).await.is_err() {
-                return;
-            }
-            if !matches!(reply, Reply::Working) {
+            let (is_last, is_listing) = (!matches!(reply, Reply::Working), matches!(reply, Reply::Listed(_)));
+            let send = async move { Ok(sender.send(&reply, payload).await.map(|()| sender)) };
+            // Encoding a listing takes long too.
+            let sent = if is_listing { blob_store.compute(send).await } else { send.await };
+            let Ok(Ok(idle)) = sent else { return };
+            sender = idle;
+            if is_last {
                 break;
             }
         }

@@ -4,7 +4,7 @@
 //! A copy has another inode or a later change time, whatever else it preserves.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, Metadata},
     io,
     os::unix::fs::MetadataExt,
@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 use super::DiskEntry;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct FileVersion {
     inode: u64,
     changed_at: (i64, i64),
@@ -69,6 +69,19 @@ impl Synced {
         Ok(())
     }
 
+    /// So does a link, for every name that the file has.
+    pub fn link(&self, folder: &Path, from: &str, to: &str) -> io::Result<()> {
+        let file = fs::File::open(folder.join(from))?;
+        let synced = self.files.lock().get(from).copied();
+        let was_synced = synced == Some(FileVersion::from(&file.metadata()?));
+        fs::hard_link(folder.join(from), folder.join(to))?;
+        if was_synced {
+            let version = FileVersion::from(&file.metadata()?);
+            self.files.lock().extend([from, to].map(|name| (name.to_owned(), version)));
+        }
+        Ok(())
+    }
+
     /// Also syncs the ancestors of a folder that is new to this process, since any may have been created with it.
     pub fn sync_folder(&self, folder: &Path) -> io::Result<()> {
         let opened = fs::File::open(folder)?;
@@ -92,17 +105,24 @@ impl Synced {
 
     pub fn list(&self, folder: &Path) -> io::Result<Vec<DiskEntry>> {
         let mut gone = self.files.lock().clone();
-        let mut entries = Vec::new();
+        let (mut found, mut synced) = (Vec::new(), BTreeSet::new());
         for entry in fs::read_dir(folder)? {
             let entry = entry?;
             // Garbage collection may remove a file between the listing and this call.
             if let (Ok(name), Ok(metadata)) = (entry.file_name().into_string(), entry.metadata()) {
-                let is_synced = gone.remove(&name) == Some(FileVersion::from(&metadata));
-                entries.push(DiskEntry { name, bytes: metadata.len(), is_synced });
+                let version = FileVersion::from(&metadata);
+                synced.extend(gone.remove(&name).filter(|known| *known == version));
+                found.push((name, version));
             }
         }
         self.files.lock().retain(|name, _| !gone.contains_key(name));
-        Ok(entries)
+        // A sync under one name holds for the file's others.
+        let entry = |(name, version): (String, FileVersion)| DiskEntry {
+            name,
+            bytes: version.bytes,
+            is_synced: synced.contains(&version),
+        };
+        Ok(found.into_iter().map(entry).collect())
     }
 }
 

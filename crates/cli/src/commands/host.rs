@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use rustix::thread::{CpuSet, sched_setaffinity};
-use trimtab_checkpoint::files::{BlobStore, Disk, FileId, FolderWatch, ForeignWrite, LocalDisk, Owner, Peer};
+use trimtab_checkpoint::files::{BlobStore, FileId, FolderWatch, ForeignWrite, LocalDisk, Owner, Peer};
 use trimtab_host as host;
 use trimtab_host::{HostConfig, Machine, PythonConfig};
 use trimtab_protocol::HostInfo;
@@ -162,7 +162,6 @@ async fn serve(args: Args) -> Outcome {
     let disk = Arc::new(disk.with_release(memory::release_thread_memory));
     let files = BlobStore::new(info.peer.id.clone(), disk.clone());
     let machine = Machine::REAL.with_nice(args.nice);
-    let polled = disk.clone();
     let config = HostConfig { info, servers: args.servers, endpoint, disk, machine, python, job_program };
     // A listing syncs the files that a restore has put in the place of durable ones.
     let sync = async || drop(files.listing(None).await);
@@ -170,14 +169,14 @@ async fn serve(args: Args) -> Outcome {
         () = host::serve(config, acceptor) => Ok(()),
         outcome = keep_folder(identity, sync) => outcome,
         // An account has as few as 128 inotify instances, which the hosts of a crowded machine must not use up.
-        never = on_foreign_writes(&args.daemon.dir, &polled, args.nice == 0, sync) => match never {},
+        never = on_foreign_writes(&args.daemon.dir, &files, args.nice == 0, sync) => match never {},
     }
 }
 
-/// Calls `sync` whenever somebody else may have written to `folder`, which is that of `disk`. Without a watch, it polls.
+/// Calls `sync` whenever somebody else may have written to `folder`, which is that of `files`. Without a watch, it polls.
 async fn on_foreign_writes(
     folder: &Path,
-    disk: &LocalDisk,
+    files: &BlobStore,
     may_watch: bool,
     sync: impl AsyncFn(),
 ) -> Infallible {
@@ -198,8 +197,10 @@ async fn on_foreign_writes(
                 continue;
             }
         }
-        let entries = disk.list().await.unwrap_or_default();
-        if entries.iter().any(|entry| !entry.is_synced && FileId::parse(&entry.name).is_some()) {
+        let has_unsynced = files.survey(|entries| {
+            entries.iter().any(|entry| !entry.is_synced && FileId::parse(&entry.name).is_some())
+        });
+        if has_unsynced.await == Ok(true) {
             sync().await;
         }
         tokio::time::sleep(UNWATCHED_POLL).await;

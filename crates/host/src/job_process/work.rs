@@ -70,7 +70,7 @@ struct Current {
 pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, outbox }: Channels) {
     let disk_meter = Meter::default();
     let disk = Arc::new(MeteredDisk { disk: config.disk.clone(), meter: disk_meter.clone() });
-    let own = BlobStore::for_job(config.info.peer.id.clone(), disk);
+    let own = BlobStore::for_job(config.info.peer.id.clone(), disk).on(config.machine.platform);
     let files = FileClient::new(config.endpoint.clone(), Some(own));
     let mut beats = interval(config.info.heartbeat_timeout / BEATS_PER_TIMEOUT);
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
