@@ -117,7 +117,10 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     };
     let check = || {
         check_same_job(&folder, &job)?;
-        Layout::read(&folder)?.next(&folder, settings.clone(), Lifetime::Run)
+        // This command has no flag for an archive, so it does not turn the folder's off.
+        let last = Layout::read(&folder)?;
+        let settings = Settings { archive: last.settings.archive.clone(), ..settings.clone() };
+        last.next(&folder, settings, Lifetime::Run)
     };
     // Once before the folder is made, and again when no other command can change it.
     check()?;

@@ -277,6 +277,17 @@ fn a_pool_that_is_started_again_without_its_archive_says_so() {
     assert!(warns("cluster up --dir pool --hosts 3"));
 }
 
+/// N864.
+#[test]
+fn a_run_in_a_pools_folder_keeps_its_archive() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.run("cluster down --dir pool");
+    workspace.run("run job.toml --dir pool --hosts 2");
+    workspace.run("archive small --dir pool");
+    assert!(fs::read_dir(workspace.path("archive")).unwrap().next().is_some());
+}
+
 #[test]
 fn submitting_twice_queues_once_and_what_cannot_fit_is_refused() {
     let workspace = Workspace::new();
