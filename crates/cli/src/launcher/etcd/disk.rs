@@ -180,8 +180,9 @@ impl Disk {
         // etcd now and then writes, syncs and renames a file, which parts its two times by the length of a sync.
         let is_swapped = |file: &Times, oldest_seal, _| file.is_backdated(oldest_seal, SEAL_DELAY_MAX);
         if self.is_intact(SEALS[(turn + 1) % 2]) && !self.has_file(is_swapped) {
-            log_marker::renew(&self.dir, &self.data())?;
-            self.write_seal(SEALS[turn % 2])?;
+            // A new note needs room, and a seal must not wait for that.
+            let noted = log_marker::renew(&self.dir, &self.data());
+            return self.write_seal(SEALS[turn % 2]).and(noted);
         }
         Ok(())
     }
@@ -208,9 +209,13 @@ impl Disk {
     }
 
     fn write_seal(&self, (seal, stamp): (&str, &str)) -> io::Result<()> {
+        // In place, since a full disk may not give a block back, while etcd goes on writing to those that it has reserved.
         let write = |name: &str, text: String| {
-            let mut file = File::create(self.dir.join(name))?;
-            file.write_all(text.as_bytes()).and_then(|()| file.sync_all())
+            let mut file =
+                File::options().create(true).write(true).truncate(false).open(self.dir.join(name))?;
+            file.write_all(text.as_bytes())?;
+            file.set_len(text.len() as u64)?;
+            file.sync_all()
         };
         // They are read first, so that none is later than the stamp unless the clock has gone back.
         let files = times_under(&self.data());
@@ -335,6 +340,43 @@ mod tests {
             fs::write(disk.data().join("log"), "entries").unwrap();
             assert_eq!(disk.age(), Age::Current);
         }
+    }
+
+    /// N865. etcd goes on writing to the log that it has reserved. The test runs itself again, on a small file system.
+    #[test]
+    fn seals_are_renewed_on_a_disk_that_stays_full() {
+        const INSIDE: &str = "TRIMTAB_TEST_ON_A_SMALL_DISK";
+        if std::env::var_os(INSIDE).is_none() {
+            let mount = tempfile::tempdir().unwrap();
+            let script = r#"mount -t tmpfs -o size=1m none "$TMPDIR" && exec "$0" on_a_disk_that_stays_full"#;
+            let mut unshare = std::process::Command::new("unshare");
+            unshare.args(["--map-root-user", "--mount", "sh", "-c", script]);
+            unshare.arg(std::env::current_exe().unwrap()).env(INSIDE, "1").env("TMPDIR", mount.path());
+            let output = unshare.output().unwrap();
+            return assert!(output.status.success(), "{output:?}");
+        }
+        let (disk, log, folder) = used_disk();
+        let wal = disk.data().join("member/wal");
+        fs::create_dir_all(&wal).unwrap();
+        fs::write(wal.join("0.wal"), "entries").unwrap();
+        disk.renew_seal(0).unwrap();
+        let mut filler = File::create(folder.path().join("filler")).unwrap();
+        while filler.write_all(&[0; 4096]).is_ok() {}
+        // Another program takes every block that is freed, until this process ends.
+        std::thread::spawn(move || {
+            loop {
+                let _ = filler.write_all(&[0; 4096]);
+            }
+        });
+        let renew = |turns| (0..turns).for_each(|turn| drop(disk.renew_seal(turn)));
+        renew(10_000);
+        assert!(SEALS.into_iter().all(|pair| disk.is_intact(pair)), "a seal has lost its block");
+        // There is no room to note this file.
+        File::create(wal.join("1.wal")).unwrap();
+        sleep(SEAL_DELAY_MAX + WRITE_TIMES_GAP_MAX);
+        File::options().write(true).open(log).unwrap().write_all(b"entries").unwrap();
+        renew(2);
+        assert_eq!(disk.age(), Age::Current);
     }
 
     #[test]
