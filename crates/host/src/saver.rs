@@ -35,12 +35,12 @@ use super::{
     retention::Retention,
     state_writer::{self, StateWriter, Written},
 };
-use trimtab_protocol::{Assignment, CommitAck, Fault, Report};
+use trimtab_protocol::{Assignment, CommitAck, Fault, MESSAGE_BYTES_MAX, NEWEST_RECORDS, Report};
 use trimtab_train as train;
 use trimtab_train::{HostReport, StepOutput, StepSummary};
 
-/// The leader keeps about this many of the newest records in memory, and reads others from the disks.
-const RECORDS_SENT_MAX: usize = 128;
+/// A step can be computed again only if its witnesses have all its records. This is enough for 1,000 steps of 4,096 experts.
+const RECORD_BYTES_SENT_MAX: usize = MESSAGE_BYTES_MAX / 4;
 /// Counting fewer drop records than this takes less time than starting a thread for it.
 const DROP_BYTES_COUNTED_IN_PLACE: usize = 256 << 10;
 
@@ -289,8 +289,9 @@ impl<'a> Saver<'a> {
         }
 
         tracing::debug!(target: "phase", step, phase = "commit");
-        let records_json =
-            entry.records_json.split_off(entry.records_json.len().saturating_sub(RECORDS_SENT_MAX));
+        let fits = entry.records_json.iter().map(Bytes::len).sum::<usize>() <= RECORD_BYTES_SENT_MAX;
+        let left_out = if fits { 0 } else { entry.records_json.len().saturating_sub(NEWEST_RECORDS) };
+        let records_json = entry.records_json.split_off(left_out);
         if !planted(Bug::PreparedStepIsNotReported) {
             leader.report(Report::Prepared { manifest: entry.manifest.id().clone(), records_json }).await;
         }

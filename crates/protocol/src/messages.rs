@@ -24,6 +24,8 @@ use crate::PythonInfo;
 use crate::vitals::Vitals;
 
 pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
+/// The leader keeps about this many of a job's newest records in memory, and reads others from the disks.
+pub const NEWEST_RECORDS: usize = 128;
 /// The length of a connection's send queue. A peer that lets it overflow is disconnected.
 pub const OUTBOX_MESSAGES: usize = 64;
 
@@ -114,7 +116,7 @@ pub enum Report {
     /// From rank 0: every file of a step is durable on all of its hosts.
     Prepared {
         manifest: FileId,
-        /// The newest records since the previous saved step, as JSON. The last is this step's.
+        /// The records since the previous saved step, as JSON, or the newest if they are too large. The last is this step's.
         records_json: Vec<Bytes>,
     },
     /// From every rank, in place of training, if the job has its own code and the assignment has no reference.

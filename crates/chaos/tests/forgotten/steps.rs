@@ -137,6 +137,28 @@ fn a_job_on_two_hosts_is_not_set_back_by_one_old_disk() {
     });
 }
 
+/// N866. The witnesses had only the newest 128 records of a commit.
+#[test]
+fn a_step_in_doubt_is_computed_again_however_many_steps_it_has_saved() {
+    let mut scenario = Scenario { hosts_wanted: HOSTS, save_every: 130, ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count: HOSTS, racks: HOSTS, copies: 2, ..scenario.layout };
+    scenario.weather.phase_ms_max = 150;
+    SIMULATOR.run_script(0, &scenario, &["save.keep_every=0"], |cluster| {
+        await_shown(cluster, 130);
+        let [old, knowing] = manifest_holders(cluster, 130)[..] else { panic!("there are two copies") };
+        let old_disk = cluster.files(old);
+        let shown = await_shown(cluster, 260);
+        crash(cluster, Files::new());
+        cluster.replace_files(old, old_disk);
+        (0..HOSTS).for_each(|host| unwrite(cluster, host, is_after(shown.step)));
+        let since_s = cluster.now_s();
+        start_all_but(cluster, &[knowing]);
+        await_shown(cluster, shown.step + 1);
+        assert_not_set_back(cluster, since_s, shown.step, false);
+        assert_same_record(cluster, since_s, &shown);
+    });
+}
+
 #[test]
 fn a_step_that_was_shown_keeps_its_record() {
     run(HOSTS, &[], |cluster| {

@@ -12,7 +12,7 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_job::StepRecord;
-use trimtab_protocol::{Fault, Report};
+use trimtab_protocol::{Fault, NEWEST_RECORDS, Report};
 
 use crate::election::store::Deposed;
 use crate::health::links::{self, Investigation};
@@ -135,7 +135,7 @@ impl Driver<'_> {
                 Report::SelfTested(test) if generation.is_self_test => tests.push((host, test)),
                 Report::Failed(fault) if generation.is_self_test => faults.push((host, fault)),
                 _ if generation.is_self_test => {}
-                Report::Prepared { manifest, records_json } => match self.parse(records_json.clone()).await {
+                Report::Prepared { manifest, records_json } => match self.parse_newest(&records_json).await {
                     Ok(records) => {
                         if !self.commit(generation, manifest, records, records_json).await? {
                             return Ok(Ending::Dismissed);
@@ -166,7 +166,8 @@ impl Driver<'_> {
         Ok(own_code::choose_reference(&tests).map_or_else(Ending::Faults, Ending::Tested))
     }
 
-    async fn parse(&self, records_json: Vec<Bytes>) -> Result<Vec<Arc<StepRecord>>, String> {
+    async fn parse_newest(&self, records_json: &[Bytes]) -> Result<Vec<Arc<StepRecord>>, String> {
+        let records_json = records_json[records_json.len().saturating_sub(NEWEST_RECORDS)..].to_vec();
         if records_json.iter().map(Bytes::len).sum::<usize>() <= RECORD_BYTES_PARSED_IN_PLACE {
             return parse_records(&records_json);
         }
