@@ -29,6 +29,8 @@ instead of 10.1 s, and seed 1208381 passes. The cost is a needless round of prob
 The test is `a_host_that_stops_again_just_after_it_was_lost_goes_at_once_and_another_stays`. The cost is that two unrelated stops of a host within about 20 s keep it out until it has passed its tests.
 Making every lost host wait for a second saved step was not built, since that would keep healthy hosts out and only put off the same loss.
 
+Seed 1503292 led to three more: [N781](bug-n781-hosts-stay-with-a-deposed-leader.md), and [N782 and N783](bug-n782-n783-a-slow-host-hides-dead-links.md).
+
 ## What is open
 
 A seed demands two saved steps in 30 s. Two steps of 9 s leave 12 s to find the fault and restart, and two of 13 s leave less than the timeout for a silent host. `jobs_with_long_steps_save_twice_within_30_s`

@@ -25,5 +25,7 @@ Regrouping is still assumed to take 4 s, and hosts still return machine by machi
 unless its calls, or its spells without a break, are three times as long. `a_job_with_short_steps_keeps_its_hosts_when_all_syncs_begin_to_take_seconds` passes. The minutes that its restarts took were [N522](bug-n521-n522-listings-of-hosts-in-backoff.md).
 The cost is that a disk which stays slow after all have been is found later, by up to a minute.
 
-**The first is open,** and `a_delay_that_begins_with_a_shared_slowdown_is_not_blamed_for_it` is expected to fail. It needs a measure of what a symptom can explain. Dropping mild symptoms whenever most disks have become busier was considered
-and not built: every save of a job with a long `save.every` would then acquit a slow processor.
+**The first is fixed for disks.** Heartbeats say how long [the latest sync](bug-n780-a-disk-with-more-to-do.md) took. While that is 0.2 s or more on most hosts, and three times what it was when the job's usual time was measured, no lateness
+is charged to a mild symptom. Suspects are kept, so a large save acquits nobody. `a_delay_that_begins_with_a_shared_slowdown_is_not_blamed_for_it` failed before. The cost is that a mildly slow part is not found until the usual time has followed the disks.
+
+**It is open for processors,** and `a_delay_that_begins_when_all_processors_slow_down_is_not_blamed_for_it` is expected to fail. Hosts report their speed only relative to each other, and the time of a step's computation includes the waits for a slow link.

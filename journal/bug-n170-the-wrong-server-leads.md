@@ -17,7 +17,7 @@ These are two routes to [A7](bug-a7-a-leader-without-hosts.md) that its fix left
 Four more cover a slow standby, three servers, a host that no job needs, and servers that might take turns.
 
 **Cost.** There is a new order, and new fields in `Hello` and in the lease. During a roll call each host opens two connections a second to each standby. Every job restarts when the leader changes for one job's sake.
-Servers are compared by their numbers of hosts alone. If each lacks as many, the leader stays, even if only the other has the host that a job needs.
+Servers were compared by their numbers of hosts alone, until [N547](bug-n547-as-many-hosts-but-others.md) was fixed.
 
 **Second look.** On real processes, a leader that was cut off from a needed host gave way within 10 s, and a stuttering one stayed when no host reached the standby. When the standby lacked one host, the lease went there and back
 once, with a wait of 15 s. Killed and lossy hosts changed the leader needlessly, which is [N400 and N401](bug-n400-n401-needless-changes-of-leader.md). A queued job that no server could run also counts as lacking hosts,

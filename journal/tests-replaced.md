@@ -531,3 +531,6 @@ The test of a user's turn took a generation's number for a start, which nothing 
 
 **The changes for N264, N265 and N501** were accepted by an independent tester. Four template cases demand Python's text in place of a refusal. Qwen4Moe's `initializer_range` is 0.09 because at 0.1 two scores tie, and plain PyTorch then differs
 from itself by four times the tolerance. The job also passed at 0.099, 0.101 and 0.11. Another tester accepted the changes for N461 and N520 to N523, and saw the old forms of the two changed workloads pass too.
+
+**The case `N482` in `audit/known_issues/`** is now `python/tests/test_slow_hosts.py`, with the same job, throttle, 40 s and verdict. The case was racy, so it could not fail `./test.sh`. The test is skipped if the job still waits
+on a machine that gives a thread less than half a core, where the other hosts may be nearly as slow.

@@ -2,6 +2,7 @@
 //!
 //! This is the only source of file locations. A host that does not answer is left out, so an inventory may
 //! count too few copies, but never counts one that the disk did not list.
+//! A disk whose syncs are too slow for a listing may still name a job's files. Those are read as a last resort, and prove nothing.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,7 +14,7 @@ use blake3::Hash;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::files::{
     Continuity, DiskLimit, File, FileClient, FileError, FileId, Kind, Peer, Source, disk_reserve,
@@ -25,6 +26,8 @@ use trimtab_checkpoint::{HostId, JobId};
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
 /// The timeout for a host that is already in backoff, which must not delay every recovery.
 const TIMEOUT_IN_BACKOFF: Duration = Duration::from_secs(2);
+/// A host that has not listed a job's files after this long is also asked just to name them.
+const NAMES_ASKED_AFTER: Duration = Duration::from_secs(1);
 /// A host that has been asked removes the files whether or not the answer is awaited.
 const REMOVAL_TIMEOUT_IN_BACKOFF: Duration = Duration::from_millis(500);
 
@@ -67,6 +70,8 @@ pub(crate) struct Inventory {
     pub job_lists: BTreeMap<FileId, Holders>,
     /// The files of [`Kind::Drain`].
     pub drains: BTreeMap<FileId, Holders>,
+    /// The files that unanswered hosts have named.
+    unsynced: BTreeMap<FileId, Vec<Peer>>,
     /// How many hosts may hold files, present or not.
     pub pool_size: usize,
     /// What [`Inventory::write`] has added to each host since, or is adding.
@@ -86,6 +91,7 @@ impl Inventory {
             commits,
             job_lists,
             drains,
+            unsynced: BTreeMap::new(),
             pool_size: usize::MAX,
             added_bytes,
             client,
@@ -99,16 +105,32 @@ impl Inventory {
         let mut inventory = self;
         let asked = std::mem::take(&mut inventory.hosts);
         let is_hurried = |host: &HostInventory| host.in_backoff && !is_needed(&host.peer.id);
-        let answers = join_all(asked.iter().map(|host| {
+        let answers = join_all(asked.iter().map(async |host| {
             let limit = if is_hurried(host) { TIMEOUT_IN_BACKOFF } else { TIMEOUT };
             let listing = inventory.client.listing(&host.peer, job, fences || host.is_unlisted);
-            host.gone.run_until_cancelled(timeout(limit, listing))
+            let mut names = Vec::new();
+            let ask_for_names = async {
+                if let Some(job) = job {
+                    sleep(NAMES_ASKED_AFTER).await;
+                    names = inventory.client.names(&host.peer, job).await.unwrap_or_default();
+                }
+                std::future::pending().await
+            };
+            let answer = tokio::select! {
+                biased;
+                answer = host.gone.run_until_cancelled(timeout(limit, listing)) => answer,
+                never = ask_for_names => never,
+            };
+            (answer, names)
         }))
         .await;
 
-        for (mut host, answer) in asked.into_iter().zip(answers) {
+        for (mut host, (answer, names)) in asked.into_iter().zip(answers) {
             let Some(Ok(Ok(listing))) = answer else {
                 if !host.gone.is_cancelled() {
+                    for file in names {
+                        inventory.unsynced.entry(file).or_default().push(host.peer.clone());
+                    }
                     inventory.overdue.extend((!is_hurried(&host)).then(|| host.peer.id.clone()));
                     inventory.unanswered.push(host.peer.id);
                 }
@@ -194,24 +216,30 @@ impl Inventory {
         files.and_then(|files| files.get(file)).cloned().unwrap_or_default()
     }
 
-    /// The hosts from which `file` can be read, most reliable first.
+    /// The hosts that have listed `file`, most reliable first.
     pub fn sources(&self, file: &FileId) -> Vec<Peer> {
         let Holders { mut intact, damaged } = self.holders(file);
         intact.sort_by_key(|&host| self.hosts[host].in_backoff);
         intact.iter().chain(&damaged).map(|&host| self.hosts[host].peer.clone()).collect()
     }
 
+    /// The hosts from which `file` can be read. Unless one has listed it as intact, they include those that only named it.
+    pub fn readable_from(&self, file: &FileId) -> Vec<Peer> {
+        let last_resort = self.unsynced.get(file).filter(|_| self.holders(file).intact.is_empty());
+        self.sources(file).into_iter().chain(last_resort.into_iter().flatten().cloned()).collect()
+    }
+
     /// Where to read each chunk of a step.
     pub fn chunk_sources(&self, manifest: &Manifest) -> Vec<Source> {
-        manifest.sources(|_| true, |file| self.sources(file))
+        manifest.sources(|_| true, |file| self.readable_from(file))
     }
 
     pub async fn fetch(&self, file: &FileId) -> Result<File, FileError> {
-        self.client.fetch(file, &self.sources(file)).await
+        self.client.fetch(file, &self.readable_from(file)).await
     }
 
     pub async fn fetch_part(&self, file: &FileId, range: Range<u64>, hash: Hash) -> Result<Bytes, FileError> {
-        self.client.fetch_part(file, range, hash, &self.sources(file)).await
+        self.client.fetch_part(file, range, hash, &self.readable_from(file)).await
     }
 
     /// The hosts that have an intact copy of `file` and are not draining.

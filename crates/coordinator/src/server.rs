@@ -42,7 +42,7 @@ pub async fn serve(config: CoordinatorConfig, mut acceptor: Acceptor, role: watc
         let follow = |api_url| drop(role.send_replace(Role::Following { api_url }));
         let lease = tokio::select! {
             biased;
-            lease = election::win(&config, term_id, || callers.count(), follow) => lease,
+            lease = election::win(&config, term_id, &callers, follow) => lease,
             never = callers.turn_away(&mut acceptor) => match never {},
             never = register::observe(&*config.store, &memory) => match never {},
         };

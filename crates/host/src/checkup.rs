@@ -7,6 +7,7 @@ use tokio::time::Instant;
 use trimtab_checkpoint::files::Disk;
 use trimtab_net::{Connection, ConnectionError, Endpoint, Purpose};
 use trimtab_protocol::checkup::{MESSAGE_BYTES_MAX, Request, TEST_BYTES_MAX, Test};
+use trimtab_train::COMPUTE_NICE;
 
 use crate::Machine;
 
@@ -34,7 +35,8 @@ pub(crate) async fn serve(
         match test {
             Test::Link { peer, round_trips, bytes } => time_link(endpoint, &peer, round_trips, bytes).await,
             Test::Disk { bytes } => time_disk(disk, &format!("{number}.{SCRATCH_SUFFIX}"), bytes).await,
-            Test::Processor { threads } => time_processor(machine, threads).await,
+            Test::Processor { threads } => time_processor(machine, threads, COMPUTE_NICE as u8).await,
+            Test::Loader => time_processor(machine, 1, 0).await,
         }
     };
     tokio::select! {
@@ -73,12 +75,11 @@ async fn time_disk(disk: &dyn Disk, name: &str, bytes: usize) -> Option<f64> {
     seconds
 }
 
-async fn time_processor(machine: Machine, threads: usize) -> Option<f64> {
+async fn time_processor(machine: Machine, threads: usize, nice: u8) -> Option<f64> {
     if !machine.platform.compute_thread {
         return Some(1.0);
     }
-    let (clocks, compute_nice) =
-        (machine.clocks, machine.platform.compute_nice + trimtab_train::COMPUTE_NICE as u8);
+    let (clocks, compute_nice) = (machine.clocks, machine.platform.compute_nice + nice);
     let spin = move || async move {
         let (wall, processor) = ((clocks.wall)(), (clocks.thread)());
         while (clocks.wall)() < wall + SPIN_FOR {

@@ -31,7 +31,7 @@ mod vitals;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::{join_all, select_all};
+use futures::future::select_all;
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
@@ -58,6 +58,8 @@ pub use python::PythonConfig;
 const REDIAL_FIRST: Duration = Duration::from_millis(20);
 const REDIAL_MAX: Duration = Duration::from_millis(500);
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(5);
+/// A server that has lost the lease may not know it yet, and would take the host back.
+const REDIAL_DEPOSED_AFTER: Duration = Duration::from_secs(2);
 /// Longer than a slow leader may take to repeat its order.
 const CALL_STANDBYS_FOR: Duration = Duration::from_secs(5);
 
@@ -94,7 +96,7 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     let mut supervisor =
         Supervisor::new(starter.clone(), blob_store.clone(), mesh_listener.clone(), lender.clone());
     let follow = async {
-        let mut last_work = LastWork::default();
+        let (mut last_work, mut deposed) = (LastWork::default(), None);
         loop {
             let unclaimed = unclaimed_files(&*starter.config.disk).await;
             let lost_at = Instant::now();
@@ -106,8 +108,15 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
                 idle_for: last_work.worked_at.map(|at| at.elapsed()),
                 unclaimed: unclaimed.clone(),
             };
-            let calls =
-                servers.iter().map(|server| Box::pin(connect_until_accepted(&endpoint, server, &hello)));
+            let (endpoint, hello, last_leader) = (&endpoint, &hello, deposed.take());
+            let calls = servers.iter().enumerate().map(|(index, server)| {
+                Box::pin(async move {
+                    if last_leader == Some(index) {
+                        sleep(REDIAL_DEPOSED_AFTER).await;
+                    }
+                    connect_until_accepted(endpoint, server, hello).await
+                })
+            });
             let ((sender, receiver), leader, _) = tokio::select! {
                 biased;
                 accepted = select_all(calls) => accepted,
@@ -119,13 +128,13 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
                 Hello { leaderless_for: None, unclaimed: None, ..hello() },
             );
             let standbys = servers.iter().enumerate().filter(|(index, _)| *index != leader);
-            let calls =
-                standbys.map(|(_, server)| call_standby(&endpoint, server, &hello, roll_call.subscribe()));
+            let calls = standbys
+                .map(|(_, server)| Box::pin(call_standby(endpoint, server, &hello, roll_call.subscribe())));
             tokio::select! {
                 biased;
                 () = send_with_pulses(sender, outbox, info.heartbeat_timeout, &disk_meter, || starter.free_memory_bytes()) => {}
                 () = follow_orders(&mut supervisor, receiver, reports, &mut last_work, &roll_call) => {}
-                _ = join_all(calls), if servers.len() > 1 => {}
+                _ = async { select_all(calls).await }, if servers.len() > 1 => deposed = Some(leader),
             }
             supervisor.stop();
             tracing::info!(host = %info.peer.id, "lost the leading server; looking for one");
@@ -234,7 +243,7 @@ async fn connect_until_accepted(
     }
 }
 
-/// Calls a standby until each time that arrives on `roll_call`.
+/// Calls a standby until each time that arrives on `roll_call`. Returns if that server has taken the lead.
 async fn call_standby(
     endpoint: &Endpoint,
     server: &str,
@@ -243,7 +252,11 @@ async fn call_standby(
 ) {
     while roll_call.changed().await.is_ok() {
         while Instant::now() < *roll_call.borrow_and_update() {
-            let _ = timeout(hello.info.heartbeat_timeout, call(endpoint, server, || hello.clone())).await;
+            let answer =
+                timeout(hello.info.heartbeat_timeout, call(endpoint, server, || hello.clone())).await;
+            if matches!(answer, Ok(Ok(Ok(_)))) {
+                return;
+            }
             sleep(REDIAL_MAX).await;
         }
     }

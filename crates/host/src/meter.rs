@@ -19,6 +19,9 @@ struct Calls {
     under_way: u32,
     counted_until: Option<Instant>,
     usage: Usage,
+    /// When each sync that is under way began, oldest first.
+    syncs: Vec<Instant>,
+    latest_sync: Duration,
 }
 
 impl Calls {
@@ -42,7 +45,31 @@ impl Drop for Call<'_> {
     }
 }
 
+/// Likewise, the time of a sync.
+pub(crate) struct SyncTimer<'a>(&'a Meter, Instant);
+
+impl Drop for SyncTimer<'_> {
+    fn drop(&mut self) {
+        let mut calls = self.0.0.lock();
+        if let Some(place) = calls.syncs.iter().position(|began| *began == self.1) {
+            calls.latest_sync = calls.syncs.remove(place).elapsed();
+        }
+    }
+}
+
 impl Meter {
+    pub fn time_sync(&self) -> SyncTimer<'_> {
+        let (mut calls, now) = (self.0.lock(), Instant::now());
+        calls.syncs.push(now);
+        SyncTimer(self, now)
+    }
+
+    /// See [`Pulse::sync`].
+    fn sync_time(&self) -> Duration {
+        let calls = self.0.lock();
+        calls.syncs.first().map_or(Duration::ZERO, Instant::elapsed).max(calls.latest_sync)
+    }
+
     pub fn begin(&self) -> Call<'_> {
         self.0.lock().count_until_now().under_way += 1;
         Call(self)
@@ -89,7 +116,8 @@ pub(crate) async fn send_with_pulses(
         let message = tokio::select! {
             biased;
             (elapsed, stopped) = ticker.tick() => {
-                FromHost::Pulse(Pulse { elapsed, stopped, disk: disk.take(), memory_bytes: free_memory_bytes() })
+                let (sync, memory_bytes) = (disk.sync_time(), free_memory_bytes());
+                FromHost::Pulse(Pulse { elapsed, stopped, disk: disk.take(), sync, memory_bytes })
             }
             report = reports.recv() => match report {
                 Some((generation, report)) => FromHost::Report(generation, report),

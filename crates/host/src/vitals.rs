@@ -150,6 +150,7 @@ impl Disk for MeteredDisk {
     }
 
     async fn sync(&self, name: &str) -> io::Result<()> {
+        let _timer = self.meter.time_sync();
         self.count(self.disk.sync(name)).await
     }
 
@@ -162,6 +163,7 @@ impl Disk for MeteredDisk {
     }
 
     async fn sync_folder(&self) -> io::Result<()> {
+        let _timer = self.meter.time_sync();
         self.count(self.disk.sync_folder()).await
     }
 

@@ -104,7 +104,7 @@ pub enum Order {
     Committed(GenerationId, CommitAck),
     /// Likewise. If the generation has saved nothing yet, it saves its next step, whatever `save.every` says.
     Save(GenerationId),
-    /// Call the other servers for some seconds, so that each can count the hosts that reach it.
+    /// Call the other servers for some seconds, so that each can count the hosts that reach it. If one has taken the lead, go there.
     CallStandbys,
 }
 

@@ -32,6 +32,8 @@ pub struct Pulse {
     /// How late its timer was, which is how long the process did not get to run.
     pub stopped: Duration,
     pub disk: Usage,
+    /// How long its latest sync took, however long ago, or the oldest one under way if that has taken longer.
+    pub sync: Duration,
     /// What it offers jobs now. That is less than it said at first while a killed process cannot end.
     pub memory_bytes: u64,
 }

@@ -389,6 +389,13 @@ impl BlobStore {
         Ok(DiskListing { files, free_bytes, stored_bytes, is_sealed, continuity, fencing_token })
     }
 
+    /// The files of `job` that may be readable. This waits for no sync, so none of them counts as a copy.
+    pub async fn names(&self, job: &JobId) -> Result<Vec<FileId>, BlobStoreError> {
+        let entries = with_timeout(0, self.0.disk.list()).await?;
+        let of_job = entries.iter().filter(|entry| FileId::job_in_name(&entry.name) == job.as_str());
+        Ok(of_job.filter_map(|entry| FileId::parse(&entry.name)).collect())
+    }
+
     /// Lists the disk, after writing the newest revision again if the disk has lost it.
     async fn entries_with_revision(&self) -> Result<(Vec<DiskEntry>, Continuity), BlobStoreError> {
         let expected = self.0.acknowledged.lock().files();

@@ -177,6 +177,14 @@ impl FileClient {
         }
     }
 
+    /// Names the files of `job` on `peer` without waiting for a sync. They can be read, but may not be durable.
+    pub async fn names(&self, peer: &Peer, job: &JobId) -> Result<Vec<FileId>, FileError> {
+        match self.call(peer, Request::Name(job.clone()), Bytes::new()).await? {
+            (Reply::Named(files), _) => Ok(files),
+            _ => Err(FileError::Unreachable(peer.id.clone(), "it answered out of turn".into())),
+        }
+    }
+
     fn own(&self, peer: &Peer) -> Option<&BlobStore> {
         self.own.as_ref().filter(|blob_store| *blob_store.host() == peer.id)
     }

@@ -40,6 +40,8 @@ pub(super) enum Request {
     Replay(Vec<Source>, Option<FileId>),
     /// Replay this chunk of the job in the payload, and send it.
     ReadReplayed(Source),
+    /// Name the job's files, without making them durable.
+    Name(JobId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -50,4 +52,5 @@ pub(super) enum Reply {
     Failed(BlobStoreError),
     /// Another host now has this address. Storing the file here would break the planned placement of copies.
     WrongHost,
+    Named(Vec<FileId>),
 }

@@ -62,6 +62,7 @@ async fn answer(
             }
             return Ok((Reply::Listed(blob_store.listing(job.as_ref()).await?), Bytes::new()));
         }
+        Request::Name(job) => return Ok((Reply::Named(blob_store.names(&job).await?), Bytes::new())),
         Request::Put(id) => {
             blob_store.put(&File::checked(&id, payload).ok_or(BlobStoreError::Damaged)?, limit).await?
         }

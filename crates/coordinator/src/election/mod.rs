@@ -18,8 +18,8 @@ use tokio::{
 
 use crate::config::CoordinatorConfig;
 use crate::election::store::{POLL, swap_surely};
-use crate::election::succession::{Offer, Renewals, Standby};
-use crate::membership::reach::{Attendance, CallerCount, Reach};
+use crate::election::succession::{Renewals, Standby};
+use crate::membership::reach::{Attendance, Callers, Reach};
 use crate::metastore::{MetaStore, decode, encode};
 
 const KEY: &str = "leader";
@@ -35,7 +35,7 @@ pub(crate) struct Lease {
     /// Whether the holder would give way. See [`succession`].
     #[serde(default)]
     is_slow: bool,
-    /// How many hosts the holder has, if it would give way to a standby that more are calling.
+    /// How many hosts the holder has, if it would give way to a standby that more or better ones are calling.
     #[serde(default)]
     few_hosts: Option<usize>,
     /// How many hosts must call a standby to which the holder gives way for being slow.
@@ -66,16 +66,20 @@ impl Tenure {
 
     /// The number of lapses, including one that is in progress.
     pub fn lapses(&self) -> u64 {
-        self.past_lapses + u64::from(self.renewed_at.elapsed() >= LAPSE)
+        self.past_lapses + u64::from(self.is_lapsing())
+    }
+
+    /// Whether another server may have taken the lease by now.
+    pub fn is_lapsing(&self) -> bool {
+        self.renewed_at.elapsed() >= LAPSE
     }
 }
 
 /// Returns once this server has the lease. Until then it passes the API address of the holder to `on_rival`.
-/// `callers` counts the hosts that keep calling this server.
 pub(crate) async fn win(
     config: &CoordinatorConfig,
     term_id: u128,
-    callers: impl Fn() -> CallerCount,
+    callers: &Callers,
     on_rival: impl Fn(String),
 ) -> Lease {
     let mut mine = Lease {
@@ -99,8 +103,8 @@ pub(crate) async fn win(
                     on_rival(rival.api_url.clone());
                     // It will not hand the lease back to a server that has too few hosts.
                     mine.hosts_required = rival.few_hosts.map_or(0, |hosts| hosts + 1);
-                    if rival.is_slow || rival.few_hosts.is_some() && callers().all > 0 {
-                        standby.offer(&*config.store, &rival, &mine, callers()).await;
+                    if rival.is_slow || rival.few_hosts.is_some() && callers.all().count() > 0 {
+                        standby.offer(&*config.store, &rival, &mine, [callers.all(), callers.steady()]).await;
                     }
                 }
                 _ => {
@@ -145,11 +149,15 @@ pub(crate) async fn hold(
         }
         tenure.send_modify(|tenure| *tenure = Tenure { renewed_at: sent_at, past_lapses: tenure.lapses() });
         if lease.would_give_way() {
-            match timeout(RENEWAL, succession::offer(&*config.store, &lease)).await.ok().flatten() {
-                Some(Offer { successor: Some(successor), .. }) => return Ok((lease, successor)),
-                // A slow leader has few turns, and does not spend one on waiting for a standby to answer.
-                offer if offer.is_some() || lease.is_slow => reach.roll_call.notify_one(),
-                _ => {}
+            let offer = timeout(RENEWAL, succession::offer(&*config.store, &lease)).await.ok().flatten();
+            if let Some(successor) =
+                offer.as_ref().and_then(|it| it.accept(&lease, required_at_first > 0, reach))
+            {
+                return Ok((lease, successor));
+            }
+            // A slow leader has few turns, and does not spend one on waiting for a standby to answer.
+            if offer.is_some() || lease.is_slow {
+                reach.roll_call.notify_one();
             }
         }
     }

@@ -3,21 +3,24 @@
 //! The leader says in the lease that its renewals are late. A standby whose own writes to the store are prompt then offers
 //! itself, and the leader ends its term and names that standby in the lease.
 //!
-//! A leader that has lost most of its hosts, or one that a job needs, does the same. Then only a standby that more hosts are
-//! calling offers itself, and it may be a slow one.
+//! A leader that has lost most of its hosts, or one that a job needs, does the same. Then a standby that more hosts are
+//! calling offers itself, even a slow one, and so does a prompt one that has a host which the leader lacks. The offer names its
+//! hosts, and the leader accepts it only if they have the better [`standing`].
 //!
 //! Invariants:
 //! - No standby takes a lease before it has lapsed, so a leader can still tell from its own clock whether another may have led.
 //! - A leader stays if there is no standby, or if the store is as slow for the standby.
-//! - Two servers do not take turns: one that got the lease for having more hosts never gives it to one with as few as the last had.
+//! - Two servers do not take turns: one that got the lease for having more hosts never gives it to one with as few as the last had,
+//!   nor to one that could run fewer jobs.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Weak, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::{LAPSE, Lease, RENEWAL};
-use crate::membership::reach::CallerCount;
+use crate::membership::reach::Reach;
+use crate::membership::standing::{self, Roster};
 use crate::metastore::{MetaStore, decode, encode};
 
 const KEY: &str = "successor";
@@ -29,6 +32,8 @@ const RENEWALS_TOOK_MIN: Duration = Duration::from_secs(5);
 const PROMPT_FOR: Duration = Duration::from_secs(2);
 /// One that is not prompt leaves the others this long to offer themselves.
 const SLOW_STANDBY_WAITS: Duration = Duration::from_secs(5);
+/// A standby that has no more hosts than the leader offers itself this seldom, since naming them takes room in the store.
+const CONTENDS_EVERY: Duration = Duration::from_secs(3);
 const OFFER_AGE_MAX_BEATS: u64 = 2;
 
 /// The times between a leader's latest renewals.
@@ -53,7 +58,13 @@ pub(super) struct Offer {
     term_id: u128,
     beat: u64,
     /// The lease that it asks for, once it is fit to lead.
-    pub successor: Option<Lease>,
+    successor: Option<Lease>,
+    /// The hosts that call it then. Earlier versions did not name them.
+    #[serde(default)]
+    roster: Option<Roster>,
+    /// Whether it is fit to replace a leader that is slow.
+    #[serde(default)]
+    is_faster: bool,
 }
 
 /// A standby's side.
@@ -63,16 +74,18 @@ pub(super) struct Standby {
     prompt: Option<(Instant, Instant)>,
     /// Likewise for writes that have followed each other within a lease's lapse.
     steady: Option<(Instant, Instant)>,
+    contended_at: Option<Instant>,
 }
 
 impl Standby {
     /// Answers the `current` lease of a leader that would give way. Call it on every poll, since it times the calls.
+    /// It takes all the hosts that call this server, and the steady ones.
     pub async fn offer(
         &mut self,
         store: &dyn MetaStore,
         current: &Lease,
         mine: &Lease,
-        callers: CallerCount,
+        [all, steady]: [Roster; 2],
     ) {
         let since = |writes: Option<(Instant, Instant)>, apart_max: Duration| {
             writes.filter(|(_, last)| last.elapsed() < apart_max).map_or(Instant::now(), |(since, _)| since)
@@ -81,13 +94,22 @@ impl Standby {
         let is_prompt = since(self.prompt, RENEWAL).elapsed() >= PROMPT_FOR;
         let has_waited = since(self.steady, LAPSE).elapsed() >= SLOW_STANDBY_WAITS;
         // No host's calls get through steadily to a standby that keeps stopping.
-        let reached_by = if is_prompt { callers.steady } else { callers.all };
-        let is_fit = current.few_hosts.is_some_and(|hosts| reached_by > hosts) && (is_prompt || has_waited)
-            || current.is_slow && is_prompt && callers.all >= current.hosts_required;
-        let offer =
-            Offer { term_id: current.term_id, beat: current.beat, successor: is_fit.then(|| mine.clone()) };
+        let is_faster = current.is_slow && is_prompt && all.count() >= current.hosts_required;
+        let roster = if is_prompt { steady } else { all };
+        let has_more = current.few_hosts.is_some_and(|hosts| roster.count() > hosts);
+        let is_fit = has_more && (is_prompt || has_waited) || is_faster;
         // A standby that is not fit must not hide the offer of one that is.
         let fit = decode::<Offer>(old.as_deref()).filter(|it| it.answers(current) && it.successor.is_some());
+        let contends = is_prompt
+            && fit.is_none()
+            && current.few_hosts.is_some()
+            && !roster.leaderless.is_empty()
+            && self.contended_at.is_none_or(|at| at.elapsed() >= CONTENDS_EVERY);
+        if contends {
+            self.contended_at = Some(Instant::now());
+        }
+        let (successor, roster) = (is_fit || contends).then(|| (mine.clone(), roster)).unzip();
+        let offer = Offer { term_id: current.term_id, beat: current.beat, successor, roster, is_faster };
         let new = encode(&fit.filter(|_| !is_fit).unwrap_or(offer));
         // Losing the swap to another standby shows as well that the store answers.
         if store.swap(KEY, old.as_deref(), Some(&new)).await.is_ok() {
@@ -98,6 +120,19 @@ impl Standby {
 }
 
 impl Offer {
+    /// The lease to hand over in place of the `held` one, if any. `follows_a_shortage` says whether the leader before this one
+    /// was short of hosts.
+    pub fn accept(&self, held: &Lease, follows_a_shortage: bool, reach: &Reach) -> Option<Lease> {
+        let successor = self.successor.clone()?;
+        let Some((roster, term)) = self.roster.as_ref().zip(reach.term.get().and_then(Weak::upgrade)) else {
+            return Some(successor);
+        };
+        let [own, theirs] = standing::compare(&term, roster);
+        let is_better = held.few_hosts.is_some() && theirs > own;
+        let would_hand_it_back = follows_a_shortage && theirs.jobs < own.jobs;
+        (is_better || self.is_faster && !would_hand_it_back).then_some(successor)
+    }
+
     fn answers(&self, current: &Lease) -> bool {
         self.term_id == current.term_id && self.beat + OFFER_AGE_MAX_BEATS >= current.beat
     }
@@ -131,8 +166,9 @@ mod tests {
         {
             // It has written promptly for a while, and counts as doing so however long this test takes.
             let prompt = Some((now - PROMPT_FOR, now + Duration::from_secs(3600)));
-            let callers = CallerCount { all: hosts, steady: hosts };
-            Standby { prompt, steady: None }.offer(&store, &current, &lease(name), callers).await;
+            let led = Vec::from_iter((0..hosts).map(|host| format!("h{host}").parse().unwrap()));
+            let callers = [(); 2].map(|()| Roster { led: led.clone(), leaderless: Vec::new() });
+            Standby { prompt, ..Standby::default() }.offer(&store, &current, &lease(name), callers).await;
             let successor = offer(&store, &current).await.unwrap().successor;
             assert_eq!(successor.map(|it| it.server_id).as_deref(), offered);
         }

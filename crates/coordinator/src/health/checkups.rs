@@ -214,7 +214,7 @@ fn starvation_max(usual_then: f64, controls: &VecDeque<f64>) -> f64 {
 }
 
 /// Infinite if the test fails or takes too long.
-async fn time_test(term: &Term, address: &str, test: &Test) -> f64 {
+pub(super) async fn time_test(term: &Term, address: &str, test: &Test) -> f64 {
     let ask = checkup::ask(&term.config.endpoint, address, test.clone());
     timeout(TEST_TIMEOUT, ask).await.ok().flatten().unwrap_or(f64::INFINITY)
 }

@@ -6,6 +6,7 @@
 //!   what it had to. But however long its steps, a job stands still for a severe symptom only for seconds,
 //!   unless that is a disk's and the other disks are as slow.
 //! - A mild symptom with which the job has kept its pace does not explain why it is slower later.
+//! - Nor does any mild symptom explain the time that is lost while most disks are much slower than usual.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +20,8 @@ const SEVERE_LOSS_SHARE: f64 = 0.4;
 /// The usual time soon includes the steps that a suspect has slowed, so the job is held to its earlier pace for this long.
 /// A loss that takes longer to add up cannot be told from the drift of healthy machines.
 const EARLIER_PACE_HOLDS_S: f64 = 120.0;
+/// Disks that are slow for less than this may only be busy with a large save.
+const SLOWDOWN_LASTS_FROM_S: f64 = 15.0;
 /// A job with long steps loses more by a restart, so it stands still for this share of one.
 const STANDSTILL_STEPS_MAX: f64 = 0.25;
 /// With the time to notice a symptom and to restart, this keeps within the 30 s.
@@ -49,6 +52,10 @@ pub(super) struct Suspect {
     commits: u32,
     /// The job's usual step when the symptom appeared.
     earlier: Option<StepTime>,
+    /// Whether the job could still be that fast without it.
+    is_held_to_earlier: bool,
+    /// For how long most disks have been slower than usual.
+    disks_slow_s: f64,
     /// How far the job has fallen behind where it would be without the suspects. It includes the step under way.
     behind_s: f64,
     severe_s: f64,
@@ -130,7 +137,8 @@ impl Suspect {
 
     /// The seconds that a step may take before the suspect is charged.
     fn allowed_s(&self, look: &Look) -> Option<f64> {
-        let earlier = self.earlier.filter(|_| self.watched_s <= EARLIER_PACE_HOLDS_S);
+        let earlier =
+            self.earlier.filter(|_| self.is_held_to_earlier && self.watched_s <= EARLIER_PACE_HOLDS_S);
         let times_s = earlier.iter().chain(&look.usual).map(|time| NOISE * time.on(look.hosts_without));
         times_s.reduce(f64::min)
     }
@@ -147,6 +155,8 @@ pub(super) struct Look {
     pub stands_still: bool,
     /// The longest time for which the median host's disk has lately been busy without a break.
     pub usual_disk_spell_s: f64,
+    /// Whether most disks have become much slower since the `usual` time was measured.
+    pub have_disks_slowed: bool,
 }
 
 /// The mild symptoms that a job has been seen to bear. Among many hosts one always stands out a little, and it need not be
@@ -237,7 +247,11 @@ pub(super) fn charge<Host: Ord>(
         suspect.commits += look.commits;
         let earned_s =
             suspect.allowed_s(look).map_or(f64::INFINITY, |step_s| step_s * f64::from(look.commits));
-        suspect.behind_s = (suspect.behind_s + look.elapsed_s - earned_s).max(0.0);
+        let lost_s = if look.have_disks_slowed { 0.0 } else { look.elapsed_s };
+        suspect.behind_s = (suspect.behind_s + lost_s - earned_s).max(0.0);
+        suspect.disks_slow_s =
+            if look.have_disks_slowed { suspect.disks_slow_s + look.elapsed_s } else { 0.0 };
+        suspect.is_held_to_earlier &= suspect.disks_slow_s < SLOWDOWN_LASTS_FROM_S;
     }
     let mut most_s: f64 = 0.0;
     for (host, symptoms) in symptoms {
@@ -249,6 +263,8 @@ pub(super) fn charge<Host: Ord>(
             watched_s: 0.0,
             commits: 0,
             earlier: look.usual,
+            is_held_to_earlier: !look.have_disks_slowed,
+            disks_slow_s: 0.0,
             behind_s: 0.0,
             severe_s: 0.0,
             standstill_s: 0.0,

@@ -12,6 +12,7 @@
 //! | `vitals` | What have the hosts measured in the last few seconds? |
 //! | `symptoms` | Whose processor, disk, link or process stands out from the rest? |
 //! | `outside_holders` | Is a host slow that keeps a job's copies and does not train it? |
+//! | `loading` | Is a host slow that is still loading a job's own model? |
 //! | `pace` | How long does a step of this job usually take? |
 //! | `cost` | Has waiting for those hosts cost more than regrouping would? |
 //! | `deadline` | Is the step overdue, what does it wait for, and is a host stuck? |
@@ -25,6 +26,7 @@ mod checkups;
 mod cost;
 mod deadline;
 pub(crate) mod links;
+mod loading;
 mod outside_holders;
 mod pace;
 mod symptoms;
@@ -34,6 +36,7 @@ mod watch;
 
 pub(crate) use checkups::{Case, follow};
 pub use deadline::Stall;
+pub(crate) use loading::{LoadingTest, Starvation};
 pub(crate) use outside_holders::{LinkTest, is_too_slow_to_hold};
 pub(crate) use vitals::Pulses;
 pub(crate) use watch::{JobHealth, leave_out_if_slow, look};

@@ -9,7 +9,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use tokio::time::Instant;
 
-use super::symptoms::median;
+use super::symptoms::{have_syncs_slowed, median};
 
 /// Short steps are timed together, until they have taken this long. The very first is timed alone.
 const RUN_MIN: Duration = Duration::from_secs(2);
@@ -33,6 +33,7 @@ impl StepTime {
 struct Run {
     ended_at: Instant,
     time: StepTime,
+    sync_s: f64,
 }
 
 /// The run that is being timed.
@@ -46,6 +47,8 @@ struct OpenRun {
 pub(super) struct Pace {
     runs: VecDeque<Run>,
     open_run: Option<OpenRun>,
+    /// How long a sync takes now on most of the job's disks.
+    pub sync_s: f64,
 }
 
 impl Pace {
@@ -74,13 +77,19 @@ impl Pace {
         if self.runs.len() == RUNS_KEPT {
             self.runs.pop_front();
         }
-        self.runs.push_back(Run { ended_at, time: StepTime { step_s, hosts } });
+        self.runs.push_back(Run { ended_at, time: StepTime { step_s, hosts }, sync_s: self.sync_s });
     }
 
     /// The usual seconds on so many hosts.
     pub fn usual_s(&self, hosts: usize) -> Option<f64> {
         // The upper median, so that one fast run early on does not make all others look slow.
         median(self.runs.iter().map(|run| -run.time.on(hosts))).map(|negated_s| -negated_s)
+    }
+
+    /// Whether most of the job's disks are much slower now than in the runs that set its usual time.
+    pub fn have_disks_slowed(&self) -> bool {
+        let usual_s = median(self.runs.iter().map(|run| run.sync_s));
+        usual_s.is_some_and(|usual_s| have_syncs_slowed(self.sync_s, usual_s))
     }
 
     pub fn latest_s(&self) -> Option<f64> {

@@ -19,7 +19,7 @@ const DISK_SLOWER_MIN: f64 = 3.0;
 /// A disk whose calls have taken this long for a moment is slow too, however many quick ones lower its mean.
 const SLOW_DISK_CALL_S: f64 = 0.2;
 const PROCESSOR_SLOWER_MIN: f64 = 1.35;
-const PROCESSOR_SLOWER_SEVERE: f64 = 4.0;
+pub(super) const PROCESSOR_SLOWER_SEVERE: f64 = 4.0;
 /// The kernel counts processor time in hundredths of a second.
 const MEASURABLE_COMPUTE_S: f64 = 0.1;
 const LINK_SLOWER_MIN: f64 = 3.0;
@@ -60,6 +60,8 @@ pub(super) struct Symptom {
 pub(super) struct Reading {
     pub machine: u32,
     pub disk: Load,
+    /// How long its latest sync took.
+    pub sync_s: f64,
     pub compute: Load,
     /// `None` if other processes compute for it.
     pub processor_s: Option<f64>,
@@ -196,6 +198,15 @@ fn usual_disk_call_s(hosts: &[Reading]) -> f64 {
     median(hosts.iter().map(call_s)).unwrap_or(0.0)
 }
 
+pub(super) fn usual_sync_s(hosts: &[Reading]) -> f64 {
+    median(hosts.iter().map(|host| host.sync_s)).unwrap_or(0.0)
+}
+
+/// Whether syncs that take `now_s` are slow, and much slower than those that took `earlier_s`.
+pub(super) fn have_syncs_slowed(now_s: f64, earlier_s: f64) -> bool {
+    now_s >= SLOW_DISK_CALL_S.max(DISK_SLOWER_MIN * earlier_s)
+}
+
 /// How slow most of a job's disks have lately been. While they wait for the few that write a manifest they are idle, which
 /// does not show that they would be any faster.
 #[derive(Default)]
@@ -206,7 +217,7 @@ pub(super) struct SlowAlike {
 
 impl SlowAlike {
     /// Removes the symptoms of the disks that are no slower than that, and whose longest busy `spells_s` are not much
-    /// longer than the others'.
+    /// longer than the others'. While most disks' latest syncs were slow, one whose syncs are no slower merely has more to do.
     pub fn excuse(
         &mut self,
         found: &mut BTreeMap<usize, Vec<Symptom>>,
@@ -220,11 +231,13 @@ impl SlowAlike {
             *self = Self { call_s, age_s: 0.0 };
         }
         let usual_spell_s = median(spells_s.iter().copied()).unwrap_or(0.0);
+        let sync_s = usual_sync_s(hosts);
         found.retain(|&rank, symptoms| {
+            let syncs_alike = sync_s >= SLOW_DISK_CALL_S && !have_syncs_slowed(hosts[rank].sync_s, sync_s);
             let is_alike = self.call_s >= SLOW_DISK_CALL_S
                 && hosts[rank].disk.seconds_per_call < DISK_SLOWER_MIN * self.call_s
                 && spells_s[rank] < DISK_SLOWER_MIN * usual_spell_s;
-            symptoms.retain(|symptom| symptom.part != Part::Disk || !is_alike);
+            symptoms.retain(|symptom| symptom.part != Part::Disk || !(is_alike || syncs_alike));
             !symptoms.is_empty()
         });
     }

@@ -101,6 +101,8 @@ impl BusySpells {
 pub(crate) struct Pulses {
     recent: Recent<Pulse>,
     pub(super) stopped_at: Option<Instant>,
+    /// See [`Pulse::sync`].
+    pub(super) sync: Duration,
     pub(super) disk_spells: BusySpells,
 }
 
@@ -109,6 +111,7 @@ impl Pulses {
         if pulse.stopped >= STOP_MIN {
             self.stopped_at = Some(now);
         }
+        self.sync = pulse.sync;
         self.disk_spells.note(now, pulse.elapsed, pulse.disk);
         self.recent.push(now, pulse);
     }

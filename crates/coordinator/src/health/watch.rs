@@ -15,10 +15,10 @@ use trimtab_protocol::{Assignment, Fault, Report};
 use super::checkups::Case;
 use super::cost::{self, Harmless, Look, Suspect};
 use super::deadline::{self, Patience, Stall, Waiting};
-use super::outside_holders;
 use super::pace::{Pace, StepTime};
 use super::symptoms::{self, Part, Reading, SlowAlike};
 use super::vitals::Work;
+use super::{loading, outside_holders};
 use crate::jobs::suitability::{can_do_without, spare_trainers};
 use crate::term::{Interruption, JobEntry, Order, State, Task};
 
@@ -54,6 +54,8 @@ pub(crate) struct JobHealth {
     harmless: Harmless,
     slow_alike: SlowAlike,
     pub(super) link_tests: outside_holders::LinkTests,
+    /// When its hosts' processors are next tested, if some host is still loading then.
+    pub(super) loading_test_at: Option<Instant>,
     /// The hosts without which it was no faster.
     tolerated: BTreeMap<HostId, Tolerated>,
     /// The hosts that it has avoided: when last, and how often in a row.
@@ -80,6 +82,7 @@ impl JobHealth {
         self.work = self.members.iter().map(|_| Work::default()).collect();
         self.suspects.retain(|id, _| self.ranks.contains_key(id));
         self.served_at = Some(Instant::now());
+        self.loading_test_at = Some(Instant::now() + loading::TESTED_AFTER);
     }
 
     /// The last time at which all hosts of its latest generation are known to have been at work. A fault is reported
@@ -186,6 +189,7 @@ fn look_at(state: &mut State, job: &JobId, now: Instant) {
     if !live.health.work.is_empty() {
         let cost_s = charge_suspects(state, job, now, VITALS_EVERY.as_secs_f64());
         outside_holders::test_links(state, job, now);
+        loading::test_processors(state, job, now);
         if !end_if_stuck(state, job) {
             if is_worth_regrouping(&state.jobs[job], cost_s) {
                 cost::acquit_bystanders(&mut state.job(job).live.health.suspects);
@@ -238,6 +242,7 @@ fn readings(state: &State, job: &JobId, now: Instant) -> Vec<Reading> {
     let read = |((id, machine), work): (&(HostId, u32), &Work)| Reading {
         machine: *machine,
         disk: work.disk(now, state.hosts.get(id).map(|host| host.pulses.disk(now)).unwrap_or_default()),
+        sync_s: state.hosts.get(id).map_or(0.0, |host| host.pulses.sync.as_secs_f64()),
         compute: work.compute(now),
         processor_s: (!record.submission.job.runs_code()).then(|| work.processor_s(now)),
         speed: latest.and_then(|latest| latest.host_speed.get(id.as_str())).map(|&speed| speed.into()),
@@ -270,6 +275,7 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
     let usual_disk_spell_s = symptoms::median(disk_spells_s).unwrap_or(0.0);
     let JobHealth { pace, members, work, suspects, harmless, commits_since_look, .. } =
         &mut state.job(job).live.health;
+    pace.sync_s = symptoms::usual_sync_s(&readings);
     let usual_s = pace.usual_s(members.len());
     let look = Look {
         elapsed_s,
@@ -279,6 +285,7 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
         stands_still: work.iter().all(|work| work.has_begun)
             && 2 * work.iter().filter(|work| work.is_waiting(now)).count() >= work.len(),
         usual_disk_spell_s,
+        have_disks_slowed: pace.have_disks_slowed(),
     };
     harmless.excuse(&mut found, suspects, &look);
     let first = found.first_key_value().map(|(&rank, symptoms)| (&members[rank].0, symptoms.clone()));
@@ -307,7 +314,7 @@ fn restart_s(JobEntry { record, live }: &JobEntry) -> f64 {
     REGROUP_MIN_S + state_bytes as f64 / STATE_BYTES_PER_S
 }
 
-fn regroup_s(entry: &JobEntry) -> f64 {
+pub(super) fn regroup_s(entry: &JobEntry) -> f64 {
     restart_s(entry).max(entry.live.health.usual_step().map_or(0.0, |(step_s, _)| step_s))
 }
 
@@ -360,16 +367,19 @@ fn leave_out_suspects(state: &mut State, job: &JobId, now: Instant) -> bool {
         leaving.extend(hosts);
     }
     let has_cases = !cases.is_empty();
-    for case in cases {
-        case.open(state);
-        let cause = format!("host {} was left out, because {}", case.hosts[0], case.why);
-        let live = &mut state.job(job).live;
-        let began_at = live.health.served_until().unwrap_or(now);
-        live.interruption.get_or_insert(Interruption { began_at, ..Interruption::now(cause) });
-        live.health.suspects.retain(|id, _| !case.hosts.contains(id));
-        state.order([Order::Announce, Order::Start(Task::Checkups(case))]);
-    }
+    cases.into_iter().for_each(|case| open_case(state, case, now));
     has_cases
+}
+
+/// Leaves the hosts of `case` out, and has them tested until they can return.
+pub(super) fn open_case(state: &mut State, case: Case, now: Instant) {
+    case.open(state);
+    let cause = format!("host {} was left out, because {}", case.hosts[0], case.why);
+    let live = &mut state.job(&case.job).live;
+    let began_at = live.health.served_until().unwrap_or(now);
+    live.interruption.get_or_insert(Interruption { began_at, ..Interruption::now(cause) });
+    live.health.suspects.retain(|id, _| !case.hosts.contains(id));
+    state.order([Order::Announce, Order::Start(Task::Checkups(case))]);
 }
 
 /// Ends the generation as if its stuck hosts had reported a fault, or blames nobody for a deadlock. Says whether it did either.

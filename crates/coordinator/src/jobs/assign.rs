@@ -41,14 +41,14 @@ pub(crate) fn assignments(
         let open =
             history::still_unsealed(&manifest.records).iter().chain(history::still_open(&manifest.drops));
         let open_segments =
-            open.map(|segment| (segment.file.clone(), inventory.sources(&segment.file))).collect();
+            open.map(|segment| (segment.file.clone(), inventory.readable_from(&segment.file))).collect();
         let is_kept = record.submission.keeps(manifest.step);
         Head { id: saved.manifest.clone(), manifest: manifest.clone(), is_kept, open_segments }
     });
     let drop_log_end = |rank: usize| {
         let log =
             manifest.iter().find_map(|manifest| manifest.drop_logs.get(rank)).map_or(&[][..], Vec::as_slice);
-        let open = drop_log::still_open(log).iter().map(|file| (file.clone(), inventory.sources(file)));
+        let open = drop_log::still_open(log).iter().map(|file| (file.clone(), inventory.readable_from(file)));
         DropLogEnd { bytes: log.iter().map(|file| file.bytes).sum(), open_files: open.collect() }
     };
     let assign = |(rank, copysets): (usize, &Vec<Vec<usize>>)| Assignment {

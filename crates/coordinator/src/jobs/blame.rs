@@ -4,7 +4,10 @@
 //! A wrong verdict on a host only costs time. The rules therefore only have to converge: whatever keeps generations
 //! from saving steps must eventually be blamed on a host or on the job.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use trimtab_checkpoint::HostId;
 use trimtab_protocol::Fault;
@@ -127,6 +130,13 @@ fn verdicts(faults: &[(HostId, Fault)], hosts: usize, offences: impl Fn(&HostId)
         verdicts.extend(blamed.into_iter().map(set_aside));
     }
     verdicts
+}
+
+/// Whether `faults` are all closed links, and some host that closed one has not yet said why.
+pub(crate) fn are_echoes(faults: &[(HostId, Fault)]) -> bool {
+    let reporters = BTreeSet::from_iter(faults.iter().map(|(reporter, _)| reporter));
+    faults.iter().all(|(_, fault)| matches!(fault, Fault::Closed(_)))
+        && faults.iter().any(|(_, fault)| matches!(fault, Fault::Closed(peer) if !reporters.contains(peer)))
 }
 
 /// The links that `faults` complain of, given in the order in which they were reported.

@@ -191,8 +191,12 @@ impl State {
         let reported = blame::failed_links(&faults, self.jobs[job].live.failures > 0);
         self.job(job).live.health.note_failed_links(&reported);
         let ends = Vec::from_iter(reported.iter().flat_map(|(reporter, peer)| [reporter, peer]));
-        if reported.is_empty() || health::leave_out_if_slow(self, job, &ends) {
+        if reported.is_empty() {
             return self.judge(job, &faults, began_at);
+        }
+        if health::leave_out_if_slow(self, job, &ends) {
+            self.judge(job, &faults, began_at);
+            return self.order([Order::Next(Duty::UseEarlyProbes(reported))]);
         }
         self.order([Order::Next(Duty::Investigate(reported, faults, began_at))]);
     }

@@ -18,13 +18,15 @@ use crate::election::store::Deposed;
 use crate::health::links::{self, Investigation};
 use crate::jobs::generation::{Ending, Generation, Plan};
 use crate::jobs::recoveries::push_bounded;
-use crate::jobs::{own_code, records, recoveries, suitability};
+use crate::jobs::{blame, own_code, records, recoveries, suitability};
 use crate::record::{DesiredState, JobRecord, Saved};
 use crate::register;
 use crate::term::{Duty, Event, Term};
 
 /// After the first report of a fault, how long to wait for others, or for the loss that explains it.
 const REPORT_WINDOW: Duration = Duration::from_millis(500);
+/// The same, while all reports are only echoes of one that a slow link may be holding up.
+const REPORT_WINDOW_FOR_ECHOES: Duration = Duration::from_secs(2);
 const RETRY_FIRST: Duration = Duration::from_millis(25);
 const RETRY_MAX: Duration = Duration::from_secs(2);
 /// Parsing more than this takes over a millisecond, which other jobs' commits must not wait for.
@@ -76,8 +78,8 @@ impl Driver<'_> {
                     never = links::probe_when_idle(term, job, &members, &mut early_probes) => match never {},
                 };
                 let duties = term.handle(Event::Ended(job, Some(&generation), ending));
-                self.investigation.early_probes =
-                    early_probes.filter(|_| matches!(duties[..], [Duty::Investigate(..)]));
+                self.investigation.early_probes = early_probes
+                    .filter(|_| matches!(duties[..], [Duty::Investigate(..) | Duty::UseEarlyProbes(_)]));
                 return Ok(duties);
             }
             Duty::Investigate(reported, faults, began_at) => {
@@ -85,6 +87,7 @@ impl Driver<'_> {
                 self.investigation.run(term, &hosts, &reported).await;
                 return Ok(term.handle(Event::Investigated(job, faults, began_at)));
             }
+            Duty::UseEarlyProbes(reported) => self.investigation.use_early_probes(term, reported).await,
             Duty::PublishRegister => register::publish(term).await?,
             // The next generation copies the changed submission to the disks before it computes a step.
             Duty::SetReference(reference) => {
@@ -120,6 +123,7 @@ impl Driver<'_> {
         let mut changes = self.term.changes();
         changes.mark_changed();
         let (mut faults, mut deadline, mut serving, mut tests) = (Vec::new(), None, 0, Vec::new());
+        let mut first_fault_at = None;
         // A self-test waits for every host, since one that fails at once must not decide for those that are still importing.
         while !generation.is_self_test || tests.len() + faults.len() < generation.members.len() {
             let (host, report) = tokio::select! {
@@ -149,7 +153,9 @@ impl Driver<'_> {
                 }
                 Report::Failed(fault) => {
                     faults.push((host, fault));
-                    deadline.get_or_insert(Instant::now() + REPORT_WINDOW);
+                    let window =
+                        if blame::are_echoes(&faults) { REPORT_WINDOW_FOR_ECHOES } else { REPORT_WINDOW };
+                    deadline = Some(*first_fault_at.get_or_insert(Instant::now()) + window);
                 }
                 Report::Serving => {
                     serving += 1;

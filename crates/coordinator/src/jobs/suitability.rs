@@ -63,7 +63,7 @@ pub(super) fn must_add_a_domain(state: &State, job: &JobId, now: Instant) -> boo
 }
 
 /// The trusted hosts that could train, that no job has, and that are not left out for this one.
-fn idle_hosts(state: &State, job: &JobId, now: Instant) -> Vec<Offer> {
+pub(crate) fn idle_hosts(state: &State, job: &JobId, now: Instant) -> Vec<Offer> {
     let (left_out, mut idle) = (state.jobs[job].live.left_out(), spare_holders(state, job, now));
     idle.retain(|Offer { id, backoff, .. }| {
         backoff.is_none()

@@ -8,6 +8,7 @@
 //!   still lists them. Its record ends with the term that wrote it, so no earlier leader's swap can follow an order.
 
 pub(crate) mod reach;
+pub(crate) mod standing;
 mod unclaimed;
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
@@ -51,12 +52,19 @@ pub(crate) async fn admit(term: &Arc<Term>, acceptor: &mut Acceptor) {
 /// Serves one host's connection until it ends.
 async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
     let (mut sender, mut receiver) = connection.split();
-    // A host that has a leader does not ask to join.
-    let Ok((Hello { numerics, info, last_rank, leaderless_for: Some(_), idle_for, unclaimed }, _)) =
+    let Ok((Hello { numerics, info, last_rank, leaderless_for, idle_for, unclaimed }, _)) =
         receiver.receive(MESSAGE_BYTES_MAX).await
     else {
         return;
     };
+    if leaderless_for.is_none() {
+        // It answers the roll call of a server that still believes that it leads, and leaves that one if it is welcome here.
+        if !term.tenure.borrow().is_lapsing() && term.state().session(&info.peer.id).is_none() {
+            let greeting = greet(&term, numerics, &info.peer);
+            let _ = timeout(info.heartbeat_timeout, sender.send(&greeting, Bytes::new())).await;
+        }
+        return;
+    }
     let worked_at = idle_for.and_then(|idle_for| Instant::now().checked_sub(idle_for));
     let heartbeat_timeout = info.heartbeat_timeout;
     sender.set_timeout(Some(heartbeat_timeout));

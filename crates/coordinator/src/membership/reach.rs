@@ -5,7 +5,8 @@
 //! - A leader counts a lost host for longer than a standby does, so a host that dies is no reason to give way.
 //! - A leader whose hosts are still arriving does not count as cut off, so a large pool cannot keep changing its leader.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::sync::{Arc, OnceLock, Weak};
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -17,7 +18,8 @@ use trimtab_net::{Acceptor, Purpose};
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::{Hello, HostInfo, MESSAGE_BYTES_MAX};
 
-use crate::term::{Event, JobEntry, Order, State, Term};
+use super::standing::Roster;
+use crate::term::{Event, HostEntry, JobEntry, Order, State, Term};
 
 /// Hosts that can reach the leader are back sooner than this after losing their connections.
 const ABSENT_FOR: Duration = Duration::from_secs(3);
@@ -38,14 +40,7 @@ struct LatestCall {
     /// How many calls have followed each other closely, up to this one.
     in_a_row: u32,
     leaderless_for: Option<Duration>,
-}
-
-/// How many hosts keep calling a standby.
-#[derive(Clone, Copy)]
-pub(crate) struct CallerCount {
-    pub all: usize,
-    /// Those that have a leader, or whose calls get through one after another.
-    pub steady: usize,
+    info: HostInfo,
 }
 
 impl Callers {
@@ -71,18 +66,35 @@ impl Callers {
             let mut calls = self.0.lock();
             let previous = calls.get(&info.peer.id).filter(|call| call.at.elapsed() <= CALLS_APART_MAX);
             let in_a_row = previous.map_or(1, |call| call.in_a_row.saturating_add(1));
-            calls.insert(info.peer.id, LatestCall { at: Instant::now(), in_a_row, leaderless_for });
+            calls.insert(
+                info.peer.id.clone(),
+                LatestCall { at: Instant::now(), in_a_row, leaderless_for, info },
+            );
         }
     }
 
-    pub fn count(&self) -> CallerCount {
-        let calls = self.0.lock();
-        let counted = calls.values().filter(|call| {
-            call.at.elapsed() <= CALLS_APART_MAX && call.leaderless_for.is_none_or(|time| time >= ABSENT_FOR)
-        });
-        let is_steady =
-            |call: &&LatestCall| call.leaderless_for.is_none() || call.in_a_row >= STEADY_CALLS_MIN;
-        CallerCount { all: counted.clone().count(), steady: counted.filter(is_steady).count() }
+    /// The hosts that keep calling.
+    pub fn all(&self) -> Roster {
+        self.roster(1)
+    }
+
+    /// Those that have a leader, or whose calls get through one after another.
+    pub fn steady(&self) -> Roster {
+        self.roster(STEADY_CALLS_MIN)
+    }
+
+    fn roster(&self, in_a_row_min: u32) -> Roster {
+        let mut roster = Roster::default();
+        for call in self.0.lock().values().filter(|call| call.at.elapsed() <= CALLS_APART_MAX) {
+            match call.leaderless_for {
+                None => roster.led.push(call.info.peer.id.clone()),
+                Some(time) if time >= ABSENT_FOR && call.in_a_row >= in_a_row_min => {
+                    roster.leaderless.push(call.info.clone())
+                }
+                Some(_) => {}
+            }
+        }
+        roster
     }
 }
 
@@ -103,10 +115,12 @@ pub(crate) struct Attendance {
 pub(crate) struct Reach {
     pub attendance: Mutex<Attendance>,
     pub roll_call: Notify,
+    pub term: OnceLock<Weak<Term>>,
 }
 
 /// Keeps the attendance current, and orders the roll calls.
 pub(crate) async fn count_hosts(term: &Arc<Term>, reach: &Reach) -> Infallible {
+    reach.term.get_or_init(|| Arc::downgrade(term));
     // When the shortage began or last eased, and the most hosts that were present during it.
     let mut shortage: Option<(Instant, usize)> = None;
     loop {
@@ -117,7 +131,8 @@ pub(crate) async fn count_hosts(term: &Arc<Term>, reach: &Reach) -> Infallible {
             .then(|| shortage.filter(|&(_, most)| present <= most).unwrap_or((Instant::now(), present)));
         let is_short = shortage.is_some_and(|(since, _)| since.elapsed() >= ABSENT_FOR);
         *reach.attendance.lock() = Attendance { present, just_lost, majority, is_short };
-        if reach.roll_call.notified().now_or_never().is_some() {
+        // If another server has taken the lease, the hosts find that out before this one does.
+        if reach.roll_call.notified().now_or_never().is_some() || term.tenure.borrow().is_lapsing() {
             term.handle(Event::RollCall);
         }
     }
@@ -125,8 +140,13 @@ pub(crate) async fn count_hosts(term: &Arc<Term>, reach: &Reach) -> Infallible {
 
 fn present_and_just_lost(state: &State) -> (usize, usize) {
     let absent = state.hosts.values().filter(|host| host.session.is_none());
-    let lost_at = absent.clone().filter_map(|host| host.lost_at);
-    (state.hosts.len() - absent.count(), lost_at.filter(|at| at.elapsed() < LOST_HOST_COUNTS_FOR).count())
+    (state.hosts.len() - absent.clone().count(), absent.filter_map(counted_info).count())
+}
+
+/// What a leader knows of a host that it counts, which is one that is present or was just lost.
+pub(super) fn counted_info(host: &HostEntry) -> Option<&HostInfo> {
+    let is_just_lost = host.lost_at.is_some_and(|at| at.elapsed() < LOST_HOST_COUNTS_FOR);
+    host.session.as_ref().map(|session| &session.info).or(host.lost_info.as_ref().filter(|_| is_just_lost))
 }
 
 /// Whether some job could not run even if it had the pool to itself. One that merely waits for its turn is no reason to

@@ -52,8 +52,11 @@ impl Size {
     /// The job's size on the `trusted` hosts if they can hold it, and otherwise on `all`.
     fn among(job: &Arc<Job>, [trusted, all]: &[Vec<u64>; 2]) -> Self {
         let size = Self::of(job, trusted);
-        let fits = trusted.get(size.min_hosts - 1).is_some_and(|&memory| memory >= size.need.memory_bytes);
-        if fits || trusted.len() == all.len() { size } else { Self::of(job, all) }
+        if size.fits(trusted) || trusted.len() == all.len() { size } else { Self::of(job, all) }
+    }
+
+    fn fits(&self, memories: &[u64]) -> bool {
+        memories.get(self.min_hosts - 1).is_some_and(|&memory| memory >= self.need.memory_bytes)
     }
 
     /// A job may not shrink so far that its share no longer fits in a host's memory. The memory that counts
@@ -82,6 +85,13 @@ impl Size {
         };
         Self { job: job.clone(), min_hosts, need, is_stale: false }
     }
+}
+
+/// Whether `job` could run if it had hosts with these `memories` to itself.
+pub(crate) fn fits_in_memory(job: &Arc<Job>, memories: impl Iterator<Item = u64>) -> bool {
+    let mut memories = Vec::from_iter(memories);
+    memories.sort_unstable_by(|one, other| other.cmp(one));
+    Size::of(job, &memories).fits(&memories)
 }
 
 impl Policy for FairShare {

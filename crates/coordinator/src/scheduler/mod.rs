@@ -21,6 +21,7 @@ mod tests;
 
 use std::time::Duration;
 
+pub(crate) use self::fair_share::fits_in_memory;
 use self::history::History;
 pub(crate) use self::reason::Reason;
 

@@ -68,6 +68,8 @@ pub(crate) enum Event<'a> {
     NoFaster(&'a Case),
     /// The link of this host, which keeps the job's copies, is narrow, as these words say.
     NarrowLink(&'a JobId, &'a HostId, String),
+    /// Some hosts were starved throughout this test.
+    SlowToLoad(&'a health::LoadingTest, &'a health::Starvation),
     /// The host cannot read the job's data, for this reason.
     DataUnread(&'a JobId, &'a HostId, String),
     /// A read of its data has hung on a host on which the job got stuck.
@@ -151,6 +153,7 @@ impl State {
             Event::TakenBack(case, well_for) => case.close(self, well_for),
             Event::NoFaster(case) => case.tolerate(self),
             Event::NarrowLink(job, holder, why) => self.note_narrow_link(job, holder, why),
+            Event::SlowToLoad(test, starvation) => test.leave_out(self, starvation),
             Event::DataUnread(job, host, why) => self.job(job).live.note_unread_data(host, why),
             Event::DataHung(job) => self.probe_data_on_other_hosts(job),
             Event::DataProbeEnded(job, host) => drop(self.job(job).live.data_probes.remove(host)),

@@ -5,7 +5,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::SelfTest;
 use trimtab_protocol::{self as protocol, Fault, Report};
 
-use crate::health::{Case, LinkTest};
+use crate::health::{Case, LinkTest, LoadingTest};
 use crate::jobs::generation::Generation;
 use crate::jobs::hung_data::Occasion;
 
@@ -40,6 +40,8 @@ pub(crate) enum Task {
     Checkups(Case),
     /// Find out whether the link of a host that keeps a job's copies is narrow.
     TestLink(LinkTest),
+    /// Find out whether a host that is loading a job's own model has a slow processor.
+    TestLoading(LoadingTest),
 }
 
 /// Work that a job's driver must finish before it forms another generation.
@@ -49,6 +51,8 @@ pub(crate) enum Duty {
     PublishRegister,
     /// Probe every pair of the job's hosts, since these links failed. The rest is for [`super::Event::Investigated`].
     Investigate(Vec<(HostId, HostId)>, Vec<(HostId, Fault)>, Instant),
+    /// A slow host explains these failed links, but probes that have already run may have found others.
+    UseEarlyProbes(Vec<(HostId, HostId)>),
     /// Hold all hosts to this self-test from now on.
     SetReference(SelfTest),
     /// The step before a wrong result may be durable and not yet committed. Unless it is fenced off, the next generation

@@ -4,7 +4,15 @@ use super::*;
 
 fn look(commits: u32, usual_s: Option<f64>) -> Look {
     let usual = usual_s.map(|step_s| StepTime { step_s, hosts: 8 });
-    Look { elapsed_s: 1.0, commits, usual, hosts_without: 8, stands_still: false, usual_disk_spell_s: 0.0 }
+    Look {
+        elapsed_s: 1.0,
+        commits,
+        usual,
+        hosts_without: 8,
+        stands_still: false,
+        usual_disk_spell_s: 0.0,
+        have_disks_slowed: false,
+    }
 }
 
 /// The first second at which it has, if the job saves a step every `step_s` and has the symptom at `has_symptom`.

@@ -9,6 +9,7 @@ fn pool(change: impl Fn(usize, &mut Reading)) -> Vec<Reading> {
         let mut reading = Reading {
             machine: rank as u32 / 2,
             disk: Load { busy_share: 0.1, seconds_per_call: 0.005, ..Load::default() },
+            sync_s: 0.005,
             compute: Load { busy_share: 0.4, total_s: 2.0, ..Load::default() },
             processor_s: Some(1.8),
             speed: Some(1.0),
@@ -125,4 +126,24 @@ fn writes_that_an_outside_holders_disk_does_not_explain_are_its_links() {
     assert_eq!(parts(load(1.0, 0.4), load(1.0, 0.5)), [Part::Disk]);
     assert_eq!(parts(load(0.1, 0.005), load(0.9, 0.02)), [], "short steps are saved all the time");
     assert_eq!(parts(load(0.1, 0.005), load(0.3, 0.5)), [], "the next step hides them");
+}
+
+/// One host writes a manifest and then witnesses its step, while the others wait.
+#[test]
+fn a_disk_that_has_more_to_do_has_no_symptom_while_the_latest_syncs_of_the_others_were_as_slow() {
+    let is_suspected = |own_sync_s: f64, others_sync_s: f64| {
+        let hosts = pool(|rank, host| {
+            host.sync_s = if rank == 3 { own_sync_s } else { others_sync_s };
+            if rank == 3 {
+                host.disk = Load { busy_share: 1.0, seconds_per_call: own_sync_s, ..Load::default() };
+            }
+        });
+        let (mut found, mut spells_s) = (find(&hosts), [6.0; HOSTS]);
+        spells_s[3] = 30.0;
+        SlowAlike { call_s: 3.0, age_s: 0.0 }.excuse(&mut found, &hosts, &spells_s, 1.0);
+        found.contains_key(&3)
+    };
+    assert!(!is_suspected(3.0, 3.0));
+    assert!(is_suspected(3.0, 0.005), "the others have recovered");
+    assert!(is_suspected(10.0, 3.0), "it has become slower still");
 }

@@ -1,0 +1,80 @@
+//! Whether the hosts that call a standby would serve the jobs better than those that the leader has. No I/O.
+//!
+//! Invariants:
+//! - The leader judges both sides at one instant, and counts a host that claims to have a leader only if it has that host.
+//! - A standing depends only on what hosts say of themselves and on what every leader inherits. Two servers therefore agree on
+//!   which of them is better, and do not take turns.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::HostId;
+use trimtab_job::Job;
+use trimtab_protocol::HostInfo;
+
+use super::reach::counted_info;
+use crate::scheduler::fits_in_memory;
+use crate::term::{State, Term};
+
+/// Sizing a job takes time, in which the lease is not renewed.
+const JOBS_COMPARED_MAX: usize = 64;
+
+/// The hosts that call a standby.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Roster {
+    /// Those that say that they have a leader.
+    pub led: Vec<HostId>,
+    pub leaderless: Vec<HostInfo>,
+}
+
+impl Roster {
+    pub fn count(&self) -> usize {
+        self.led.len() + self.leaderless.len()
+    }
+}
+
+/// Greater for the better leader.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Standing {
+    /// The jobs that could each run on its hosts. `None` if those are not most of the pool, since it could not take over then.
+    pub jobs: Option<usize>,
+    hosts: usize,
+}
+
+/// The standings of the leader, and of a standby with this `roster`.
+pub(crate) fn compare(term: &Term, roster: &Roster) -> [Standing; 2] {
+    let majority = term.known_hosts() / 2 + 1;
+    let (jobs, sides) = {
+        let state = term.state();
+        let own =
+            BTreeMap::from_iter(state.hosts.iter().filter_map(|(id, it)| Some((id, counted_info(it)?))));
+        let led = roster.led.iter().filter_map(|id| own.get(id).copied());
+        let leaderless = roster.leaderless.iter().map(|info| own.get(&info.peer.id).copied().unwrap_or(info));
+        let sides = [Vec::from_iter(own.values().copied()), led.chain(leaderless).collect()];
+        let trainers = |hosts: &[&HostInfo]| {
+            Vec::from_iter(hosts.iter().filter(|info| may_train(&state, info)).map(|&info| info.clone()))
+        };
+        (oldest_jobs(&state), sides.map(|hosts| (hosts.len(), trainers(&hosts))))
+    };
+    sides.map(|(hosts, trainers)| Standing {
+        jobs: (hosts >= majority).then(|| jobs.iter().filter(|job| can_run(job, &trainers)).count()),
+        hosts,
+    })
+}
+
+fn may_train(state: &State, info: &HostInfo) -> bool {
+    let is_draining = state.hosts.get(&info.peer.id).is_some_and(|host| host.draining);
+    info.threads > 0 && !is_draining && !state.register.quarantine().holds(&info.peer.id)
+}
+
+fn oldest_jobs(state: &State) -> Vec<Arc<Job>> {
+    let wanting = state.jobs.values().filter(|entry| entry.record.wants_hosts());
+    let mut submissions = Vec::from_iter(wanting.map(|entry| &entry.record.submission));
+    submissions.sort_by(|one, other| one.submitted_at.total_cmp(&other.submitted_at));
+    submissions.iter().take(JOBS_COMPARED_MAX).map(|submission| submission.job.clone()).collect()
+}
+
+fn can_run(job: &Arc<Job>, trainers: &[HostInfo]) -> bool {
+    let allowed = trainers.iter().filter(|info| info.python.refusal(job).is_none());
+    trainers.len() >= job.spec.save.copies && fits_in_memory(job, allowed.map(|info| info.memory_bytes))
+}
