@@ -72,6 +72,8 @@ pub(crate) struct Inventory {
     pub drains: BTreeMap<FileId, Holders>,
     /// The files that unanswered hosts have named.
     unsynced: BTreeMap<FileId, Vec<Peer>>,
+    /// The files of [`Kind::Log`].
+    pub logs: BTreeMap<FileId, Holders>,
     /// How many hosts may hold files, present or not.
     pub pool_size: usize,
     /// What [`Inventory::write`] has added to each host since, or is adding.
@@ -82,7 +84,7 @@ pub(crate) struct Inventory {
 impl Inventory {
     /// An inventory of `hosts`, sorted by id, that lists no files yet.
     pub fn of_hosts(hosts: Vec<HostInventory>, client: FileClient) -> Self {
-        let (unanswered, overdue, jobs, commits, job_lists, drains, added_bytes) = Default::default();
+        let (unanswered, overdue, jobs, commits, job_lists, drains, logs, added_bytes) = Default::default();
         Self {
             hosts,
             unanswered,
@@ -92,6 +94,7 @@ impl Inventory {
             job_lists,
             drains,
             unsynced: BTreeMap::new(),
+            logs,
             pool_size: usize::MAX,
             added_bytes,
             client,
@@ -153,6 +156,7 @@ impl Inventory {
         let files = match file.kind {
             Kind::JobList => &mut self.job_lists,
             Kind::Drain => &mut self.drains,
+            Kind::Log => &mut self.logs,
             Kind::Commit => self.commits.entry(file.job.clone()).or_default(),
             _ => self.jobs.entry(file.job.clone()).or_default(),
         };
@@ -190,6 +194,11 @@ impl Inventory {
         self.jobs.get(job).into_iter().flat_map(BTreeMap::keys)
     }
 
+    /// The newest step that the job's files from this generation on prove to have been committed.
+    pub fn proven_since(&self, job: &JobId, generation: u64) -> u64 {
+        trimtab_checkpoint::saved::proven_step(self.files(job).filter(|file| file.generation >= generation))
+    }
+
     /// The commit files of `job`, oldest first.
     pub fn commits(&self, job: &JobId) -> impl DoubleEndedIterator<Item = &FileId> + use<'_> {
         self.commits.get(job).into_iter().flat_map(BTreeMap::keys)
@@ -210,6 +219,7 @@ impl Inventory {
         let files = match file.kind {
             Kind::JobList => Some(&self.job_lists),
             Kind::Drain => Some(&self.drains),
+            Kind::Log => Some(&self.logs),
             Kind::Commit => self.commits.get(&file.job),
             _ => self.jobs.get(&file.job),
         };

@@ -4,7 +4,7 @@
 
 use std::fs;
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::SystemTime;
 
@@ -175,6 +175,24 @@ fn a_member_that_is_tuned_by_variables_restarts_with_its_disk() {
 
     let _member = Background(workspace.command(&member.argv[0], "").args(&member.argv[1..]).spawn().unwrap());
     assert_eq!(voters(&workspace), before);
+}
+
+#[test]
+fn a_member_whose_data_is_a_link_restarts_as_one_of_three() {
+    let workspace = Workspace::new();
+    for folder in ["other-disk", "pool/etcd/e2"] {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(workspace.path(folder)).unwrap();
+    }
+    let link = workspace.path("pool/etcd/e2/data");
+    std::os::unix::fs::symlink(workspace.path("other-disk"), &link).unwrap();
+    workspace.run(UP);
+    let (before, [.., member]) = (voters(&workspace), members(&workspace));
+    await_notes(&member);
+    member.kill();
+    workspace.successor("pool", &member);
+    assert_eq!(wait_for("it to vote", || member_list(&workspace, &member)).len(), 3);
+    assert_eq!(voters(&workspace), before);
+    assert!(link.is_symlink());
 }
 
 #[test]
@@ -591,6 +609,33 @@ esac"#
     workspace.run(UP);
     assert!(killed.exists());
     voters(&workspace);
+}
+
+/// N750. Members that share a disk take room from each other for a moment, so it is free again when a failure is looked into.
+#[test]
+fn a_member_whose_etcd_finds_no_room_keeps_its_disk() {
+    let mut workspace = Workspace::new();
+    let full = workspace.path("full");
+    // Each member's etcd fails once on the copy, and once on the disk itself. Its name is its second argument.
+    let commands = format!(
+        r#"case "$*" in */recovery/copy*) on=copy;; *--initial-cluster-state=existing*) on=disk;; *) on=;; esac
+if [ "$on" ] && mkdir {full:?}/$2-$on 2> /dev/null; then
+    echo '{{"level":"fatal","msg":"failed to read WAL","error":"no space left on device"}}' >&2
+    exit 1
+fi"#
+    );
+    before_each_etcd(&mut workspace, &commands);
+    workspace.run(UP);
+    let ids = voters(&workspace);
+    workspace.run("user add witness --dir pool");
+    members(&workspace).iter().for_each(await_notes);
+    workspace.run("cluster down --dir pool");
+
+    fs::create_dir(&full).unwrap();
+    workspace.run(UP);
+    assert_eq!(voters(&workspace), ids);
+    assert_eq!(fs::read_dir(full).unwrap().count(), 6);
+    assert_eq!(users(&workspace), ["witness"]);
 }
 
 fn cut_off_joiners(workspace: &mut Workspace) -> std::path::PathBuf {

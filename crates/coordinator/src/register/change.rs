@@ -19,8 +19,14 @@ use crate::term::{HostEntry, JobEntry, Order, State};
 
 /// A change of the register in memory. It is safe only once [`super::publish`] has returned.
 pub(crate) enum Change<'a> {
-    /// Issues the token with this hash, unless there is no room, the user has another or it was revoked.
-    AddAccount(blake3::Hash, &'a Account),
+    /// Issues a token, unless there is no room, the user has another, it was revoked or its horizon is out of date.
+    AddAccount {
+        token_hash: blake3::Hash,
+        horizon: u64,
+        account: &'a Account,
+    },
+    /// Frees the room of the revoked tokens, if the newest revision is confirmed.
+    CompactAccounts,
     RevokeAccount(&'a str),
     Readmit(&'a HostId),
     /// The next steps of this job will have their manifests on these hosts.
@@ -38,6 +44,8 @@ pub(crate) enum Change<'a> {
     GenerationRaised(&'a JobId, u64),
     /// A safe revision lists the job with this generation.
     FencePublished(&'a JobId, u64),
+    /// A pass has published the fences that it could.
+    FencesTried,
     /// Hosts may now hear of the job's generation.
     GenerationUsed(&'a JobId),
     /// A safe revision lists this record.
@@ -78,7 +86,14 @@ impl State {
     pub fn change_register(&mut self, change: Change<'_>) {
         let State { register, jobs, hosts, .. } = self;
         match change {
-            Change::AddAccount(token_hash, account) => register.accounts.add(token_hash, account),
+            Change::AddAccount { token_hash, horizon, account } => {
+                register.accounts.add(token_hash, account, horizon, register.head.number)
+            }
+            Change::CompactAccounts => {
+                if register.has_quorum && register.is_spread && register.accounts.needs_compaction() {
+                    register.accounts.compact(&register.head.accounts, register.head.number);
+                }
+            }
             Change::RevokeAccount(user) => register.accounts.revoke(user),
             Change::Readmit(host) => {
                 register.quarantine.readmit(host);
@@ -129,6 +144,12 @@ impl State {
             Change::FencePublished(job, number) => {
                 let live = &mut self.job(job).live;
                 live.is_fenced |= live.unused_generation == Some(number);
+            }
+            Change::FencesTried => {
+                if jobs.values().any(|job| job.live.awaits_fence) {
+                    jobs.values_mut().for_each(|job| job.live.awaits_fence = false);
+                    self.order([Order::Announce]);
+                }
             }
             Change::GenerationUsed(job) => self.job(job).live.unused_generation = None,
             Change::Witnessed(job, witnessed) => {
@@ -293,7 +314,8 @@ impl State {
                 || !rest_is_listed
                 || copies < witness::copies_needed(self.hosts.len(), submission);
             self.job(id).live.is_current = true;
-            self.job(id).live.is_unwitnessed = is_unwitnessed || self.needs_a_fence(id, inventory);
+            self.job(id).live.is_unwitnessed = is_unwitnessed;
+            self.job(id).live.awaits_fence = self.needs_a_fence(id, inventory);
         }
         for (id, JobEntry { record, live }) in self.jobs.iter_mut().filter(|(_, it)| !it.live.is_current) {
             // What a step lacks is no loss if that step is about to be taken back.

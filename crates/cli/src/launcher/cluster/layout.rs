@@ -1,11 +1,11 @@
 //! The settings that a cluster's folder remembers from one start to the next.
 //!
-//! A restart never loses access to saved data. Every host that the cluster ever had is started again, if only
-//! to serve its disk, and neither the metadata store nor the hosts' disks can be moved.
+//! A restart never loses access to saved data. Every host that may have a disk is started again, if only
+//! to serve that, and neither the metadata store nor the hosts' disks can be moved.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
 use serde::{Deserialize, Serialize};
@@ -14,8 +14,12 @@ use trimtab_job::Job;
 
 use super::folder::{Folder, write_private};
 use super::home::Home;
+use super::listing::Listing;
+use super::processes::Role;
 use super::settings::{Backend, Settings, Store};
 use crate::launcher::failure::{BadInput, Failure, Outcome};
+use crate::launcher::process::machine_name;
+use crate::launcher::process::presence::{self, Presence};
 
 const NAME_PREFIX: &str = "trimtab-";
 
@@ -39,8 +43,11 @@ pub struct Layout {
     pub name: String,
     pub lifetime: Lifetime,
     pub settings: Settings,
-    /// The most hosts that it ever had.
+    /// No host from this number on trains or has a disk.
     pub disks: usize,
+    /// The hosts below that number that are not started, since they train nothing and have never run or have been released.
+    #[serde(skip)]
+    pub left_out: BTreeSet<usize>,
     /// Each process's first port, so that addresses outlast a restart.
     pub ports: BTreeMap<String, u16>,
 }
@@ -71,7 +78,48 @@ impl Layout {
         if layout.lifetime != Lifetime::UntilDown && has_only_its_jobs_roots(folder, &layout.settings) {
             layout.settings.data_roots.clear();
         }
+        layout.leave_out_hosts_without_disks(folder);
         Ok(layout)
+    }
+
+    /// A backend may never place such a host, and the pool would then wait for it at every start.
+    fn leave_out_hosts_without_disks(&mut self, folder: &Folder) {
+        let (presences, disks) = (folder.presences(), self.host_folders(folder));
+        let is_absent = |path: &Path| path.try_exists().is_ok_and(|exists| !exists);
+        // If the presence files were lost, the lack of one shows nothing.
+        let are_kept = has_its_presence_files(folder);
+        let has_no_disk = |index: &usize| {
+            let id = Role::Host.id(*index);
+            let file = presences.join(&id);
+            is_absent(&disks.join(&id)) && (are_kept && is_absent(&file) || presence::is_cleared(&file))
+        };
+        let training = if self.lifetime == Lifetime::Visit { 0 } else { self.settings.hosts };
+        self.left_out = (training..self.disks).filter(has_no_disk).collect();
+        if self.left_out.len() == self.disks {
+            self.left_out.retain(|index| *index >= self.settings.hosts);
+        }
+    }
+
+    /// Fails if hosts would start on this machine, and so lose track of the others that have their disks.
+    fn check_keeps_its_machines(&self, folder: &Folder, was_on: Backend) -> Outcome {
+        if self.settings.host_disks.is_none() || self.settings.on != Backend::Local {
+            return Ok(());
+        }
+        for id in self.indices(Role::Host).map(|index| Role::Host.id(index)) {
+            let Some(Presence { machine, .. }) = Presence::last(&folder.presences().join(&id)) else {
+                continue;
+            };
+            // A machine may have been renamed.
+            let may_be_here = was_on == Backend::Local && self.host_folders(folder).join(&id).exists();
+            if machine != machine_name() && !may_be_here {
+                return Err(Failure::bad_input(format!(
+                    "host {id} has its disk on the machine {machine}; give `trimtab cluster up` the --on that this pool had, \
+                     or give another --dir. If that disk is gone for good, delete {}",
+                    folder.presences().join(&id).display()
+                )));
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn fresh_name() -> Outcome<String> {
@@ -95,12 +143,34 @@ impl Layout {
         )))
     }
 
+    /// Fails if the cluster has run before, and nothing says any more which machine has a host's disk.
+    pub(super) fn check_machines_are_known(&self, folder: &Folder) -> Outcome {
+        let home = Home::read(folder);
+        let was_named_by_hand = !home.name.is_empty() && home.pools.is_empty();
+        let has_run =
+            was_named_by_hand || ["servers/s0", "etcd/e0"].iter().any(|it| folder.join(it).exists());
+        let has_listed_hosts =
+            Listing::read(folder).is_some_and(|it| it.processes.iter().any(|it| it.role == Role::Host));
+        let is_lost = (has_run || has_listed_hosts) && !has_its_presence_files(folder);
+        let is_placed = self.settings.host_disks.is_some() && !self.is_local(Role::Host);
+        let mut files = self.indices(Role::Host).map(|index| folder.presences().join(Role::Host.id(index)));
+        let is_unknown = |file: &PathBuf| Presence::last(file).is_none() && !presence::is_cleared(file);
+        let Some(file) = files.find(is_unknown).filter(|_| is_lost && is_placed) else { return Ok(()) };
+        Err(Failure::bad_input(format!(
+            "it is no longer known which machine has each host's disk. Look for the hosts' folders in {} on your machines, \
+             and for each write {{\"machine\": \"ITS HOST NAME\"}} to a file such as {}. An empty file lets that host start \
+             anywhere, with an empty disk",
+            self.host_folders(folder).display(),
+            file.display()
+        )))
+    }
+
     pub fn write(&self, folder: &Folder) -> io::Result<()> {
         write_private(&folder.layout(), serde_json::to_vec_pretty(self)?)
     }
 
     /// The layout for the next start, or why these settings will not do. Changes nothing on disk.
-    pub fn next(&self, mut settings: Settings, lifetime: Lifetime) -> Outcome<Self> {
+    pub fn next(&self, folder: &Folder, mut settings: Settings, lifetime: Lifetime) -> Outcome<Self> {
         for (flag, path) in settings.inputs_mut().into_iter().filter(|(_, path)| !path.starts_with("s3://")) {
             *path = path.canonicalize().map_err(|error| {
                 Failure::bad_input(format!("{flag} {}: {error}; give one that exists", path.display()))
@@ -116,8 +186,11 @@ impl Layout {
         }
         settings.host_disks = settings.host_disks.or_else(|| before.host_disks.clone());
         let outside = settings.host_disks.as_ref().map_or(0, |root| disks_in(&root.join(&self.name)));
-        let next =
-            Self { lifetime, disks: self.disks.max(settings.hosts).max(outside), settings, ..self.clone() };
+        let disks = self.disks.max(settings.hosts).max(outside).max(disks_in(&folder.presences()));
+        let mut next = Self { lifetime, disks, settings, ..self.clone() };
+        next.leave_out_hosts_without_disks(folder);
+        next.disks = next.indices(Role::Host).max().map_or(0, |last| last + 1);
+        next.left_out.retain(|index| *index < next.disks);
 
         if before.local.store.is_some() && discriminant(&self.store()) != discriminant(&next.store()) {
             return Err(Failure::bad_input(format!(
@@ -130,6 +203,7 @@ impl Layout {
                 "this folder's hosts keep their disks elsewhere; leave --host-disks out, or give another --dir",
             ));
         }
+        next.check_keeps_its_machines(folder, before.on)?;
         next.check_needs()?;
         Ok(next)
     }
@@ -193,7 +267,12 @@ fn has_only_its_jobs_roots(folder: &Folder, settings: &Settings) -> bool {
     settings.data_roots[0] == spec.data.path && settings.data_roots.len() == spec.paths_mut().count()
 }
 
-/// One more than the highest number among the hosts' folders.
+/// Whether the presence files of an earlier start are there. One of these two processes is the first of every start.
+fn has_its_presence_files(folder: &Folder) -> bool {
+    [Role::Etcd, Role::Server].iter().any(|role| folder.presences().join(role.id(0)).exists())
+}
+
+/// One more than the highest number among the hosts' folders, or their presence files.
 fn disks_in(hosts: &Path) -> usize {
     let number = |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix('h')?.parse::<u16>().ok();
     let numbers = fs::read_dir(hosts).into_iter().flatten().flatten().filter_map(number);
@@ -201,7 +280,7 @@ fn disks_in(hosts: &Path) -> usize {
 }
 
 /// Where a program is on PATH.
-pub fn find_program(name: &str) -> Option<std::path::PathBuf> {
+pub fn find_program(name: &str) -> Option<PathBuf> {
     env::split_paths(&env::var_os("PATH")?).map(|folder| folder.join(name)).find(|file| file.is_file())
 }
 
