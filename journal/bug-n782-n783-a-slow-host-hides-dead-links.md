@@ -11,5 +11,6 @@ And it waited only 0.5 s for further reports, whatever the first ones said.
 **Fix.** If those early probes confirm the reported links, the ends of the other dead links that they found are left out too. While every report is of a closed link, and a host that closed one has not reported, the leader waits up to 2 s.
 
 **Test.** In `a_slow_host_that_explains_one_dead_link_does_not_hide_another_from_a_job_with_long_steps` in `chaos/tests/liveness.rs`, there is one restart. Experts serve only after 15 s without the first fix, and after 21 s without the second.
+In the seed, experts now serve after 10.2 s instead of 16.0 s. It still fails, since two saves then take over 20 s, which is L13.
 
 **Cost.** A restart may wait 1 s for probes that are under way, or 1.5 s more for a report that never comes. A job that saves more often than every 3 s has no early probes, and still takes the second restart.
