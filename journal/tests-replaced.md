@@ -541,3 +541,6 @@ an old store names a step that had been lost, and the record returns to where th
 What clients are told is judged as before.
 **`a_pool_that_has_revoked_all_its_tokens_may_issue_another` (N546)** now compacts the tokens before it adds one, as the leader does, since that needs the number of a confirmed revision. Its 6,000 tombstones and its assertion are as they were.
 `revoked_tokens_give_up_their_room_and_an_old_store_brings_none_back` asks the same of a real leader. `a_revocation_wins_whichever_copy_has_it` only passes two more arguments.
+
+**`a_step_that_another_leader_adopted_during_a_lapse_is_fenced_before_it_is_given_up` (N781)** now also cuts the rival off from the four hosts that are to stay with the first leader. They used to stay by themselves,
+and now go to the server that has the lease, so the script no longer reached its scene. It keeps every assertion.

@@ -814,7 +814,10 @@ fn a_step_that_another_leader_adopted_during_a_lapse_is_fenced_before_it_is_give
         let [first, away] = manifest_holders(cluster, step)[..] else { panic!("there are two copies") };
         let (leader, member) = (cluster.leader(), cluster.layout().store().start);
         let rival = cluster.layout().servers().find(|server| *server != leader).unwrap();
-        let cuts = [first, away, member].map(|node| [(leader, node), (node, leader)]).concat();
+        let mut cuts = [first, away, member].map(|node| [(leader, node), (node, leader)]).concat();
+        // The other hosts would go over to the rival if they could reach it.
+        let others = cluster.layout().hosts().filter(|host| ![first, away].contains(host));
+        cuts.extend(others.flat_map(|host| [(rival, host), (host, rival)]));
         cluster.cut(&cuts);
         let before = store(cluster);
         assert_eq!(cluster.committed_step(), Some(step));
