@@ -544,3 +544,13 @@ What clients are told is judged as before.
 
 **`a_step_that_another_leader_adopted_during_a_lapse_is_fenced_before_it_is_given_up` (N781)** now also cuts the rival off from the four hosts that are to stay with the first leader. They used to stay by themselves,
 and now go to the server that has the lease, so the script no longer reached its scene. It keeps every assertion.
+## The audit of d4b8eae
+
+The auditor made these changes, and nobody else has checked them yet.
+
+| Change | Why it is as strict |
+|---|---|
+| `unreadable` in `audit/history.py` also counts a manifest that is "out of reach". | That is the answer when a listed copy cannot be read, which is the very fault. It counts only if it blames one of the two harmed hosts. "Data was lost" no longer counts, and a step that is saved after the last such answer now ends the allowance. `selftest.py` plants four stalls that must be caught, and one that must not. |
+| `family` in `audit/pool.py` allows for a process that has just ended. | That race ended a thread of faults in seed 12010. No check changed. |
+| The new `held_out_sample_is_fixed` first demanded one held-out loss for every mixture. | That loss is weighted by the mixture, as documented. It now demands that the loss is linear in the mixture. |
+| The new `torch_weights_flip_in_memory` first flipped only stale copies, and then demanded that the job goes on. | Its model's own optimizer had moved the weights. It now shows that they stand still and that the flips are noticed. Such a job may fail once a second host differs, and it did, with no wrong step. |
