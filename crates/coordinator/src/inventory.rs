@@ -54,6 +54,15 @@ pub(crate) struct HostInventory {
 pub(crate) struct Holders {
     pub intact: Vec<usize>,
     pub damaged: Vec<usize>,
+    /// Whether one of the `damaged` is so only because its disk cannot sync.
+    pub has_unsynced: bool,
+}
+
+impl Holders {
+    /// Whether some copy has the right content, as far as its host knows.
+    pub fn have_its_content(&self) -> bool {
+        !self.intact.is_empty() || self.has_unsynced
+    }
 }
 
 pub(crate) struct Inventory {
@@ -145,6 +154,7 @@ impl Inventory {
             host.is_sealed = listing.is_sealed;
             for held in listing.files {
                 let (host, holders) = (inventory.hosts.len(), inventory.holders_mut(held.id));
+                holders.has_unsynced |= held.is_only_unsynced;
                 if held.damaged { &mut holders.damaged } else { &mut holders.intact }.push(host);
             }
             inventory.hosts.push(host);
@@ -172,9 +182,9 @@ impl Inventory {
         self.host(id).is_some_and(|host| !host.gone.is_cancelled())
     }
 
-    /// Whether every host of the pool has answered, and none has an intact copy of `file`.
+    /// Whether every host of the pool has answered, and none has the content of `file`.
     pub fn is_lost(&self, file: &FileId) -> bool {
-        self.hosts.len() >= self.pool_size && self.holders(file).intact.is_empty()
+        self.hosts.len() >= self.pool_size && !self.holders(file).have_its_content()
     }
 
     /// Says that `what`, which lies in `file`, cannot be read, and whether hosts that are away may have it.
@@ -228,7 +238,7 @@ impl Inventory {
 
     /// The hosts that have listed `file`, most reliable first.
     pub fn sources(&self, file: &FileId) -> Vec<Peer> {
-        let Holders { mut intact, damaged } = self.holders(file);
+        let Holders { mut intact, damaged, .. } = self.holders(file);
         intact.sort_by_key(|&host| self.hosts[host].in_backoff);
         intact.iter().chain(&damaged).map(|&host| self.hosts[host].peer.clone()).collect()
     }
@@ -281,7 +291,7 @@ impl Inventory {
         twin: Option<(&FileId, &[usize])>,
     ) -> Vec<usize> {
         let twin_on = |host: usize| twin.filter(|(_, holders)| holders.contains(&host)).map(|(twin, _)| twin);
-        let Holders { intact, damaged } = self.holders(file);
+        let Holders { intact, damaged, .. } = self.holders(file);
         let mut holders = self.lasting_holders(file);
         if intact.is_empty() && content.is_none() {
             return holders;
@@ -379,7 +389,7 @@ impl Inventory {
     pub async fn remove_where(&self, files: Vec<&FileId>, may_go: impl Fn(usize, &FileId) -> bool) {
         let mut by_host: BTreeMap<usize, Vec<FileId>> = BTreeMap::new();
         for file in files {
-            let Holders { intact, damaged } = self.holders(file);
+            let Holders { intact, damaged, .. } = self.holders(file);
             intact
                 .into_iter()
                 .chain(damaged)
@@ -431,7 +441,8 @@ impl Inventory {
                     .map(|(index, _)| index)
                     .collect()
             };
-            let holders = Holders { intact: find(hosts), damaged: find(&hosts.to_uppercase()) };
+            let holders =
+                Holders { intact: find(hosts), damaged: find(&hosts.to_uppercase()), has_unsynced: false };
             if !holders.intact.is_empty() || !holders.damaged.is_empty() {
                 *inventory.holders_mut(file.clone()) = holders;
             }

@@ -116,10 +116,14 @@ impl<'a> JobRepair<'a> {
         }
     }
 
+    /// Whether its files are those of a step which has been replaced or taken back since.
+    pub fn is_outdated(&self, term: &Term) -> bool {
+        term.state().jobs[&self.files.id].live.adoptions != self.files.snapshot.adoptions
+    }
+
     /// Says whether the job is current, and has all its copies.
     pub fn publish(&self, term: &Arc<Term>, inventory: &Inventory) -> bool {
-        if term.state().jobs[&self.files.id].live.adoptions != self.files.snapshot.adoptions {
-            // The files that were counted are those of a step which has been replaced or taken back.
+        if self.is_outdated(term) {
             return false;
         }
         let mut holder_sets = BTreeMap::new();
@@ -139,7 +143,7 @@ impl<'a> JobRepair<'a> {
         let is_gone = |(wanted, holders): &(&Wanted<'_>, &Vec<usize>)| {
             holders.is_empty()
                 && wanted.file.kind != Kind::Submission
-                && inventory.holders(wanted.file).intact.is_empty()
+                && !inventory.holders(wanted.file).have_its_content()
         };
         let (Wanted { file, shard, .. }, _) = self.short().find(is_gone)?;
         let job = &self.files.snapshot.record.submission.job;
