@@ -111,7 +111,7 @@ pub struct StopMarker {
     saved: Option<Saved>,
 }
 
-pub(crate) fn is_zero(number: &u64) -> bool {
+fn is_zero(number: &u64) -> bool {
     *number == 0
 }
 

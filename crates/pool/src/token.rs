@@ -17,7 +17,7 @@ pub struct Token(String);
 impl Token {
     /// A fresh token for the pool's first administrator.
     pub fn generate() -> Self {
-        Self::of_user("admin", &random_hex(SECRET_BYTES), 0)
+        Self::of_user("admin", &random_hex(SECRET_BYTES))
     }
 
     /// Reads a token from a file that holds nothing else.
@@ -38,13 +38,9 @@ impl Token {
         &self.0
     }
 
-    /// A user's token names the user, so that people can tell their tokens apart. The pool forgets which tokens were revoked
-    /// before its `horizon`, so the same secret gives another token from then on.
-    pub(crate) fn of_user(user: &str, secret: &str, horizon: u64) -> Self {
-        match horizon {
-            0 => Self(format!("{PREFIX}{user}_{secret}")),
-            _ => Self(format!("{PREFIX}{user}_{secret}_{horizon}")),
-        }
+    /// A user's token names the user, so that people can tell their tokens apart.
+    pub(crate) fn of_user(user: &str, secret: &str) -> Self {
+        Self(format!("{PREFIX}{user}_{secret}"))
     }
 
     pub(crate) fn fresh_secret() -> String {

@@ -27,55 +27,24 @@ impl Leader {
         Ok(all)
     }
 
-    /// [`Leader::issue_token`], for a token that is never offered again after it was revoked.
+    /// Issues a token. Returns false if the user has another, or this one was revoked.
     pub async fn add_account(
         &self,
         token_hash: blake3::Hash,
         account: &Account,
     ) -> Result<bool, LeaderError> {
-        Ok(self.issue_token(|_| token_hash, account).await?.is_some())
-    }
-
-    /// Issues the token whose hash follows from a horizon, and returns that horizon. Returns `None` if the user has another
-    /// token, or this one was revoked. The pool remembers no token that was revoked under an earlier horizon, so
-    /// `token_hash` must differ for each.
-    pub async fn issue_token(
-        &self,
-        token_hash: impl FnOnce(u64) -> blake3::Hash,
-        account: &Account,
-    ) -> Result<Option<u64>, LeaderError> {
-        self.check_quorum()?;
         let is_new = || self.term.state().register.accounts().all().all(|other| other.user != account.user);
-        if is_new() && self.term.state().register.accounts().needs_compaction() {
-            publish_surely(&self.term).await?;
-            self.term.handle(Event::Register(Change::CompactAccounts));
-        }
-        let horizon_now = || self.term.state().register.accounts().horizon_for(&account.user);
-        let (horizon, subject) = (horizon_now(), Subject::User(account.user.clone()));
-        let token_hash = token_hash(horizon);
-        self.change_register(subject, is_new, Change::AddAccount { token_hash, horizon, account }).await?;
-        if self.account(token_hash)?.as_ref() == Some(account) {
-            return Ok(Some(horizon));
-        }
-        if !is_new() {
-            return Ok(None);
-        }
-        let (is_full, needs_compaction) = {
-            let state = self.term.state();
-            (state.register.accounts().is_full(), state.register.accounts().needs_compaction())
-        };
-        if horizon != horizon_now() || is_full && needs_compaction {
-            return Err(LeaderError::Unavailable(
-                "the room of revoked tokens is being freed; try again".into(),
-            ));
-        }
-        if is_full {
+        let subject = Subject::User(account.user.clone());
+        self.change_register(subject, is_new, Change::AddAccount(token_hash, account)).await?;
+        let is_issued = self.account(token_hash)?.as_ref() == Some(account);
+        if !is_issued && is_new() && self.term.state().register.accounts().is_full() {
             return Err(LeaderError::Conflict(format!(
-                "tokens may take {} KiB of the metadata store; revoke some that are not needed",
+                "tokens may take {} KiB of the metadata store, and a revoked one keeps about half of its room; revoke some that \
+                 are not needed",
                 TOKENS_BYTES_MAX >> 10
             )));
         }
-        Ok(None)
+        Ok(is_issued)
     }
 
     /// Revokes a user's token for good. Returns false if there was none.

@@ -19,14 +19,8 @@ use crate::term::{HostEntry, JobEntry, Order, State};
 
 /// A change of the register in memory. It is safe only once [`super::publish`] has returned.
 pub(crate) enum Change<'a> {
-    /// Issues a token, unless there is no room, the user has another, it was revoked or its horizon is out of date.
-    AddAccount {
-        token_hash: blake3::Hash,
-        horizon: u64,
-        account: &'a Account,
-    },
-    /// Frees the room of the revoked tokens, if the newest revision is confirmed.
-    CompactAccounts,
+    /// Issues the token with this hash, unless there is no room, the user has another or it was revoked.
+    AddAccount(blake3::Hash, &'a Account),
     RevokeAccount(&'a str),
     Readmit(&'a HostId),
     /// The next steps of this job will have their manifests on these hosts.
@@ -88,14 +82,7 @@ impl State {
     pub fn change_register(&mut self, change: Change<'_>) {
         let State { register, jobs, hosts, .. } = self;
         match change {
-            Change::AddAccount { token_hash, horizon, account } => {
-                register.accounts.add(token_hash, account, horizon, register.head.number)
-            }
-            Change::CompactAccounts => {
-                if register.has_quorum && register.is_spread && register.accounts.needs_compaction() {
-                    register.accounts.compact(&register.head.accounts, register.head.number);
-                }
-            }
+            Change::AddAccount(token_hash, account) => register.accounts.add(token_hash, account),
             Change::RevokeAccount(user) => register.accounts.revoke(user),
             Change::Readmit(host) => {
                 register.quarantine.readmit(host);

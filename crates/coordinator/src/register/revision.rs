@@ -49,7 +49,6 @@ pub(crate) struct Revision {
     /// Most hosts had this file before any revision named it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checkpoint: Option<FileId>,
-    #[serde(flatten)]
     pub accounts: Accounts,
     #[serde(default, skip_serializing_if = "Quarantine::is_empty")]
     pub quarantine: Quarantine,

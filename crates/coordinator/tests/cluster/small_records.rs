@@ -292,38 +292,3 @@ async fn a_pool_whose_tokens_made_the_register_too_long_to_replace_comes_back_wi
         cluster.stop().await;
     }
 }
-
-/// N546. The store has more revoked tokens than there is room for, and an old copy of it has one of those in force.
-#[tokio::test(flavor = "multi_thread")]
-async fn revoked_tokens_give_up_their_room_and_an_old_store_brings_none_back() {
-    let mut cluster = Cluster::new();
-    let store = Limited::new(&cluster, ETCD_REQUEST_BYTES);
-    let [(kept, ada), (revoked, bo), (late, cy)] = [0, 1, 2].map(account);
-    let leader = cluster.start_on(store.clone(), &[0, 1]).await;
-    until(async || leader.add_account(kept, &ada).await == Ok(true)).await;
-    assert_eq!(leader.add_account(revoked, &bo).await, Ok(true));
-    let backup = String::from_utf8(store.get("register").await.unwrap().unwrap()).unwrap();
-    assert_eq!(leader.revoke_account(&bo.user).await, Ok(true));
-    cluster.stop().await;
-    // A write of the stopped server may still land.
-    let rewrite = async |change: &dyn Fn(&str) -> String| {
-        let old = String::from_utf8(store.get("register").await.unwrap().unwrap()).unwrap();
-        store.store.swap("register", Some(old.as_bytes()), Some(change(&old).as_bytes())).await.unwrap()
-    };
-    let more = String::from_iter((10..6000).map(|number| format!(r#""{}":null,"#, account(number).0)));
-    let with_more = |old: &str| old.replace(r#""accounts":{"#, &format!(r#""accounts":{{{more}"#));
-    until(async || rewrite(&with_more).await).await;
-
-    let leader = cluster.start_on(store.clone(), &[0, 1]).await;
-    until(async || leader.accounts().is_ok()).await;
-    assert_eq!(leader.add_account(late, &cy).await, Ok(true));
-    let register = String::from_utf8(store.get("register").await.unwrap().unwrap()).unwrap();
-    assert!(!register.contains(&revoked.to_string()) && register.len() < 4 << 10);
-    cluster.stop().await;
-
-    until(async || rewrite(&|_| backup.clone()).await).await;
-    let leader = cluster.start_on(store.clone(), &[0, 1]).await;
-    until(async || leader.accounts().is_ok()).await;
-    let found = [kept, revoked, late].map(|token| leader.account(token).unwrap());
-    assert_eq!(found, [Some(ada), None, Some(cy)]);
-}

@@ -104,23 +104,16 @@ pub(super) async fn add(
     if !Token::is_secret(&secret) {
         return Err(ApiError::invalid("`secret` must be 64 random hexadecimal digits, or left out"));
     }
-    let token = |horizon| Token::of_user(&new.user, &secret, horizon);
+    let token = Token::of_user(&new.user, &secret);
     let account = Account { user: new.user.clone(), is_admin: new.role == Role::Admin };
-    let horizon = match new.user.as_str() {
-        FIRST_ADMIN => None,
-        _ => {
-            server
-                .leader_for(&caller, &headers)?
-                .issue_token(|horizon| token(horizon).hash(), &account)
-                .await?
-        }
-    };
-    let Some(token) = horizon.map(token) else {
+    if new.user == FIRST_ADMIN
+        || !server.leader_for(&caller, &headers)?.add_account(token.hash(), &account).await?
+    {
         let name = new.user;
         return Err(ApiError::conflict(format!(
             "{name} exists, or that secret was revoked; for a new token, first run `trimtab user revoke {name}`"
         )));
-    };
+    }
     tracing::info!(by = caller.user, user = new.user, role = ?new.role, "added a user");
     Ok(Json(Credentials { user: new.user, token: token.expose().into() }))
 }
