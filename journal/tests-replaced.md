@@ -533,18 +533,12 @@ The test of a user's turn took a generation's number for a start, which nothing 
 from itself by four times the tolerance. The job also passed at 0.099, 0.101 and 0.11. Another tester accepted the changes for N461 and N520 to N523, and saw the old forms of the two changed workloads pass too.
 
 **The case `N482` in `audit/known_issues/`** is now `python/tests/test_slow_hosts.py`, with the same job, throttle, 40 s and verdict. The case was racy, so it could not fail `./test.sh`. The test is skipped if the job still waits
-on a machine that gives a thread less than half a core, where the other hosts may be nearly as slow.
-**`a_pool_that_has_revoked_all_its_tokens_may_issue_another` (N546)** now compacts the tokens before it adds one, as the leader does, since that needs the number of a confirmed revision. Its 6,000 tombstones and its assertion are as they were.
-`revoked_tokens_give_up_their_room_and_an_old_store_brings_none_back` asks the same of a real leader. `a_revocation_wins_whichever_copy_has_it` only passes two more arguments.
-## A step that was lost before the store went back
+on a machine that gives a thread less than half a core, where the other hosts may be nearly as slow.## A step that was lost before the store went back
 
 The simulator called every swap that lowers a job's step a breach, but for one unseen step that a later generation had fenced. The fix of [N665](bug-n665-a-step-that-a-resume-gave-up-comes-back.md) lowers it by more:
 an old store names a step that had been lost, and the record returns to where the job has gone on since. The check now allows that move if the record had been at the lower step under a later generation, and the disks of all hosts together have no whole step from the higher one on.
 Removals are judged again from the lower step. A first version asked only that the higher step's manifest be gone, which is true of any old step, and an independent review rejected it.
 What clients are told is judged as before.
-**`a_pool_that_has_revoked_all_its_tokens_may_issue_another` (N546)** now compacts the tokens before it adds one, as the leader does, since that needs the number of a confirmed revision. Its 6,000 tombstones and its assertion are as they were.
-`revoked_tokens_give_up_their_room_and_an_old_store_brings_none_back` asks the same of a real leader. `a_revocation_wins_whichever_copy_has_it` only passes two more arguments.
-
 **`a_step_that_another_leader_adopted_during_a_lapse_is_fenced_before_it_is_given_up` (N781)** now also cuts the rival off from the four hosts that are to stay with the first leader. They used to stay by themselves,
 and now go to the server that has the lease, so the script no longer reached its scene. It keeps every assertion.
 ## The audit of d4b8eae

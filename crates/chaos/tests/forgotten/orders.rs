@@ -285,6 +285,25 @@ fn another_job_is_refused_the_id_of_steps_that_have_lost_their_record() {
     });
 }
 
+/// N855. The register says that the job had steps, and no present host can say whose they are.
+#[test]
+fn the_id_of_a_lost_job_is_not_given_away_while_the_hosts_with_its_manifests_are_away() {
+    run(2, &[], |cluster| {
+        let shown = cluster.recorder().newest().unwrap().step;
+        crash(cluster, Files::new());
+        (0..HOSTS).for_each(|host| unwrite(cluster, host, |file| file.kind == Kind::Submission));
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        let away = holders(cluster, |file| file.kind == Kind::Manifest);
+        cluster.disrupt(&away, Disruption::Kill);
+        cluster.wait(WATCH_MS);
+        assert!(!submit(cluster, "job", &["seed=99"]), "another job was accepted under its id");
+        start_all_but(cluster, &[]);
+        assert!(submit(cluster, "job", &["save.keep_every=0"]));
+        assert!(status(cluster, "job").unwrap().unwrap().saved_step >= shown);
+    });
+}
+
 /// N849. A fork or a restore that begins beyond those steps would have them removed as its own old ones.
 #[test]
 fn an_import_of_another_job_is_refused_that_id_too() {

@@ -113,3 +113,21 @@ fn the_copies_of_a_log_leave_hosts_that_are_drained_and_go_with_their_job() {
     workspace.run("delete j --dir pool");
     wait_until("the copies to go", || holders().is_empty());
 }
+
+#[test]
+fn the_log_of_a_finished_job_is_copied_again_when_every_copy_is_lost() {
+    let (workspace, hosts) = (Workspace::new(), ["h0", "h1", "h2"]);
+    workspace.run("cluster up --dir pool --hosts 3");
+    workspace.run("submit job.toml --id j --dir pool");
+    workspace.run("logs j --dir pool");
+    workspace.run("cluster down --dir pool");
+    for host in hosts {
+        for name in copies(&workspace, host) {
+            std::fs::remove_file(workspace.path("pool/hosts").join(host).join(name)).unwrap();
+        }
+    }
+    workspace.run("cluster up --dir pool --hosts 3");
+    wait_until("two copies", || {
+        hosts.iter().filter(|host| !copies(&workspace, host).is_empty()).count() >= 2
+    });
+}

@@ -85,7 +85,7 @@ impl Leader {
         if inventory.files(id).any(|file| file.step > step && file.generation > 0) {
             self.check_no_import(id)?;
         }
-        check_replaces_nothing(&self.term, id, job).await.map_err(LeaderError::Conflict)?;
+        check_replaces_nothing(&self.term, id, job).await?;
         let proven = proven_step(inventory.files(id));
         if proven <= step || may_have_a_later_step(id, job, step, &inventory).await {
             return Ok(reservation);

@@ -356,7 +356,7 @@ impl Leader {
     pub async fn submit(&self, id: &JobId, user: &str, job: Job) -> Result<JobView, LeaderError> {
         let job = Arc::new(job);
         self.check_may_change(id)?;
-        restore::check_replaces_nothing(&self.term, id, &job).await.map_err(LeaderError::Conflict)?;
+        restore::check_replaces_nothing(&self.term, id, &job).await?;
         let initial_step = self.step_of_lost_fork(id, &job).await;
         self.change(id, Subject::JobFile, |record| {
             let Some(record) = record else {

@@ -53,6 +53,8 @@ pub(crate) struct LogCopies {
     /// The jobs whose newest log is not known to have its copies.
     unwritten: BTreeSet<JobId>,
     due: BTreeSet<JobId>,
+    /// The jobs that the last pass found without any copy. Each was due once, since its log may be empty.
+    uncopied: BTreeSet<JobId>,
 }
 
 impl LogCopies {
@@ -101,9 +103,14 @@ pub(crate) fn review<'a>(term: &Term, inventory: &'a Inventory) -> Review<'a> {
     let mut by_key = BTreeMap::<_, Vec<_>>::new();
     inventory.logs.keys().for_each(|file| by_key.entry(key_of(file)).or_default().push(file));
     let (mut review, mut due, needed) = (Review::default(), Vec::new(), copies_needed(inventory));
+    let mut uncopied = BTreeSet::new();
     for (id, entry) in term.state().jobs.iter().filter(|(_, it)| it.live.is_witnessed()) {
-        let Some(files) = by_key.get(&key(id)) else { continue };
-        if entry.record.submission.desired_state.is_deleted() {
+        let is_deleted = entry.record.submission.desired_state.is_deleted();
+        let Some(files) = by_key.get(&key(id)) else {
+            uncopied.extend((!is_deleted).then(|| id.clone()));
+            continue;
+        };
+        if is_deleted {
             review.garbage.extend(files);
             continue;
         }
@@ -116,6 +123,8 @@ pub(crate) fn review<'a>(term: &Term, inventory: &'a Inventory) -> Review<'a> {
         review.stranded.extend(intact.into_iter().filter(|file| inventory.lasting_holders(file).is_empty()));
     }
     let copies = &mut *term.log_copies.lock();
+    due.extend(uncopied.difference(&copies.uncopied).cloned());
+    copies.uncopied = uncopied;
     copies.due.extend(due.into_iter().chain(std::mem::take(&mut copies.unwritten)));
     review
 }

@@ -22,6 +22,7 @@ use trimtab_job::Job;
 use trimtab_job::placement::Chunks;
 use trimtab_numerics::NUMERICS_VERSION;
 
+use crate::api::leader::LeaderError;
 use crate::election::store::Deposed;
 use crate::inventory::Inventory;
 use crate::jobs::adoption::Adoption;
@@ -29,7 +30,7 @@ use crate::jobs::{adoption, hung_disks, records};
 use crate::membership;
 use crate::record::{DesiredState, JobRecord, Saved, Submission};
 use crate::register::{Change, witness};
-use crate::term::{Event, JobEntry, Term};
+use crate::term::{Event, JobEntry, State, Term};
 
 const NAMED_CHUNKS_MAX: usize = 12;
 const TURN_POLL: Duration = Duration::from_millis(100);
@@ -229,9 +230,12 @@ fn mergeable_files(manifest: &Manifest) -> impl Iterator<Item = &FileId> {
 /// What to say if the newest manifest under this id is not of `job`.
 async fn another_jobs_steps(id: &JobId, job: &Job, inventory: &Inventory) -> Option<String> {
     let newest = inventory.files(id).rfind(|file| file.kind == Kind::Manifest)?;
-    (read_manifest(inventory, newest).await.ok()?.fingerprint != job.fingerprint()).then(|| {
-        format!("the hosts' disks hold steps of another job that had the id {id}; submit under a new id")
-    })
+    (read_manifest(inventory, newest).await.ok()?.fingerprint != job.fingerprint())
+        .then(|| id_of_another_job(id))
+}
+
+fn id_of_another_job(id: &JobId) -> String {
+    format!("the hosts' disks hold steps of another job that had the id {id}; submit under a new id")
 }
 
 /// Whether the present hosts may have the whole state of a step after `step`, to which a record of `job` could move.
@@ -401,12 +405,36 @@ async fn restate_lost_order(term: &Arc<Term>, id: &JobId, inventory: &Inventory)
     Ok(())
 }
 
-/// Fails if the disks hold the steps of a job that has lost its record, and `job` would not go on from them.
-pub(crate) async fn check_replaces_nothing(term: &Arc<Term>, id: &JobId, job: &Job) -> Result<(), String> {
-    if !term.state().register.is_unclaimed(id) || term.state().jobs.contains_key(id) {
+/// Fails if the disks hold the steps of a job that has lost its record, and `job` would not go on from them, or if only a
+/// host that is away could tell.
+pub(crate) async fn check_replaces_nothing(
+    term: &Arc<Term>,
+    id: &JobId,
+    job: &Job,
+) -> Result<(), LeaderError> {
+    let may_have_steps = {
+        let State { register, jobs, .. } = &*term.state();
+        let has_record = jobs.contains_key(id) || register.proposed(id).is_some();
+        !has_record && (register.is_unclaimed(id) || register.listed_jobs().saved_step(id) > 0)
+    };
+    if !may_have_steps {
         return Ok(());
     }
-    another_jobs_steps(id, job, &term.inventory(Some(id)).await).await.map_or(Ok(()), Err)
+    let inventory = term.inventory(Some(id)).await;
+    for name in Vec::from_iter(inventory.files(id).rev().filter(|file| file.kind == Kind::Manifest)) {
+        match read_manifest(&inventory, name).await {
+            Ok(manifest) if manifest.fingerprint == job.fingerprint() => return Ok(()),
+            Ok(_) => return Err(LeaderError::Conflict(id_of_another_job(id))),
+            Err(_) => {}
+        }
+    }
+    let away = term.state().hosts.keys().find(|host| !inventory.still_has(host)).cloned();
+    away.map_or(Ok(()), |host| {
+        Err(LeaderError::Unavailable(format!(
+            "a job that had the id {id} was lost, and host {host} may have its steps; start that host, forget it, or choose \
+             another id"
+        )))
+    })
 }
 
 /// Moves the record forward as far as it can. Returns the step that has to wait, if there is one.
