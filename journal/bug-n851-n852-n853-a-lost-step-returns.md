@@ -17,3 +17,6 @@ The fences and stops of a current record do not bar a step that is further ahead
 `a_paused_job_takes_up_a_lost_step_that_returns_only_with_its_history`.
 
 **Cost.** A lost step that returns without a part of its history is computed again.
+
+**Attacked.** See [N857 and N858](bug-n857-n858-kept-steps-and-a-restore-after-a-loss.md). That tester also saw by reading that a job which is lost twice could be listed with its first generation.
+It is now listed with its last, which `a_job_that_is_lost_twice_is_listed_with_its_last_generation` shows. A job that is paused or cancelled does move forward if its lost step returns whole.

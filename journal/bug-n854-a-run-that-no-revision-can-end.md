@@ -9,3 +9,6 @@
 **Test.** `a_job_that_was_running_when_the_disks_filled_up_keeps_its_status_when_the_servers_restart`.
 
 **Cost.** None. A job whose last commit had not reached all its witnesses when the disks filled up still waits for room, since nothing else would keep that step from being undone.
+
+**Attacked.** A second tester left room on one disk, whose newer revision hid the one that most hosts had. The tester also saw that the job's commit files might be removed, although the disks still list its run.
+Both are mended, and the test covers them.

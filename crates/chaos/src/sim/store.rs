@@ -17,6 +17,18 @@ use crate::nemesis::{Files, Node, Position};
 
 const TIMEOUT_MS: u64 = 3000;
 
+/// A record has gone back from `step`, which must be lost, to `to`, which must be whole.
+pub struct LostStep {
+    /// The record's key.
+    pub key: String,
+    /// The step that it had.
+    pub step: u64,
+    /// The step that it has now.
+    pub to: u64,
+    /// Whether a later generation had saved that one.
+    pub has_saved_since: bool,
+}
+
 /// The store itself.
 #[derive(Default)]
 pub struct Store {
@@ -36,8 +48,8 @@ pub struct Store {
     pub moves: Vec<(String, Position, Position)>,
     /// The steps that were taken back since then, with their keys.
     pub withdrawn: Vec<(String, u64)>,
-    /// The same for the steps without which a later generation had gone on before the store went back. They must be lost.
-    pub lost: Vec<(String, u64)>,
+    /// The same for the steps without which a later generation had gone on before the store went back.
+    pub lost: Vec<LostStep>,
     /// The highest step that each job's record has ever held, by key.
     pub newest_steps: BTreeMap<String, u64>,
     /// The highest generation that each job's record has had at each step.
@@ -57,11 +69,16 @@ impl Store {
             tracing::debug!(target: "store", "{key} is now at {after:?}");
             let newest_step = self.newest_steps.entry(key.clone()).or_default();
             let mut before = position(&expected).unwrap_or_default();
-            let generation = self.generations.entry((key.clone(), after.step)).or_default();
-            let is_fenced = |&&(_, by): &&(u64, u64)| after.step < before.step && by < *generation;
+            let commit =
+                self.commits.get(&(key.clone(), before.step)).filter(|_| after.step < before.step).copied();
+            // The newest step below its own that the record has had under a later generation than that of its commit.
+            let fenced_at = commit.and_then(|(_, by)| {
+                let mut lower = self.generations.range((key.clone(), 0)..(key.clone(), before.step));
+                lower.rfind(|(_, generation)| by < **generation).map(|((_, step), _)| *step)
+            });
             if after.step > before.step {
                 self.commits.insert((key.clone(), after.step), (before.step, after.generation));
-            } else if let Some(&(from, _)) = self.commits.get(&(key.clone(), before.step)).filter(is_fenced) {
+            } else if let Some((from, by)) = commit.filter(|_| fenced_at == Some(after.step)) {
                 if from == after.step {
                     // A later generation had fenced that commit, so it may be taken back if no client has seen it.
                     self.withdrawn.push((key.clone(), before.step));
@@ -69,11 +86,19 @@ impl Store {
                         *newest_step = after.step;
                     }
                 } else {
-                    self.lost.push((key.clone(), before.step));
+                    let has_saved_since =
+                        self.commits.get(&(key.clone(), after.step)).is_some_and(|it| by < it.1);
+                    self.lost.push(LostStep {
+                        key: key.clone(),
+                        step: before.step,
+                        to: after.step,
+                        has_saved_since,
+                    });
                     *newest_step = after.step;
                 }
                 before.step = after.step;
             }
+            let generation = self.generations.entry((key.clone(), after.step)).or_default();
             (*newest_step, *generation) = (after.step.max(*newest_step), after.generation.max(*generation));
             self.moves.push((key.clone(), before, after));
         }

@@ -1138,16 +1138,65 @@ fn a_paused_job_takes_up_a_lost_step_that_returns_only_with_its_history() {
     }
 }
 
-/// N854. No revision can end the job's run.
+/// N854. No revision can end the job's run, also if one disk takes it. The commit files must then stay.
 #[test]
 fn a_job_that_was_running_when_the_disks_filled_up_keeps_its_status_when_the_servers_restart() {
-    run(HOSTS, &[], |cluster| {
-        let step = await_shown(cluster, 20).step;
-        (0..HOSTS).for_each(|host| cluster.set_full(host, true));
-        let servers = Vec::from_iter(cluster.layout().servers());
-        cluster.disrupt(&servers, Disruption::Kill);
+    for full_hosts in [HOSTS, HOSTS - 1] {
+        run(HOSTS, &[], |cluster| {
+            let step = await_shown(cluster, 20).step;
+            (0..full_hosts).for_each(|host| cluster.set_full(host, true));
+            let is_its_commit = |file: &FileId| file.kind == Kind::Commit && file.step == step;
+            let (servers, witnesses) =
+                (Vec::from_iter(cluster.layout().servers()), holders(cluster, is_its_commit));
+            cluster.disrupt(&servers, Disruption::Kill);
+            start_all_but(cluster, &[]);
+            cluster.wait(WATCH_MS);
+            assert_eq!(status(cluster, "job").map(|it| it.unwrap().saved_step), Some(step));
+            assert_eq!(holders(cluster, is_its_commit), witnesses);
+        });
+    }
+}
+
+/// N857. The job has saved its kept step again, and the old one returns without its shards.
+#[test]
+fn a_whole_kept_step_is_not_exchanged_for_a_part_of_one_that_was_lost() {
+    run(3, &["save.keep_every=2"], |cluster| {
+        let (_, _, disks) = go_on_after_a_loss(cluster, false);
+        let (kept, step) = (store(cluster), cluster.committed_step().unwrap());
+        bring_back(cluster, kept, disks, |file| file.kind != Kind::Shard || file.step != 2);
+        assert_rests_whole_at(cluster, step);
+    });
+}
+
+/// N858. The import has the step before the newest one, as an archive may.
+#[test]
+fn a_lost_job_that_is_restored_takes_up_its_next_step() {
+    run(3, &[], |cluster| {
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.wait(WATCH_MS);
+        let view = status(cluster, "job").unwrap().unwrap();
+        crash(cluster, Files::new());
+        let is_gone = |file: &FileId| file.kind == Kind::Submission || file.step > view.saved_step;
+        (0..HOSTS).for_each(|host| unwrite(cluster, host, is_gone));
         start_all_but(cluster, &[]);
         cluster.wait(WATCH_MS);
-        assert_eq!(status(cluster, "job").map(|it| it.unwrap().saved_step), Some(step));
+        let files = Files::from_iter((0..HOSTS).flat_map(|host| cluster.files(host)));
+        let is_archived = |file: &FileId| file.kind == Kind::Manifest && file.step == view.saved_step - 1;
+        let name = files.keys().filter_map(|it| FileId::parse(it)).find(is_archived).unwrap();
+        let manifest =
+            Manifest::from_file(&File::checked(&name, files[&name.to_string()].clone()).unwrap()).unwrap();
+        // The hosts have merged its history into the next step's, and dropped the step before it.
+        let manifest = Manifest { previous: None, ..manifest };
+        let lost = std::collections::BTreeSet::from_iter(manifest.history_files().cloned());
+        let mut submission = view.submission.clone();
+        (submission.version, submission.stop_marker) = (1, None);
+        let restore = move |leader: Leader| {
+            let (submission, name, manifest, lost) =
+                (submission.clone(), name.clone(), manifest.clone(), lost.clone());
+            async move { leader.import(submission, &name, &manifest, &lost, 2).await }
+        };
+        assert!(cluster.ask(LIMIT_MS, restore).is_some());
+        cluster.wait(WATCH_MS);
+        assert_rests_whole_at(cluster, view.saved_step);
     });
 }

@@ -148,7 +148,9 @@ impl Leader {
             let initial_step = Some(Saved { manifest: name.clone(), digest: manifest.digest().to_string() });
             let record = JobRecord::new(Submission { initial_step, ..submission });
             let generation = record.generation.max(self.term.state().register.last_generation(id) + 1);
-            Ok(Some(JobRecord { generation, ..record }))
+            // The disks may still have the next step of the job that had this id, and that is not to be fenced.
+            let idle_generations = Some(record.generation..generation).filter(|idle| !idle.is_empty());
+            Ok(Some(JobRecord { generation, idle_generations, ..record }))
         })
         .await?;
         self.job(id)

@@ -162,10 +162,10 @@ async fn withdraw_fenced_step(term: &Arc<Term>, id: &JobId, inventory: &Inventor
         state.register.step_to_go_back_to(id, record, inventory).filter(|_| !state.jobs[id].live.is_current)
     };
     let record = term.state().jobs[id].record.clone();
-    if let (Some(_), Some(Saved { manifest: name, .. })) = (target(&record), &record.saved)
-        && read_manifest(inventory, name).await.is_ok_and(|it| has_every_file(&it, name, inventory))
+    if let (Some(Some(before)), Some(Saved { manifest: name, .. })) = (target(&record), &record.saved)
+        && before.generation > name.generation
+        && has_every_file(name, inventory).await
     {
-        // That saves a step which was lost. One that nobody has seen goes all the same, since it may be being removed.
         term.handle(Event::Register(Change::FoundAgain(name)));
     }
     let Some(before) = target(&record) else { return Ok(()) };
@@ -207,10 +207,21 @@ async fn adopt_floor(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Res
     Ok(())
 }
 
-/// Whether the present hosts have the state and the history of the step `name`, and the manifests of its kept steps.
-fn has_every_file(manifest: &Manifest, name: &FileId, inventory: &Inventory) -> bool {
-    let manifest = prefer_whole_forms(manifest.clone(), name, inventory);
-    manifest.files().chain(&manifest.kept).all(|file| !inventory.holders(file).intact.is_empty())
+/// Whether the present hosts have the state and the history of the step `name`, and the state of its kept steps.
+async fn has_every_file(name: &FileId, inventory: &Inventory) -> bool {
+    let is_there = |file: &FileId| !inventory.holders(file).intact.is_empty();
+    let Ok(newest) = read_manifest(inventory, name).await else { return false };
+    let kept = newest.kept.clone();
+    if !prefer_whole_forms(newest, name, inventory).files().all(is_there) {
+        return false;
+    }
+    for name in &kept {
+        let read = read_manifest(inventory, name).await;
+        if !read.is_ok_and(|it| prefer_whole_forms(it, name, inventory).shard_files().all(is_there)) {
+            return false;
+        }
+    }
+    true
 }
 
 fn may_return(term: &Term, host: &HostId, inventory: &Inventory) -> bool {
@@ -496,9 +507,7 @@ async fn newest_step<'a>(
     for candidate in candidates.into_iter().filter(|candidate| may_adopt || candidate.step <= proven) {
         let manifest = read_manifest(inventory, candidate).await.ok();
         // The job has saved steps without this one since, and must not exchange those for less.
-        if candidate.generation < record.saved_position().1
-            && !manifest.as_ref().is_some_and(|it| has_every_file(it, candidate, inventory))
-        {
+        if candidate.generation < record.saved_position().1 && !has_every_file(candidate, inventory).await {
             continue;
         }
         let is_ready = match adoption::decide(record, candidate, manifest.as_ref(), inventory, known_hosts) {

@@ -109,6 +109,10 @@ impl JobList {
         let set_back = heard.lost(|id| records.get(id).copied()).filter(|(id, _)| records.contains_key(id));
         let mut lost = BTreeMap::new();
         keep_latest(&mut lost, self.lost(|id| records.get(id).copied()).chain(set_back));
+        // After a second loss, the entry with the later step need not be the one with the later generation.
+        for (id, job) in lost.iter_mut().filter(|(id, _)| !records.contains_key(id)) {
+            job.generation = job.generation.max(self.generation(id));
+        }
         let mut present = self.present.clone();
         present.retain(|_, job| was_deleted(job));
         present.extend(records.iter().map(list));
@@ -226,4 +230,22 @@ fn was_deleted(listed: &ListedJob) -> bool {
 
 fn is_deleted(record: &JobRecord) -> bool {
     record.submission.desired_state == DesiredState::Delete
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::tests::record_at;
+
+    #[test]
+    fn a_job_that_is_lost_twice_is_listed_with_its_last_generation() {
+        let (id, mut list): (JobId, _) = ("j".parse().unwrap(), JobList::default());
+        for (step, generation) in [(50, 3), (10, 7)] {
+            let record = JobRecord { generation, ..record_at(step) };
+            for records in [JobRecords::from([(&id, &record)]), JobRecords::new()] {
+                list = list.next(&records, &BTreeMap::new(), &JobList::default());
+            }
+        }
+        assert_eq!(list.lost_generation(&id), 7);
+    }
 }

@@ -112,11 +112,11 @@ pub(crate) async fn witness_again(
     Ok(())
 }
 
-/// The newest revision on the disks, if more than half of the pool's hosts have it.
+/// The newest revision that more than half of the pool's hosts have. The leader of any later one knew what it witnesses.
 async fn revision_on_most_disks(inventory: &Inventory) -> Option<Revision> {
-    let newest = inventory.files(&register_id()).next_back()?;
-    let is_spread = 2 * inventory.holders(newest).intact.len() > inventory.pool_size;
-    serde_json::from_slice(inventory.fetch(newest).await.ok().filter(|_| is_spread)?.bytes()).ok()
+    let is_spread = |file: &&FileId| 2 * inventory.holders(file).intact.len() > inventory.pool_size;
+    let newest = inventory.files(&register_id()).rfind(is_spread)?;
+    serde_json::from_slice(inventory.fetch(newest).await.ok()?.bytes()).ok()
 }
 
 /// As many as a revision needs, unless the job keeps fewer. The repairer makes any further copies that are missing.
@@ -210,7 +210,10 @@ pub(crate) fn spent_commits<'a>(term: &Term, inventory: &'a Inventory) -> Vec<&'
             let is_at_rest = ![&state.register.runs, &state.register.safe_runs]
                 .iter()
                 .any(|it| it.contains_key(&file.job));
-            entry.live.is_witnessed() && (file.step < entry.record.saved_step() || is_at_rest)
+            // Until this term has put a revision on the disks, theirs may list the run.
+            let has_published = state.register.safe_accounts.is_some();
+            entry.live.is_witnessed()
+                && (file.step < entry.record.saved_step() || is_at_rest && has_published)
         })
     };
     inventory.commits.values().flat_map(|files| files.keys()).filter(is_spent).collect()

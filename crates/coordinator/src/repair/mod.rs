@@ -173,7 +173,8 @@ impl Repairer {
                 let alive = record.submission.desired_state != DesiredState::Delete;
                 let behind = live.proven_step > record.saved_step()
                     || state.register.floor_above(id, record).is_some()
-                    || !adoptable(inventory.files(id), record.saved_step(), record.generation).is_empty();
+                    || !adoptable(inventory.files(id), record.saved_step(), record.oldest_unfenced(0))
+                        .is_empty();
                 if alive && (behind || live.blocked.is_some())
                     || live.awaits_adoption
                     || state.register.step_to_go_back_to(id, record, inventory).is_some()
