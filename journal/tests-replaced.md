@@ -538,7 +538,7 @@ on a machine that gives a thread less than half a core, where the other hosts ma
 The simulator called every swap that lowers a job's step a breach, but for one unseen step that a later generation had fenced. The fix of [N665](bug-n665-a-step-that-a-resume-gave-up-comes-back.md) lowers it by more:
 an old store names a step that had been lost, and the record returns to where the job has gone on since. The check now allows that move if all of these hold:
 
-- The lower step is the newest one that the record has had under a later generation, and its state is on the disks.
+- The lower step is the newest one that the record has had under a later generation, or the one before that, since the last commit may have reached no witness. Its state is on the disks.
 - The disks of all hosts together have the state of no step from the higher one on. If the later generation has saved a step, a state that lacks its history or its kept steps does not count.
 
 Removals are judged again from the lower step. Two earlier versions were rejected by independent reviews: one asked only that the higher step's manifest be gone, and the other did not check where the record went.

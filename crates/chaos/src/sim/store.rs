@@ -76,9 +76,16 @@ impl Store {
                 let mut lower = self.generations.range((key.clone(), 0)..(key.clone(), before.step));
                 lower.rfind(|(_, generation)| by < **generation).map(|((_, step), _)| *step)
             });
+            // The commit of that step may have reached no witness.
+            let before_it = fenced_at.and_then(|step| self.commits.get(&(key.clone(), step)));
+            let is_where_it_went_on = |&(from, by): &(u64, u64)| {
+                fenced_at == Some(after.step)
+                    || from != after.step && before_it.is_some_and(|it| it.0 == after.step && by < it.1)
+            };
+            let taken_back = commit.filter(is_where_it_went_on);
             if after.step > before.step {
                 self.commits.insert((key.clone(), after.step), (before.step, after.generation));
-            } else if let Some((from, by)) = commit.filter(|_| fenced_at == Some(after.step)) {
+            } else if let Some((from, by)) = taken_back {
                 if from == after.step {
                     // A later generation had fenced that commit, so it may be taken back if no client has seen it.
                     self.withdrawn.push((key.clone(), before.step));
