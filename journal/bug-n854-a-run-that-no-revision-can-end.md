@@ -4,7 +4,7 @@
 
 **Cause.** A new leader showed a job that the register lists as running only after a revision of its own, in case the last commit had not been witnessed.
 
-**Fix.** If no revision can be written, the leader reads the newest one that most hosts have. It shows the job if that lists its order, and either lists its step or names witnesses that all have the step's commit.
+**Fix.** If no revision can be written, the leader reads the newest one that two hosts have. It shows the job if that lists its order, and either lists its step or names witnesses that all have the step's commit.
 
 **Test.** `a_job_that_was_running_when_the_disks_filled_up_keeps_its_status_when_the_servers_restart`.
 

@@ -1222,3 +1222,20 @@ fn a_lost_job_that_is_restored_takes_up_its_next_step() {
         assert_rests_whole_at(cluster, view.saved_step);
     });
 }
+
+/// N901. The job has gone on with the last two disks that had room, so most hosts have no revision with its run.
+#[test]
+fn a_job_keeps_its_status_when_the_disks_fill_up_one_after_another_and_the_servers_restart() {
+    run(2, &[], |cluster| {
+        (0..HOSTS - 2).for_each(|host| cluster.set_full(host, true));
+        cluster.wait(WATCH_MS);
+        let step = cluster.committed_step().unwrap() + 5;
+        let step = await_shown(cluster, step).step;
+        (0..HOSTS).for_each(|host| cluster.set_full(host, true));
+        let servers = Vec::from_iter(cluster.layout().servers());
+        cluster.disrupt(&servers, Disruption::Kill);
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert_eq!(status(cluster, "job").map(|it| it.unwrap().saved_step), Some(step));
+    });
+}

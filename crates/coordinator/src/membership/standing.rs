@@ -3,9 +3,10 @@
 //! Invariants:
 //! - The leader judges both sides at one instant, and counts a host that claims to have a leader only if it has that host.
 //! - A standing depends only on what hosts say of themselves and on what every leader inherits. Two servers therefore agree on
-//!   which of them is better, and do not take turns.
+//!   which of them is better, and do not take turns. What the leader alone knows only ever lowers a standby's standing.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::HostId;
@@ -44,7 +45,7 @@ pub(crate) struct Standing {
 /// The standings of the leader, and of a standby with this `roster`.
 pub(crate) fn compare(term: &Term, roster: &Roster) -> [Standing; 2] {
     let majority = term.known_hosts() / 2 + 1;
-    let (jobs, sides) = {
+    let (jobs, sides, would_stop_a_job) = {
         let state = term.state();
         let own =
             BTreeMap::from_iter(state.hosts.iter().filter_map(|(id, it)| Some((id, counted_info(it)?))));
@@ -54,12 +55,23 @@ pub(crate) fn compare(term: &Term, roster: &Roster) -> [Standing; 2] {
         let trainers = |hosts: &[&HostInfo]| {
             Vec::from_iter(hosts.iter().filter(|info| may_train(&state, info)).map(|&info| info.clone()))
         };
-        (oldest_jobs(&state), sides.map(|hosts| (hosts.len(), trainers(&hosts))))
+        let would_stop_a_job = lacks_a_running_jobs_file(&state, &sides[1]);
+        (oldest_jobs(&state), sides.map(|hosts| (hosts.len(), trainers(&hosts))), would_stop_a_job)
     };
-    sides.map(|(hosts, trainers)| Standing {
+    let [own, theirs] = sides.map(|(hosts, trainers)| Standing {
         jobs: (hosts >= majority).then(|| jobs.iter().filter(|job| can_run(job, &trainers)).count()),
         hosts,
-    })
+    });
+    [own, Standing { jobs: theirs.jobs.map(|jobs| if would_stop_a_job { 0 } else { jobs }), ..theirs }]
+}
+
+/// Whether a job that is running has a file that none of these `hosts` holds.
+fn lacks_a_running_jobs_file(state: &State, hosts: &[&HostInfo]) -> bool {
+    let hosts = BTreeSet::from_iter(hosts.iter().map(|info| &info.peer.id));
+    let running = state.jobs.values().filter(|entry| !entry.live.involved.is_empty());
+    let mut holder_sets =
+        running.flat_map(|entry| entry.live.copies.iter().flat_map(|(_, sets)| sets.keys()));
+    holder_sets.any(|holders| !holders.is_empty() && !holders.iter().any(|host| hosts.contains(host)))
 }
 
 fn may_train(state: &State, info: &HostInfo) -> bool {

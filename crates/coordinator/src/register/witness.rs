@@ -99,7 +99,7 @@ pub(crate) async fn witness_again(
                 term.handle(Event::Register(Change::Witnessed(id, record)));
             }
         }
-    } else if let Some(revision) = revision_on_most_disks(inventory).await {
+    } else if let Some(revision) = newest_safe_revision(inventory).await {
         // The disks may be full. What an earlier leader has witnessed on them needs no further write.
         for ((id, record), is_stored) in waiting.iter().zip(stored) {
             if is_stored
@@ -112,9 +112,9 @@ pub(crate) async fn witness_again(
     Ok(())
 }
 
-/// The newest revision that more than half of the pool's hosts have. The leader of any later one knew what it witnesses.
-async fn revision_on_most_disks(inventory: &Inventory) -> Option<Revision> {
-    let is_spread = |file: &&FileId| 2 * inventory.holders(file).intact.len() > inventory.pool_size;
+/// The newest revision that has as many copies as confirm one. The leader of any later one knew what it witnesses.
+async fn newest_safe_revision(inventory: &Inventory) -> Option<Revision> {
+    let is_spread = |file: &&FileId| inventory.holders(file).intact.len() >= inventory.pool_size.min(2);
     let newest = inventory.files(&register_id()).rfind(is_spread)?;
     serde_json::from_slice(inventory.fetch(newest).await.ok()?.bytes()).ok()
 }
