@@ -57,7 +57,8 @@ const KIND_NAMES: [(Kind, &str); 11] = [
     (Kind::Commit, "commit"),
     (Kind::JobList, "jobs"),
     (Kind::Drain, "drain"),
-    (Kind::Log, "log"),
+    // Tools that collect or rotate `*.log` must not take these, which hold what users' models have printed.
+    (Kind::Log, "lines"),
 ];
 
 /// The full name of a file. Ids of one job sort by step, then by generation.

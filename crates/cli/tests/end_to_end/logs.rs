@@ -66,7 +66,7 @@ fn the_line_of_a_confirmed_order_outlives_the_store() {
 /// The copies of logs that each host has.
 fn copies(workspace: &Workspace, host: &str) -> Vec<std::ffi::OsString> {
     let files = std::fs::read_dir(workspace.path("pool/hosts").join(host)).unwrap().flatten();
-    files.map(|file| file.file_name()).filter(|name| name.to_string_lossy().ends_with(".log")).collect()
+    files.map(|file| file.file_name()).filter(|name| name.to_string_lossy().ends_with(".lines")).collect()
 }
 
 #[test]
