@@ -2,6 +2,7 @@
 all hosts computed wrongly, who may fork what, the thresholds of the warnings, and `recover-etcd` beside a majority.
 """
 
+import itertools
 import logging
 import os
 import random
@@ -12,16 +13,18 @@ import subprocess
 import sys
 import threading
 import time
+import urllib.request
 from contextlib import closing, contextmanager, suppress
 from unittest import mock
 
 from . import limits
 from .cluster import HOSTS, brief, one_host, paused_at
 from .damage import finished, lies, readings, refusals
+from .full_disks import as_one_host, small_disks
 from .guards import share, trained, warnings
 from .odd_hosts import ROUND_UP
 from .own_models import MODEL, as_user, new_user, submit, wait, write_job
-from .saves import saves
+from .saves import LOGGED, is_repaired, saves
 
 TINY = (
     "tokens_per_step = 1024",
@@ -438,7 +441,98 @@ def mlflow_has_each_saved_step_once(cluster):
     yield logged() == steps, f"MLflow has {len(logged())} losses, and the job has {len(steps)} steps"
 
 
+def log_outlives_the_store_and_each_disk(cluster):
+    """Each loss follows an order at once. The store is lost with each host's disk in turn, and at last put back."""
+
+    def log():
+        return cluster("logs", "job")[1]
+
+    cluster.submit("job", *LOGGED)
+    paused_at(cluster, "job", 3)
+    cluster.kill("s0")
+    shutil.copytree(cluster.processes["s0"]["dir"], cluster.folder / "backup")
+    cluster.start("s0")
+    for pauses, lost in enumerate([*(["s0", host] for host in HOSTS), ["s0"]], 2):
+        assert is_repaired(cluster) and cluster("resume", "job")[0] == 0 and saves(cluster, 2)
+        before = log()
+        assert cluster("pause", "job")[0] == 0
+        cluster.kill(*lost)
+        if lost == ["s0"]:
+            (cluster.folder / "backup").rename(cluster.folder / "s0")
+        for name in lost:
+            cluster.replace_disk(name)
+        cluster.start(*lost)
+        after = log()
+        found = sum("asked to pause by=admin" in line["message"] for line in after)
+        yield (
+            before and after[: len(before)] == before and found == pauses,
+            f"without {lost} the {len(before)} lines are now {len(after)}, with {found} of {pauses} pauses",
+        )
+
+
+def download_of_a_logged_step_goes_on(cluster):
+    """Each part comes in a new connection, several steps later, and after another host has restarted."""
+
+    def weights(query="", **headers):
+        url = f"{cluster.layout['url']}/v1/jobs/job/export/model.safetensors{query}"
+        headers["Authorization"] = f"Bearer {cluster.layout['token']}"
+        return urllib.request.urlopen(urllib.request.Request(url, headers=headers), timeout=60)
+
+    cluster.submit("job", *LOGGED)
+    saves(cluster, 3)
+    with weights() as answer:
+        tag, whole = answer.headers["ETag"], answer.read()
+    for host, first in zip(HOSTS[:3], (9, len(whole) // 2, len(whole) - 1)):
+        cluster.kill(host)
+        cluster.start(host)
+        assert saves(cluster, 25)
+        with weights(**{"Range": f"bytes={first}-", "If-Range": tag}) as answer:
+            yield (
+                answer.status == 206 and answer.read() == whole[first:],
+                f"from byte {first} of {len(whole)} it gets {answer.status}, and must get the same bytes",
+            )
+
+
+def disks_run_out_of_inodes(cluster):
+    """Such a disk takes not even the smallest file. The server restarts each time, under a job that was running."""
+    with small_disks(cluster, 96) as disks:
+        for disk in disks:
+            subprocess.run(["mount", "-o", "remount,nr_inodes=8000", disk], check=True)
+        cluster.submit("job", *LOGGED)
+        names = itertools.count()
+
+        def fill():
+            for disk in disks:
+                (disk / "filler").mkdir(exist_ok=True)
+            for disk in disks:
+                with suppress(OSError):
+                    while True:
+                        (disk / "filler" / str(next(names))).touch()
+
+        for turn in range(4):
+            assert saves(cluster, 5)
+            for _ in range(25):
+                fill()
+                time.sleep(0.4)
+            before = cluster("status", "job")[1][0]
+            cluster.kill("s0")
+            cluster.start("s0")
+            after = cluster.until("job", lambda status: fill() or status["state"] == "stalled")
+            code = cluster("export", "job", cluster.folder / f"model-{turn}", timeout=90)[0]
+            yield (
+                after.get("state") == "stalled" and after["saved_step"] >= before["saved_step"] and code == 0,
+                f"{before['state']} at step {before['saved_step']}, it is {after.get('state')} after a restart, and `export` gives {code}",
+            )
+            for disk in disks:
+                shutil.rmtree(disk / "filler")
+        yield saves(cluster, 2), "it goes on by itself once there is room"
+        yield as_one_host(cluster)
+
+
 SCENARIOS = [
+    log_outlives_the_store_and_each_disk,
+    download_of_a_logged_step_goes_on,
+    disks_run_out_of_inodes,
     torch_weights_flip_in_memory,
     mlflow_has_each_saved_step_once,
     tickets_give_their_own_results,
