@@ -555,3 +555,8 @@ The auditor made these changes, and nobody else has checked them yet.
 | `family` in `audit/pool.py` allows for a process that has just ended. | That race ended a thread of faults in seed 12010. No check changed. |
 | The new `held_out_sample_is_fixed` first demanded one held-out loss for every mixture. | That loss is weighted by the mixture, as documented. It now demands that the loss is linear in the mixture. |
 | The new `torch_weights_flip_in_memory` first flipped only stale copies, and then demanded that the job goes on. | Its model's own optimizer had moved the weights. It now shows that they stand still and that the flips are noticed. Such a job may fail once a second host differs, and it did, with no wrong step. |
+
+## The reason for which `torch_weights_flip_in_memory` may fail
+
+A reviewer found that, once two hosts had been flipped, the scenario accepted any state and any reason. The job must now be running, or have failed as not reproducible because of a checksum
+on one of the flipped hosts. Whatever passes now passed before. Nobody but its author has checked this change yet.

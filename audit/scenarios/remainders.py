@@ -5,6 +5,7 @@ all hosts computed wrongly, who may fork what, the thresholds of the warnings, a
 import logging
 import os
 import random
+import re
 import shutil
 import signal
 import sqlite3
@@ -383,9 +384,13 @@ def torch_weights_flip_in_memory(cluster):
     )
     assert cluster("export", "job", cluster.folder / "later")[0] == 0
     yield limits.fragments(cluster.folder / "later") == wanted, "the weights have stood still"
-    # docs/integrity.md lets such a job fail once a second host has differed.
+    # docs/integrity.md lets such a job fail as not reproducible once a second host has differed, and for no other reason.
+    blamed = re.match(
+        r"on (\w+), [^;]+ failed its checksum; the model is probably not reproducible", status["reason"] or ""
+    )
+    may_fail = len(victims) > 1 and blamed is not None and blamed[1] in victims
     yield (
-        status["state"] == "running" or len(victims) > 1,
+        status["state"] == "running" or (status["state"] == "failed" and may_fail),
         f"after flips on {sorted(victims)} it is {status['state']}: {status['reason']}",
     )
     cluster("cancel", "job")
