@@ -195,12 +195,16 @@ fn a_host_that_cannot_start_leaves_the_others_running() {
 
 /// Trains a job on a disk of `mib`, stops its cluster, and fills the disk before each of the `commands`.
 fn on_a_full_disk(store: &str, mib: u32, commands: &[&str]) {
+    on_a_full_disk_after(&format!("$1 run job.toml --dir disk/run --hosts 3 --store {store}"), mib, commands);
+}
+
+/// Runs the shell's `lines` with a disk of `mib`, and then fills the disk before each of the `commands`.
+fn on_a_full_disk_after(lines: &str, mib: u32, commands: &[&str]) {
     let workspace = Workspace::new();
     let commands =
         commands.iter().map(|line| format!("cat /dev/zero >> disk/fill || $1 {line} --dir disk/run\n"));
     let script = format!(
-        "set -e\nmkdir disk\nmount -t tmpfs -o size={mib}m none disk\n\
-         $1 run job.toml --dir disk/run --hosts 3 --store {store}\n{}",
+        "set -e\nmkdir disk\nmount -t tmpfs -o size={mib}m none disk\n{lines}\n{}",
         String::from_iter(commands)
     );
     fs::write(workspace.path("script"), script).unwrap();
@@ -223,4 +227,29 @@ fn a_stopped_cluster_with_etcd_on_a_full_disk_can_be_read() {
 #[test]
 fn a_stopped_cluster_with_etcd_on_a_full_disk_can_be_freed() {
     on_a_full_disk("etcd", 1000, &["status small", "export small weights", "delete small"]);
+}
+
+/// N752 and N753. Each member's log passes into its second segment. The disk fills once the ballast has had time to follow.
+#[test]
+fn a_cluster_whose_etcd_has_grown_can_be_read_and_freed_after_its_disk_has_filled_under_it() {
+    let lines = r#"
+        $1 cluster up --dir disk/run --hosts 3 --store etcd
+        $1 submit job.toml --dir disk/run
+        control=disk/run/control
+        export ETCDCTL_API=3 ETCDCTL_ENDPOINTS=https://$(grep -o '127.0.0.1:[0-9]*' $control/live/e0)
+        export ETCDCTL_CACERT=$control/etcd-ca.pem ETCDCTL_CERT=$control/etcd.pem ETCDCTL_KEY=$control/etcd-key.pem
+        for key in $(seq 70); do yes | head -c 1000000 | etcdctl --dial-timeout=60s --command-timeout=60s put bulk$key; done
+        for second in $(seq 30); do [ $(du -m $control/ballast | cut -f1) -gt 550 ] || sleep 1; done
+        cat /dev/zero >> disk/fill || $1 cluster down --dir disk/run"#;
+    on_a_full_disk_after(lines, 2200, &["status small", "delete small"]);
+}
+
+/// N754. The disk has too little room for the ballast to be kept during the second start.
+#[test]
+fn a_cluster_with_etcd_takes_back_the_ballast_that_its_start_has_freed() {
+    let lines = "
+        $1 run job.toml --dir disk/run --hosts 3 --store etcd
+        $1 cluster up --dir disk/run --hosts 3
+        cat /dev/zero >> disk/fill || $1 cluster down --dir disk/run";
+    on_a_full_disk_after(lines, 1000, &["status small"]);
 }

@@ -444,6 +444,34 @@ fn disks_outside_the_folder_outlast_the_loss_of_its_control_folder() {
     assert_eq!(digests(&workspace.run("steps small --dir pool")), expected);
 }
 
+/// N755.
+#[test]
+fn a_start_that_forgets_the_disks_outside_the_folder_is_refused_when_the_layout_is_lost() {
+    let workspace = Workspace::new();
+    let up = "cluster up --dir pool --hosts 2 --host-disks disks";
+    workspace.run(up);
+    let expected = digests(&workspace.run("submit job.toml --dir pool"));
+    workspace.run("cluster down --dir pool");
+    let is_refused_with = |words: &str| {
+        for line in ["cluster up --dir pool --hosts 2", "run job.toml --dir pool --hosts 2"] {
+            let refused = workspace.try_run(line);
+            assert!(refused.status == Some(2) && refused.stderr.contains(words), "{refused:?}");
+        }
+    };
+    fs::remove_file(workspace.path("pool/control/layout.json")).unwrap();
+    is_refused_with("--host-disks that it had, which was");
+    fs::remove_dir_all(workspace.path("pool/control")).unwrap();
+    is_refused_with("--host-disks that it had, which was");
+    fs::remove_file(workspace.path("pool/cluster.json")).unwrap();
+    is_refused_with("--host-disks that it had.");
+
+    let name = fs::read_dir(workspace.path("disks")).unwrap().next().unwrap().unwrap().file_name();
+    fs::write(workspace.path("pool/control/identity.json"), format!(r#"{{"name": {name:?}}}"#)).unwrap();
+    is_refused_with("--host-disks that it had.");
+    workspace.run(up);
+    assert_eq!(digests(&workspace.run("steps small --dir pool")), expected);
+}
+
 /// The folder is sealed and no server asks for a listing, so only the watch can make the host open the file, as it must to sync it.
 #[test]
 fn a_host_syncs_a_restored_file_without_being_asked() {

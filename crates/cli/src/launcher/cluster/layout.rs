@@ -126,6 +126,24 @@ impl Layout {
         Ok(format!("{NAME_PREFIX}{:08x}", getrandom::u32()?))
     }
 
+    /// Fails if the layout is lost, and hosts that had their disks outside the folder would start with empty ones in it.
+    pub(super) fn check_disks_are_known(&self, folder: &Folder) -> Outcome {
+        if folder.layout().exists() || self.settings.host_disks.is_some() || disks_in(&folder.hosts()) > 0 {
+            return Ok(());
+        }
+        let root = match listed_host_folders(folder) {
+            Some(disks) if disks.ends_with("hosts") => return Ok(()),
+            Some(disks) => format!(", which was {}", disks.parent().unwrap_or(&disks).display()),
+            None if has_lost_its_presence_files(folder) => String::new(),
+            None => return Ok(()),
+        };
+        Err(Failure::bad_input(format!(
+            "this cluster's layout is lost, and its folder has no host's disk; give `trimtab cluster up` the --host-disks that \
+             it had{root}. To start with empty disks in this folder instead, create the folder {}",
+            folder.hosts().join(Role::Host.id(0)).display()
+        )))
+    }
+
     /// Fails if the cluster has run before under a name that is lost, and would not find its saved steps or records.
     pub(super) fn check_name_is_known(&self, folder: &Folder) -> Outcome {
         let traces = [folder.secret(), folder.listing(), folder.join("servers/s0"), folder.join("etcd")];
@@ -145,13 +163,7 @@ impl Layout {
 
     /// Fails if the cluster has run before, and nothing says any more which machine has a host's disk.
     pub(super) fn check_machines_are_known(&self, folder: &Folder) -> Outcome {
-        let home = Home::read(folder);
-        let was_named_by_hand = !home.name.is_empty() && home.pools.is_empty();
-        let has_run =
-            was_named_by_hand || ["servers/s0", "etcd/e0"].iter().any(|it| folder.join(it).exists());
-        let has_listed_hosts =
-            Listing::read(folder).is_some_and(|it| it.processes.iter().any(|it| it.role == Role::Host));
-        let is_lost = (has_run || has_listed_hosts) && !has_its_presence_files(folder);
+        let is_lost = has_lost_its_presence_files(folder);
         let was_local =
             folder.layout().exists() && Self::read(folder).is_ok_and(|it| it.is_local(Role::Host));
         let may_be_elsewhere = |id: &String| {
@@ -279,6 +291,20 @@ fn has_only_its_jobs_roots(folder: &Folder, settings: &Settings) -> bool {
 /// Whether the presence files of an earlier start are there. One of these two processes is the first of every start.
 fn has_its_presence_files(folder: &Folder) -> bool {
     [Role::Etcd, Role::Server].iter().any(|role| folder.presences().join(role.id(0)).exists())
+}
+
+/// Whether the cluster has run before, and the presence files of that start are gone.
+fn has_lost_its_presence_files(folder: &Folder) -> bool {
+    let home = Home::read(folder);
+    let was_named_by_hand = !home.name.is_empty() && home.pools.is_empty();
+    let has_run = was_named_by_hand || ["servers/s0", "etcd/e0"].iter().any(|it| folder.join(it).exists());
+    (has_run || listed_host_folders(folder).is_some()) && !has_its_presence_files(folder)
+}
+
+/// The folder in which each host had its own, according to `cluster.json`.
+fn listed_host_folders(folder: &Folder) -> Option<PathBuf> {
+    let host = Listing::read(folder)?.processes.into_iter().find(|it| it.role == Role::Host)?;
+    host.dir.parent().map(Path::to_owned)
 }
 
 /// One more than the highest number among the hosts' folders, or their presence files.

@@ -9,12 +9,12 @@ use trimtab_pool::api::{HostState, HostStatus};
 use trimtab_pool::{Client, ClientConfig, ClientError, Token};
 
 use super::backend::are_all_stranded;
-use super::certificates;
 use super::control::Running;
 use super::layout::{Layout, Lifetime};
 use super::listing::Listing;
 use super::processes::Role;
 use super::settings::Backend;
+use super::{ballast, certificates};
 use crate::launcher::failure::{BadInput, Failure, Outcome};
 use crate::launcher::process::exists;
 
@@ -73,6 +73,7 @@ impl Running {
                 self.is_untried = false;
                 if missing.is_empty() {
                     self.await_quorum().await?;
+                    ballast::top_up(&self.folder, &self.layout);
                     return Ok(None);
                 } else if missing.len() < fewest {
                     (fewest, progress) = (missing.len(), Instant::now());

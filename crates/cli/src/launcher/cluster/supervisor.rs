@@ -12,6 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use trimtab_pool::Token;
 
 use super::backend::{Ending, Launcher};
+use super::ballast;
 use super::control::ClusterLock;
 use super::folder::Folder;
 use super::home::Home;
@@ -27,6 +28,9 @@ const TICK: Duration = Duration::from_millis(20);
 /// Looking at a host on another machine takes a round trip to the shared file system.
 const TICKS_BETWEEN_REMOTE_LOOKS: u64 = 25;
 const TICKS_BETWEEN_LOG_TRIMS: u64 = 3_000;
+const TICKS_BETWEEN_TOP_UPS: u64 = 50;
+/// An attempt that a quota refuses may use up the quota for a moment, so it is seldom repeated.
+const TICKS_AFTER_A_REFUSED_TOP_UP: u64 = 180_000;
 const RESTART_DELAY_MIN: Duration = Duration::from_millis(200);
 const RESTART_DELAY_MAX: Duration = Duration::from_secs(10);
 /// A host that may run anywhere waits this long at most for those that are bound to a machine, whose room it could take.
@@ -69,6 +73,8 @@ struct Supervisor {
     server: usize,
     listing_is_stale: bool,
     ticks: u64,
+    /// The tick at which the ballast is next looked at.
+    next_top_up: u64,
     /// Taken when the last client command has finished, so that no new one finds the cluster half stopped.
     lock: Option<ClusterLock>,
 }
@@ -111,6 +117,7 @@ impl Supervisor {
             server: 0,
             listing_is_stale: true,
             ticks: 0,
+            next_top_up: 0,
             lock: None,
         })
     }
@@ -193,6 +200,11 @@ impl Supervisor {
             for id in self.parts.iter().map(|part| part.process.id.as_str()).chain(["supervisor"]) {
                 let _ = self.folder.trim_log(id);
             }
+        }
+        if self.ticks >= self.next_top_up {
+            let was_granted = ballast::top_up(&self.folder, &self.layout);
+            self.next_top_up +=
+                if was_granted { TICKS_BETWEEN_TOP_UPS } else { TICKS_AFTER_A_REFUSED_TOP_UP };
         }
         self.ticks += 1;
     }

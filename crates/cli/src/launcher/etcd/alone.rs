@@ -25,10 +25,12 @@ const PEER_URL: &str = "unix://peer:0";
 const TLS_PEER_URL: &str = "unixs://peer:0";
 /// There is nobody to wait for in an election.
 const QUICK_ELECTION: [&str; 2] = ["--heartbeat-interval=20", "--election-timeout=200"];
+/// The scratch folder's name in the member's folder.
+pub const SCRATCH: &str = "recovery";
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn scratch(config: &Config) -> PathBuf {
-    config.dir.join("recovery")
+    config.dir.join(SCRATCH)
 }
 
 /// Makes an empty scratch folder, which [`run`] needs.

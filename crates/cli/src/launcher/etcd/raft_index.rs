@@ -16,6 +16,8 @@ use super::process::{check_can_run, tied_command};
 use super::{Config, alone, room};
 use crate::launcher::failure::{Failure, Outcome};
 
+/// The copy's name in the scratch folder.
+pub const COPY: &str = "copy";
 const NOTE_EVERY: Duration = Duration::from_millis(500);
 
 /// Keeps the disk's note up to date, whenever the member votes and has a majority.
@@ -47,7 +49,7 @@ pub async fn doubt(config: &Config, disk: &Disk) -> Outcome<Option<String>> {
 
 async fn index_of_a_copy(config: &Config, disk: &Disk) -> Outcome<Option<u64>> {
     alone::clear_scratch(config)?;
-    let copy = alone::scratch(config).join("copy");
+    let copy = alone::scratch(config).join(COPY);
     // Most of etcd's log is space that it has reserved and not yet written. A link would lead back to the real disk.
     let cp = tied_command("cp").args(["-RL", "--sparse=always"]).args([&disk.data(), &copy]).output().await?;
     if !cp.status.success() {

@@ -14,11 +14,13 @@ use tokio::process::{Child, Command};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::{Config, POLL};
+use super::{Config, POLL, alone, raft_index};
 use crate::launcher::failure::{Failure, Outcome};
 
 /// etcd reserves its log 64 MB at a time, and one segment ahead.
 const FREE_BYTES_MIN: u64 = 192 << 20;
+/// The size of a segment of its log.
+const SEGMENT_BYTES: u64 = 64_000_000;
 /// How Go names `ENOSPC` and `EDQUOT`, in any locale.
 const COMPLAINTS: [&str; 2] = ["no space left on device", "disk quota exceeded"];
 /// The last lines of an etcd that has ended take longer only if our own log is blocked.
@@ -54,6 +56,18 @@ pub fn bytes_to_start(dir: &Path) -> u64 {
         entries.map(bytes).sum()
     }
     FREE_BYTES_MIN + allocated_bytes(&dir.join("data"))
+}
+
+/// What the next start of that member takes for good. etcd reserves segments under two names in turn, but always begins with
+/// the first, and never removes the second.
+pub fn bytes_kept_by_a_start(dir: &Path) -> u64 {
+    let log = dir.join("data/member/wal");
+    if log.exists() && !log.join("0.tmp").exists() { SEGMENT_BYTES } else { 0 }
+}
+
+/// Removes what a stopped member has left if it was killed while it checked its disk.
+pub fn discard_copy(dir: &Path) {
+    let _ = fs::remove_dir_all(dir.join(alone::SCRATCH).join(raft_index::COPY));
 }
 
 /// Makes the members that share a folder start one at a time, if its disk has no room for all. Keep the result meanwhile.
