@@ -533,7 +533,14 @@ The test of a user's turn took a generation's number for a start, which nothing 
 from itself by four times the tolerance. The job also passed at 0.099, 0.101 and 0.11. Another tester accepted the changes for N461 and N520 to N523, and saw the old forms of the two changed workloads pass too.
 
 **The case `N482` in `audit/known_issues/`** is now `python/tests/test_slow_hosts.py`, with the same job, throttle, 40 s and verdict. The case was racy, so it could not fail `./test.sh`. The test is skipped if the job still waits
-on a machine that gives a thread less than half a core, where the other hosts may be nearly as slow.## A step that was lost before the store went back
+on a machine that gives a thread less than half a core, where the other hosts may be nearly as slow.
+
+A reviewer accepted that test on one condition: it must not skip after it has failed, since a reverted fix then passes on a busy machine. **The condition is not met, and the test is unchanged.**
+Deciding before the run would let it fail merely because the machine is busy. The runtime leaves a host out only if its best result is over four times the median host's worst, so load on the other hosts rightly keeps the slow one in.
+Two seconds before the run say little about the 40 s that count, in which `./test.sh` starts other tests beside it. On one busy machine, 25 successive samples ranged from 0.46 to 0.82 of a core, and fell below the limit of 0.5 three times.
+So on a busy machine a reverted fix can still show as a skip.
+
+## A step that was lost before the store went back
 
 The simulator called every swap that lowers a job's step a breach, but for one unseen step that a later generation had fenced. The fix of [N665](bug-n665-a-step-that-a-resume-gave-up-comes-back.md) lowers it by more:
 an old store names a step that had been lost, and the record returns to where the job has gone on since. The check now allows that move if all of these hold:
