@@ -703,3 +703,147 @@ fn two_pools_that_delete_one_job_at_once_do_not_remove_each_others_files() {
     assert_eq!(fast_outcome.next().unwrap()["deleted"], true);
     assert_eq!(workspace.ask("restore twin --id again")["digest"], digest);
 }
+
+/// Trains `lost` to its end on h0 and h1 with kept steps, lets `damage` happen while the pool is down, and starts four hosts.
+fn damage_a_job_with_kept_steps(workspace: &Workspace, with_the_store: bool, damage: impl FnOnce()) {
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("submit job.toml --id lost --dir pool --set save.keep_every=3");
+    workspace.ask("export lost before --step 6");
+    let store = workspace.process("pool", "s0").dir;
+    workspace.run("cluster down --dir pool");
+    if with_the_store {
+        fs::remove_dir_all(store).unwrap();
+    }
+    damage();
+    workspace.run("cluster up --dir pool --hosts 4");
+}
+
+fn remove_from_hosts(workspace: &Workspace, steps: std::ops::RangeInclusive<u64>, end: &str) {
+    let files = steps.flat_map(|step| on_hosts(workspace, &format!("lost.{step:09}"), end));
+    files.for_each(|it| fs::remove_file(it).unwrap());
+}
+
+fn assert_step_6_is_exported_and_forked(workspace: &Workspace) {
+    assert_eq!(workspace.ask("export lost after --step 6")["step"], 6);
+    let weights = |folder| fs::read(workspace.path(folder).join("model.safetensors")).unwrap();
+    assert!(weights("before") == weights("after"));
+    workspace.ask("fork lost --step 6 --id again --no-wait");
+    let last = workspace.run("steps again --from 12 --follow --dir pool");
+    assert_eq!(last[0]["digest"], workspace.solo_digests("")[11]);
+}
+
+#[test]
+fn kept_steps_behind_a_lost_manifest_are_copied_again_and_their_hosts_can_be_drained() {
+    for with_the_store in [false, true] {
+        let workspace = Workspace::new();
+        damage_a_job_with_kept_steps(&workspace, with_the_store, || {
+            remove_from_hosts(&workspace, 10..=12, ".manifest")
+        });
+        workspace.run("drain h0 h1 --dir pool");
+        workspace.run("cluster down --dir pool");
+        (0..2).for_each(|host| fs::remove_dir_all(workspace.path(&format!("pool/hosts/h{host}"))).unwrap());
+        workspace.run("cluster up --dir pool --hosts 4");
+        assert_step_6_is_exported_and_forked(&workspace);
+    }
+}
+
+#[test]
+fn kept_steps_are_exported_and_forked_when_every_copy_of_the_newest_manifest_is_damaged() {
+    let workspace = Workspace::new();
+    damage_a_job_with_kept_steps(&workspace, false, || {
+        for path in on_hosts(&workspace, "lost.000000012", ".manifest") {
+            let mut bytes = fs::read(&path).unwrap();
+            let middle = bytes.len() / 2;
+            bytes[middle] ^= 1;
+            fs::set_permissions(&path, fs::Permissions::from_mode(0o600)).unwrap();
+            fs::write(path, bytes).unwrap();
+        }
+    });
+    assert_step_6_is_exported_and_forked(&workspace);
+}
+
+#[test]
+fn a_kept_step_is_exported_and_forked_when_the_store_and_every_later_file_are_lost() {
+    let workspace = Workspace::new();
+    damage_a_job_with_kept_steps(&workspace, true, || {
+        for end in [".manifest", ".shard", ".records", ".drops", ".commit"] {
+            remove_from_hosts(&workspace, 7..=12, end);
+        }
+        // They had been merged into a later file, unless the hosts had not removed them yet.
+        remove_from_hosts(&workspace, 6..=6, ".records");
+    });
+    assert_step_6_is_exported_and_forked(&workspace);
+    let refused = workspace.try_run("status lost --dir pool");
+    assert!(refused.stderr.contains("data was lost"), "{refused:?}");
+}
+
+#[test]
+fn an_index_that_is_written_late_does_not_take_the_kept_steps_of_a_job_that_another_pool_has_deleted() {
+    const SOURCE: &str = r#"
+        #define _GNU_SOURCE
+        #include <fcntl.h>
+        #include <stdlib.h>
+        #include <string.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        static void hold(const char *to) {
+            if (!strstr(to, "/twin/000000012.json") || access(getenv("HOLD"), F_OK)) return;
+            close(creat(getenv("HELD"), 0600));
+            while (!access(getenv("HOLD"), F_OK)) usleep(10000);
+        }
+        int rename(const char *from, const char *to) {
+            return hold(to), syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0);
+        }
+        int linkat(int from_dir, const char *from, int to_dir, const char *to, int flags) {
+            return hold(to), syscall(SYS_linkat, from_dir, from, to_dir, to, flags);
+        }
+    "#;
+    for is_the_first_index in [true, false] {
+        let mut workspace = Workspace::new();
+        workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+        fs::write(workspace.path("hold.c"), SOURCE).unwrap();
+        assert!(workspace.command("cc", "-shared -fPIC -o hold.so hold.c").status().unwrap().success());
+        for (name, file) in [("LD_PRELOAD", "hold.so"), ("HOLD", "hold"), ("HELD", "held")] {
+            workspace.environment.insert(name, workspace.path(file).display().to_string());
+        }
+        workspace.run("cluster up --dir slow --hosts 2 --archive archive");
+        workspace.environment.remove("LD_PRELOAD");
+
+        let hold = || fs::write(workspace.path("hold"), "").unwrap();
+        if is_the_first_index {
+            hold();
+        }
+        workspace.run("submit job.toml --id twin --dir slow");
+        if !is_the_first_index {
+            workspace.run("archive twin --dir slow");
+            hold();
+        }
+        let (_slow, mut slow_outcome) = workspace.start("archive twin --dir slow");
+        wait_until("the index to be held up", || workspace.path("held").exists());
+
+        workspace.run("submit job.toml --id twin --dir pool --set save.keep_every=4");
+        let ((fast, mut fast_outcome), start) = (workspace.start("delete twin --dir pool"), Instant::now());
+        wait_until("it to end or to wait", || !is_alive(fast.0.id()) || start.elapsed().as_secs() >= 10);
+        fs::remove_file(workspace.path("hold")).unwrap();
+        slow_outcome.next();
+        assert_eq!(fast_outcome.next().unwrap()["deleted"], true);
+        workspace.ask("restore twin --id again");
+        assert_eq!(workspace.ask("export again weights --step 4")["step"], 4);
+    }
+}
+
+#[test]
+fn a_restore_under_other_data_roots_leaves_the_archived_path_of_the_data_alone() {
+    let workspace = Workspace::new();
+    archive_from_one_host(&workspace);
+    fs::create_dir(workspace.path("root")).unwrap();
+    workspace.run("cluster up --dir other --hosts 1 --archive archive --data-root root");
+    workspace.run("restore moved --dir other");
+    workspace.run("archive moved --dir other");
+    workspace.run("cluster down --dir other");
+
+    workspace.run("cluster up --dir pool --hosts 1 --archive archive");
+    workspace.ask("restore moved");
+    workspace.ask("export moved weights");
+    assert!(workspace.path("weights/tokenizer.json").exists());
+}

@@ -307,6 +307,28 @@ fn hosts_whose_machines_are_no_longer_known_do_not_start_here_with_empty_disks()
 }
 
 #[test]
+fn a_start_that_forgets_host_disks_after_the_layout_was_lost_is_refused() {
+    let workspace = Workspace::new();
+    let up = "cluster up --dir pool --hosts 2 --host-disks disks";
+    workspace.run(up);
+    let expected = workspace.run("submit job.toml --dir pool");
+    workspace.run("cluster down --dir pool");
+    fs::rename(workspace.path("pool/control"), workspace.path("control")).unwrap();
+    let refusal = workspace.try_run("cluster up --dir pool --hosts 2").stderr;
+    assert!(refusal.contains("had their disks elsewhere"), "{refusal}");
+
+    fs::create_dir_all(workspace.path("pool/control")).unwrap();
+    for kept in ["identity.json", "live"] {
+        let _ = fs::remove_dir_all(workspace.path("pool/control").join(kept));
+        fs::rename(workspace.path("control").join(kept), workspace.path("pool/control").join(kept)).unwrap();
+    }
+    let refusal = workspace.try_run("cluster up --dir pool --hosts 2").stderr;
+    assert!(refusal.contains("had their disks elsewhere"), "{refusal}");
+    workspace.run(up);
+    assert_eq!(workspace.run("steps small --dir pool"), expected);
+}
+
+#[test]
 fn hosts_that_were_never_placed_are_not_awaited_once_fewer_are_asked_for() {
     let mut workspace = Workspace::new();
     imitate_slurm(&mut workspace);

@@ -154,6 +154,42 @@ fn a_fork_that_has_lost_its_submission_goes_on_once_it_is_submitted_again() {
 }
 
 #[test]
+fn only_its_owner_gets_the_steps_of_a_job_that_has_lost_its_submission() {
+    let mut workspace = Workspace::new();
+    fs::create_dir(workspace.path("root")).unwrap();
+    fs::rename(workspace.path("data"), workspace.path("root/data")).unwrap();
+    let up = "cluster up --dir pool --hosts 2 --data-root root";
+    workspace.run(up);
+    let [ada, bob] = ["ada", "bob"].map(|name| workspace.ask(&format!("user add {name}"))["token"].clone());
+    let submit = |workspace: &mut Workspace, token: &serde_json::Value| {
+        let (url, token) = (workspace.listing("pool").url, token.as_str().unwrap().to_owned());
+        workspace.environment.extend([("TRIMTAB_URL", url), ("TRIMTAB_TOKEN", token)]);
+        let data = workspace.path("root/data");
+        let ended =
+            workspace.try_run(&format!("submit job.toml --id dear --set data.path={}", data.display()));
+        workspace.environment.retain(|name, _| !["TRIMTAB_URL", "TRIMTAB_TOKEN"].contains(name));
+        ended
+    };
+    let first = submit(&mut workspace, &ada);
+    assert_eq!(first.status, Some(0), "{first:?}");
+    workspace.run("cluster down --dir pool");
+    fs::remove_dir_all(workspace.path("pool/servers")).unwrap();
+    for file in walkdir::WalkDir::new(workspace.path("pool/hosts")).into_iter().flatten() {
+        if file.file_name().to_str().is_some_and(|name| name.starts_with("dear.") && name.ends_with(".card"))
+        {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+    workspace.run(up);
+    wait_until("the loss to be told", || answer(&workspace, "jobs/dear").contains("data was lost"));
+
+    let refused = submit(&mut workspace, &bob);
+    assert!(refused.stderr.contains("that job is ada's"), "{refused:?}");
+    let again = submit(&mut workspace, &ada);
+    assert_eq!(again.status, Some(0), "{again:?}");
+}
+
+#[test]
 fn a_job_is_not_called_lost_while_its_disks_only_refuse_to_sync() {
     const SOURCE: &str = r#"
         #define _GNU_SOURCE

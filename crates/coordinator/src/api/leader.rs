@@ -319,6 +319,12 @@ impl Leader {
         loss.map_or(Ok(()), |why| Err(LeaderError::Lost(why)))
     }
 
+    /// Who owned the job with this id, if the pool has lost its record. Whoever submits it again gets the steps that are left.
+    pub fn owner_of_lost_job(&self, id: &JobId) -> Result<Option<String>, LeaderError> {
+        self.check_may_change(id)?;
+        Ok(losses::owner_of_lost_job(&self.term.state(), id))
+    }
+
     fn awaiting(&self, why: &str) -> LeaderError {
         LeaderError::Unavailable(format!(
             "{why}; start the hosts that `trimtab hosts` shows as down, or `trimtab drain HOST... --forget` those that \

@@ -34,6 +34,15 @@ pub(super) fn describe_lost_job(state: &State, id_or_name: &str) -> Option<Strin
     ))
 }
 
+/// Who owned the job with this id, if the pool has lost its record.
+pub(super) fn owner_of_lost_job(state: &State, id: &JobId) -> Option<String> {
+    if state.jobs.contains_key(id) {
+        return None;
+    }
+    let mut lost = state.register.listed_jobs().lost(|id| newest_record(state, id));
+    lost.find(|(lost, _)| *lost == id)?.1.user.clone()
+}
+
 /// The end of a message about hosts that are away: what only they can have. Empty if nothing is known to be missing.
 pub(super) fn at_stake(state: &State) -> String {
     let without_record = state.register.listed_jobs().lost(|id| newest_record(state, id));

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{BlobStoreError, File, FileError, FileId, Kind, Source};
 use trimtab_checkpoint::saved::history::Section;
-use trimtab_checkpoint::saved::{Manifest, Segment, history, saved_up_to};
+use trimtab_checkpoint::saved::{Manifest, Segment, adoptable, history, saved_up_to};
 use trimtab_history::{FormatError, sealed};
 use trimtab_job::Job;
 use trimtab_protocol::replay::encode_job;
@@ -225,12 +225,17 @@ impl Leader {
 
     /// Finds an earlier `step` by the names on the disks. `why` says what is lost.
     async fn open_without_newest(&self, id: &JobId, step: u64, why: &str) -> Result<SavedStep, LeaderError> {
-        let (submission, known_step, pin) = {
+        let (submission, mut known_step, pin) = {
             let entry = &self.term.state().jobs[id];
             let record = entry.shown_record();
             (record.submission.clone(), record.saved_step().max(entry.live.proven_step), entry.pin())
         };
         let inventory = Arc::new(self.term.inventory(Some(id)).await);
+        if self.has_lost_its_step(id) {
+            // The files that proved the last kept step may be lost too. It counts, as it would for a rebuilt record.
+            known_step =
+                adoptable(inventory.files(id), known_step, 0).first().map_or(known_step, |it| it.step);
+        }
         let (names, fingerprint) =
             (saved_up_to(inventory.files(id), known_step), submission.job.fingerprint());
         let Some(&name) = names.iter().find(|name| name.step == step) else {
@@ -276,7 +281,11 @@ impl Leader {
             record.saved.ok_or_else(|| LeaderError::NotFound(format!("job {id} has saved no step yet")))?;
         let inventory = self.term.inventory(Some(id)).await;
         let mut id = saved.manifest;
-        let mut manifest = read_manifest(&inventory, &id).await?;
+        let mut manifest = read_manifest(&inventory, &id).await.map_err(|error| match error {
+            // A damaged shard may be salvaged from its copies, but a manifest cannot.
+            LeaderError::Unavailable(why) if inventory.is_lost(&id) => LeaderError::Lost(why),
+            other => other,
+        })?;
         let mut newest = None;
         if let Some(step) = step.filter(|&step| step != id.step) {
             id = manifest.earlier().find(|earlier| earlier.step == step).cloned().ok_or_else(|| {

@@ -5,6 +5,7 @@
 
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, proven_step};
+use trimtab_job::Job;
 
 use crate::inventory::Inventory;
 use crate::record::JobRecord;
@@ -46,6 +47,21 @@ pub(crate) fn decide(
         let next_is_unfinished = next_has_no_manifest || too_few_absent_to_hide_a_file;
         return if next_is_unfinished { Adoption::IfLoadable } else { Adoption::Wait };
     }
+    files_to_commit(job, record.saved_step(), candidate, manifest, inventory, known_hosts)
+        .map_or(Adoption::Skip, Adoption::OnceReplicated)
+}
+
+/// The files with which a record at `saved_step` commits the unproved step `candidate`, or `None` if it lacks some.
+pub(crate) fn files_to_commit(
+    job: &Job,
+    saved_step: u64,
+    candidate: &FileId,
+    manifest: &Manifest,
+    inventory: &Inventory,
+    known_hosts: usize,
+) -> Option<Vec<FileId>> {
+    let (proven, copies) = (proven_step(inventory.files(&candidate.job)), job.spec.save.copies);
+    let intact_copies = inventory.holders(candidate).intact.len();
     let is_missing = |file: &FileId| inventory.sources(file).is_empty();
     let named = manifest.files();
     let mut written: Vec<FileId> = named
@@ -55,18 +71,15 @@ pub(crate) fn decide(
         .collect();
     // Shards and the hosts' drop logs are durable before their manifest is written, and abandoning a step removes all.
     // If the manifest has all its copies, a missing one was therefore lost, and the job must not go back.
-    if record.saved_step() < proven && intact_copies >= copies {
+    if saved_step < proven && intact_copies >= copies {
         let is_a_hosts_own =
             |file: &FileId| file.kind.is_state() || manifest.drop_logs.iter().any(|log| log.contains(file));
         written.retain(|file| !is_a_hosts_own(file) || !is_missing(file));
     }
     // No copy can be made of a file that every host has only damaged, so waiting would never end.
     let is_lost = |file| inventory.hosts.len() >= known_hosts && inventory.holders(file).intact.is_empty();
-    if written.iter().any(|file| is_missing(file) || is_lost(file)) {
-        Adoption::Skip
-    } else {
-        Adoption::OnceReplicated(written)
-    }
+    let lacks_some = written.iter().any(|file| is_missing(file) || is_lost(file));
+    (!lacks_some).then_some(written)
 }
 
 #[cfg(test)]

@@ -237,17 +237,28 @@ async fn another_jobs_steps(id: &JobId, job: &Job, inventory: &Inventory) -> Opt
 /// Whether the present hosts may have the whole state of a step after `step`, to which a record of `job` could move.
 pub(crate) async fn may_have_a_later_step(id: &JobId, job: &Job, step: u64, inventory: &Inventory) -> bool {
     let files = Vec::from_iter(inventory.files(id));
+    let proven = proven_step(files.iter().copied());
     for name in adoptable(files.iter().copied(), step, 0) {
         let is_whole = |manifest: Manifest| {
-            let manifest = prefer_whole_forms(manifest, name, inventory);
+            let is_skipped = name.step > proven
+                && adoption::files_to_commit(job, step, name, &manifest, inventory, inventory.pool_size)
+                    .is_none();
             manifest.fingerprint == job.fingerprint()
-                && manifest.shard_files().all(|file| !inventory.sources(file).is_empty())
+                && !is_skipped
+                && has_its_shards(manifest, name, inventory)
         };
         if read_manifest(inventory, name).await.map_or(!inventory.holders(name).intact.is_empty(), is_whole) {
             return true;
         }
     }
     false
+}
+
+/// Whether the present hosts list every shard of the step `name`.
+pub(crate) fn has_its_shards(manifest: Manifest, name: &FileId, inventory: &Inventory) -> bool {
+    prefer_whole_forms(manifest, name, inventory)
+        .shard_files()
+        .all(|file| !inventory.sources(file).is_empty())
 }
 
 /// Why the record cannot be moved to the step that the disks prove.

@@ -35,6 +35,9 @@ pub(crate) struct JobList {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ListedJob {
     pub name: String,
+    /// Who owns it, unless it is deleted. Earlier versions did not list that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub user: Option<String>,
     /// A step that it had saved. A running job may have saved later ones.
     pub saved_step: u64,
     /// The name of that step's manifest, if the job is at rest.
@@ -65,6 +68,7 @@ impl ListedJob {
     fn new(record: &JobRecord, saved_step: u64) -> Self {
         Self {
             name: record.submission.job.spec.name.clone(),
+            user: (!is_deleted(record)).then(|| record.submission.user.clone()),
             saved_step,
             manifest: None,
             order: None,

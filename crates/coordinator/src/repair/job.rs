@@ -9,10 +9,10 @@ use trimtab_checkpoint::saved::{Manifest, Shard};
 
 use super::Snapshot;
 use crate::inventory::Inventory;
-use crate::jobs::restore::{describe_chunks, describe_file};
+use crate::jobs::restore::{describe_chunks, describe_file, has_its_shards, read_manifest};
 use crate::record::DesiredState;
 use crate::repair::needs::{Manifests, Needs, Wanted};
-use crate::term::{Copies, Event, Term};
+use crate::term::{Copies, Event, JobEntry, Term};
 
 /// The files that name all others of a job.
 pub(super) struct JobFiles {
@@ -170,6 +170,30 @@ impl<'a> JobRepair<'a> {
             .filter(move |file| !keeps_all && self.needs.is_garbage(file, submission_is_safe))
     }
 
+    /// The files in doubt that are to have all their copies. Whole kept steps may be among them.
+    pub async fn stranded<'b>(&self, term: &Term, inventory: &'b Inventory) -> Vec<&'b FileId> {
+        let (id, saved_step) = (&self.files.id, self.files.snapshot.record.saved_step());
+        // The later files of a job that is not blocked are its driver's to copy or to remove.
+        let known_step = {
+            let JobEntry { record, live } = &term.state().jobs[id];
+            let is_stuck = live.blocked.is_some() && record.saved_step() == saved_step;
+            if is_stuck { live.proven_step.max(saved_step) } else { saved_step }
+        };
+        let in_doubt =
+            Vec::from_iter(inventory.files(id).filter(|it| self.needs.is_in_doubt(it, known_step)));
+        let mut stranded = Vec::new();
+        for file in in_doubt {
+            // With all its copies, the manifest of an abandoned step would pass for that of a committed one.
+            let is_unproved = file.kind == Kind::Manifest && file.step > known_step;
+            if !is_unproved
+                || read_manifest(inventory, file).await.is_ok_and(|it| has_its_shards(it, file, inventory))
+            {
+                stranded.push(file);
+            }
+        }
+        stranded
+    }
+
     /// The files of which no holder may leave the pool.
     pub fn needing_every_copy<'b>(
         &'b self,
@@ -178,7 +202,14 @@ impl<'a> JobRepair<'a> {
     ) -> impl Iterator<Item = &'b FileId> {
         let id = &self.files.id;
         let known_step = term.state().jobs[id].known_step();
-        let in_doubt = inventory.files(id).filter(move |file| self.needs.is_in_doubt(file, known_step));
+        // Only an absent host can still settle the doubt. Once there is none, the copies are all that can be done.
+        let is_safe = move |file: &FileId| {
+            inventory.hosts.len() >= inventory.pool_size
+                && inventory.lasting_holders(file).len() >= self.files.copies()
+        };
+        let in_doubt = inventory
+            .files(id)
+            .filter(move |file| self.needs.is_in_doubt(file, known_step) && !is_safe(file));
         // A submission alone is no reason to wait for a third disk, which may be full.
         let has_steps = self.files.snapshot.record.saved.is_some();
         let short = self.short().filter(move |(_, holders)| has_steps || holders.len() < 2);

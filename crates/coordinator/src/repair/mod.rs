@@ -217,7 +217,7 @@ impl Repairer {
         let mut all_safe = self.term.state().register.is_settled();
         drained.retain(|host| inventory.host(host).is_some());
         // Before the next look at the records, so that a job which gets one meanwhile is covered by either.
-        let orphans = orphans::find(&term, &inventory);
+        let mut orphans = orphans::find(&term, &inventory);
         let logs = log_copies::review(&term, &inventory);
         let needed = self.unclaimed(&inventory, &snapshots).into_iter().chain(logs.stranded);
         for peer in needed.flat_map(|file| inventory.sources(file)) {
@@ -248,6 +248,10 @@ impl Repairer {
             for peer in job.needing_every_copy(&term, &inventory).flat_map(|file| inventory.sources(file)) {
                 drained.remove(&peer.id);
             }
+        }
+        for job in &jobs {
+            let stranded = job.stranded(&term, &inventory).await;
+            orphans.extend(stranded.into_iter().map(|file| (file, job.files.copies())));
         }
         let (orphans_short, has_tried_all) = orphans::repair(orphans, &inventory).await;
         all_safe &= has_tried_all;

@@ -79,7 +79,7 @@ impl<'a> Needs<'a> {
     }
 
     /// Whether `file` may belong to a saved step although no readable manifest names it, so that it is not
-    /// repaired. The job is known to have saved `known_step`, which may be later than the record says.
+    /// among the `wanted`. The job is known to have saved `known_step`, which may be later than the record says.
     pub fn is_in_doubt(&self, file: &FileId, known_step: u64) -> bool {
         match self.record.saved_step() {
             _ if self.named.contains(file) || file.kind == Kind::Submission => false,

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use object_store::ObjectStoreExt;
+use object_store::{ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use trimtab_checkpoint::JobId;
@@ -47,6 +47,10 @@ impl Index {
         !self.lost.is_empty() && self.lost.contains(&file.to_string())
     }
 
+    pub fn has_gaps(&self) -> bool {
+        !self.lost.is_empty()
+    }
+
     fn encode(&self) -> Vec<u8> {
         // The value goes through JSON text, so that numbers are hashed as a reader will parse them.
         let text = serde_json::to_vec(self).expect("plain data always encodes");
@@ -75,10 +79,12 @@ impl Archive {
         submission: Submission,
         manifest: &FileId,
         lost: &BTreeSet<FileId>,
+        mode: PutMode,
     ) -> Result<(), ArchiveError> {
         let lost = lost.iter().map(ToString::to_string).collect();
         let index = Index { submission, manifest: manifest.to_string(), lost };
-        self.objects.put(&index_path(&manifest.job, manifest.step), index.encode().into()).await?;
+        let path = index_path(&manifest.job, manifest.step);
+        self.objects.put_opts(&path, index.encode().into(), mode.into()).await?;
         Ok(())
     }
 
@@ -128,7 +134,7 @@ impl Archive {
         }
         match newest_intact {
             Some((_, name)) if name.step == step => {
-                self.write_index(job.submission.clone(), &name, &BTreeSet::new()).await?
+                self.write_index(job.submission.clone(), &name, &BTreeSet::new(), PutMode::Overwrite).await?
             }
             _ => self.objects.delete(&index_path(&job.id, step)).await?,
         }

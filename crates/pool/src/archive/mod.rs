@@ -4,7 +4,7 @@
 //! JOB/files/NAME    shards, manifests and history, under the names that they have on the hosts
 //! JOB/STEP.json     an index: the job's submission, and the manifest of that step
 //! JOB/claim         which job has the id, for the time before its first index
-//! JOB/removals/X    the files that a writer is removing just now
+//! JOB/removals/X    the files that a writer is removing just now, or the index that it is writing
 //! ```
 //!
 //! Invariants:
@@ -20,6 +20,7 @@ mod check;
 mod claim;
 mod folder;
 mod index;
+mod publish;
 mod restore;
 mod retire;
 mod watch;
@@ -43,9 +44,11 @@ use trimtab_coordinator::{DesiredState, JobView, Leader, LeaderError, SavedStep}
 
 use self::check::ReadRate;
 use self::index::Index;
+use self::publish::Published;
 use crate::api::Archived;
 
 const FILES_AT_ONCE: usize = 4;
+const STORE_ATTEMPTS: usize = 3;
 const DELETION_POLL: Duration = Duration::from_secs(1);
 
 /// Why a job could not be archived or restored.
@@ -118,8 +121,14 @@ impl Archive {
     pub(crate) async fn store(&self, leader: &Leader, id: &JobId) -> Result<Archived, ArchiveError> {
         let damaged = self.damaged_files(id, ReadRate::Unlimited).await?;
         let _writing = self.lock(id).write_owned().await;
-        // The job may be about to be deleted, and then no later update would remove any leftovers.
-        self.update(leader, id, &damaged, Duration::ZERO).await
+        for _ in 0..STORE_ATTEMPTS {
+            // The job may be about to be deleted, and then no later update would remove any leftovers.
+            let (archived, published) = self.update(leader, id, &damaged, Duration::ZERO).await?;
+            if self.still_gives(&published).await? {
+                return Ok(archived);
+            }
+        }
+        Err(LeaderError::Unavailable(format!("another pool is archiving job {id} too; ask again")).into())
     }
 
     /// Copies the files that the archive lacks, and those in `damaged`. It does not check the others.
@@ -131,7 +140,7 @@ impl Archive {
         id: &JobId,
         damaged: &BTreeSet<FileId>,
         leftovers_stay: Duration,
-    ) -> Result<Archived, ArchiveError> {
+    ) -> Result<(Archived, Published), ArchiveError> {
         let deletion = async {
             loop {
                 tokio::time::sleep(DELETION_POLL).await;
@@ -152,7 +161,7 @@ impl Archive {
         id: &JobId,
         damaged: &BTreeSet<FileId>,
         leftovers_stay: Duration,
-    ) -> Result<Archived, ArchiveError> {
+    ) -> Result<(Archived, Published), ArchiveError> {
         let (mut job, saved) = (leader.job(id)?, leader.open(id, None).await?);
         if job.submission.desired_state.is_deleted() {
             // Earlier versions can read such an index too.
@@ -174,8 +183,7 @@ impl Archive {
             self.check_may_replace(leader, &job, &saved).await?;
             self.copy_missing(&saved, &named, &BTreeSet::new(), &mut copied).await?;
         }
-        let replaced = self.replaced_by(&saved, &named, &copied.lost, leftovers_stay).await?;
-        self.write_index(job.submission, saved.manifest_id(), &copied.lost).await?;
+        let replaced = self.publish(leader, &job, &saved, &named, &copied.lost, leftovers_stay).await?;
         // Now that the index leads to them, no other pool begins to remove them.
         self.await_removals(id, &named).await?;
         self.copy_missing(&saved, &named, &BTreeSet::new(), &mut copied).await?;
@@ -184,13 +192,14 @@ impl Archive {
         if lost_files > 0 {
             tracing::warn!(job = %id, "the archive lacks {lost_files} files of the history, which the pool has lost");
         }
-        Ok(Archived {
+        let archived = Archived {
             id: id.to_string(),
             step,
             files: named.len() - lost_files,
             copied_bytes: copied.bytes,
             lost_files,
-        })
+        };
+        Ok((archived, Published::new(&job, &saved)))
     }
 
     /// Fails unless an index of `saved` would give all that the newest index gives.

@@ -97,7 +97,7 @@ impl Archive {
         if replaced.is_empty() {
             return Ok(());
         }
-        let notice = Path::from(format!("{}/removals/{}", manifest.job, fresh_job_id()));
+        let notice = fresh_notice(&manifest.job);
         let removal = async {
             let mut posted_at = SystemTime::UNIX_EPOCH;
             for (done, path) in replaced.iter().enumerate() {
@@ -124,6 +124,15 @@ impl Archive {
         let names_one = |line: &str| {
             line.rsplit('/').next().and_then(FileId::parse).is_some_and(|file| named.contains_key(&file))
         };
+        self.await_notices(id, names_one).await
+    }
+
+    /// Returns once none of the notices that are posted now has a line that `matters`.
+    pub(super) async fn await_notices(
+        &self,
+        id: &JobId,
+        matters: impl Fn(&str) -> bool,
+    ) -> Result<(), ArchiveError> {
         let notices: Vec<_> =
             self.objects.list(Some(&Path::from(format!("{id}/removals")))).try_collect().await?;
         // Whoever posts a later one sees the index that has been written.
@@ -137,7 +146,7 @@ impl Archive {
                     self.remove(&notice.location).await?;
                     break;
                 }
-                if !String::from_utf8_lossy(&object.bytes().await?).lines().any(names_one) {
+                if !String::from_utf8_lossy(&object.bytes().await?).lines().any(&matters) {
                     break;
                 }
                 tokio::time::sleep(NOTICE_POLL).await;
@@ -146,12 +155,16 @@ impl Archive {
         Ok(())
     }
 
-    async fn remove(&self, path: &Path) -> Result<(), ArchiveError> {
+    pub(super) async fn remove(&self, path: &Path) -> Result<(), ArchiveError> {
         match self.objects.delete(path).await {
             Err(object_store::Error::NotFound { .. }) => Ok(()),
             outcome => Ok(outcome?),
         }
     }
+}
+
+pub(super) fn fresh_notice(id: &JobId) -> Path {
+    Path::from(format!("{id}/removals/{}", fresh_job_id()))
 }
 
 /// The first step whose history may be in `file`.

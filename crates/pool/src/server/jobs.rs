@@ -104,6 +104,9 @@ pub(super) async fn submit(
     // The caller can make the checks take long, and may have been revoked since.
     authenticate(&headers, &server)?;
     check_quota(&leader, &caller, &id)?;
+    if let Some(owner) = leader.owner_of_lost_job(&id)? {
+        caller.must_own(&owner)?;
+    }
     // The task is detached, so that a request which times out does not stop halfway.
     let queueing = {
         let (leader, id, user) = (leader.clone(), id.clone(), caller.user.clone());

@@ -84,6 +84,7 @@ impl ClusterLock {
     pub fn start(&self, mut layout: Layout) -> Outcome<Running> {
         let (folder, home) = (self.folder.clone(), Home::read(&self.folder));
         home.check_is_apart(&folder, &layout)?;
+        layout.check_keeps_its_host_disks(&folder)?;
         layout.check_name_is_known(&folder)?;
         layout.check_machines_are_known(&folder)?;
         self.let_clients_finish()?;

@@ -126,6 +126,25 @@ impl Layout {
         Ok(format!("{NAME_PREFIX}{:08x}", getrandom::u32()?))
     }
 
+    /// Fails if the layout is lost, and hosts that had their disks under `--host-disks` would start with empty ones in the folder.
+    pub(super) fn check_keeps_its_host_disks(&self, folder: &Folder) -> Outcome {
+        if self.settings.host_disks.is_some() || folder.layout().exists() {
+            return Ok(());
+        }
+        let listed = Listing::read(folder).into_iter().flat_map(|listing| listing.processes);
+        let root = listed.filter(|process| process.role == Role::Host).find_map(|host| {
+            let named = host.dir.parent()?;
+            named.file_name()?.to_str()?.starts_with(NAME_PREFIX).then_some(named.parent()?.to_owned())
+        });
+        let Some(root) = root else { return Ok(()) };
+        Err(Failure::bad_input(format!(
+            "this folder no longer remembers its flags, and its hosts had their disks elsewhere; give `trimtab cluster up` \
+             --host-disks {} and the other flags that it had. If those disks are gone for good, delete {}",
+            root.display(),
+            folder.listing().display()
+        )))
+    }
+
     /// Fails if the cluster has run before under a name that is lost, and would not find its saved steps or records.
     pub(super) fn check_name_is_known(&self, folder: &Folder) -> Outcome {
         let traces = [folder.secret(), folder.listing(), folder.join("servers/s0"), folder.join("etcd")];
