@@ -766,9 +766,7 @@ fn kept_steps_are_exported_and_forked_when_every_copy_of_the_newest_manifest_is_
 fn a_kept_step_is_exported_and_forked_when_the_store_and_every_later_file_are_lost() {
     let workspace = Workspace::new();
     damage_a_job_with_kept_steps(&workspace, true, || {
-        for end in [".manifest", ".shard", ".records", ".drops", ".commit"] {
-            remove_from_hosts(&workspace, 7..=12, end);
-        }
+        remove_from_hosts(&workspace, 7..=12, "");
         // They had been merged into a later file, unless the hosts had not removed them yet.
         remove_from_hosts(&workspace, 6..=6, ".records");
     });
