@@ -22,6 +22,7 @@ use trimtab_job::Job;
 use trimtab_job::placement::Chunks;
 use trimtab_numerics::NUMERICS_VERSION;
 
+use crate::api::leader::LeaderError;
 use crate::election::store::Deposed;
 use crate::inventory::Inventory;
 use crate::jobs::adoption::Adoption;
@@ -29,7 +30,7 @@ use crate::jobs::{adoption, hung_disks, records};
 use crate::membership;
 use crate::record::{DesiredState, JobRecord, Saved, Submission};
 use crate::register::{Change, witness};
-use crate::term::{Event, JobEntry, Term};
+use crate::term::{Event, JobEntry, State, Term};
 
 const NAMED_CHUNKS_MAX: usize = 12;
 const TURN_POLL: Duration = Duration::from_millis(100);
@@ -161,10 +162,10 @@ async fn withdraw_fenced_step(term: &Arc<Term>, id: &JobId, inventory: &Inventor
         state.register.step_to_go_back_to(id, record, inventory).filter(|_| !state.jobs[id].live.is_current)
     };
     let record = term.state().jobs[id].record.clone();
-    if let (Some(_), Some(Saved { manifest: name, .. })) = (target(&record), &record.saved)
-        && read_manifest(inventory, name).await.is_ok_and(|it| has_every_file(&it, name, inventory))
+    if let (Some(Some(before)), Some(Saved { manifest: name, .. })) = (target(&record), &record.saved)
+        && before.generation > name.generation
+        && has_every_file(name, inventory).await
     {
-        // That saves a step which was lost. One that nobody has seen goes all the same, since it may be being removed.
         term.handle(Event::Register(Change::FoundAgain(name)));
     }
     let Some(before) = target(&record) else { return Ok(()) };
@@ -206,10 +207,21 @@ async fn adopt_floor(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Res
     Ok(())
 }
 
-/// Whether the present hosts have the state and the history of the step `name`, and the manifests of its kept steps.
-fn has_every_file(manifest: &Manifest, name: &FileId, inventory: &Inventory) -> bool {
-    let manifest = prefer_whole_forms(manifest.clone(), name, inventory);
-    manifest.files().chain(&manifest.kept).all(|file| !inventory.holders(file).intact.is_empty())
+/// Whether the present hosts have the state and the history of the step `name`, and the state of its kept steps.
+async fn has_every_file(name: &FileId, inventory: &Inventory) -> bool {
+    let is_there = |file: &FileId| !inventory.holders(file).intact.is_empty();
+    let Ok(newest) = read_manifest(inventory, name).await else { return false };
+    let kept = newest.kept.clone();
+    if !prefer_whole_forms(newest, name, inventory).files().all(is_there) {
+        return false;
+    }
+    for name in &kept {
+        let read = read_manifest(inventory, name).await;
+        if !read.is_ok_and(|it| prefer_whole_forms(it, name, inventory).shard_files().all(is_there)) {
+            return false;
+        }
+    }
+    true
 }
 
 fn may_return(term: &Term, host: &HostId, inventory: &Inventory) -> bool {
@@ -229,9 +241,12 @@ fn mergeable_files(manifest: &Manifest) -> impl Iterator<Item = &FileId> {
 /// What to say if the newest manifest under this id is not of `job`.
 async fn another_jobs_steps(id: &JobId, job: &Job, inventory: &Inventory) -> Option<String> {
     let newest = inventory.files(id).rfind(|file| file.kind == Kind::Manifest)?;
-    (read_manifest(inventory, newest).await.ok()?.fingerprint != job.fingerprint()).then(|| {
-        format!("the hosts' disks hold steps of another job that had the id {id}; submit under a new id")
-    })
+    (read_manifest(inventory, newest).await.ok()?.fingerprint != job.fingerprint())
+        .then(|| id_of_another_job(id))
+}
+
+fn id_of_another_job(id: &JobId) -> String {
+    format!("the hosts' disks hold steps of another job that had the id {id}; submit under a new id")
 }
 
 /// Whether the present hosts may have the whole state of a step after `step`, to which a record of `job` could move.
@@ -412,12 +427,36 @@ async fn restate_lost_order(term: &Arc<Term>, id: &JobId, inventory: &Inventory)
     Ok(())
 }
 
-/// Fails if the disks hold the steps of a job that has lost its record, and `job` would not go on from them.
-pub(crate) async fn check_replaces_nothing(term: &Arc<Term>, id: &JobId, job: &Job) -> Result<(), String> {
-    if !term.state().register.is_unclaimed(id) || term.state().jobs.contains_key(id) {
+/// Fails if the disks hold the steps of a job that has lost its record, and `job` would not go on from them, or if only a
+/// host that is away could tell.
+pub(crate) async fn check_replaces_nothing(
+    term: &Arc<Term>,
+    id: &JobId,
+    job: &Job,
+) -> Result<(), LeaderError> {
+    let may_have_steps = {
+        let State { register, jobs, .. } = &*term.state();
+        let has_record = jobs.contains_key(id) || register.proposed(id).is_some();
+        !has_record && (register.is_unclaimed(id) || register.listed_jobs().saved_step(id) > 0)
+    };
+    if !may_have_steps {
         return Ok(());
     }
-    another_jobs_steps(id, job, &term.inventory(Some(id)).await).await.map_or(Ok(()), Err)
+    let inventory = term.inventory(Some(id)).await;
+    for name in Vec::from_iter(inventory.files(id).rev().filter(|file| file.kind == Kind::Manifest)) {
+        match read_manifest(&inventory, name).await {
+            Ok(manifest) if manifest.fingerprint == job.fingerprint() => return Ok(()),
+            Ok(_) => return Err(LeaderError::Conflict(id_of_another_job(id))),
+            Err(_) => {}
+        }
+    }
+    let away = term.state().hosts.keys().find(|host| !inventory.still_has(host)).cloned();
+    away.map_or(Ok(()), |host| {
+        Err(LeaderError::Unavailable(format!(
+            "a job that had the id {id} was lost, and host {host} may have its steps; start that host, forget it, or choose \
+             another id"
+        )))
+    })
 }
 
 /// Moves the record forward as far as it can. Returns the step that has to wait, if there is one.
@@ -479,9 +518,7 @@ async fn newest_step<'a>(
     for candidate in candidates.into_iter().filter(|candidate| may_adopt || candidate.step <= proven) {
         let manifest = read_manifest(inventory, candidate).await.ok();
         // The job has saved steps without this one since, and must not exchange those for less.
-        if candidate.generation < record.saved_position().1
-            && !manifest.as_ref().is_some_and(|it| has_every_file(it, candidate, inventory))
-        {
+        if candidate.generation < record.saved_position().1 && !has_every_file(candidate, inventory).await {
             continue;
         }
         let is_ready = match adoption::decide(record, candidate, manifest.as_ref(), inventory, known_hosts) {

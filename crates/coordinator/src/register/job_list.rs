@@ -35,9 +35,6 @@ pub(crate) struct JobList {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ListedJob {
     pub name: String,
-    /// Who owns it, unless it is deleted. Earlier versions did not list that.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub user: Option<String>,
     /// A step that it had saved. A running job may have saved later ones.
     pub saved_step: u64,
     /// The name of that step's manifest, if the job is at rest.
@@ -49,6 +46,9 @@ pub(crate) struct ListedJob {
     /// The highest number that its record has had. No step of an earlier generation may be adopted.
     #[serde(default)]
     pub generation: u64,
+    /// Who owns it, unless it is deleted. Earlier versions did not list that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub user: Option<String>,
 }
 
 /// The whole list at some moment.
@@ -68,11 +68,11 @@ impl ListedJob {
     fn new(record: &JobRecord, saved_step: u64) -> Self {
         Self {
             name: record.submission.job.spec.name.clone(),
-            user: (!is_deleted(record)).then(|| record.submission.user.clone()),
             saved_step,
             manifest: None,
             order: None,
             generation: 0,
+            user: (!is_deleted(record)).then(|| record.submission.user.clone()),
         }
     }
 }
@@ -113,6 +113,10 @@ impl JobList {
         let set_back = heard.lost(|id| records.get(id).copied()).filter(|(id, _)| records.contains_key(id));
         let mut lost = BTreeMap::new();
         keep_latest(&mut lost, self.lost(|id| records.get(id).copied()).chain(set_back));
+        // After a second loss, the entry with the later step need not be the one with the later generation.
+        for (id, job) in lost.iter_mut().filter(|(id, _)| !records.contains_key(id)) {
+            job.generation = job.generation.max(self.generation(id));
+        }
         let mut present = self.present.clone();
         present.retain(|_, job| was_deleted(job));
         present.extend(records.iter().map(list));
@@ -230,4 +234,22 @@ fn was_deleted(listed: &ListedJob) -> bool {
 
 fn is_deleted(record: &JobRecord) -> bool {
     record.submission.desired_state == DesiredState::Delete
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::tests::record_at;
+
+    #[test]
+    fn a_job_that_is_lost_twice_is_listed_with_its_last_generation() {
+        let (id, mut list): (JobId, _) = ("j".parse().unwrap(), JobList::default());
+        for (step, generation) in [(50, 3), (10, 7)] {
+            let record = JobRecord { generation, ..record_at(step) };
+            for records in [JobRecords::from([(&id, &record)]), JobRecords::new()] {
+                list = list.next(&records, &BTreeMap::new(), &JobList::default());
+            }
+        }
+        assert_eq!(list.lost_generation(&id), 7);
+    }
 }
