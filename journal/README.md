@@ -285,7 +285,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N460](bug-n460-hosts-during-a-rebuild.md) | `hosts` shows a drained host as idle while a lost store waits to be rebuilt. |
 | [N461](bug-n461-two-faults-and-two-pauses.md) | A PyTorch job saved nothing for 30.8 s after two faults at once. |
 | [N480](bug-n480-the-benchmark-of-a-long-history.md) | The benchmark of a long history waited for ever. |
-| [N482](bug-n482-a-slow-host-while-a-model-loads.md) | A job waits for a slow host that is loading its PyTorch model. |
+| [N482](bug-n482-a-slow-host-while-a-model-loads.md) | A job waited for a slow host that was loading its PyTorch model. |
 | [N483](bug-n483-the-queue-lists-an-unconfirmed-job.md) | The queue lists a job whose submission no disk holds. |
 | [N500, N640, N641](bug-n500-small-weights-that-no-key-announces.md) | Muon was fed rounding by small weights that no key announces. |
 | [N501](bug-n501-plain-pytorch-differs-from-itself.md) | Two differences from plain PyTorch, which differs as much from itself. |
@@ -297,10 +297,10 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N544](bug-n544-a-link-during-a-look-up.md) | A link that appeared during a look-up told of folders outside the data roots. |
 | [N545](bug-n545-another-pools-job-under-the-same-id.md) | Another pool's folder with no identity was admitted if its ids were this pool's. |
 | [N546](bug-n546-room-that-is-never-freed.md) | Deleted jobs and revoked tokens keep their room in the store for good. |
-| [N547](bug-n547-as-many-hosts-but-others.md) | A leader stays although only a standby with as many hosts could run a job. |
+| [N547](bug-n547-as-many-hosts-but-others.md) | A leader stayed although only a standby with as many hosts could run a job. |
 | [N560 to N563](bug-n560-more-ways-back-for-a-step-that-was-given-up.md) | Four more ways to lose a job to a step that had been given up. |
 | [N564 and N565](bug-n564-n565-a-function-in-a-class-and-a-zero-expert.md) | A class's function could be replaced unseen, and an expert that returns zeros was refused. |
-| [N566](bug-n566-a-host-that-thaws-changes-the-leader.md) | A host that thaws can change the leader. |
+| [N566](bug-n566-a-host-that-thaws-changes-the-leader.md) | A host that thawed could change the leader. |
 | [N580](bug-n580-a-flipped-bit-in-etcd.md) | One flipped bit on one etcd member gave a job other weights. |
 | [N581](bug-n581-a-deleted-job-blocks-a-drain.md) | A deleted job kept hosts from being drained for good. |
 | [N582, N583](bug-n582-n583-orders-judged-on-a-view.md) | `delete`, `pause` and `cancel` were judged on a view of the job. |
@@ -316,7 +316,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N596](bug-n596-forgetting-a-host-that-has-just-stopped.md) | `drain --forget` refused a host that had just been stopped. |
 | [N597](bug-n597-a-job-at-rest-on-a-step-that-was-saved-twice.md) | A job at rest lost a step that had been saved twice. |
 | [N598](bug-n598-a-damaged-shard-of-an-uncommitted-step.md) | A damaged shard of a step that was never committed left a job without a status. |
-| [N599](bug-n599-syncs-of-ten-seconds.md) | A job waits while the hosts with both copies of a file take 8 to 18 s for a sync. |
+| [N599](bug-n599-syncs-of-ten-seconds.md) | A job waited while the hosts with both copies of a file took 8 to 18 s for a sync. |
 | [N600](bug-n600-bias-under-fsdp.md) | Under FSDP, `steer` lost a bias that its class keeps in a parameter. |
 | [N601](bug-n601-ambiguous-init-folders.md) | `init.path` loaded another model than transformers does. |
 | [N602](bug-n602-tokens-beside-the-tokenizer.md) | `data prepare` ignored tokens that only the files beside a `tokenizer.json` declare. |
@@ -362,6 +362,12 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N734](bug-n734-a-hidden-method-or-another-class.md) | A pass could give one of the model's modules another method or class unseen. |
 | [N750](bug-n750-a-nearly-full-disk-cost-etcd-its-majority.md) | A start on a nearly full disk cost etcd its majority. |
 | [N751](bug-n751-lost-machines-and-a-start-without-its-backend.md) | With `control/live` lost, a start without `--on` took the hosts from their machines. |
+| [N752, N753, N754](bug-n752-n753-n754-the-ballast-of-a-grown-etcd.md) | The ballast was too small once etcd had grown, or was gone after a restart. |
+| [N755](bug-n755-a-lost-layout-and-a-start-without-host-disks.md) | With the layout lost, a start without `--host-disks` bound the pool to empty disks. |
+| [N780](bug-n780-a-disk-with-more-to-do.md) | A disk that had more to do was left out while all syncs took seconds. |
+| [N781](bug-n781-hosts-stay-with-a-deposed-leader.md) | Hosts stayed for seconds with a leader that had lost its lease. |
+| [N782 and N783](bug-n782-n783-a-slow-host-hides-dead-links.md) | A slow host made dead links cost further restarts. |
+| [N803, N804](bug-n803-n804-syncs-of-ten-seconds-by-two-more-routes.md) | A job still waits for two hosts whose syncs take 10 s. |
 | [N810](bug-n810-a-new-host-takes-anothers-room.md) | A new host took the room of a host that is bound to its machine. |
 | [N811](bug-n811-kept-steps-behind-a-lost-one.md) | Whole kept steps could not be read once the job's newest step was lost. |
 | [N812, N813](bug-n812-n813-an-own-model-is-submitted-again.md) | A job with its own model could not be submitted again. |
@@ -374,6 +380,12 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N822](bug-n822-two-pools-remove-each-others-files.md) | Two pools that deleted one job at once left the archive without it. |
 | [N823](bug-n823-a-copy-with-links-to-the-disks.md) | A copy of a cluster shared the disks that its links led to. |
 | [N824](bug-n824-disks-that-cannot-sync.md) | Jobs were called lost while their disks only refused to sync. |
+| [N825](bug-n825-kept-steps-behind-a-lost-manifest-are-not-repaired.md) | The kept steps behind a lost manifest were never repaired. |
+| [N826](bug-n826-kept-steps-behind-a-damaged-manifest.md) | Kept steps could not be read if every copy of the newest manifest was damaged. |
+| [N827](bug-n827-an-index-that-is-written-late.md) | An index that was written late replaced another pool's, with its kept steps. |
+| [N828](bug-n828-a-kept-step-that-no-file-proves.md) | A job hung for good if a kept step was the newest that was left of it. |
+| [N830](bug-n830-a-restore-overwrites-the-archived-path.md) | A restore under other data roots overwrote the archived path of the job's data. |
+| [N831](bug-n831-another-user-claims-a-lost-job.md) | Any user who knew its job file could take a job that had lost its submission. |
 | [N840](bug-n840-a-late-resume-removes-new-files.md) | A late `resume` removed the files of a running job. |
 | [N841](bug-n841-a-start-without-its-backend.md) | A start without `--on` took the hosts from their machines. |
 | [N842](bug-n842-expected-hosts-after-growth.md) | A server that restarted after the pool had grown expected too few hosts. |
@@ -385,8 +397,16 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N849](bug-n849-a-fork-takes-the-id-of-a-lost-job.md) | A fork could take the id of a job that waited to be submitted again. |
 | [N851 to N853](bug-n851-n852-n853-a-lost-step-returns.md) | More ways in which a lost step returned and harmed the job. |
 | [N854](bug-n854-a-run-that-no-revision-can-end.md) | A job that was running when the disks filled up had no status after a restart. |
+| [N855](bug-n855-the-id-of-a-lost-job-while-hosts-are-away.md) | Another job took the id of a lost job while the hosts with its manifests were away. |
+| [N856](bug-n856-a-log-without-any-copy.md) | A finished job's log that had lost both copies was never copied again. |
+| [N857, N858](bug-n857-n858-kept-steps-and-a-restore-after-a-loss.md) | The fix of N851 could cost a job a kept step, or its newest one. |
 | [N860](bug-n860-headers-beyond-their-limit.md) | A server answered requests whose headers were over the limit of 32 KiB. |
 | [N861](bug-n861-batches-of-a-fork.md) | `Batches` refused the job file of a fork. |
+| [N862](bug-n862-a-host-with-many-files-misses-its-heartbeats.md) | A host with many files missed its heartbeats. |
+| [N863](bug-n863-two-requests-for-recovery.md) | The second of two `recover-etcd` commands reported a majority that did not exist. |
+| [N864](bug-n864-a-run-dropped-the-archive.md) | `trimtab run` in a pool's folder turned its archive off. |
+| [N865](bug-n865-stale-seals-on-a-full-disk.md) | An etcd member on a full disk stopped renewing its seals. |
+| [N866](bug-n866-a-step-in-doubt-with-many-records.md) | With `save.every` over 128, a step in doubt was never computed again. |
 | [N900](bug-n900-a-long-task-that-keeps-failing.md) | `delete` never ended while the archive's server was down. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
