@@ -13,6 +13,11 @@ By hand, 27ee6b40 trained three steps of several models. Forks of `global_functi
 
 **Cost.** Such a job marks its values twice. In a step with such a change, each worker runs up to eight more passes of one short sequence through the dense layers.
 
-**What remains (N721).** The try does not show a change that only the experts read, that only an untried step or rare data reads, or that was written into a tensor in place. Failing the job for those would also fail sound ones,
-and running its trial again would not help, since that [refuses sound changes too](bug-n681-changes-that-nothing-reads.md). A change in a step before the upgrade has left no trace in the saved state.
-`test_a_job_of_27ee6b40_is_stopped_if_only_its_experts_read_such_a_change` is expected to fail.
+**A second attempt (N721).** That try did not show a change that only the experts read, that was written into a tensor in place, or that only an untried step reads. All three are now stopped.
+The experts [are tried too](bug-n738-an-added-item-that-experts-read.md). A worker keeps a copy of each such tensor as it was built. And a worker that has seen such a change tries each later step, and the one after it, when it gets there.
+The tests are the five that follow `test_a_job_of_27ee6b40_goes_on_after_a_change_that_no_later_step_reads`, and each failed before.
+The copies double the memory of a teacher outside the model. After such a change, each worker runs six short passes and a few experts of each layer in every step. Neither was measured.
+
+**What remains of N721.** The change is known only to the workers that made it. It goes unseen if the job restarts before the step that reads it, if only rare data reads it, or if it is in a module's attribute that the next step does not read.
+To fail the job for the change alone would also fail sound ones, whose code cannot be changed, and running its trial again [refuses sound changes too](bug-n681-changes-that-nothing-reads.md).
+A change in a step before the upgrade has left no trace in the saved state. `test_a_job_of_27ee6b40_is_stopped_if_it_restarts_before_a_step_reads_such_a_change` is expected to fail.

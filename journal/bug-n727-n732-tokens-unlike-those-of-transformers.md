@@ -7,6 +7,7 @@ With Qwen's pattern, a long document without spaces had about one split token in
 
 **Fix.** The data set's `tokenizer.json` gets the class's pre-tokenizer, by `legacy` and `add_prefix_space`, if the model's type is `llama` or is not given. For Mistral, Mixtral, Phi-3 and Jamba, `AutoTokenizer` takes the file as it is, and so does trimtab.
 Any other type is refused, with the advice to save the tokenizer again. Text without spaces is cut after a letter that white space or a stop follows. The sample for training a BPE is cut as before.
+[N735](bug-n735-a-cut-within-a-token.md) and [N736](bug-n736-n737-llamas-class-of-tokenizer.md) have since replaced both rules.
 
 **Tests.** `test_a_folder_in_the_layout_of_llama_2_gives_the_tokens_of_its_class` and `test_a_long_document_without_spaces_has_the_tokens_of_transformers` in `python/tests/test_tokenizer_folders.py`.
 

@@ -553,3 +553,12 @@ The auditor made these changes, and nobody else has checked them yet.
 | `family` in `audit/pool.py` allows for a process that has just ended. | That race ended a thread of faults in seed 12010. No check changed. |
 | The new `held_out_sample_is_fixed` first demanded one held-out loss for every mixture. | That loss is weighted by the mixture, as documented. It now demands that the loss is linear in the mixture. |
 | The new `torch_weights_flip_in_memory` first flipped only stale copies, and then demanded that the job goes on. | Its model's own optimizer had moved the weights. It now shows that they stand still and that the flips are noticed. Such a job may fail once a second host differs, and it did, with no wrong step. |
+
+## The fixes of N736 and N741
+
+Nobody but their author has checked these changes yet.
+
+| Change | Why it is as strict |
+|---|---|
+| `test_a_folder_in_the_layout_of_llama_2_gives_the_tokens_of_its_class` no longer expects `phimoe` to be refused. | The refusal was N736. The folder itself must now give the tokens of transformers, and not only a copy that was saved again. |
+| The model in `test_guard.py` has one more module, and its fixture can restart the worker. | Every case keeps its change, its steps and the failure that it expects. |

@@ -26,6 +26,29 @@ class Sharp(Scale):
     def forward(self, logits):
         return 3 * logits
 
+class Members(nn.Module):
+    static = staticmethod(torch.positive)
+
+    @classmethod
+    def of_class(cls, logits):
+        return logits
+
+    @functools.cache
+    def remembered(self):
+        return 1.0
+
+    @functools.cached_property
+    def cached(self):
+        return torch.ones(())
+
+    @functools.cached_property
+    def cached_early(self):
+        return 1.0
+
+    def forward(self, logits):
+        early = self.cached_early if current_step() == 1 else 1.0
+        return self.static(self.of_class(logits)) * self.remembered() * self.cached * early
+
 def plain(logits):
     return logits
 
@@ -38,14 +61,15 @@ def nested(module, depth):
 class MyNet(Net):
     def __init__(self, *args):
         super().__init__(*args)
-        self.last = Scale()
+        self.last, self.members = Scale(), Members()
         self.hidden, self.finish = [Scale()], functools.partial(torch.mul, other=1.0)
 
     def forward(self, tokens):
         global it
         {change}
-        return self.finish(self.hidden[0](it(self.last(super().forward(tokens)))))
+        return self.finish(self.hidden[0](it(self.last(self.members(super().forward(tokens))))))
 """
+MEMBERS = "static", "of_class", "remembered", "cached", "cached_early"
 IN_STEP_4 = "if current_step() == 4: "
 
 # What the global `it` is, what step 4 does, and the name that the failure gives.
@@ -71,6 +95,10 @@ OF_FUNCTIONS = {
 OF_THE_MODEL = {
     "hidden_method": ("plain", "self.last.forward = sharp", "last.forward"),
     "class_of_a_module": ("plain", "self.last.__class__ = Sharp", "last.__class__"),
+    "static_method": ("plain", "self.members.static = sharp", "members.static"),
+    "class_method": ("plain", "self.members.of_class = sharp", "members.of_class"),
+    "cached_method": ("plain", "self.members.remembered = lambda: 3.0", "members.remembered"),
+    "cached_property": ("plain", "self.members.cached = 3.0", "members.cached"),
 }
 # What `it` is, and what every pass does.
 SOUND = {
@@ -81,12 +109,20 @@ SOUND = {
     "method_that_every_pass_hides": ("plain", "self.last.forward = sharp if current_step() > 3 else plain"),
     "method_from_some_step_on": ("plain", "if current_step() > 3: self.last.forward = sharp"),
     "class_from_some_step_on": ("plain", "if current_step() > 3: self.last.__class__ = Sharp"),
+    "methods_that_are_put_back": (
+        "plain",
+        IN_STEP_4 + "m = self.members; m.forward, m.static, m.of_class = m.forward, m.static, m.of_class",
+    ),
     "count": ("Scale(); it.calls = 0", "it.calls += 1"),
     "module_that_holds_itself": ("Scale(); it.parent = it", "pass"),
     "module_that_holds_the_model": ("Scale()", "it.net, it.weight = self, self.head.weight"),
 }
 # 27ee6b40 trained these correctly, and its trial noted nothing of them.
 SOUND_IF_TRIED = {
+    "tensor_that_every_pass_fills": (
+        "Scale(); it.scale = nn.Parameter(torch.ones(1), False)",
+        "if current_step() > 3: it.scale.data.fill_(current_step())",
+    ),
     "late_count": ("Scale(); it.calls = 0", IN_STEP_4 + "it.calls += 1"),
     "function_that_every_pass_assigns": ("plain", "it = Scale(); Scale.forward = lambda _, logits: logits"),
     "attribute_that_is_put_back": (
@@ -98,7 +134,7 @@ SOUND_IF_TRIED = {
 
 @pytest.fixture
 def train(tmp_path, monkeypatch):
-    def train(value, change, is_old=False):
+    def train(value, change, is_old=False, restart=0):
         """One pass of each step, as a host asks for it."""
         code = HEADER + PARTS.format(change=change) + f"\nit = {value}\n"
         (tmp_path / "model.py").write_text(code)
@@ -109,10 +145,12 @@ def train(tmp_path, monkeypatch):
             observed["variables"] = [it for it in observed["variables"] if it not in ("plain", "sharp")]
             observed["renewed"] = [it for it in observed["renewed"] if "[" not in it and "last." not in it]
             for names in observed["read"].values():
-                names[:] = [it for it in names if it not in ("forward", "__class__")]
+                names[:] = [it for it in names if it not in ("forward", "__class__", *MEMBERS)]
         job = JOB | {"is_trial": False, "observed": json.dumps(observed)}
         worker, tokens_BS = Worker(build(job), job), torch.arange(16)[None]
         for step in range(1, 8):
+            if step == restart:
+                worker = Worker(build(job), job)
             this = worker.start_pass(1, step, tokens_BS, tokens_BS, True)
             worker.run_without_host(this)
             worker.try_what_is_left(this)
@@ -152,10 +190,46 @@ def test_a_job_of_27ee6b40_goes_on_after_a_change_that_no_later_step_reads(name,
     train(*SOUND_IF_TRIED[name], is_old=True)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="N721 in the README's known issues")
 def test_a_job_of_27ee6b40_is_stopped_if_only_its_experts_read_such_a_change(train):
     value = "plain; SCALE = Scale(); Expert.forward = lambda self, rows: SCALE(self.down(self.up(rows)))"
     with pytest.raises(UnsupportedModel, match=r"SCALE\['scale'\].* in step 4"):
         train(value, IN_STEP_4 + "SCALE.scale = 3.0")
     with pytest.raises(UnsupportedModel, match=r"SCALE\['scale'\].* in step 4"):
         train(value, IN_STEP_4 + "SCALE.scale = 3.0", is_old=True)
+
+
+@pytest.mark.parametrize("name", IN_PLACE)
+def test_a_job_of_27ee6b40_is_stopped_if_a_later_step_reads_a_tensor_that_was_written_in_place(name, train):
+    value, change, cause = IN_PLACE[name]
+    value += "; it.forward = lambda logits: logits * it.shift" * (name == "buffer")
+    with pytest.raises(UnsupportedModel, match=f"{cause}.* changes in step 4, and step 5 depends"):
+        train(value, IN_STEP_4 + change, is_old=True)
+
+
+def test_a_job_of_27ee6b40_is_stopped_if_one_of_its_experts_gets_another_method(train):
+    change = "[one for one in self.modules() if isinstance(one, Expert)][1].forward = sharp"
+    with pytest.raises(UnsupportedModel, match=r"forward changes in step 4, and the expert .*\.1 depends"):
+        train("plain", IN_STEP_4 + change, is_old=True)
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+def test_an_added_item_that_only_the_experts_read_is_stopped(is_old, train):
+    value = "plain; KNOBS = {}; Expert.forward = lambda self, rows: KNOBS.get('scale', 1) * self.down(self.up(rows))"
+    with pytest.raises(UnsupportedModel, match=r"KNOBS\['scale'\] appears in step 4, and the expert"):
+        train(value, IN_STEP_4 + "KNOBS['scale'] = 3.0", is_old)
+
+
+# Step 2 changes what only step 6 reads.
+READ_LATE = "lambda logits: SCALE(logits) if current_step() == 6 else logits; SCALE = Scale()"
+IN_STEP_2 = "if current_step() == 2 and tokens.shape == (1, 16) and tokens[0, 15] == 15: SCALE.scale = 3.0"
+
+
+def test_a_job_of_27ee6b40_is_stopped_if_only_a_much_later_step_reads_such_a_change(train):
+    with pytest.raises(UnsupportedModel, match=r"SCALE\['scale'\] changes in step 2, and step 6 depends"):
+        train(READ_LATE, IN_STEP_2, is_old=True)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="N721 in the README's known issues")
+def test_a_job_of_27ee6b40_is_stopped_if_it_restarts_before_a_step_reads_such_a_change(train):
+    with pytest.raises(UnsupportedModel, match=r"SCALE\['scale'\] changes in step 2"):
+        train(READ_LATE, IN_STEP_2, is_old=True, restart=4)

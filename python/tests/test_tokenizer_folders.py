@@ -1,13 +1,17 @@
 """Data that is prepared with a tokenizer's folder, against what transformers makes of that folder."""
 
 import json
+import random
+import re
 import warnings
+from pathlib import Path
 
 import numpy as np
 import pytest
 from test_data import llama_2_style_tokenizer, write_jsonl
 from tokenizers import Regex, Tokenizer, decoders, models, pre_tokenizers, trainers
 from transformers import AutoTokenizer, PreTrainedTokenizerFast
+from transformers.models.auto.tokenization_auto import TOKENIZER_MAPPING_NAMES
 
 import trimtab
 
@@ -50,16 +54,73 @@ def test_a_folder_in_the_layout_of_llama_2_gives_the_tokens_of_its_class(model_t
     (folder / "tokenizer_config.json").write_text(json.dumps(config | keys))
     if model_type:
         (folder / "config.json").write_text(json.dumps({"model_type": model_type}))
+    assert_chat_has_the_tokens_of_transformers(folder, tmp_path)
+
+
+def assert_chat_has_the_tokens_of_transformers(folder, tmp_path):
     sources = {"chat": write_jsonl(tmp_path / "chat.jsonl", [{"messages": CHAT * 2}] * 9)}
     theirs = AutoTokenizer.from_pretrained(folder)
-    if model_type == "phimoe":
-        with pytest.raises(trimtab.BadInput, match="use what its save_pretrained writes"):
-            trimtab.prepare(tmp_path / "data", sources, tokenizer=folder)
-        theirs.save_pretrained(folder := tmp_path / "saved")
     vocab = trimtab.prepare(tmp_path / "data", sources, tokenizer=folder)["vocab"]
     wanted = theirs.apply_chat_template(CHAT * 2)["input_ids"]
     tokens = np.fromfile(tmp_path / "data/chat.tokens", "u1" if 2 * vocab <= 256 else "<u2") % vocab
     assert tokens[: len(wanted)].tolist() == wanted
+
+
+@pytest.mark.parametrize("keys", [{}, {"legacy": True}, {"legacy": True, "add_prefix_space": False}], ids=str)
+@pytest.mark.parametrize("start", ["normalizer", "pre_tokenizer", "byte_level"])
+@pytest.mark.parametrize(
+    "name, file, model_type",
+    [
+        ("LlamaTokenizerFast", "tokenizer_config.json", "llama"),
+        ("LlamaTokenizer", "config.json", "llama"),
+        ("LlamaTokenizer", "tokenizer_config.json", "jetmoe"),
+        ("LlamaTokenizer", "tokenizer_config.json", "ernie4_5_moe"),
+    ],
+)
+def test_a_folder_that_names_llamas_class_gives_the_tokens_of_transformers(
+    name, file, model_type, start, keys, tmp_path
+):
+    folder = tmp_path / "llama"
+    qwen_style_tokenizer(folder) if start == "byte_level" else llama_2_style_tokenizer(folder, start)
+    name_class(folder, name, file, model_type, keys)
+    assert_chat_has_the_tokens_of_transformers(folder, tmp_path)
+
+
+@pytest.mark.parametrize("keys", [{}, {"legacy": True}, {"add_prefix_space": False}], ids=str)
+def test_a_folder_that_names_code_llamas_class_gives_the_tokens_of_transformers(keys, tmp_path):
+    llama_2_style_tokenizer(folder := tmp_path / "llama")
+    name_class(folder, "CodeLlamaTokenizer", "tokenizer_config.json", "llama", keys)
+    assert_chat_has_the_tokens_of_transformers(folder, tmp_path)
+
+
+def name_class(folder, name, file, model_type, keys):
+    config = {"eos_token": "</s>", "chat_template": "{% for m in messages %}{{ m.content + eos_token }}{% endfor %}"}
+    files = {"tokenizer_config.json": config | keys, "config.json": {"model_type": model_type}}
+    files[file]["tokenizer_class"] = name
+    (folder / "chat_template.jinja").unlink(missing_ok=True)
+    for file, content in files.items():
+        (folder / file).write_text(json.dumps(content))
+
+
+def test_the_types_of_model_without_a_class_of_tokenizer_are_those_of_transformers():
+    source = (Path(__file__).parents[2] / "crates/data/src/prepare/pretrained.rs").read_text()
+    ours = set(re.findall(r'TYPES_WITHOUT_A_CLASS: &str = "(.*?)"', source, re.DOTALL)[0].split())
+    generic = "TokenizersBackend", "PythonBackend", "PreTrainedTokenizerFast", "MistralCommonBackend"
+    assert ours - {"\\"} == {kind for kind, name in TOKENIZER_MAPPING_NAMES.items() if name in generic}
+
+
+@pytest.mark.parametrize("stops", [["，", "。", "。\n"], ["，", "。"], [" of ", " the "]], ids=repr)
+def test_a_long_document_is_not_cut_within_a_token(stops, tmp_path):
+    """This tokenizer joins a word with what follows it, unless that is a line break."""
+    draw, model = random.Random(0), Tokenizer(models.BPE())
+    text = "".join(draw.choice(["中文", "大国", "人们"]) + draw.choice(stops) for _ in range(60_000))
+    model.pre_tokenizer = pre_tokenizers.Split("\n", "isolated")
+    model.train_from_iterator([text[:3000]], trainers.BpeTrainer(vocab_size=40, show_progress=False))
+    model.add_special_tokens(["</s>"])
+    model.save(str(tmp_path / "tokenizer.json"))
+    (tmp_path / "text.txt").write_text(text)
+    trimtab.prepare(tmp_path / "data", {"text": tmp_path / "text.txt"}, tokenizer=tmp_path / "tokenizer.json")
+    assert np.array_equal(np.fromfile(tmp_path / "data/text.tokens", "u1")[:-1], model.encode(text).ids)
 
 
 def test_a_long_document_without_spaces_has_the_tokens_of_transformers(tmp_path):
@@ -82,6 +143,33 @@ def test_generation_stops_at_the_end_of_a_turn_whatever_the_separator(separator,
     model, _ = pool.submit(JOB | {"data.path": tmp_path / "data"}).wait().load()
     wanted = 0 if separator == "\n" else [0, tokenizer.convert_tokens_to_ids(separator)]
     assert model.generation_config.eos_token_id == wanted
+
+
+def test_generation_stops_at_the_end_of_a_turn_that_the_template_spells(pool, tmp_path):
+    tokenizer = qwen_style_tokenizer(tmp_path / "tokenizer")
+    tokenizer.chat_template = TEMPLATE.replace("eos_token", "'</s>'")
+    tokenizer.save_pretrained(tmp_path / "tokenizer")
+    sources = {"chat": write_jsonl(tmp_path / "chat.jsonl", [{"messages": CHAT}] * 200)}
+    trimtab.prepare(tmp_path / "data", sources, tokenizer=tmp_path / "tokenizer", separator="\n")
+    model, _ = pool.submit(JOB | {"data.path": tmp_path / "data"}).wait().load()
+    assert model.generation_config.eos_token_id == tokenizer.eos_token_id
+
+
+@pytest.mark.parametrize("file", ["tokenizer_config.json", "added_tokens.json"])
+def test_weights_are_refused_if_the_files_beside_their_tokenizer_have_other_numbers(file, pool, tmp_path):
+    for name, added in dict(same=["<a>", "<b>"], swapped=["<b>", "<a>"]).items():
+        prepare_chat(tmp_path / name, added)
+    pool.submit(JOB | {"data.path": tmp_path / "same/data"}).wait().export(folder := tmp_path / "export")
+    tokenizer = json.loads((folder / "tokenizer.json").read_text())
+    added = [tokenizer["added_tokens"].pop() for _ in range(2)]
+    (folder / "tokenizer.json").write_text(json.dumps(tokenizer))
+    declared = {it["content"]: it["id"] for it in added}
+    if file == "tokenizer_config.json":
+        declared = {"added_tokens_decoder": {it.pop("id"): it for it in added}}
+    (folder / file).write_text(json.dumps(declared))
+    pool.submit(JOB | {"init.path": folder, "data.path": tmp_path / "same/data"}).wait()
+    with pytest.raises(trimtab.BadInput, match="another tokenizer"):
+        pool.submit(JOB | {"init.path": folder, "data.path": tmp_path / "swapped/data"})
 
 
 def test_weights_are_refused_for_data_that_gives_added_tokens_other_numbers(pool, tmp_path):

@@ -127,9 +127,37 @@ def test_a_loaded_model_stays_steered_and_projected_when_its_mode_changes(family
     torch.testing.assert_close(*found, atol=1e-4, rtol=0)
 
 
+@pytest.mark.parametrize("order", ["steer train project", "project train steer", "steer eval project train"])
+def test_a_loaded_model_is_steered_and_projected_if_its_mode_changes_in_between(order, tmp_path):
+    (first := steered("Qwen3_5Moe")).save_pretrained(tmp_path)
+    model = type(first).from_pretrained(tmp_path)
+    optimizer, gate = torch.optim.SGD(model.parameters(), lr=0), model.model.layers[-1].mlp.gate
+    calls = {"steer": lambda: trimtab.torch.steer(model), "train": model.train, "eval": model.eval}
+    calls["project"] = lambda: trimtab.torch.project_routers(model, optimizer)
+    for name in order.split():
+        calls[name]()
+    before = gate.weight.clone()
+    for step in range(3):
+        model(skewed(step), labels=skewed(step), use_cache=False).loss.backward()
+        optimizer.step()
+    assert gate.steering.steps == 3 and not torch.equal(gate.weight, before)
+
+
 def test_a_model_that_is_steered_on_the_meta_device_has_new_routers_after_to_empty(monkeypatch):
     with torch.device("meta"):
         model = steered("Qwen3Moe")
     monkeypatch.setattr(torch, "empty_like", lambda like, **options: torch.ones_like(like, **options))
     state = model.to_empty(device="cpu").state_dict()
     assert not any(it.any() for name, it in state.items() if ".steering." in name)
+
+
+def test_a_checkpoint_that_is_given_on_the_meta_device_is_there_after_to_empty(tmp_path):
+    (first := steered("Qwen3Moe"))(skewed(0), use_cache=False)
+    first.save_pretrained(tmp_path)
+    with torch.device("meta"):
+        model = type(first)(first.config)
+    trimtab.torch.steer(model, checkpoint=tmp_path)
+    state = model.float().to_empty(device="cpu").state_dict()
+    saved = {name: it for name, it in first.state_dict().items() if ".steering." in name}
+    assert any(it.any() for it in saved.values())
+    assert all(torch.equal(state[name], it) for name, it in saved.items())

@@ -32,7 +32,7 @@ pub struct SpecialTokens {
     /// The spelling of the token that the chat template may start with. Plain text does not get it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bos_token: Option<String>,
-    /// The chat template's `eos_token`, if it uses one and that is not `end_of_text`.
+    /// The chat template's `eos_token`, if it names or spells one and that is not `end_of_text`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub eos_token: Option<String>,
     /// The other tokens that the chat template uses, by names such as `pad_token`.

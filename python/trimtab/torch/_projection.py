@@ -18,7 +18,7 @@ from torch.overrides import TorchFunctionMode
 from ._padding import Padding
 from ._ranks import Ranks
 from ._replay import is_recomputing
-from ._routers import StockRouter, find_routers, keep_forward, replaced_forward
+from ._routers import StockRouter, find_routers, keep_forwards, take_forward
 
 _PRODUCTS = (torch.matmul, torch.mm, Tensor.matmul, Tensor.mm, Tensor.__matmul__)
 
@@ -50,18 +50,18 @@ class _Projection:
         if len(matrices) != 1 or len(matrices[0]) != stock.experts or id(matrices[0]) not in trained:
             raise ValueError(f"{stock.path} must be one matrix with a row for each expert, in `optimizer`")
         self._stock, self._weight_ED, self._ranks = stock, matrices[0], ranks
-        self._padding, self._positions, self._wrapped = padding, 1, replaced_forward(stock.module)
+        self._padding, self._positions = padding, 1
         self._sum_D = _whole_rows(self._weight_ED).new_zeros(self._weight_ED.shape[1], dtype=torch.float32)
         self._direction_D = torch.zeros_like(self._sum_D)
 
     def watch_inputs(self) -> None:
         self._stock.block.register_forward_pre_hook(self._before_block, with_kwargs=True)
-        self._stock.module.forward = self._forward
+        self._wrapped = take_forward(self._stock.module, self._forward)
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _before_block(self, _block: nn.Module, args: Any, kwargs: Any) -> None:
         self._positions = (args[0] if args else next(iter(kwargs.values()))).shape[-2]
-        keep_forward(self._stock.module, self._forward, self._wrapped)
+        keep_forwards(self._stock.module)
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _forward(self, *args: Any, **kwargs: Any) -> Any:

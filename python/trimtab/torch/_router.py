@@ -116,6 +116,8 @@ class Router(nn.Module):
         self.register_buffer("bias", torch.empty(experts, dtype=torch.float32) if bias else None)
         self.register_buffer("step_count", torch.empty((), dtype=torch.int64))
         self.register_buffer("controller", torch.empty(state_bytes, dtype=torch.uint8))
+        # What it loads when it leaves the meta device, where it can hold no values.
+        self._state_to_come: dict[str, Tensor] = {}
         self.reset_parameters()
 
     def reset_parameters(self) -> None:
@@ -258,8 +260,10 @@ class Router(nn.Module):
         if exact is not None and self.bias is not None and self.bias.dtype != exact.dtype:
             self.bias = exact.to(self.bias.device)
         # `to_empty` leaves any values in the buffers, and the code that initialises a model does not know of them.
-        if was_meta:
+        if was_meta and not self.step_count.is_meta:
             self.reset_parameters()
+            state, self._state_to_come = self._state_to_come, {}
+            self.load_state_dict(state)
         return self
 
     def _load_from_state_dict(self, state_dict: Any, prefix: str, *rest: Any) -> None:

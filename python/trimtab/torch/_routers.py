@@ -28,6 +28,8 @@ from ._router import Router
 
 _BIAS_NAMES = ("e_score_correction_bias", "expert_bias", "balancing_biases")
 _SQUASHING = {torch.softmax, torch.sigmoid, Tensor.softmax, Tensor.sigmoid, F.softmax, F.sigmoid}
+# A router's attribute: our wrappers of its `forward`, the innermost first, each with the one that it calls.
+_FORWARDS = "_trimtab_forwards"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -91,17 +93,26 @@ def _describe(path: str, block: nn.Module, name: str, experts: nn.Module) -> Sto
     return StockRouter(path, block, module, count, top_k, groups, top_groups, bias)
 
 
-def replaced_forward(module: nn.Module) -> Any:
+def _replaced_forward(module: nn.Module) -> Any:
     """The module's `forward`, if a library such as accelerate has wrapped it. A fused kernel's does not count."""
     forward = vars(module).get("forward")
     is_kernel = "_kernel_repo" in vars(module) and getattr(forward, "__self__", None) is module
     return None if is_kernel else forward
 
 
-def keep_forward(module: nn.Module, forward: Any, wrapped: Any) -> None:
-    """Puts `forward` back if it is gone. transformers resets that of some routers at each `train()` and `eval()`."""
-    if replaced_forward(module) in (None, wrapped):
-        module.forward = forward
+def take_forward(module: nn.Module, forward: Any) -> Any:
+    """Makes `forward` the module's, and returns the wrapper that it must call, if there is one."""
+    keep_forwards(module)
+    wrapped, module.forward = _replaced_forward(module), forward
+    vars(module)[_FORWARDS] = (*vars(module).get(_FORWARDS, ()), (forward, wrapped))
+    return wrapped
+
+
+def keep_forwards(module: nn.Module) -> None:
+    """Puts ours back if they are gone. transformers resets the `forward` of some routers at `train()` and `eval()`."""
+    for forward, wrapped in vars(module).get(_FORWARDS, ()):
+        if _replaced_forward(module) in (None, wrapped):
+            module.forward = forward
 
 
 class SteeredForward:
@@ -109,7 +120,7 @@ class SteeredForward:
 
     def __init__(self, stock: StockRouter, steering: Router, padding: Padding) -> None:
         self.stock, self.steering, self.padding = stock, steering, padding
-        self._wrapped = replaced_forward(stock.module)
+        self._wrapped = take_forward(stock.module, self)
         self.positions = 1
         stock.block.register_forward_pre_hook(self._before_block, with_kwargs=True)
 
@@ -117,7 +128,7 @@ class SteeredForward:
     def _before_block(self, _block: nn.Module, args: Any, kwargs: Any) -> None:
         """Most routers get their tokens flattened, so the length of a sequence is read from their block."""
         self.positions = (args[0] if args else next(iter(kwargs.values()))).shape[-2]
-        keep_forward(self.stock.module, self, self._wrapped)
+        keep_forwards(self.stock.module)
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def __call__(self, *args: Any, **kwargs: Any) -> Any:

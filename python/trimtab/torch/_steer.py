@@ -87,13 +87,16 @@ def steer(
     for stock, router, state in zip(found, routers, states):
         # Another controller's state is of no use, and the bias is enough to go on from.
         shapes = {name: it.shape for name, it in router.named_buffers()}
-        router.load_state_dict({name: it for name, it in state.items() if it.shape == shapes.get(name)})
+        usable = {name: it for name, it in state.items() if it.shape == shapes.get(name)}
+        router.load_state_dict(usable)
         if stock.bias and OWN_BIAS in state:
             bias = operator.attrgetter(stock.bias)(stock.block).detach()
             bias.copy_(state[OWN_BIAS].view_as(bias))
         device = next(stock.module.parameters(), next(stock.block.parameters())).device
         stock.module.add_module("steering", router.to(device).train(stock.module.training))
-        stock.module.forward = SteeredForward(stock, router, padding)
+        if checkpoint and device.type == "meta":
+            router._state_to_come = usable
+        SteeredForward(stock, router, padding)
         stock.module.register_load_state_dict_pre_hook(_reset_for_stock_weights)  # type: ignore[no-untyped-call]
     if embedding := next((m for m in model.modules() if isinstance(m, nn.Embedding)), None):
         embedding.register_forward_pre_hook(MixingCheck(Ranks.of(group), micro_batches))

@@ -119,7 +119,9 @@ pub fn prepare(
                     .iter()
                     .flat_map(|file| text::read(file, field, needs_utf8, &tokenizer.separator, on_read));
                 let end_of_text = tokenizer.end_of_text().map(|token| token.text.as_str());
-                let pieces = pieces::in_documents(Pieces::new(text, end_of_text), end_of_text);
+                let splits_between = |before: &[u8], after: &[u8]| tokenizer.splits_between(before, after);
+                let pieces =
+                    pieces::in_documents(Pieces::new(text, end_of_text, Some(&splits_between)), end_of_text);
                 encode_on_all_cores(
                     pieces,
                     |piece| tokenizer.encode(piece),

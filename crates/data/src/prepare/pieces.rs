@@ -1,43 +1,45 @@
 //! Cuts a stream of text into pieces that can be tokenized apart.
 //!
 //! - The pieces, end to end, are the stream. Where it is cut does not depend on how it arrived.
-//! - A cut falls before a space that follows a visible character, where tokenizers split anyway, or else after a letter
-//!   that white space or a Chinese or Japanese stop follows.
-//!   Text that has none is cut between two characters, but never inside the end-of-text token.
+//! - A cut falls before a space that follows a visible character, or else before other white space, or else between two
+//!   characters, but never inside the end-of-text token. A place where it would change the tokens is passed over.
 //! - [`in_documents`] then moves each cut back to the end of a document, if the piece has one.
 
 use crate::DataError;
 
 const PIECE_BYTES: usize = 64 << 10;
-const STOPS: [char; 5] = ['。', '、', '，', '！', '？'];
+/// How much of the text on each side of a cut is tokenized to check it.
+const CONTEXT_BYTES: usize = 256;
+/// Of each kind of place, so that a text without a good one does not take long.
+const CUTS_CHECKED_MAX: usize = 32;
 
-pub(super) struct Pieces<I> {
+/// Whether two texts have the same tokens apart as together.
+pub(super) type SplitsBetween<'a> = &'a (dyn Fn(&[u8], &[u8]) -> bool + Sync);
+
+pub(super) struct Pieces<'a, I> {
     fragments: std::iter::Fuse<I>,
     buffer: Vec<u8>,
     /// Bytes of `buffer` that have been handed out.
     taken: usize,
     /// Empty if there is no such token.
     end_of_text: Vec<u8>,
-    is_sample: bool,
+    /// A sample for training a BPE has no tokenizer yet.
+    splits_between: Option<SplitsBetween<'a>>,
 }
 
-impl<I: Iterator> Pieces<I> {
-    pub fn new(fragments: I, end_of_text: Option<&str>) -> Self {
+impl<'a, I: Iterator> Pieces<'a, I> {
+    pub fn new(fragments: I, end_of_text: Option<&str>, splits_between: Option<SplitsBetween<'a>>) -> Self {
         let end_of_text = end_of_text.unwrap_or_default().into();
-        Self { fragments: fragments.fuse(), buffer: Vec::new(), taken: 0, end_of_text, is_sample: false }
-    }
-
-    /// For training a BPE. It makes no cut after a letter, so that the same text keeps giving the same vocabulary.
-    pub fn of_sample(fragments: I, end_of_text: Option<&str>) -> Self {
-        Self { is_sample: true, ..Self::new(fragments, end_of_text) }
+        Self { fragments: fragments.fuse(), buffer: Vec::new(), taken: 0, end_of_text, splits_between }
     }
 }
 
-impl<I: Iterator<Item = Result<Vec<u8>, DataError>>> Iterator for Pieces<I> {
+impl<I: Iterator<Item = Result<Vec<u8>, DataError>>> Iterator for Pieces<'_, I> {
     type Item = Result<Vec<u8>, DataError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        while self.buffer.len() - self.taken <= PIECE_BYTES + self.end_of_text.len() {
+        let ahead_bytes = self.end_of_text.len() + self.splits_between.map_or(0, |_| CONTEXT_BYTES);
+        while self.buffer.len() - self.taken <= PIECE_BYTES + ahead_bytes {
             self.buffer.drain(..std::mem::take(&mut self.taken));
             match self.fragments.next() {
                 Some(Ok(fragment)) => self.buffer.extend(fragment),
@@ -46,7 +48,7 @@ impl<I: Iterator<Item = Result<Vec<u8>, DataError>>> Iterator for Pieces<I> {
             }
         }
         let text = &self.buffer[self.taken..];
-        let at = cut(&text[..=PIECE_BYTES], self.is_sample);
+        let at = cut(&text[..=PIECE_BYTES + ahead_bytes], self.splits_between);
         let mut nearby = at.saturating_sub(self.end_of_text.len()).max(1)..at;
         let piece =
             text[..nearby.find(|at| text[*at..].starts_with(&self.end_of_text)).unwrap_or(at)].to_vec();
@@ -83,21 +85,24 @@ pub(super) fn in_documents(
     })
 }
 
-/// The last good place to cut `text`, in its second half.
-fn cut(text: &[u8], is_sample: bool) -> usize {
-    let last = |good: &dyn Fn(usize) -> bool| (text.len() / 2..text.len()).rev().find(|at| good(*at));
-    let is_continuation = |byte: u8| byte & 0xc0 == 0x80;
-    // Many tokenizers join a stop with the line break after it.
-    let ends_word = |at: usize| {
-        let first_char =
-            |from: usize| text[from..text.len().min(from + 4)].utf8_chunks().next()?.valid().chars().next();
-        let before = || first_char((at.saturating_sub(4)..at).rfind(|at| !is_continuation(text[*at]))?);
-        first_char(at).is_some_and(|it| it.is_ascii_whitespace() || STOPS.contains(&it))
-            && before().is_some_and(char::is_alphabetic)
+/// The last good place to cut `text`, in the second half of a piece.
+fn cut(text: &[u8], splits_between: Option<SplitsBetween>) -> usize {
+    let starts_char = |at: usize| text[at] & 0xc0 != 0x80;
+    let kinds: [&dyn Fn(usize) -> bool; 3] = [
+        &|at| text[at] == b' ' && text[at - 1].is_ascii_graphic(),
+        &|at| text[at].is_ascii_whitespace() && !text[at - 1].is_ascii_whitespace(),
+        &starts_char,
+    ];
+    let places = || {
+        let latest_first = || (PIECE_BYTES / 2..=PIECE_BYTES).rev();
+        kinds.iter().flat_map(move |is| latest_first().filter(move |at| is(*at)).take(CUTS_CHECKED_MAX))
     };
-    last(&|at| text[at] == b' ' && text[at - 1].is_ascii_graphic())
-        .or_else(|| if is_sample { None } else { last(&ends_word) })
-        .or_else(|| last(&|at| text[at].is_ascii_whitespace() && !text[at - 1].is_ascii_whitespace()))
-        .or_else(|| last(&|at| !is_continuation(text[at])))
-        .unwrap_or(text.len() - 1)
+    let keeps_tokens = |&at: &usize| {
+        splits_between.is_none_or(|splits_between| {
+            let start = (at - CONTEXT_BYTES..at).find(|at| starts_char(*at)).unwrap_or(at);
+            let end = (at..at + CONTEXT_BYTES).rfind(|at| starts_char(*at)).unwrap_or(at);
+            splits_between(&text[start..at], &text[at..end])
+        })
+    };
+    places().find(keeps_tokens).or_else(|| places().next()).unwrap_or(PIECE_BYTES)
 }

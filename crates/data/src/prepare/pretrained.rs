@@ -11,6 +11,18 @@ use serde_json::{Value, json};
 use super::added_tokens::{Declared, entries, text_of};
 use crate::{DataError, TOKENIZER_FILE};
 
+/// The types of model for which `AutoTokenizer` takes `tokenizer.json` as it is, whatever class the folder names.
+/// `python/tests/test_tokenizer_folders.py` compares them with transformers.
+const TYPES_WITHOUT_A_CLASS: &str = "\
+    EvollaModel arctic aria beam bigbird_pegasus canary chatlm cohere_asr ernie4_5 ernie4_5_moe flex_olmo fuyu \
+    glm glm4 glm4_moe glm4_moe_lite glm4v glm4v_moe glm_image glmasr got_ocr2 gpt_bigcode gradium_phonon_tts \
+    granite granitemoe granitemoehybrid granitemoeshared h2ovl_chat hyperclovax hyperclovax_vlm internlm2 \
+    internlm3 iquestcoder jamba kimi_k25 kimi_linear kosmos-2 llava llava_next mimo_v2_flash minicpm3 \
+    minicpm_ocr minicpmv minicpmv4_6 minicpmv4_7 minimax_m2 ministral ministral3 mistral mistral3 mistral_large4 \
+    mixtral modernbert modernbert-decoder molmo molmo2 nemo_speechlm nemotron nvfp4 nystromformer olmo2 olmo3 \
+    olmo_hybrid omniasr opencua openvla paddleocr_vl pegasus_x persimmon phi3 phi3_v phimoe pix2struct pixtral \
+    pocket_tts smolvlm stablelm step3_vl umt5 vipllava voxtral voxtral_realtime xlm-roberta-xl";
+
 pub(super) struct Pretrained {
     /// Of `tokenizer.json`.
     pub path: PathBuf,
@@ -49,7 +61,7 @@ impl Pretrained {
             splits_special: config["split_special_tokens"] == true,
         };
         let json = declared.add_to(json).map_err(|problem| DataError::bad_input(&path, problem))?;
-        let json = as_its_class_splits_text(json, &config, &path)?;
+        let json = as_its_class_splits_text(json, &config, &path);
         let tokens =
             named.into_iter().filter_map(|(name, token)| Some((name.clone(), text_of(token)?.to_owned())));
         let templates = &config["chat_template"];
@@ -70,37 +82,33 @@ impl Pretrained {
     }
 }
 
-/// transformers' `LlamaTokenizer` replaces the normalizer of Llama 2's file, which marks the start of a text after every
-/// special token. The model's type decides whether `AutoTokenizer` takes that class.
-fn as_its_class_splits_text(file: Vec<u8>, config: &Value, path: &Path) -> Result<Vec<u8>, DataError> {
-    let is_llama =
-        matches!(config["tokenizer_class"].as_str(), Some("LlamaTokenizer" | "LlamaTokenizerFast"));
-    let parts = is_llama.then(|| serde_json::from_slice::<BTreeMap<String, &RawValue>>(&file).ok()).flatten();
-    let Some(mut parts) = parts else { return Ok(file) };
-    let normalizer: Value =
-        parts.get("normalizer").and_then(|it| serde_json::from_str(it.get()).ok()).unwrap_or_default();
-    if !normalizer["normalizers"].as_array().into_iter().flatten().any(|it| it["type"] == "Prepend") {
-        return Ok(file);
-    }
-    match read_json(&path.with_file_name("config.json"))?["model_type"].as_str() {
-        None | Some("llama") => {}
-        Some("mistral" | "mixtral" | "phi3" | "jamba") => return Ok(file),
-        Some(_) => {
-            let problem = "has a normalizer that transformers may replace for this type of model; load the folder with \
-                           AutoTokenizer, and use what its save_pretrained writes";
-            return Err(DataError::bad_input(path, problem));
-        }
-    }
-    let scheme = match (config["add_prefix_space"] == false, config["legacy"] == true) {
-        (true, _) => "never",
-        (false, true) => "always",
-        (false, false) => "first",
+/// transformers' `LlamaTokenizer` and `CodeLlamaTokenizer` drop the file's normalizer and pre-tokenizer, and mark the
+/// start of a text in their own way. This follows `AutoTokenizer` in deciding whether one of them is taken.
+fn as_its_class_splits_text(file: Vec<u8>, config: &Value, path: &Path) -> Vec<u8> {
+    // The file may be another program's, and transformers could then not load the folder at all.
+    let model = read_json(&path.with_file_name("config.json")).unwrap_or_default();
+    let class = config["tokenizer_class"].as_str().or(model["tokenizer_class"].as_str()).unwrap_or_default();
+    let scheme = match class.trim_end_matches("Fast") {
+        "LlamaTokenizer" | "CodeLlamaTokenizer" if config["add_prefix_space"] == false => "never",
+        "LlamaTokenizer" if config["legacy"] == true => "always",
+        "LlamaTokenizer" | "CodeLlamaTokenizer" => "first",
+        _ => return file,
     };
+    let Ok(mut parts) = serde_json::from_slice::<BTreeMap<String, &RawValue>>(&file) else { return file };
+    let [normalizer, pre_tokenizer, decoder] =
+        ["normalizer", "pre_tokenizer", "decoder"].map(|name| parts.get(name).map_or("null", |it| it.get()));
     let metaspace =
         json!({ "type": "Metaspace", "replacement": "▁", "prepend_scheme": scheme, "split": false });
+    if TYPES_WITHOUT_A_CLASS.split(' ').any(|it| model["model_type"] == it)
+        || [pre_tokenizer, decoder].iter().any(|it| it.contains("\"ByteLevel\""))
+        || normalizer == "null"
+            && serde_json::from_str::<Value>(pre_tokenizer).is_ok_and(|it| it == metaspace)
+    {
+        return file;
+    }
     let metaspace = to_raw_value(&metaspace).expect("it is JSON");
     parts.extend([("normalizer".into(), RawValue::NULL), ("pre_tokenizer".into(), &*metaspace)]);
-    Ok(serde_json::to_vec(&parts).expect("it is JSON"))
+    serde_json::to_vec(&parts).expect("it is JSON")
 }
 
 /// The special tokens without names. Of the four lists that the files may have, transformers heeds only some.

@@ -137,7 +137,8 @@ impl Tokenizer {
         tokens.retain(|name, _| is_used(name));
         let bos_token = bos_token.filter(|_| chat_template.is_some());
         let eos_token = eos_token.or(own_end.map(|token| token.text)).filter(|text| {
-            is_used("eos_token") && end_of_text.as_ref().is_none_or(|token| token.text != *text)
+            (is_used("eos_token") || is_used(text))
+                && end_of_text.as_ref().is_none_or(|token| token.text != *text)
         });
         let special_tokens = SpecialTokens {
             end_of_text,
@@ -175,6 +176,13 @@ impl Tokenizer {
             });
         }
         Ok(tokens)
+    }
+
+    /// Whether two texts have the same tokens as pieces of their own as they have together.
+    pub fn splits_between(&self, before: &[u8], after: &[u8]) -> bool {
+        let encode = |text, is_continuation| self.encode(&Piece { text, is_continuation }).ok();
+        let apart = encode(before.to_vec(), false).zip(encode(after.to_vec(), true));
+        apart.map(|(before, after)| [before, after].concat()) == encode([before, after].concat(), false)
     }
 
     pub fn with_offsets(&self) -> Result<OffsetTokenizer, DataError> {

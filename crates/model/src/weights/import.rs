@@ -222,8 +222,26 @@ impl ModelFolder {
     pub fn has_other_added_tokens(&self, tokenizer_json: &[u8]) -> Result<bool, FolderError> {
         let path = self.path.join(ExportFile::Tokenizer.name());
         let ours = read_if_present(&path, &self.open, |file| added_tokens(&read_text(file)?))?;
+        let mut all = self.declared_tokens();
+        all.extend(ours.into_iter().flatten());
         let theirs = added_tokens(tokenizer_json).unwrap_or_default();
-        Ok(ours.iter().flatten().any(|(text, id)| theirs.get(text).is_some_and(|their| their != id)))
+        Ok(all.iter().any(|(text, id)| theirs.get(text).is_some_and(|their| their != id)))
+    }
+
+    /// The tokens that transformers adds from the files beside `tokenizer.json`. One that cannot be read declares none.
+    fn declared_tokens(&self) -> BTreeMap<String, u64> {
+        let read = |name: &str| {
+            let json =
+                read_if_present(&self.path.join(name), &self.open, |file| parse_json(&read_text(file)?));
+            json.ok().flatten().unwrap_or_default()
+        };
+        if let Some(by_number) = read("tokenizer_config.json")["added_tokens_decoder"].as_object() {
+            let numbered = |(id, token): (&String, &Value)| {
+                Some((token["content"].as_str()?.to_owned(), id.parse().ok()?))
+            };
+            return by_number.iter().filter_map(numbered).collect();
+        }
+        serde_json::from_value(read("added_tokens.json")).unwrap_or_default()
     }
 
     /// Fills `values` with those of a tensor from index `first` on, and returns their share of the digest.

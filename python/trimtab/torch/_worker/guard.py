@@ -6,7 +6,8 @@ computes, unless a pass leaves something behind that a later one reads.
 - No pass may change a weight, a buffer, a submodule, or which weights are trained.
 - The trial finds the attributes that passes read before they assign them. No pass may change one of those, or a global
   variable or a closure's variable of the user's, unless the trial saw that passes make it anew, as they do a cache.
-- The trial of 27ee6b40 saw fewer values. In its jobs, a change to any other is tried, and fails the job only if it shows.
+- The trial of 27ee6b40 saw fewer values. In its jobs, a change to any other is tried in that step and in every later
+  one, and fails the job only if it shows.
 - A pass is judged before its last answer, so a step that breaks these rules is never saved.
 """
 
@@ -16,6 +17,7 @@ import collections
 import contextlib
 import ctypes
 import dataclasses
+import functools
 import inspect
 import json
 import re
@@ -23,8 +25,10 @@ import signal
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
+from types import MethodType
 from typing import Any
 
+import torch
 from torch import Tensor, nn
 
 from .._code import closure_name
@@ -42,6 +46,8 @@ _SA_SIGINFO = 4
 
 _ABSENT = object()
 _CLASS = "__class__"
+# Before the name of a cached property, it names the attribute that has what the property computed.
+_COMPUTED = "__computed_"
 _here = threading.local()
 
 
@@ -57,10 +63,38 @@ def _pattern(name: str) -> str:
     return re.sub(r"\b\d+\b", "*", name)
 
 
+def _member(kind: type, name: str) -> object:
+    return next((vars(it)[name] for it in kind.__mro__ if name in vars(it)), None)
+
+
 def _is_method(module: nn.Module, name: str) -> bool:
-    """Whether its class has a function of this name, which an attribute would hide. Those of every module do not count."""
-    found = getattr(type(module), name, None)
-    return inspect.isfunction(found) and found is not getattr(nn.Module, name, None)
+    """Whether its class has a method of any kind or a cached property of this name, which an attribute would hide.
+
+    Those of every module do not count.
+    """
+    found = _member(type(module), name)
+    can_be_hidden = hasattr(type(found), "__get__") and not inspect.isdatadescriptor(found)
+    return can_be_hidden and found is not _member(nn.Module, name)
+
+
+def _is_bound_as_usual(module: nn.Module, name: str, value: object) -> bool:
+    """Whether the attribute is the very method that it hides, as after a wrapper has been taken off."""
+    found = _member(type(module), name)
+    if isinstance(found, staticmethod):
+        return value is found.__func__
+    function, owner = (found.__func__, type(module)) if isinstance(found, classmethod) else (found, module)
+    return isinstance(value, MethodType) and value.__func__ is function and value.__self__ is owner
+
+
+def _note_what_is_computed(cached: functools.cached_property[Any]) -> None:
+    """Its own value can then be told from one that a pass has assigned."""
+    compute = cached.func
+
+    def noting(module: nn.Module) -> Any:
+        value = vars(module)[f"{_COMPUTED}{cached.attrname}"] = compute(module)
+        return value
+
+    setattr(cached, "func", noting)
 
 
 @dataclasses.dataclass
@@ -91,6 +125,7 @@ class Guard:
 
     Attributes:
         has_schedule: Whether the trial saw a pass ask for the step.
+        unjudged_since: For each kind of `unjudged` change that this worker has seen, the first one's name and step.
         mixes_masks: Whether the trial saw a sequence's loss change with the others' masks. Only chat data has any.
     """
 
@@ -98,10 +133,24 @@ class Guard:
         self._model, self._marker = model, Marker(model)
         self._prefixes = {it: f"{path}{'.' * bool(path)}" for path, it in model.module.named_modules()}
         self._members = self._find_members()
+        for kind in {base for it in self._prefixes for base in type(it).__mro__ if base.__module__ in model.files}:
+            for member in vars(kind).values():
+                if isinstance(member, functools.cached_property):
+                    _note_what_is_computed(member)
         self._added: set[str] = set()
         self._marker_of_all = Marker(model)
         self._tried: tuple[tuple[int, bool], set[str]] = (0, True), set()
+        self.unjudged_since: dict[str, tuple[str, int]] = {}
         self._adopt(json.loads(observed or "{}"))
+        values = self._all_values() if observed else {}
+        judged = {id(it) for it, _ in self._attributes().values()} if values else set()
+        judged.update(map(id, (*model.module.parameters(), *model.named.values())))
+        self._tensors = {
+            name: (it, it.detach().clone())
+            for name, (it, _) in values.items()
+            if isinstance(it, Tensor) and type(it) in (Tensor, nn.Parameter)
+            if it.layout == torch.strided and id(it) not in judged
+        }
 
     def _adopt(self, observed: dict[str, Any]) -> None:
         read = observed.get("read", {})
@@ -177,12 +226,18 @@ class Guard:
         return self._marker_of_all.marks(self._values_of([*self._read, *hiding])) | self._marker_of_all.globals()
 
     def first_of_their_step(self, beginning: Beginning) -> list[str]:
-        """Of a pass's `unjudged` changes, those unlike any that this was given for the same step."""
+        """The kinds of `unjudged` change, of this pass or an earlier one, that have not been given for its step."""
         if (phase := (beginning.step, beginning.is_training)) != self._tried[0]:
             self._tried = phase, set()
-        first = [it for it in beginning.unjudged if _pattern(it) not in self._tried[1]]
-        self._tried[1].update(map(_pattern, first))
+        for name in beginning.unjudged:
+            self.unjudged_since.setdefault(_pattern(name), (name, beginning.step))
+        first = [it for it in self.unjudged_since if it not in self._tried[1]]
+        self._tried[1].update(first)
         return first
+
+    def written_tensors(self) -> list[tuple[Tensor, Tensor]]:
+        """Those with an `unjudged` change, each with the values that it was built with."""
+        return [it for name, it in self._tensors.items() if _pattern(name) in self.unjudged_since]
 
     def first_of_their_kind(self, added: list[str]) -> list[str]:
         """Of the items that a pass has added, those unlike any that this was given before."""
@@ -224,8 +279,16 @@ class Guard:
                     value = sys.intern(str(id(type(module))))
                 elif value is _ABSENT and not _is_method(module, name):
                     value = getattr(type(module), name, _ABSENT)
+                elif value is not _ABSENT and self._hides_nothing(module, name, value):
+                    continue
                 if value is not _ABSENT:
                     yield self._prefixes[module] + name, value
+
+    def _hides_nothing(self, module: nn.Module, name: str, value: object) -> bool:
+        """Whether the class would give the same. A cached container does not count, since a pass may add to it."""
+        if value is vars(module).get(_COMPUTED + name, _ABSENT):
+            return not self._marker.containers_in([value])
+        return callable(value) and _is_bound_as_usual(module, name, value)
 
     def _judge_tensors(self, beginning: Beginning) -> None:
         if (members := self._find_members()) != self._members:

@@ -136,7 +136,7 @@ class Marker:
 
     def containers(self, modules: Iterable[nn.Module]) -> list[Any]:
         """The dictionaries, lists and sets within the modules' attributes, and those of the objects there."""
-        return self._containers(
+        return self.containers_in(
             it for module in modules for name, it in vars(module).items() if name not in OF_EVERY_MODULE
         )
 
@@ -144,7 +144,7 @@ class Marker:
         """Each file's dictionary of global variables, each closure's variable, and the containers within those."""
         tables: list[Any] = [vars(it) for it in self._files.values()]
         tables += itertools.chain(*self._closures.values())
-        return tables + self._containers(
+        return tables + self.containers_in(
             [it for table in tables for name, it in table.items() if not name.startswith("__")]
         )
 
@@ -158,7 +158,7 @@ class Marker:
             if type(value) is int
         }
 
-    def _containers(self, values: Iterable[object]) -> list[Any]:
+    def containers_in(self, values: Iterable[object]) -> list[Any]:
         found: dict[int, Any] = {}
 
         def add(value: Any, depth: int) -> None:

@@ -1,6 +1,6 @@
 """Short passes with a job's real weights, which show what the model does in steps and on data that the trial has not tried.
 
-They go through the dense layers alone, since no expert is told the step. They follow a real pass, which has put the
+They go through the dense layers alone, since no expert is told the step. Experts are tried apart. They follow a real pass, which has put the
 weights in place and has passed the guard.
 
 - Rounding must never stop a job. A ReLU can flip by it, so a difference between batches of two shapes counts only if many
@@ -14,16 +14,19 @@ from __future__ import annotations
 
 import collections
 import contextlib
+import functools
 import math
 from collections.abc import Iterator
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NoReturn
 
 import torch
 from torch import Tensor
 
 from .._experts import UnsupportedModel
-from .._seeds import seeded
+from .._layers import ListedLayer
+from .._seeds import all_seeded, seeded
 from .._trace import Attributes
+from . import experts
 from .marks import Marker
 from .reference import UNIT, Halves, WithoutRandomness
 
@@ -36,6 +39,9 @@ _ATTEMPTS = 8
 _TOLERANCES = {"forward": (1e-3, 3e-2), "gradient": (1e-2, 0.15)}
 # Of each weight's gradient. All of them would take as much memory as the dense weights.
 _VALUES_COMPARED = 4096
+# How many experts of each layer are tried after a change, beside one of each class. Later steps try the others in turn.
+_EXPERTS_TRIED = 16
+_ROWS_TRIED = 4
 
 _Values = dict[str, Tensor]
 # By name, the values of each token or sequence, and samples of the gradients.
@@ -59,41 +65,95 @@ def refuse_mixing(worker: Worker, step: int, is_training: bool, text_BS: Tensor 
         )
 
 
-def refuse_reading(worker: Worker, step: int, names: list[str], left: Attributes | None = None) -> None:
-    """Fails unless a new worker, which lacks what a pass has added or changed, would compute the same as this one.
+def refuse_reading(worker: Worker, step: int, names: list[str], since: int, left: Attributes | None = None) -> None:
+    """Fails unless a new worker, which lacks what a pass of step `since` added or changed, would compute the same.
 
-    That holds for a cache or a log. If the pass has changed values, `left` has the modules' attributes as it left them.
-    Only the next step begins with those, since it may assign them again.
+    That holds for a cache or a log. If values have changed, `left` has the modules' attributes as a pass of `step` left
+    them. Only the next step begins with those, since it may assign them again.
     """
+
+    def refuse(reader: str) -> NoReturn:
+        raise UnsupportedModel(
+            f"{' or '.join(names[:4])} {'changes' if left else 'appears'} in step {since}, and {reader} "
+            "depends on what passes have left there. Each of a job's processes has its own, so compute that value "
+            "in every pass, from trimtab.torch.current_step()"
+        )
+
     tokens_BS, last = _tokens(worker, step, 0)[:1], worker.job["steps"]
-    later = [(it, True) for it in sorted({step + 1, step + 2, last}) if step < it <= last]
-    for at, is_training in [*later, (last, False)]:
+    steps = {step + 1, step + 2, last} if step == since else {step, step + 1}
+    later = [(it, True) for it in sorted(steps) if since < it <= last]
+    for at, is_training in [*later, (last if step == since else step, False)]:
         choices: dict[int, Tensor] = {}
         with _leaving_nothing(worker):
-            carried = left if at == step + 1 and is_training or step == last else None
+            carried = left if (at == step + 1 if is_training else step == last) else None
             wanted = _run(worker, at, is_training, tokens_BS, choices, None, is_guarded=True, left=carried)
-        with _leaving_nothing(worker):
-            worker.shared_as_built.restore()
+        with _leaving_nothing(worker, is_as_built=True):
             found = _run(worker, at, is_training, tokens_BS, choices, None, is_guarded=True)
         if _first_difference(found, wanted, rounds=False):
-            raise UnsupportedModel(
-                f"{' or '.join(names[:4])} {'changes' if left else 'appears'} in step {step}, and "
-                f"{'step' if is_training else 'the evaluation after step'} {at} "
-                "depends on what passes have left there. Each of a job's processes has its own, so compute that value "
-                "in every pass, from trimtab.torch.current_step()"
-            )
+            refuse(f"{'step' if is_training else 'the evaluation after step'} {at}")
+    for is_training in (True, False):
+        outcomes = []
+        for is_as_built in (True, False):
+            with _leaving_nothing(worker, is_as_built), worker.trying_experts(is_training, is_as_built):
+                outcomes.append(_run_experts(worker, step, is_training, _EXPERTS_TRIED if step == since else 1))
+        for name, it in outcomes[1].items():
+            if any(_compare(name, *pair, "forward", False) for pair in zip(outcomes[0].get(name, ()), it)):
+                refuse(name)
+
+
+def _run_experts(worker: Worker, step: int, is_training: bool, count: int) -> dict[str, list[Tensor]]:
+    """The outputs and samples of the gradients of some experts. A host has few experts' weights, so they are random."""
+    outcome, hidden = {}, worker.model.hidden
+    with all_seeded(step):
+        rows_RD, d_outputs_RD = torch.randn(2, _ROWS_TRIED, hidden)
+        random = functools.cache(lambda shape: torch.randn(shape) / math.sqrt(max((1, *shape))))
+        for layer in worker.model.layers:
+            listed = layer.module if isinstance(layer, ListedLayer) else ()
+            by_classes = {tuple(map(type, it.modules())): number for number, it in enumerate(listed)}
+            for number in sorted({*by_classes.values(), *((step + it) % layer.count for it in range(count))}):
+                weights = [(it.value, it.value.data) for it in layer.weights(number)]
+                try:
+                    for weight, _ in weights:
+                        weight.data = random(weight.shape)
+                    values = [experts.forward(layer, number, rows_RD.clone())]
+                    if is_training:
+                        batch = rows_RD.clone(), torch.ones(_ROWS_TRIED), d_outputs_RD.clone()
+                        d_rows_RD, _, gradients = experts.backward(layer, number, *batch)
+                        values += [d_rows_RD, *map(_sample, gradients.values())]
+                except Exception:
+                    # It may reject weights that it would never have. A real call reports any other error.
+                    values = []
+                finally:
+                    for weight, data in weights:
+                        weight.data = data
+                outcome[f"the expert {layer.path}.{number}"] = values
+    return outcome
+
+
+def _sample(gradient: Tensor) -> Tensor:
+    values = gradient.detach().to_dense().reshape(-1)
+    return values[:: len(values) // _VALUES_COMPARED | 1].clone()
 
 
 @contextlib.contextmanager
-def _leaving_nothing(worker: Worker) -> Iterator[None]:
+def _leaving_nothing(worker: Worker, is_as_built: bool = False) -> Iterator[None]:
+    """With `is_as_built`, what passes share is meanwhile as a new worker has it."""
     # Those that have grown large are not found again.
     containers = {id(it): it for it in (*worker.shared, *Marker(worker.model).global_containers())}
     shared, take = Attributes((), containers.values()), worker.take_gradient
+    # Autograd takes no notice of `data`, so a suspended pass may have saved the tensor.
+    tensors = [(it, it.data, as_built) for it, as_built in worker.guard.written_tensors()]
     try:
+        for tensor, data, as_built in tensors:
+            tensor.data = (as_built if is_as_built else data).clone()
+        if is_as_built:
+            worker.shared_as_built.restore()
         with torch.compiler.set_stance("force_eager"):
             yield
     finally:
         shared.restore()
+        for tensor, data, _ in tensors:
+            tensor.data = data
         worker.take_gradient = take
 
 
@@ -188,10 +248,7 @@ def _run(
     model, forward, samples = worker.model, _Values(), collections.defaultdict[Tensor, _Values](dict)
 
     def take_gradient(weight: Tensor, first: int, gradient: Tensor) -> None:
-        values = gradient.detach().to_dense().reshape(-1)
-        samples[weight][f" from row {first} on" * bool(first)] = values[
-            :: len(values) // _VALUES_COMPARED | 1
-        ].clone()
+        samples[weight][f" from row {first} on" * bool(first)] = _sample(gradient)
 
     worker.take_gradient = take_gradient
     around = WithoutRandomness(halves) if halves else contextlib.nullcontext()

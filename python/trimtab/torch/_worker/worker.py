@@ -126,6 +126,8 @@ class Worker:
         self._attributes_as_built = AttributesAndClasses(self._modules, self._containers)
         self.shared = self.guard.shared_containers(self._modules)
         self.shared_as_built = Attributes((), self.shared)
+        self._of_experts = list(of_experts)
+        self._experts_as_built = AttributesAndClasses(self._of_experts, ())
         self._may_mix = not predates_guard(job) and (runs_users_code or self.guard.has_schedule)
         self.may_differ_by_chance = False
         self._experts_are_training = True
@@ -208,10 +210,26 @@ class Worker:
 
     def try_what_is_left(self, ended: Suspended) -> None:
         """Fails if later passes depend on something that this one has left behind, and the guard has let pass."""
+        step = ended.beginning.step
         if added := self.guard.first_of_their_kind(ended.beginning.added):
-            refuse_reading(self, ended.beginning.step, added)
-        if unjudged := self.guard.first_of_their_step(ended.beginning):
-            refuse_reading(self, ended.beginning.step, unjudged, ended.attributes)
+            refuse_reading(self, step, added, step)
+        if unjudged := [self.guard.unjudged_since[it] for it in self.guard.first_of_their_step(ended.beginning)]:
+            names, steps = zip(*reversed(unjudged))
+            refuse_reading(self, step, list(names), max(steps), ended.attributes)
+
+    @contextlib.contextmanager
+    def trying_experts(self, is_training: bool, is_as_built: bool) -> Iterator[None]:
+        """Within it the experts may be run, and their attributes are then put back."""
+        modules, were_training = self._modules + self._of_experts, self._experts_are_training
+        before = AttributesAndClasses(modules, self.guard.containers(modules))
+        try:
+            if is_as_built:
+                self._experts_as_built.restore()
+            self._set_mode(is_training)
+            yield
+        finally:
+            before.restore()
+            self._experts_are_training = were_training
 
     def prepare_experts(self, is_training: bool) -> None:
         if not is_training == self._experts_are_training == self.model.module.training:
