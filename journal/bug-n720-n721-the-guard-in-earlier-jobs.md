@@ -15,7 +15,7 @@ By hand, 27ee6b40 trained three steps of several models. Forks of `global_functi
 
 **A second attempt (N721).** That try did not show a change that only the experts read, that was written into a tensor in place, or that only an untried step reads. All three are now stopped.
 The experts [are tried too](bug-n738-an-added-item-that-experts-read.md). A worker keeps a copy of each such tensor as it was built. And a worker that has seen such a change tries each later step, and the one after it, when it gets there.
-The tests are the five that follow `test_a_job_of_27ee6b40_goes_on_after_a_change_that_no_later_step_reads`, and each failed before.
+The tests are `test_a_job_of_27ee6b40_is_stopped_if_only_its_experts_read_such_a_change` and those that follow it.
 The copies double the memory of a teacher outside the model. After such a change, each worker runs six short passes and a few experts of each layer in every step. Neither was measured.
 
 **What remains of N721.** The change is known only to the workers that made it. It goes unseen if the job restarts before the step that reads it, if only rare data reads it, or if it is in a module's attribute that the next step does not read.

@@ -233,3 +233,18 @@ def test_a_job_of_27ee6b40_is_stopped_if_only_a_much_later_step_reads_such_a_cha
 def test_a_job_of_27ee6b40_is_stopped_if_it_restarts_before_a_step_reads_such_a_change(train):
     with pytest.raises(UnsupportedModel, match=r"SCALE\['scale'\] changes in step 2"):
         train(READ_LATE, IN_STEP_2, is_old=True, restart=4)
+
+
+# Ways to read the global `it` or `Scale.it` that do not fail if the name is missing.
+FORGIVING_READS = {
+    "dictionary": "globals().get('it', plain)",
+    "default": "getattr(Scale, 'it', plain)",
+}
+
+
+@pytest.mark.parametrize("name", FORGIVING_READS)
+def test_a_function_that_every_pass_assigns_is_stopped_if_a_late_step_reads_it_first(name, train):
+    """Any fix of N681 must still stop these."""
+    read = f"self.finish = {FORGIVING_READS[name]} if current_step() == 6 else plain"
+    with pytest.raises(UnsupportedModel, match="changes in step 5"):
+        train("Scale.it = plain", f"{read}; it = Scale.it = sharp if current_step() == 5 else plain")
