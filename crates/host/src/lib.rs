@@ -31,13 +31,13 @@ mod vitals;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::{join_all, select_all};
+use futures::future::select_all;
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
-use trimtab_checkpoint::files::{self, BlobStore, Disk, FileClient, FileId, Kind};
+use trimtab_checkpoint::files::{self, BlobStore, Disk, DiskEntry, FileClient, FileId, Kind};
 use trimtab_net::ConnectionError::{NotTrimtab, Version, WrongSecret};
 use trimtab_net::collectives::MeshListener;
 use trimtab_net::{Acceptor, ConnectionError, Endpoint, Purpose, Receiver, Sender};
@@ -58,6 +58,8 @@ pub use python::PythonConfig;
 const REDIAL_FIRST: Duration = Duration::from_millis(20);
 const REDIAL_MAX: Duration = Duration::from_millis(500);
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(5);
+/// A server that has lost the lease may not know it yet, and would take the host back.
+const REDIAL_DEPOSED_AFTER: Duration = Duration::from_secs(2);
 /// Longer than a slow leader may take to repeat its order.
 const CALL_STANDBYS_FOR: Duration = Duration::from_secs(5);
 
@@ -85,7 +87,7 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     assert!(!servers.is_empty(), "a host needs the address of a server");
     let disk_meter = Meter::default();
     let metered = vitals::MeteredDisk { disk: disk.clone(), meter: disk_meter.clone() };
-    let blob_store = BlobStore::new(info.peer.id.clone(), Arc::new(metered));
+    let blob_store = BlobStore::new(info.peer.id.clone(), Arc::new(metered)).on(machine.platform);
     blob_store.begin_incarnation(((machine.platform.unix_time_s)() * 1e9) as u64);
     let config = JobConfig { info: info.clone(), endpoint: endpoint.clone(), disk, machine, python };
     let (starter, mesh_listener) =
@@ -94,9 +96,9 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     let mut supervisor =
         Supervisor::new(starter.clone(), blob_store.clone(), mesh_listener.clone(), lender.clone());
     let follow = async {
-        let mut last_work = LastWork::default();
+        let (mut last_work, mut deposed) = (LastWork::default(), None);
         loop {
-            let unclaimed = unclaimed_files(&*starter.config.disk).await;
+            let unclaimed = unclaimed_files(&*starter.config.disk, &blob_store).await;
             let lost_at = Instant::now();
             let hello = || Hello {
                 numerics: NUMERICS_VERSION,
@@ -106,8 +108,15 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
                 idle_for: last_work.worked_at.map(|at| at.elapsed()),
                 unclaimed: unclaimed.clone(),
             };
-            let calls =
-                servers.iter().map(|server| Box::pin(connect_until_accepted(&endpoint, server, &hello)));
+            let (endpoint, hello, last_leader) = (&endpoint, &hello, deposed.take());
+            let calls = servers.iter().enumerate().map(|(index, server)| {
+                Box::pin(async move {
+                    if last_leader == Some(index) {
+                        sleep(REDIAL_DEPOSED_AFTER).await;
+                    }
+                    connect_until_accepted(endpoint, server, hello).await
+                })
+            });
             let ((sender, receiver), leader, _) = tokio::select! {
                 biased;
                 accepted = select_all(calls) => accepted,
@@ -119,13 +128,13 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
                 Hello { leaderless_for: None, unclaimed: None, ..hello() },
             );
             let standbys = servers.iter().enumerate().filter(|(index, _)| *index != leader);
-            let calls =
-                standbys.map(|(_, server)| call_standby(&endpoint, server, &hello, roll_call.subscribe()));
+            let calls = standbys
+                .map(|(_, server)| Box::pin(call_standby(endpoint, server, &hello, roll_call.subscribe())));
             tokio::select! {
                 biased;
                 () = send_with_pulses(sender, outbox, info.heartbeat_timeout, &disk_meter, || starter.free_memory_bytes()) => {}
                 () = follow_orders(&mut supervisor, receiver, reports, &mut last_work, &roll_call) => {}
-                _ = join_all(calls), if servers.len() > 1 => {}
+                _ = async { select_all(calls).await }, if servers.len() > 1 => deposed = Some(leader),
             }
             supervisor.stop();
             tracing::info!(host = %info.peer.id, "lost the leading server; looking for one");
@@ -140,22 +149,23 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
 }
 
 /// What a leader would learn from, if the folder may be another pool's.
-async fn unclaimed_files(disk: &dyn Disk) -> Option<Vec<FileId>> {
+async fn unclaimed_files(disk: &dyn Disk, blob_store: &BlobStore) -> Option<Vec<FileId>> {
+    let telling_files = |entries: Vec<DiskEntry>| {
+        let files = entries.iter().filter_map(|entry| FileId::parse(&entry.name));
+        let (mut read, mut others): (Vec<_>, Vec<_>) =
+            files.partition(|it| matches!(it.kind, Kind::Register | Kind::Submission | Kind::Manifest));
+        // Of a job's state, only the name that proves the latest step matters.
+        others.retain(|it| it.kind.is_state());
+        others.sort_by(|one, other| {
+            (&one.job, other.previous_saved_step()).cmp(&(&other.job, one.previous_saved_step()))
+        });
+        others.dedup_by(|one, other| one.job == other.job);
+        read.extend(others);
+        read
+    };
     while disk.is_unclaimed() {
-        match disk.list().await {
-            Ok(entries) => {
-                let files = entries.iter().filter_map(|entry| FileId::parse(&entry.name));
-                let (mut read, mut others): (Vec<_>, Vec<_>) = files
-                    .partition(|it| matches!(it.kind, Kind::Register | Kind::Submission | Kind::Manifest));
-                // Of a job's state, only the name that proves the latest step matters.
-                others.retain(|it| it.kind.is_state());
-                others.sort_by(|one, other| {
-                    (&one.job, other.previous_saved_step()).cmp(&(&other.job, one.previous_saved_step()))
-                });
-                others.dedup_by(|one, other| one.job == other.job);
-                read.extend(others);
-                return Some(read);
-            }
+        match blob_store.survey(telling_files).await {
+            Ok(files) => return Some(files),
             Err(error) => tracing::error!("cannot list this host's folder: {error}"),
         }
         sleep(REDIAL_AFTER_REFUSAL).await;
@@ -234,7 +244,7 @@ async fn connect_until_accepted(
     }
 }
 
-/// Calls a standby until each time that arrives on `roll_call`.
+/// Calls a standby until each time that arrives on `roll_call`. Returns if that server has taken the lead.
 async fn call_standby(
     endpoint: &Endpoint,
     server: &str,
@@ -243,7 +253,11 @@ async fn call_standby(
 ) {
     while roll_call.changed().await.is_ok() {
         while Instant::now() < *roll_call.borrow_and_update() {
-            let _ = timeout(hello.info.heartbeat_timeout, call(endpoint, server, || hello.clone())).await;
+            let answer =
+                timeout(hello.info.heartbeat_timeout, call(endpoint, server, || hello.clone())).await;
+            if matches!(answer, Ok(Ok(Ok(_)))) {
+                return;
+            }
             sleep(REDIAL_MAX).await;
         }
     }

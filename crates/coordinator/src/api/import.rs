@@ -85,7 +85,7 @@ impl Leader {
         if inventory.files(id).any(|file| file.step > step && file.generation > 0) {
             self.check_no_import(id)?;
         }
-        check_replaces_nothing(&self.term, id, job).await.map_err(LeaderError::Conflict)?;
+        check_replaces_nothing(&self.term, id, job).await?;
         let proven = proven_step(inventory.files(id));
         if proven <= step || may_have_a_later_step(id, job, step, &inventory).await {
             return Ok(reservation);
@@ -148,7 +148,9 @@ impl Leader {
             let initial_step = Some(Saved { manifest: name.clone(), digest: manifest.digest().to_string() });
             let record = JobRecord::new(Submission { initial_step, ..submission });
             let generation = record.generation.max(self.term.state().register.last_generation(id) + 1);
-            Ok(Some(JobRecord { generation, ..record }))
+            // The disks may still have the next step of the job that had this id, and that is not to be fenced.
+            let idle_generations = Some(record.generation..generation).filter(|idle| !idle.is_empty());
+            Ok(Some(JobRecord { generation, idle_generations, ..record }))
         })
         .await?;
         self.job(id)
