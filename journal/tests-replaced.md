@@ -567,3 +567,11 @@ The auditor made these changes, and nobody else has checked them yet.
 
 A reviewer found that, once two hosts had been flipped, the scenario accepted any state and any reason. The job must now be running, or have failed as not reproducible because of a checksum
 on one of the flipped hosts. Whatever passes now passed before. Nobody but its author has checked this change yet.
+## The fixes of N736 and N741
+
+Nobody but their author has checked these changes yet.
+
+| Change | Why it is as strict |
+|---|---|
+| `test_a_folder_in_the_layout_of_llama_2_gives_the_tokens_of_its_class` no longer expects `phimoe` to be refused. | The refusal was N736. The folder itself must now give the tokens of transformers, and not only a copy that was saved again. |
+| The model in `test_guard.py` has one more module, and its fixture can restart the worker. | Every case keeps its change, its steps and the failure that it expects. |
