@@ -360,6 +360,12 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N729](bug-n729-the-end-of-a-turn-in-an-export.md) | `generate` did not stop after conversations that were prepared with `--separator`. |
 | [N730 and N731](bug-n730-n731-repeated-events-and-a-cluster-left-running.md) | TensorBoard repeated a job that was trained again, and a `Cluster` could be left running. |
 | [N734](bug-n734-a-hidden-method-or-another-class.md) | A pass could give one of the model's modules another method or class unseen. |
+| [N735](bug-n735-a-cut-within-a-token.md) | `data prepare` could cut a long document within a token. |
+| [N736 and N737](bug-n736-n737-llamas-class-of-tokenizer.md) | Folders that name Llama's class of tokenizer. |
+| [N738](bug-n738-an-added-item-that-experts-read.md) | An added item that only the experts read went unseen. |
+| [N739 and N745](bug-n739-n745-steering-lost-between-calls.md) | Two more ways to lose what `steer` had set up. |
+| [N741 and N742](bug-n741-n742-other-members-that-an-attribute-hides.md) | Other members that an attribute hides, and a method that is put back. |
+| [N743 and N744](bug-n743-n744-tokens-that-are-spelled-or-declared.md) | An end of a turn that the template spells, and added tokens beside `tokenizer.json`. |
 | [N750](bug-n750-a-nearly-full-disk-cost-etcd-its-majority.md) | A start on a nearly full disk cost etcd its majority. |
 | [N751](bug-n751-lost-machines-and-a-start-without-its-backend.md) | With `control/live` lost, a start without `--on` took the hosts from their machines. |
 | [N752, N753, N754](bug-n752-n753-n754-the-ballast-of-a-grown-etcd.md) | The ballast was too small once etcd had grown, or was gone after a restart. |
@@ -368,6 +374,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N781](bug-n781-hosts-stay-with-a-deposed-leader.md) | Hosts stayed for seconds with a leader that had lost its lease. |
 | [N782 and N783](bug-n782-n783-a-slow-host-hides-dead-links.md) | A slow host made dead links cost further restarts. |
 | [N803, N804](bug-n803-n804-syncs-of-ten-seconds-by-two-more-routes.md) | A job still waits for two hosts whose syncs take 10 s. |
+| [N805, N806](bug-n805-n806-the-leader-and-a-jobs-files.md) | The choice of a leader ignored where a job's files are. |
 | [N810](bug-n810-a-new-host-takes-anothers-room.md) | A new host took the room of a host that is bound to its machine. |
 | [N811](bug-n811-kept-steps-behind-a-lost-one.md) | Whole kept steps could not be read once the job's newest step was lost. |
 | [N812, N813](bug-n812-n813-an-own-model-is-submitted-again.md) | A job with its own model could not be submitted again. |
@@ -408,6 +415,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N865](bug-n865-stale-seals-on-a-full-disk.md) | An etcd member on a full disk stopped renewing its seals. |
 | [N866](bug-n866-a-step-in-doubt-with-many-records.md) | With `save.every` over 128, a step in doubt was never computed again. |
 | [N900](bug-n900-a-long-task-that-keeps-failing.md) | `delete` never ended while the archive's server was down. |
+| [N901](bug-n901-disks-that-fill-up-one-after-another.md) | A job had no status after a restart if the disks had filled up one after another. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
 | [S3, A3](bug-s3-a3-drain-forgotten.md) | A confirmed drain was undone when the store was lost. |
