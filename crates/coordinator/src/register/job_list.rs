@@ -46,6 +46,9 @@ pub(crate) struct ListedJob {
     /// The highest number that its record has had. No step of an earlier generation may be adopted.
     #[serde(default)]
     pub generation: u64,
+    /// Who owns it, unless it is deleted. Earlier versions did not list that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub user: Option<String>,
 }
 
 /// The whole list at some moment.
@@ -69,6 +72,7 @@ impl ListedJob {
             manifest: None,
             order: None,
             generation: 0,
+            user: (!is_deleted(record)).then(|| record.submission.user.clone()),
         }
     }
 }
