@@ -407,6 +407,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N855](bug-n855-the-id-of-a-lost-job-while-hosts-are-away.md) | Another job took the id of a lost job while the hosts with its manifests were away. |
 | [N856](bug-n856-a-log-without-any-copy.md) | A finished job's log that had lost both copies was never copied again. |
 | [N857, N858](bug-n857-n858-kept-steps-and-a-restore-after-a-loss.md) | The fix of N851 could cost a job a kept step, or its newest one. |
+| [N859, N890](bug-n859-n890-a-restore-while-hosts-are-away.md) | A restore while the hosts with a lost job's newest step are away. |
 | [N860](bug-n860-headers-beyond-their-limit.md) | A server answered requests whose headers were over the limit of 32 KiB. |
 | [N861](bug-n861-batches-of-a-fork.md) | `Batches` refused the job file of a fork. |
 | [N862](bug-n862-a-host-with-many-files-misses-its-heartbeats.md) | A host with many files missed its heartbeats. |

@@ -1,6 +1,6 @@
 # N780: a disk that had more to do was left out while all syncs took seconds
 
-**How it showed.** The fix of [N599](bug-n599-syncs-of-ten-seconds.md) changed the course of `a_job_with_short_steps_keeps_its_hosts_when_all_syncs_begin_to_take_seconds`, which then failed. Every sync took 3 s,
+**How it showed.** The author found it. The fix of [N599](bug-n599-syncs-of-ten-seconds.md) changed the course of `a_job_with_short_steps_keeps_its_hosts_when_all_syncs_begin_to_take_seconds`, which then failed. Every sync took 3 s,
 three healthy hosts were left out, and the job went 70 s without its experts.
 
 **Cause.** [L17's rule](bug-l17-blamed-for-a-shared-slowdown.md) excused a disk only if its spells without a break were less than three times the others'. One that writes several files in a row while the others wait can pass that.

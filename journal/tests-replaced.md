@@ -545,10 +545,11 @@ So on a busy machine a reverted fix can still show as a skip.
 The simulator called every swap that lowers a job's step a breach, but for one unseen step that a later generation had fenced. The fix of [N665](bug-n665-a-step-that-a-resume-gave-up-comes-back.md) lowers it by more:
 an old store names a step that had been lost, and the record returns to where the job has gone on since. The check now allows that move if all of these hold:
 
-- The lower step is the newest one that the record has had under a later generation, or the one before that, since the last commit may have reached no witness. Its state is on the disks.
+- The lower step is the newest one that the record has had under a later generation, or the one before that, if no disk has the last commit's file and clients were not last shown its step. Its state is on the disks.
 - The disks of all hosts together have the state of no step from the higher one on. If the later generation has saved a step, a state that lacks its history or its kept steps does not count.
 
 Removals are judged again from the lower step. Two earlier versions were rejected by independent reviews: one asked only that the higher step's manifest be gone, and the other did not check where the record went.
+A third review accepted the rest on the condition about the last commit, which was then added. It also accepted the changes for `phimoe`, `test_guard.py` (where one expected failure now has to pass) and `torch_weights_flip_in_memory`.
 What clients are told is judged as before.
 **`a_step_that_another_leader_adopted_during_a_lapse_is_fenced_before_it_is_given_up` (N781)** now also cuts the rival off from the four hosts that are to stay with the first leader. They used to stay by themselves,
 and now go to the server that has the lease, so the script no longer reached its scene. It keeps every assertion.

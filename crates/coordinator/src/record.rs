@@ -202,8 +202,8 @@ pub(crate) struct JobRecord {
     #[serde(rename = "epoch")]
     pub generation: u64,
     pub saved: Option<Saved>,
-    /// The generation was raised from `start` to `end` by an import, or by fences while the saved step could not be loaded.
-    /// Nothing has run since `start`, so a step of that generation may still be adopted. Any generation beyond `end` voids it.
+    /// The generation was raised from `start` to `end` by fences alone, while the saved step could not be loaded. Nothing has
+    /// run since `start`, so a step of that generation may still be adopted. It is void once a generation beyond `end` exists.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub idle_generations: Option<Range<u64>>,
     #[serde(default, skip_serializing_if = "VecDeque::is_empty")]

@@ -27,6 +27,8 @@ pub struct LostStep {
     pub to: u64,
     /// Whether a later generation had saved that one.
     pub has_saved_since: bool,
+    /// The step that such a generation had committed after that one, if any. Nobody may have learned of it.
+    pub dropped: Option<u64>,
 }
 
 /// The store itself.
@@ -100,6 +102,7 @@ impl Store {
                         step: before.step,
                         to: after.step,
                         has_saved_since,
+                        dropped: fenced_at.filter(|step| *step > after.step),
                     });
                     *newest_step = after.step;
                 }

@@ -1239,3 +1239,63 @@ fn a_job_keeps_its_status_when_the_disks_fill_up_one_after_another_and_the_serve
         assert_eq!(status(cluster, "job").map(|it| it.unwrap().saved_step), Some(step));
     });
 }
+
+/// A paused job on seven of eight hosts loses its record and its submission. It is restored at the step before its newest, while
+/// the holders of one shard of that are down. Returns the newest step.
+fn restore_while_a_shard_is_away(cluster: &mut Scripted<'_>) -> u64 {
+    assert!(order(cluster, "job", DesiredState::Pause));
+    cluster.wait(WATCH_MS);
+    let view = status(cluster, "job").unwrap().unwrap();
+    crash(cluster, Files::new());
+    let is_gone = |file: &FileId| file.kind == Kind::Submission || file.step > view.saved_step;
+    (0..8).for_each(|host| unwrite(cluster, host, is_gone));
+    let with_manifest = manifest_holders(cluster, view.saved_step);
+    let names = (0..8).flat_map(|host| cluster.files(host).into_keys()).filter_map(|it| FileId::parse(&it));
+    let shards = names.filter(|file| file.kind == Kind::Shard && file.step == view.saved_step);
+    let mut holder_sets = shards.map(|shard| holders(cluster, |file| *file == shard));
+    let away = holder_sets.find(|hosts| hosts.iter().all(|host| !with_manifest.contains(host))).unwrap();
+    start_all_but(cluster, &[]);
+    cluster.wait(WATCH_MS);
+    let files = Files::from_iter((0..8).flat_map(|host| cluster.files(host)));
+    let is_archived = |file: &FileId| file.kind == Kind::Manifest && file.step == view.saved_step - 1;
+    let name = files.keys().filter_map(|it| FileId::parse(it)).find(is_archived).unwrap();
+    let manifest =
+        Manifest::from_file(&File::checked(&name, files[&name.to_string()].clone()).unwrap()).unwrap();
+    // The hosts have merged its history into the next step's, and dropped the step before it.
+    let manifest = Manifest { previous: None, ..manifest };
+    let lost = std::collections::BTreeSet::from_iter(manifest.files().cloned());
+    let mut submission = view.submission.clone();
+    (submission.version, submission.stop_marker) = (1, None);
+    let restore = move |leader: Leader| {
+        let (submission, name, manifest, lost) =
+            (submission.clone(), name.clone(), manifest.clone(), lost.clone());
+        async move { leader.import(submission, &name, &manifest, &lost, 2).await }
+    };
+    cluster.disrupt(&away, Disruption::Kill);
+    assert!(cluster.ask(LIMIT_MS, restore).is_some());
+    cluster.wait(WATCH_MS);
+    view.saved_step
+}
+
+/// N859.
+#[test]
+fn a_restored_job_takes_up_its_next_step_after_a_second_loss_of_the_store() {
+    run_on(8, 7, &[], |cluster| {
+        let step = restore_while_a_shard_is_away(cluster);
+        crash(cluster, Files::new());
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert_rests_whole_at(cluster, step);
+    });
+}
+
+/// N890, which is open.
+#[test]
+#[should_panic(expected = "the step is called lost")]
+fn the_next_step_of_a_restored_job_is_not_called_lost_while_its_hosts_are_away() {
+    run_on(8, 7, &[], |cluster| {
+        restore_while_a_shard_is_away(cluster);
+        let reason = cluster.job("job").unwrap().reason.unwrap_or_default();
+        assert!(!reason.contains("no host has a copy"), "the step is called lost: {reason}");
+    });
+}

@@ -146,11 +146,7 @@ impl Leader {
                 return Err(LeaderError::Conflict(format!("the id {id} was taken meanwhile")));
             }
             let initial_step = Some(Saved { manifest: name.clone(), digest: manifest.digest().to_string() });
-            let record = JobRecord::new(Submission { initial_step, ..submission });
-            let generation = record.generation.max(self.term.state().register.last_generation(id) + 1);
-            // The disks may still have the next step of the job that had this id, and that is not to be fenced.
-            let idle_generations = Some(record.generation..generation).filter(|idle| !idle.is_empty());
-            Ok(Some(JobRecord { generation, idle_generations, ..record }))
+            Ok(Some(JobRecord::new(Submission { initial_step, ..submission })))
         })
         .await?;
         self.job(id)

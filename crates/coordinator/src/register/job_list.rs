@@ -49,6 +49,9 @@ pub(crate) struct ListedJob {
     /// Who owns it, unless it is deleted. Earlier versions did not list that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub user: Option<String>,
+    /// That of the lost job whose place it has taken, until it has passed that number. It fences nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_generation: Option<u64>,
 }
 
 /// The whole list at some moment.
@@ -73,6 +76,7 @@ impl ListedJob {
             order: None,
             generation: 0,
             user: (!is_deleted(record)).then(|| record.submission.user.clone()),
+            lost_generation: None,
         }
     }
 }
@@ -107,7 +111,17 @@ impl JobList {
                 self.manifest(id).filter(is_saved_again).as_ref().unwrap_or(manifest).to_string()
             });
             let generation = record.generation.max(self.generation(id));
-            (id.clone(), ListedJob { manifest, order, generation, ..ListedJob::new(record, saved_step) })
+            let lost_generation = Some(self.lost_generation(id)).filter(|lost| *lost > generation);
+            (
+                id.clone(),
+                ListedJob {
+                    manifest,
+                    order,
+                    generation,
+                    lost_generation,
+                    ..ListedJob::new(record, saved_step)
+                },
+            )
         };
         // An old revision may list a job that has been deleted since, so it counts only for a job that has a record.
         let set_back = heard.lost(|id| records.get(id).copied()).filter(|(id, _)| records.contains_key(id));
@@ -115,7 +129,7 @@ impl JobList {
         keep_latest(&mut lost, self.lost(|id| records.get(id).copied()).chain(set_back));
         // After a second loss, the entry with the later step need not be the one with the later generation.
         for (id, job) in lost.iter_mut().filter(|(id, _)| !records.contains_key(id)) {
-            job.generation = job.generation.max(self.generation(id));
+            job.generation = job.generation.max(self.generation(id)).max(self.lost_generation(id));
         }
         let mut present = self.present.clone();
         present.retain(|_, job| was_deleted(job));
@@ -153,7 +167,8 @@ impl JobList {
 
     /// The generation that a job with this id had reached before it was lost.
     pub fn lost_generation(&self, id: &JobId) -> u64 {
-        self.lost.get(id).map_or(0, |job| job.generation)
+        let replaced = self.present.get(id).and_then(|job| job.lost_generation);
+        self.lost.get(id).map(|job| job.generation).max(replaced).unwrap_or(0)
     }
 
     /// The latest step that the job with this id is listed with, whether or not that was lost.
@@ -251,5 +266,11 @@ mod tests {
             }
         }
         assert_eq!(list.lost_generation(&id), 7);
+        // It is restored at the step that was listed, so that it no longer counts as lost.
+        let restored = JobRecord { generation: 1, ..record_at(50) };
+        for _ in 0..2 {
+            list = list.next(&JobRecords::from([(&id, &restored)]), &BTreeMap::new(), &JobList::default());
+        }
+        assert_eq!((list.generation(&id), list.lost_generation(&id)), (1, 7));
     }
 }
