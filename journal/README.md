@@ -415,6 +415,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N864](bug-n864-a-run-dropped-the-archive.md) | `trimtab run` in a pool's folder turned its archive off. |
 | [N865](bug-n865-stale-seals-on-a-full-disk.md) | An etcd member on a full disk stopped renewing its seals. |
 | [N866](bug-n866-a-step-in-doubt-with-many-records.md) | With `save.every` over 128, a step in doubt was never computed again. |
+| [N891](bug-n891-a-forget-that-gives-the-quorum.md) | The `forget` that gave a leader its quorum could get 503. |
 | [N900](bug-n900-a-long-task-that-keeps-failing.md) | `delete` never ended while the archive's server was down. |
 | [N901](bug-n901-disks-that-fill-up-one-after-another.md) | A job had no status after a restart if the disks had filled up one after another. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |

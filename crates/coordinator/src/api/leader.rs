@@ -503,10 +503,13 @@ impl Leader {
                 "host {id} is still running; drain it and stop it first"
             )));
         }
-        let is_safe = self.change_membership(id, Event::Forget(id)).await?;
-        self.confirm().await?;
         // Without a quorum it is in the store alone. Losing it there only makes the pool wait for that host again.
-        (is_safe || self.check_quorum().is_err()).then_some(()).ok_or_else(too_few_disks)
+        // This very change may give the term its quorum, just after the first attempt at a revision.
+        let is_accepted = self.change_membership(id, Event::Forget(id)).await?
+            || self.check_quorum().is_err()
+            || register::publish_surely(&self.term).await?;
+        self.confirm().await?;
+        is_accepted.then_some(()).ok_or_else(too_few_disks)
     }
 
     /// This must work without a quorum too, when no revision can be written. Says whether one has the change.
