@@ -515,7 +515,7 @@ The auditor wrote none of these changes.
 
 ## The tests of steps that were given up
 
-The author of [N660's fix](bug-n660-a-step-that-was-passed-over.md) made these changes, and nobody else has checked them yet. Two tests in `chaos/tests/forgotten/steps.rs` had failed before their fault, on their own preconditions.
+The author of [N660's fix](bug-n660-a-step-that-was-passed-over.md) made these changes. Two tests in `chaos/tests/forgotten/steps.rs` had failed before their fault, on their own preconditions.
 
 | Change | Why it is as strict |
 |---|---|
@@ -549,10 +549,12 @@ an old store names a step that had been lost, and the record returns to where th
 - The disks of all hosts together have the state of no step from the higher one on. If the later generation has saved a step, a state that lacks its history or its kept steps does not count.
 
 Removals are judged again from the lower step. Two earlier versions were rejected by independent reviews: one asked only that the higher step's manifest be gone, and the other did not check where the record went.
-A third review accepted the rest on the condition about the last commit, which was then added. It also accepted the changes for `phimoe`, `test_guard.py` (where one expected failure now has to pass) and `torch_weights_flip_in_memory`.
+A third review accepted the rest on the condition about the last commit, which was then added. A fourth, of `b61307b`, accepted the check with that condition. The third also accepted the changes for `phimoe`, `test_guard.py` (where one expected failure now has to pass) and `torch_weights_flip_in_memory`.
 What clients are told is judged as before.
+
 **`a_step_that_another_leader_adopted_during_a_lapse_is_fenced_before_it_is_given_up` (N781)** now also cuts the rival off from the four hosts that are to stay with the first leader. They used to stay by themselves,
 and now go to the server that has the lease, so the script no longer reached its scene. It keeps every assertion.
+
 ## The audit of d4b8eae
 
 The auditor made these changes, and nobody else has checked them yet.
@@ -568,6 +570,7 @@ The auditor made these changes, and nobody else has checked them yet.
 
 A reviewer found that, once two hosts had been flipped, the scenario accepted any state and any reason. The job must now be running, or have failed as not reproducible because of a checksum
 on one of the flipped hosts. Whatever passes now passed before. Nobody but its author has checked this change yet.
+
 ## The fixes of N736 and N741
 
 Nobody but their author has checked these changes yet.

@@ -80,6 +80,9 @@ pub struct Submission {
     /// the archive may lack it in any case.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_step: Option<u64>,
+    /// The latest step that a lost job with its id may have saved, until every host has been searched for that job's steps.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sought_step: Option<u64>,
     /// No part of its value.
     #[serde(skip)]
     pub cached_file: CachedFile,
@@ -130,6 +133,7 @@ impl Submission {
             initial_step: None,
             reference: None,
             kept_step: None,
+            sought_step: None,
             cached_file: CachedFile::default(),
         }
     }
@@ -248,6 +252,12 @@ impl JobRecord {
         self.saved_step() >= self.submission.job.spec.steps
     }
 
+    /// Whether it has taken the place of a lost job, of which some host may have a later step. It is then not shown, and neither
+    /// runs nor takes orders, since any of those would give that step up.
+    pub fn seeks_lost_steps(&self) -> bool {
+        self.submission.sought_step.is_some_and(|step| step > self.saved_step()) && !self.is_done()
+    }
+
     /// Whether it has adopted a step that was not committed when the job was stopped.
     pub fn is_past_its_stop_marker(&self) -> bool {
         self.submission.stop_marker.as_ref().is_some_and(|marker| marker.saved != self.saved)
@@ -296,6 +306,7 @@ impl JobRecord {
             desired_state,
             version: self.submission.version + 1,
             is_restated: false,
+            sought_step: None,
             stop_marker,
             ..old
         };

@@ -1190,39 +1190,6 @@ fn a_whole_kept_step_is_not_exchanged_for_a_part_of_one_that_was_lost() {
     });
 }
 
-/// N858. The import has the step before the newest one, as an archive may.
-#[test]
-fn a_lost_job_that_is_restored_takes_up_its_next_step() {
-    run(3, &[], |cluster| {
-        assert!(order(cluster, "job", DesiredState::Pause));
-        cluster.wait(WATCH_MS);
-        let view = status(cluster, "job").unwrap().unwrap();
-        crash(cluster, Files::new());
-        let is_gone = |file: &FileId| file.kind == Kind::Submission || file.step > view.saved_step;
-        (0..HOSTS).for_each(|host| unwrite(cluster, host, is_gone));
-        start_all_but(cluster, &[]);
-        cluster.wait(WATCH_MS);
-        let files = Files::from_iter((0..HOSTS).flat_map(|host| cluster.files(host)));
-        let is_archived = |file: &FileId| file.kind == Kind::Manifest && file.step == view.saved_step - 1;
-        let name = files.keys().filter_map(|it| FileId::parse(it)).find(is_archived).unwrap();
-        let manifest =
-            Manifest::from_file(&File::checked(&name, files[&name.to_string()].clone()).unwrap()).unwrap();
-        // The hosts have merged its history into the next step's, and dropped the step before it.
-        let manifest = Manifest { previous: None, ..manifest };
-        let lost = std::collections::BTreeSet::from_iter(manifest.history_files().cloned());
-        let mut submission = view.submission.clone();
-        (submission.version, submission.stop_marker) = (1, None);
-        let restore = move |leader: Leader| {
-            let (submission, name, manifest, lost) =
-                (submission.clone(), name.clone(), manifest.clone(), lost.clone());
-            async move { leader.import(submission, &name, &manifest, &lost, 2).await }
-        };
-        assert!(cluster.ask(LIMIT_MS, restore).is_some());
-        cluster.wait(WATCH_MS);
-        assert_rests_whole_at(cluster, view.saved_step);
-    });
-}
-
 /// N901. The job has gone on with the last two disks that had room, so most hosts have no revision with its run.
 #[test]
 fn a_job_keeps_its_status_when_the_disks_fill_up_one_after_another_and_the_servers_restart() {
@@ -1240,62 +1207,147 @@ fn a_job_keeps_its_status_when_the_disks_fill_up_one_after_another_and_the_serve
     });
 }
 
-/// A paused job on seven of eight hosts loses its record and its submission. It is restored at the step before its newest, while
-/// the holders of one shard of that are down. Returns the newest step.
-fn restore_while_a_shard_is_away(cluster: &mut Scripted<'_>) -> u64 {
-    assert!(order(cluster, "job", DesiredState::Pause));
-    cluster.wait(WATCH_MS);
-    let view = status(cluster, "job").unwrap().unwrap();
+/// The store and the job's submissions are lost, with every file of a step after `last_step`.
+fn lose_the_record(cluster: &mut Scripted<'_>, last_step: u64) {
     crash(cluster, Files::new());
-    let is_gone = |file: &FileId| file.kind == Kind::Submission || file.step > view.saved_step;
-    (0..8).for_each(|host| unwrite(cluster, host, is_gone));
-    let with_manifest = manifest_holders(cluster, view.saved_step);
-    let names = (0..8).flat_map(|host| cluster.files(host).into_keys()).filter_map(|it| FileId::parse(&it));
-    let shards = names.filter(|file| file.kind == Kind::Shard && file.step == view.saved_step);
-    let mut holder_sets = shards.map(|shard| holders(cluster, |file| *file == shard));
-    let away = holder_sets.find(|hosts| hosts.iter().all(|host| !with_manifest.contains(host))).unwrap();
+    let is_gone = |file: &FileId| file.kind == Kind::Submission || file.step > last_step;
+    cluster.layout().hosts().for_each(|host| unwrite(cluster, host, is_gone));
     start_all_but(cluster, &[]);
     cluster.wait(WATCH_MS);
-    let files = Files::from_iter((0..8).flat_map(|host| cluster.files(host)));
+}
+
+fn pause(cluster: &mut Scripted<'_>) -> JobView {
+    assert!(order(cluster, "job", DesiredState::Pause));
+    cluster.wait(WATCH_MS);
+    status(cluster, "job").unwrap().unwrap()
+}
+
+/// Restores a lost job at the step before that of `view`, as an archive may have it. The hosts that are `away` go down first.
+fn restore_the_step_before(cluster: &mut Scripted<'_>, view: &JobView, away: &[Node]) {
+    let files = Files::from_iter(cluster.layout().hosts().flat_map(|host| cluster.files(host)));
     let is_archived = |file: &FileId| file.kind == Kind::Manifest && file.step == view.saved_step - 1;
     let name = files.keys().filter_map(|it| FileId::parse(it)).find(is_archived).unwrap();
     let manifest =
         Manifest::from_file(&File::checked(&name, files[&name.to_string()].clone()).unwrap()).unwrap();
     // The hosts have merged its history into the next step's, and dropped the step before it.
     let manifest = Manifest { previous: None, ..manifest };
-    let lost = std::collections::BTreeSet::from_iter(manifest.files().cloned());
+    let lost: std::collections::BTreeSet<_> = match away {
+        [] => manifest.history_files().cloned().collect(),
+        _ => manifest.files().cloned().collect(),
+    };
     let mut submission = view.submission.clone();
-    (submission.version, submission.stop_marker) = (1, None);
+    (submission.desired_state, submission.version, submission.stop_marker) = (DesiredState::Pause, 1, None);
     let restore = move |leader: Leader| {
         let (submission, name, manifest, lost) =
             (submission.clone(), name.clone(), manifest.clone(), lost.clone());
         async move { leader.import(submission, &name, &manifest, &lost, 2).await }
     };
-    cluster.disrupt(&away, Disruption::Kill);
+    cluster.disrupt(away, Disruption::Kill);
     assert!(cluster.ask(LIMIT_MS, restore).is_some());
     cluster.wait(WATCH_MS);
-    view.saved_step
+}
+
+/// N858.
+#[test]
+fn a_lost_job_that_is_restored_takes_up_its_next_step() {
+    run(3, &[], |cluster| {
+        let view = pause(cluster);
+        lose_the_record(cluster, view.saved_step);
+        restore_the_step_before(cluster, &view, &[]);
+        assert_rests_whole_at(cluster, view.saved_step);
+    });
+}
+
+/// The job of `view` is lost, and is restored while the holders of one shard of its newest step are down. Returns those.
+fn restore_while_a_shard_is_away(cluster: &mut Scripted<'_>, view: &JobView) -> Vec<Node> {
+    lose_the_record(cluster, view.saved_step);
+    let with_manifest = manifest_holders(cluster, view.saved_step);
+    let names = (0..8).flat_map(|host| cluster.files(host).into_keys()).filter_map(|it| FileId::parse(&it));
+    let shards = names.filter(|file| file.kind == Kind::Shard && file.step == view.saved_step);
+    let mut holder_sets = shards.map(|shard| holders(cluster, |file| *file == shard));
+    let away = holder_sets.find(|hosts| hosts.iter().all(|host| !with_manifest.contains(host))).unwrap();
+    restore_the_step_before(cluster, view, &away);
+    away
 }
 
 /// N859.
 #[test]
 fn a_restored_job_takes_up_its_next_step_after_a_second_loss_of_the_store() {
     run_on(8, 7, &[], |cluster| {
-        let step = restore_while_a_shard_is_away(cluster);
+        let view = pause(cluster);
+        restore_while_a_shard_is_away(cluster, &view);
         crash(cluster, Files::new());
         start_all_but(cluster, &[]);
         cluster.wait(WATCH_MS);
-        assert_rests_whole_at(cluster, step);
+        assert_rests_whole_at(cluster, view.saved_step);
     });
 }
 
-/// N890, which is open.
+/// N859. The newest steps are lost for good, and the store that returns still has them.
 #[test]
-#[should_panic(expected = "the step is called lost")]
+fn a_restore_is_not_undone_by_a_store_from_before_the_loss() {
+    run(3, &[], |cluster| {
+        let view = pause(cluster);
+        let archived = Vec::from_iter((0..HOSTS).map(|host| cluster.files(host)));
+        assert!(order(cluster, "job", DesiredState::Run));
+        await_shown(cluster, view.saved_step + 10);
+        pause(cluster);
+        let backup = store(cluster);
+        lose_the_record(cluster, 0);
+        let kept = store(cluster);
+        bring_back(cluster, kept, archived, |file| {
+            file.job == id("job") && file.kind != Kind::Submission && file.step <= view.saved_step
+        });
+        restore_the_step_before(cluster, &view, &[]);
+        let restored = status(cluster, "job").unwrap().unwrap();
+        crash(cluster, backup);
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert_eq!(status(cluster, "job").unwrap().unwrap().digest, restored.digest);
+    });
+}
+
+/// N890.
+#[test]
 fn the_next_step_of_a_restored_job_is_not_called_lost_while_its_hosts_are_away() {
     run_on(8, 7, &[], |cluster| {
-        restore_while_a_shard_is_away(cluster);
+        let view = pause(cluster);
+        restore_while_a_shard_is_away(cluster, &view);
         let reason = cluster.job("job").unwrap().reason.unwrap_or_default();
         assert!(!reason.contains("no host has a copy"), "the step is called lost: {reason}");
+    });
+}
+
+/// N890. Of a job that was lost while it ran, the register does not have the newest step.
+#[test]
+fn no_order_gives_up_the_next_step_of_a_restored_job_while_its_hosts_are_away() {
+    for was_running in [false, true] {
+        run_on(8, 7, &[], |cluster| {
+            let view = if was_running { status(cluster, "job").unwrap().unwrap() } else { pause(cluster) };
+            restore_while_a_shard_is_away(cluster, &view);
+            assert!(status(cluster, "job").is_none());
+            assert!(!order(cluster, "job", DesiredState::Run));
+            restart_all_but(cluster, &[]);
+            cluster.wait(WATCH_MS);
+            assert_eq!(status(cluster, "job").unwrap().unwrap().digest, view.digest);
+        });
+    }
+}
+
+/// N890.
+#[test]
+fn a_restored_job_waits_for_no_host_that_is_forgotten() {
+    run_on(8, 7, &[], |cluster| {
+        let view = pause(cluster);
+        let away = restore_while_a_shard_is_away(cluster, &view);
+        for host in away {
+            let forget = move |leader: Leader| async move { leader.forget(&host_id(host)).await };
+            assert!(cluster.ask(LIMIT_MS, forget).is_some());
+        }
+        cluster.wait(WATCH_MS);
+        let restored = status(cluster, "job").unwrap().unwrap();
+        assert_eq!(restored.saved_step, view.saved_step - 1);
+        assert!(restored.reason.unwrap().contains("data was lost"));
+        assert!(order(cluster, "job", DesiredState::Run));
     });
 }

@@ -561,6 +561,19 @@ impl Leader {
                 refusal = Some(too_few_disks());
                 return None;
             }
+            match record {
+                None => next.submission.sought_step = self.term.state().register.step_to_seek(id),
+                Some(old)
+                    if old.seeks_lost_steps()
+                        && !next.seeks_lost_steps()
+                        && next.submission.desired_state != DesiredState::Delete =>
+                {
+                    let why = restore::describe_search(&self.term.state());
+                    refusal = Some(LeaderError::Unavailable(format!("job {id}: {why}")));
+                    return None;
+                }
+                Some(_) => {}
+            }
             // A job that is submitted again after it was lost must not give way to an order from before.
             let listed = self.term.state().register.listed_jobs().order(id).map_or(0, |order| order.0);
             (next.submission.version, next.submission.revision) =

@@ -11,6 +11,7 @@ use trimtab_protocol::HostInfo;
 use utoipa::ToSchema;
 
 use crate::health::Stall;
+use crate::jobs::restore::describe_search;
 use crate::record::{DesiredState, JobRecord, Recovery, Submission};
 use crate::term::{Copies, JobEntry, State};
 
@@ -150,7 +151,8 @@ pub struct HostView {
 pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Option<JobView> {
     let (entry @ JobEntry { live, .. }, register) = (state.jobs.get(id)?, &state.register);
     let record @ JobRecord { submission, .. } = entry.shown_record();
-    let lost = || live.blocked.clone().or_else(|| live.copies.as_ref()?.0.lost.clone());
+    let search = record.seeks_lost_steps().then(|| describe_search(state));
+    let lost = || live.blocked.clone().or(search.clone()).or_else(|| live.copies.as_ref()?.0.lost.clone());
     let (state, reason) = match &submission.desired_state {
         DesiredState::Delete => return None,
         DesiredState::Run if !live.is_current && !record.is_done() => {
@@ -160,12 +162,12 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
         DesiredState::Fail(why) => (JobState::Failed, Some(why.clone())),
         DesiredState::Cancel | DesiredState::DeleteOnceArchived => (JobState::Cancelled, lost()),
         DesiredState::Pause => (JobState::Paused, lost()),
-        DesiredState::Run if live.is_unwitnessed => (JobState::Stalled, lost()),
+        DesiredState::Run if live.is_unwitnessed || search.is_some() => (JobState::Stalled, lost()),
         DesiredState::Run => state_of_a_runnable_job(entry, trainers),
     };
     let set_back = register
         .lost_step(id, &entry.record)
-        .filter(|_| live.is_current && live.proven_step <= record.saved_step());
+        .filter(|_| live.is_current && live.proven_step <= record.saved_step() && search.is_none());
     let set_back = set_back.map(|step| {
         format!("data was lost: it had saved step {step} at least, of which no host has a copy, so those steps are computed again")
     });
@@ -178,7 +180,8 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
         )
     });
     let is_witnessed = live.is_witnessed() || live.last_witnessed.is_some();
-    let may_be_behind = live.awaits_adoption || live.proven_step > record.saved_step() || doubt.is_some();
+    let may_be_behind =
+        live.awaits_adoption || live.proven_step > record.saved_step() || doubt.is_some() || search.is_some();
     let is_current = is_witnessed && !may_be_behind;
     let unwitnessed = live.is_unwitnessed.then(|| TOO_FEW_DISKS.to_owned());
     let restated = submission.is_restated.then(|| RESTATED.to_owned());

@@ -6,6 +6,7 @@
 //! - If the newest committed step cannot be loaded, the job is blocked with a reason that names what is
 //!   missing. It never resumes from an older step or from fresh weights.
 //! - A later step that may have been committed, and cannot be adopted yet, blocks the job and keeps it from being current.
+//! - A job that takes the place of a lost one is blocked until one inventory of every host has shown no later step.
 //! - A step in doubt is given up only if the saved one is whole without it.
 //! - The caller holds the job's `turn` lock, so no generation of this term is running.
 
@@ -33,6 +34,7 @@ use crate::register::{Change, witness};
 use crate::term::{Event, JobEntry, State, Term};
 
 const NAMED_CHUNKS_MAX: usize = 12;
+const NAMED_HOSTS_MAX: usize = 8;
 const TURN_POLL: Duration = Duration::from_millis(100);
 
 /// A job whose saved step can be loaded.
@@ -70,8 +72,15 @@ async fn restore_from(
     withdraw_fenced_step(term, id, &inventory).await?;
     witness::read_commits(term, &inventory).await;
     adopt_floor(term, id, &inventory).await?;
+    let version = term.state().jobs[id].record.submission.version;
     let pending = adopt_step(term, id, &inventory).await?;
     restate_lost_order(term, id, &inventory).await?;
+    let sought = Some(term.state().jobs[id].record.clone()).filter(JobRecord::seeks_lost_steps);
+    if let Some(JobRecord { submission, .. }) = sought
+        && (pending.is_none() || another_jobs_steps(id, &submission.job, &inventory).await.is_some())
+    {
+        end_search(term, id, version, &inventory).await?;
+    }
 
     term.handle(Event::StepsFound(&inventory));
     pass_over_superseded_step(term, id, &inventory);
@@ -83,13 +92,14 @@ async fn restore_from(
     let pending = pending.filter(|_| {
         let state = term.state();
         let is_unsure = !state.jobs[id].live.is_current && state.register.allows_a_later_step(id, &record);
-        !is_deleted && (is_unsure || doubt.is_some())
+        !is_deleted && (is_unsure || doubt.is_some() || record.seeks_lost_steps())
     });
     term.handle(Event::AwaitsAdoption(id, pending.is_some()));
     let job = &record.submission.job;
     let is_step_lost = proven > record.saved_step()
         && !is_deleted
         && pending.is_none()
+        && !record.seeks_lost_steps()
         && inventory.hosts.len() >= inventory.pool_size
         && term.state().register.is_settled()
         && !may_have_a_later_step(id, job, record.saved_step(), &inventory).await;
@@ -101,6 +111,7 @@ async fn restore_from(
     let proven = term.state().jobs[id].live.proven_step;
     let loadable = match (pending, &record.saved) {
         _ if is_deleted => Ok(None),
+        (None, _) if record.seeks_lost_steps() => Err(describe_search(&term.state())),
         (Some(step), _) => Err(format!(
             "step {step} may have been saved, and some of its files cannot be read or given all their copies now; make \
              room on the disks, or add a host"
@@ -137,6 +148,46 @@ async fn restore_from(
     };
     let loadable = loadable.and_then(|manifest| Ok((manifest, shown_records?)));
     Ok(loadable.map(|(manifest, shown_records)| Restored { record, inventory, manifest, shown_records }))
+}
+
+/// Lets a job go on in the place of a lost one, if every host has listed its files. Its submission had this `version` when it
+/// adopted what they have.
+///
+/// The lost job's generations are fenced, so that a store from before the loss gives way. Nothing has run in the new one, so a
+/// step that returns after all can still be adopted.
+async fn end_search(
+    term: &Arc<Term>,
+    id: &JobId,
+    version: u64,
+    inventory: &Inventory,
+) -> Result<(), Deposed> {
+    let end = |now: Option<&JobRecord>| {
+        let (now, state) = (now.filter(|now| now.submission.version == version)?, term.state());
+        let is_complete = state.jobs[id].live.is_witnessed()
+            && state.register.is_settled()
+            && inventory.hosts.len() >= inventory.pool_size
+            && state.hosts.keys().all(|host| inventory.still_has(host));
+        let mut next = now.with_order_repeated().filter(|_| is_complete)?;
+        (next.submission.sought_step, next.submission.revision) = (None, state.register.number());
+        next.generation = now.generation.max(state.register.last_generation(id)) + 1;
+        next.idle_generations = Some(now.oldest_unfenced(state.register.generation(id))..next.generation);
+        Some(next)
+    };
+    records::update(term, id, end).await.map(drop)
+}
+
+/// Why a job that [seeks lost steps](JobRecord::seeks_lost_steps) waits.
+pub(crate) fn describe_search(state: &State) -> String {
+    let away = state.hosts.iter().filter(|(_, host)| host.session.is_none());
+    let away = Vec::from_iter(away.map(|(id, _)| format!("host {id}")));
+    if away.is_empty() {
+        return "it takes the place of a lost job, and waits for every host to say if it has a later step of that".into();
+    }
+    format!(
+        "it takes the place of a lost job, of which {} may have a later step; start those hosts, or forget those that are \
+         gone for good",
+        name_some(away.into_iter(), NAMED_HOSTS_MAX)
+    )
 }
 
 /// A disk may return with parts of a step that was lost, after the job has gone on from an earlier one. Those do not block it.
@@ -437,7 +488,7 @@ pub(crate) async fn check_replaces_nothing(
     let may_have_steps = {
         let State { register, jobs, .. } = &*term.state();
         let has_record = jobs.contains_key(id) || register.proposed(id).is_some();
-        !has_record && (register.is_unclaimed(id) || register.listed_jobs().saved_step(id) > 0)
+        !has_record && register.step_to_seek(id).is_some()
     };
     if !may_have_steps {
         return Ok(());

@@ -129,7 +129,10 @@ impl JobList {
         keep_latest(&mut lost, self.lost(|id| records.get(id).copied()).chain(set_back));
         // After a second loss, the entry with the later step need not be the one with the later generation.
         for (id, job) in lost.iter_mut().filter(|(id, _)| !records.contains_key(id)) {
-            job.generation = job.generation.max(self.generation(id)).max(self.lost_generation(id));
+            let generation = self.generation(id).max(self.lost_generation(id));
+            if generation > job.generation {
+                (job.generation, job.manifest) = (generation, None);
+            }
         }
         let mut present = self.present.clone();
         present.retain(|_, job| was_deleted(job));
@@ -174,6 +177,12 @@ impl JobList {
     /// The latest step that the job with this id is listed with, whether or not that was lost.
     pub fn saved_step(&self, id: &JobId) -> u64 {
         self.present.get(id).into_iter().chain(self.lost.get(id)).map(|job| job.saved_step).max().unwrap_or(0)
+    }
+
+    /// The step at which the job with this id had come to rest, if it was lost there.
+    pub fn step_of_loss(&self, id: &JobId) -> Option<u64> {
+        let job = self.lost.get(id).filter(|_| !self.present.contains_key(id))?;
+        job.manifest.as_ref().map(|_| job.saved_step)
     }
 
     /// The step that its record had reached, which is an earlier one if steps were lost.

@@ -147,6 +147,12 @@ impl Register {
         self.unclaimed.contains(id) && !self.imports.contains(id)
     }
 
+    /// For an id without a record, the latest step that a lost job may have saved under it.
+    pub fn step_to_seek(&self, id: &JobId) -> Option<u64> {
+        let had_steps = self.is_unclaimed(id) || self.listed.saved_step(id) > 0;
+        had_steps.then(|| self.listed.step_of_loss(id).unwrap_or(u64::MAX))
+    }
+
     /// Whether this submission is of another job than the record with its id.
     pub fn is_foreign(&self, submission: &FileId) -> bool {
         self.foreign_submissions.contains(submission)

@@ -177,6 +177,7 @@ impl Repairer {
                         .is_empty();
                 if alive && (behind || live.blocked.is_some())
                     || live.awaits_adoption
+                    || record.seeks_lost_steps()
                     || state.register.step_to_go_back_to(id, record, inventory).is_some()
                     || state.register.lost_order(id, record).is_some()
                     || inventory.submissions_after(id, Some(record.submission.age())).next().is_some()
