@@ -1190,20 +1190,56 @@ fn a_whole_kept_step_is_not_exchanged_for_a_part_of_one_that_was_lost() {
     });
 }
 
-/// N901. The job has gone on with the last two disks that had room, so most hosts have no revision with its run.
-#[test]
-fn a_job_keeps_its_status_when_the_disks_fill_up_one_after_another_and_the_servers_restart() {
+/// The job goes on with the last two disks that have room, so most hosts have no revision with its run. Then the first `full` are full.
+fn fill_disks_in_turn_and_restart(full: usize, wait_ms: u64) {
     run(2, &[], |cluster| {
         (0..HOSTS - 2).for_each(|host| cluster.set_full(host, true));
         cluster.wait(WATCH_MS);
         let step = cluster.committed_step().unwrap() + 5;
         let step = await_shown(cluster, step).step;
-        (0..HOSTS).for_each(|host| cluster.set_full(host, true));
+        (0..full).for_each(|host| cluster.set_full(host, true));
+        cluster.wait(wait_ms);
         let servers = Vec::from_iter(cluster.layout().servers());
         cluster.disrupt(&servers, Disruption::Kill);
         start_all_but(cluster, &[]);
         cluster.wait(WATCH_MS);
         assert_eq!(status(cluster, "job").map(|it| it.unwrap().saved_step), Some(step));
+    });
+}
+
+/// N901.
+#[test]
+fn a_job_keeps_its_status_when_the_disks_fill_up_one_after_another_and_the_servers_restart() {
+    fill_disks_in_turn_and_restart(HOSTS, 0);
+}
+
+/// N993. The last disk takes revisions that no other does.
+#[test]
+fn a_job_keeps_its_status_when_all_disks_but_one_fill_up_and_the_servers_restart() {
+    fill_disks_in_turn_and_restart(HOSTS - 1, WATCH_MS);
+}
+
+/// N994.
+#[test]
+fn versions_of_a_log_do_not_pile_up_on_the_last_disk_with_room() {
+    run(2, &[], |cluster| {
+        let write = |cluster: &mut Scripted<'_>, version: u8| {
+            let copy = move |leader: Leader| async move {
+                let merged = leader.read_log_copies(&id("job"), Default::default()).await;
+                leader.write_log_copy(&id("job"), vec![version].into(), &merged).await;
+                Ok(())
+            };
+            assert!(cluster.ask(LIMIT_MS, copy).is_some());
+            cluster.wait(2000);
+        };
+        write(cluster, 0);
+        let first = holders(cluster, |file| file.kind == Kind::Log);
+        let last = (0..HOSTS).find(|host| !first.contains(host)).unwrap();
+        (0..HOSTS).for_each(|host| cluster.set_full(host, host != last));
+        (1..10).for_each(|version| write(cluster, version));
+        let files = cluster.files(last).into_keys().filter_map(|it| FileId::parse(&it));
+        assert_eq!(files.filter(|file| file.kind == Kind::Log).count(), 1);
+        assert_eq!(holders(cluster, |file| file.kind == Kind::Log).len(), first.len() + 1);
     });
 }
 

@@ -117,9 +117,10 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     };
     let check = || {
         check_same_job(&folder, &job)?;
-        // This command has no flag for an archive, so it does not turn the folder's off.
+        // This command has no flags for these, so it does not turn the folder's off.
         let last = Layout::read(&folder)?;
-        let settings = Settings { archive: last.settings.archive.clone(), ..settings.clone() };
+        let Settings { archive, data_roots, .. } = last.settings.clone();
+        let settings = Settings { archive, data_roots, ..settings.clone() };
         last.next(&folder, settings, Lifetime::Run)
     };
     // Once before the folder is made, and again when no other command can change it.
@@ -288,13 +289,35 @@ pub(super) async fn follow(cluster: &mut Running, status: &JobStatus, output: Ou
     if status.saved_step > 0 && !status.state.has_ended() {
         output.note(format_args!("resuming after step {}", status.saved_step));
     }
+    let has_archive = cluster.layout.settings.archive.is_some();
+    let train = async {
+        let outcome = until_done(&client, None, status, output).await;
+        let archived = if has_archive { archive_if_ended(&client, &status.id).await } else { Ok(()) };
+        outcome.and(archived)
+    };
     let outcome = tokio::select! {
-        outcome = until_done(&client, None, status, output) => outcome,
+        outcome = train => outcome,
         failure = cluster.lost() => return Err(failure),
     };
     // Asking makes the server write the job's last lines, which it would lose when the cluster stops.
     let _ = client.with_timeout(Duration::ZERO).logs(&status.id, LogsQuery::default()).await;
     outcome
+}
+
+/// The cluster is about to stop, before its own next look at the archive.
+async fn archive_if_ended(client: &Client, id: &str) -> Outcome {
+    let archive = async {
+        let status = client.status(&by_id(id)).await?;
+        if status.state.has_ended() && status.saved_step > 0 {
+            client.archive(id).await?;
+        }
+        Ok(())
+    };
+    archive.await.map_err(|error: ClientError| {
+        Failure::other(format!(
+            "the job is saved, but not archived: {error}; run the same command to try again"
+        ))
+    })
 }
 
 async fn submit(client: &Client, folder: &Folder, job: &Job) -> Outcome<JobStatus> {

@@ -472,6 +472,22 @@ fn a_start_that_forgets_the_disks_outside_the_folder_is_refused_when_the_layout_
     assert_eq!(digests(&workspace.run("steps small --dir pool")), expected);
 }
 
+#[test]
+fn a_start_that_names_other_disks_is_refused_when_the_layout_is_lost() {
+    for (flag, remedy) in [("--host-disks disks", "that it had, which was"), ("", "leave --host-disks out")] {
+        let workspace = Workspace::new();
+        let up = format!("cluster up --dir pool --hosts 2 {flag}");
+        workspace.run(&up);
+        let expected = digests(&workspace.run("submit job.toml --dir pool"));
+        workspace.run("cluster down --dir pool");
+        fs::remove_file(workspace.path("pool/control/layout.json")).unwrap();
+        let refused = workspace.try_run("cluster up --dir pool --hosts 2 --host-disks disk");
+        assert!(refused.status == Some(2) && refused.stderr.contains(remedy), "{refused:?}");
+        workspace.run(&up);
+        assert_eq!(digests(&workspace.run("steps small --dir pool")), expected);
+    }
+}
+
 /// The folder is sealed and no server asks for a listing, so only the watch can make the host open the file, as it must to sync it.
 #[test]
 fn a_host_syncs_a_restored_file_without_being_asked() {

@@ -289,6 +289,29 @@ fn a_run_in_a_pools_folder_keeps_its_archive() {
 }
 
 #[test]
+fn a_run_in_a_pools_folder_archives_its_last_step() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.run("cluster down --dir pool");
+    let expected = digests(&workspace.run("run job.toml --dir pool --hosts 2"));
+    let mut archived = fs::read_dir(workspace.path("archive")).unwrap().flatten().map(|it| it.file_name());
+    let id = archived.find_map(|it| it.into_string().ok().filter(|it| it.starts_with("run-"))).unwrap();
+    workspace.run("cluster up --dir other --hosts 2 --archive archive");
+    workspace.run(&format!("restore {id} --dir other"));
+    assert_eq!(digests(&workspace.run("steps small --dir other")), expected);
+}
+
+#[test]
+fn a_run_in_a_pools_folder_keeps_its_data_roots() {
+    let workspace = Workspace::new();
+    fs::create_dir(workspace.path("root")).unwrap();
+    workspace.run("cluster up --dir pool --hosts 2 --data-root root");
+    workspace.run("cluster down --dir pool");
+    let refused = workspace.try_run("run job.toml --dir pool --hosts 2");
+    assert!(refused.status == Some(2) && refused.stderr.contains("--data-root"), "{refused:?}");
+}
+
+#[test]
 fn submitting_twice_queues_once_and_what_cannot_fit_is_refused() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 2");

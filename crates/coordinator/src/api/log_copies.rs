@@ -193,23 +193,29 @@ impl Leader {
     }
 
     /// Copies the job's `log` to the disks, unless they have it, and then removes the versions that were `merged` into it.
-    /// If that fails, the job is among [`Leader::take_logs_to_copy`] after the next pass.
+    /// If too few take it, only those lose the older versions, and the job is among [`Leader::take_logs_to_copy`] after the next pass.
     pub async fn write_log_copy(&self, id: &JobId, log: Bytes, merged: &[File]) {
         let (term, hosts, key) = (&self.term, self.term.present_hosts(), key(id));
         let (file, needed) = (File::new(register_id(), key.0, key.1, Kind::Log, log), copies_needed(&hosts));
         let is_lasting = |peer: &&Peer| hosts.host(&peer.id).is_some_and(|host| !host.draining);
         let known = term.log_copies.lock().known.get(&key).and_then(|files| files.get(file.id())).cloned();
+        let mut only_holders = None;
         if known.is_none_or(|(holders, _)| holders.iter().filter(is_lasting).count() < needed) {
             let holders = timeout(WRITE_TIMEOUT, put(&hosts, &file)).await.unwrap_or_default();
             let copies = &mut *term.log_copies.lock();
             if holders.len() < needed {
                 copies.unwritten.insert(id.clone());
-                return;
+                if holders.is_empty() {
+                    return;
+                }
+                only_holders = Some(BTreeSet::from_iter(holders.iter().map(|peer| peer.id.clone())));
             }
             copies.known.entry(key).or_default().insert(file.id().clone(), (holders, Instant::now()));
         }
         for old in merged.iter().map(File::id).filter(|old| *old != file.id()) {
-            for peer in term.log_copies.lock().forget(old) {
+            let mut holders = term.log_copies.lock().forget(old);
+            holders.retain(|peer| only_holders.as_ref().is_none_or(|only| only.contains(&peer.id)));
+            for peer in holders {
                 // The next listing finds any that this misses.
                 let (files, old) = (term.files.clone(), vec![old.clone()]);
                 tokio::spawn(async move { timeout(WRITE_TIMEOUT, files.remove(&peer, old)).await });

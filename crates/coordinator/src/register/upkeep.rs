@@ -1,6 +1,7 @@
 //! Reads the revisions on the hosts' disks, and keeps each disk up to date.
 //!
-//! Invariant: a revision is removed from a disk only after it has been read, and that disk holds a later one.
+//! Invariant: a revision is removed from a disk only after it has been read, and that disk holds a later one. The newest one
+//! with two copies stays, since it is all that a leader can rely on while no second disk takes a revision.
 
 use std::{convert::Infallible, sync::Arc};
 
@@ -11,7 +12,7 @@ use crate::election::store::Deposed;
 use crate::inventory::Inventory;
 use crate::register::job_list::Checkpoint;
 use crate::register::revision::register_id;
-use crate::register::{Change, drains, publish};
+use crate::register::{Change, drains, publish, witness};
 use crate::term::{Event, Term};
 
 /// Compares the store's revision with those on the disks. Where they agree, as is usual, nothing is read.
@@ -90,7 +91,8 @@ pub(crate) async fn refresh(term: &Arc<Term>, inventory: &Inventory) -> Result<(
     let spent: Vec<&FileId> = {
         let read = &term.state().register.read;
         let is_spent = |file: &&FileId| read.contains(file) || inventory.holders(file).intact.is_empty();
-        inventory.files(&register_id()).filter(is_spent).collect()
+        let safe = witness::newest_safe_file(inventory);
+        inventory.files(&register_id()).filter(is_spent).filter(|file| Some(*file) != safe).collect()
     };
     inventory.remove_where(spent, |host, file| file.step < newest[host]).await;
     Ok(())

@@ -113,10 +113,13 @@ pub(crate) async fn witness_again(
 }
 
 /// The newest revision that has as many copies as confirm one. The leader of any later one knew what it witnesses.
-async fn newest_safe_revision(inventory: &Inventory) -> Option<Revision> {
+pub(super) fn newest_safe_file(inventory: &Inventory) -> Option<&FileId> {
     let is_spread = |file: &&FileId| inventory.holders(file).intact.len() >= inventory.pool_size.min(2);
-    let newest = inventory.files(&register_id()).rfind(is_spread)?;
-    serde_json::from_slice(inventory.fetch(newest).await.ok()?.bytes()).ok()
+    inventory.files(&register_id()).rfind(is_spread)
+}
+
+async fn newest_safe_revision(inventory: &Inventory) -> Option<Revision> {
+    serde_json::from_slice(inventory.fetch(newest_safe_file(inventory)?).await.ok()?.bytes()).ok()
 }
 
 /// As many as a revision needs, unless the job keeps fewer. The repairer makes any further copies that are missing.

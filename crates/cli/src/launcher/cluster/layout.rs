@@ -126,21 +126,33 @@ impl Layout {
         Ok(format!("{NAME_PREFIX}{:08x}", getrandom::u32()?))
     }
 
-    /// Fails if the layout is lost, and hosts that had their disks outside the folder would start with empty ones in it.
+    /// Fails if the layout is lost, and hosts would start with empty disks in another place than they had theirs.
     pub(super) fn check_disks_are_known(&self, folder: &Folder) -> Outcome {
-        if folder.layout().exists() || self.settings.host_disks.is_some() || disks_in(&folder.hosts()) > 0 {
+        let (given, listed) = (self.host_folders(folder), listed_host_folders(folder));
+        if folder.layout().exists() || disks_in(&given) > 0 {
             return Ok(());
         }
-        let root = match listed_host_folders(folder) {
-            Some(disks) if disks.ends_with("hosts") => return Ok(()),
-            Some(disks) => format!(", which was {}", disks.parent().unwrap_or(&disks).display()),
-            None if has_lost_its_presence_files(folder) => String::new(),
-            None => return Ok(()),
+        let was_inside =
+            listed.as_ref().is_some_and(|it| it.ends_with("hosts")) || disks_in(&folder.hosts()) > 0;
+        let listed_root = listed.as_deref().and_then(Path::parent).filter(|_| !was_inside);
+        let remedy = match (self.settings.host_disks.as_deref(), listed_root) {
+            (Some(_), _) if was_inside => "leave --host-disks out".into(),
+            (root, Some(listed)) if root != Some(listed) => {
+                format!(
+                    "give `trimtab cluster up` the --host-disks that it had, which was {}",
+                    listed.display()
+                )
+            }
+            (None, None) if !was_inside && has_lost_its_presence_files(folder) => {
+                "give `trimtab cluster up` the --host-disks that it had".into()
+            }
+            _ => return Ok(()),
         };
         Err(Failure::bad_input(format!(
-            "this cluster's layout is lost, and its folder has no host's disk; give `trimtab cluster up` the --host-disks that \
-             it had{root}. To start with empty disks in this folder instead, create the folder {}",
-            folder.hosts().join(Role::Host.id(0)).display()
+            "this cluster's layout is lost, and {} has no host's disk; {remedy}. To start with empty disks there instead, \
+             create the folder {}",
+            given.display(),
+            given.join(Role::Host.id(0)).display()
         )))
     }
 
