@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-use trimtab_chaos::nemesis::{Disruption, Files, Layout, Node, Order, Testbed};
+use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Layout, Node, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::files::{FileId, Kind};
+use trimtab_coordinator::{DesiredState, HostState, Leader};
 
 static SIMULATOR: LazyLock<Simulator> = LazyLock::new(|| Simulator::new().unwrap());
 
@@ -206,4 +207,95 @@ fn the_copies_that_a_rolling_restart_has_added_go_again() {
             cluster.verify("job");
         });
     }
+}
+
+/// Pauses a job that has kept many steps, and lets `harm` make one host's copies useless. The others must soon have two of each file.
+fn assert_repair_goes_on(harm: impl FnOnce(&mut Scripted<'_>, Node)) {
+    run(2, None, &["save.keep_every=1"], |cluster| {
+        save_more(cluster, 60);
+        assert!(cluster.order(Order::Pause, 30_000));
+        cluster.wait(30_000);
+        let (step, held) = (cluster.committed_step().unwrap(), copies(cluster));
+        let victim =
+            (0..4).max_by_key(|host| held.iter().filter(|(_, holder)| holder == host).count()).unwrap();
+        harm(cluster, victim);
+        cluster.wait(60_000);
+        let mut left = copies(cluster);
+        left.retain(|(file, host)| file.kind.is_state() && file.step <= step && *host != victim);
+        left.sort();
+        let short = left.chunk_by(|one, other| one.0 == other.0).filter(|copies| copies.len() < 2);
+        assert_eq!(short.count(), 0, "files have one copy");
+    });
+}
+
+/// N995.
+#[test]
+fn missing_copies_are_made_within_a_rack_that_cannot_reach_the_other() {
+    assert_repair_goes_on(|cluster, victim| {
+        let layout = cluster.layout();
+        let pairs = layout.hosts().flat_map(|one| layout.hosts().map(move |other| (one, other)));
+        cluster.cut(&Vec::from_iter(pairs.filter(|&(one, other)| layout.rack(one) != layout.rack(other))));
+        cluster.disrupt(&[victim], Disruption::Kill);
+    });
+}
+
+/// N996.
+#[test]
+fn attempts_to_mend_a_disk_that_cannot_sync_hold_up_no_missing_copy() {
+    assert_repair_goes_on(|cluster, victim| {
+        cluster.set_ailing(victim, Ailment::SlowDisk { sync_ms: 500 }, true);
+        cluster.fail_syncs(victim);
+    });
+}
+
+/// N998. The first files in the queue are those of a host that reaches no other.
+#[test]
+fn files_that_cannot_be_sent_hold_up_no_other_jobs_copies() {
+    let mut scenario = Scenario { hosts_wanted: 2, ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count: 5, racks: 5, copies: 2, ..scenario.layout };
+    SIMULATOR.run_script(0, &scenario, &["eval.every=0", "save.keep_every=1"], |cluster| {
+        cluster.submit("larger", "ada", &["eval.every=0", "save.keep_every=1"]);
+        save_more(cluster, 15);
+        let hosts_of = |cluster: &Scripted<'_>, job| -> Vec<Node> {
+            cluster.job(job).unwrap().hosts.iter().map(|host| host.as_str()[1..].parse().unwrap()).collect()
+        };
+        let (first, second) = (hosts_of(cluster, "job"), hosts_of(cluster, "larger"));
+        assert!(cluster.order(Order::Pause, 30_000));
+        cluster.wait_until("the other job is larger", |it| it.job("larger").unwrap().saved_step > 40);
+        let pause = async |leader: Leader| {
+            leader.set_desired_state(&"larger".parse().unwrap(), DesiredState::Pause).await
+        };
+        assert!(cluster.ask(30_000, pause).is_some());
+        cluster.wait(30_000);
+        cluster.cut(&Vec::from_iter((0..5).flat_map(|host| [(first[0], host), (host, first[0])])));
+        cluster.disrupt(&[first[1], second[1]], Disruption::Kill);
+        cluster.wait(60_000);
+        let copies = cluster.job("larger").unwrap().copies.unwrap();
+        assert_eq!((copies.fewest, copies.files_short), (2, 0));
+    });
+}
+
+/// N999. That host's copies are surplus, and each is reread before another is removed.
+#[test]
+fn a_host_whose_reads_hang_does_not_hold_up_the_next_pass() {
+    run(4, None, &["save.keep_every=1"], |cluster| {
+        save_more(cluster, 60);
+        let holder: Node = cluster.job("job").unwrap().hosts[0].as_str()[1..].parse().unwrap();
+        assert!(cluster.order(Order::Pause, 30_000));
+        cluster.disrupt(&[holder], Disruption::Kill);
+        cluster.wait(60_000);
+        cluster.set_ailing(holder, Ailment::HungReads, true);
+        cluster.revive(holder);
+        cluster.wait(5000);
+        let held = copies(cluster);
+        let spare =
+            (0..4).min_by_key(|host| held.iter().filter(|(_, holder)| holder == host).count()).unwrap();
+        let drain = move |leader: Leader| async move {
+            leader.drain(&format!("h{spare}").parse().unwrap(), true).await
+        };
+        assert!(cluster.ask(30_000, drain).is_some());
+        cluster.wait(30_000);
+        let state = cluster.ask(30_000, move |leader| async move { Ok(leader.hosts()[spare].state) });
+        assert_eq!(state, Some(HostState::Drained));
+    });
 }

@@ -7,6 +7,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    sync::Arc,
     time::Duration,
 };
 
@@ -14,7 +15,7 @@ use blake3::Hash;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::files::{
     Continuity, DiskLimit, File, FileClient, FileError, FileId, Kind, Peer, Source, disk_reserve,
@@ -30,7 +31,16 @@ const TIMEOUT_IN_BACKOFF: Duration = Duration::from_secs(2);
 const NAMES_ASKED_AFTER: Duration = Duration::from_secs(1);
 /// A host that has been asked removes the files whether or not the answer is awaited.
 const REMOVAL_TIMEOUT_IN_BACKOFF: Duration = Duration::from_millis(500);
+/// A copy that takes this long to fail is worth avoiding.
+const SLOW_FAILURE: Duration = Duration::from_secs(1);
+/// A failed route is avoided for ten times as long as the attempt took, within these bounds.
+const ROUTE_AVOIDED_MIN: Duration = Duration::from_secs(5);
+const ROUTE_AVOIDED_MAX: Duration = Duration::from_secs(60);
 
+/// The sources and the target of copies that have failed, and until when other targets are preferred.
+pub(crate) type FailedRoutes = Arc<Mutex<BTreeMap<(Vec<HostId>, HostId), Instant>>>;
+
+#[derive(Clone)]
 pub(crate) struct HostInventory {
     pub peer: Peer,
     pub domain: String,
@@ -85,6 +95,8 @@ pub(crate) struct Inventory {
     pub logs: BTreeMap<FileId, Holders>,
     /// How many hosts may hold files, present or not.
     pub pool_size: usize,
+    /// The repairer passes these from one inventory to the next.
+    pub failed_routes: FailedRoutes,
     /// What [`Inventory::write`] has added to each host since, or is adding.
     added_bytes: Mutex<BTreeMap<HostId, u64>>,
     client: FileClient,
@@ -105,8 +117,24 @@ impl Inventory {
             unsynced: BTreeMap::new(),
             logs,
             pool_size: usize::MAX,
+            failed_routes: FailedRoutes::default(),
             added_bytes,
             client,
+        }
+    }
+
+    /// The part of an inventory of all jobs that is about one.
+    pub fn of_job(&self, job: &JobId) -> Self {
+        let part = |all: &BTreeMap<JobId, BTreeMap<FileId, Holders>>| {
+            BTreeMap::from_iter(all.get(job).map(|files| (job.clone(), files.clone())))
+        };
+        Self {
+            unanswered: self.unanswered.clone(),
+            overdue: self.overdue.clone(),
+            jobs: part(&self.jobs),
+            commits: part(&self.commits),
+            pool_size: self.pool_size,
+            ..Self::of_hosts(self.hosts.clone(), self.client.clone())
         }
     }
 
@@ -298,18 +326,30 @@ impl Inventory {
         }
         let sites: Vec<&str> = self.hosts.iter().map(|host| host.domain.as_str()).collect();
         let mut tried = Vec::new();
-        let mut targets: Vec<usize> =
-            damaged.into_iter().filter(|&host| !self.hosts[host].draining).collect();
+        let sources = if content.is_none() { &intact[..] } else { &[] };
+        let has_failed = |target: usize| self.has_failed(sources, target);
+        let mut targets = damaged.clone();
+        targets.retain(|&host| !self.hosts[host].draining && !has_failed(host));
         loop {
             for target in targets {
                 tried.push(target);
-                let host = &self.hosts[target];
+                let (host, began) = (&self.hosts[target], Instant::now());
                 if self.link(host, twin_on(target), file).await || self.write(host, file, content).await {
                     holders.push(target);
+                } else if began.elapsed() >= SLOW_FAILURE || damaged.contains(&target) {
+                    self.note_failure(sources, target, began);
                 }
             }
+            let failed = Vec::from_iter((0..sites.len()).filter(|&host| has_failed(host)));
+            // A whole rack may be out of reach, and a missing copy must not wait until each of its hosts has been tried.
+            let is_cut_off = |host: usize| {
+                holders.len() < copies
+                    && failed.iter().filter(|&&other| sites[other] == sites[host]).count() > 1
+            };
             let open = |host: usize| !self.hosts[host].draining && !tried.contains(&host);
-            let trusted = |host: usize| open(host) && !self.hosts[host].in_backoff;
+            let trusted = |host: usize| {
+                open(host) && !self.hosts[host].in_backoff && !failed.contains(&host) && !is_cut_off(host)
+            };
             targets =
                 repair_targets(&sites, &holders, |host| trusted(host) && twin_on(host).is_some(), copies);
             if targets.is_empty() {
@@ -328,6 +368,44 @@ impl Inventory {
                 return holders;
             }
         }
+    }
+
+    fn route(&self, sources: &[usize], target: usize) -> (Vec<HostId>, HostId) {
+        let id_of = |host: usize| self.hosts[host].peer.id.clone();
+        (sources.iter().copied().map(id_of).collect(), id_of(target))
+    }
+
+    fn note_failure(&self, sources: &[usize], target: usize, began: Instant) {
+        let avoided = (10 * began.elapsed()).clamp(ROUTE_AVOIDED_MIN, ROUTE_AVOIDED_MAX);
+        self.failed_routes.lock().insert(self.route(sources, target), Instant::now() + avoided);
+    }
+
+    fn has_failed(&self, sources: &[usize], target: usize) -> bool {
+        self.failed_routes
+            .lock()
+            .get(&self.route(sources, target))
+            .is_some_and(|until| Instant::now() < *until)
+    }
+
+    /// To how many hosts a copy from the holders of `file` has just failed.
+    pub fn failed_targets(&self, file: &FileId) -> usize {
+        let sources =
+            Vec::from_iter(self.holders(file).intact.into_iter().map(|host| &self.hosts[host].peer.id));
+        self.failed_routes
+            .lock()
+            .keys()
+            .filter(|(failed, _)| failed.iter().eq(sources.iter().copied()))
+            .count()
+    }
+
+    /// Like [`Self::check`], but a host on which that has just timed out is not asked again.
+    pub async fn check_unless_hung(&self, host: usize, file: &FileId) -> bool {
+        let began = Instant::now();
+        let is_intact = !self.has_failed(&[host], host) && self.check(&self.hosts[host], file).await;
+        if !is_intact && began.elapsed() >= SLOW_FAILURE {
+            self.note_failure(&[host], host, began);
+        }
+        is_intact
     }
 
     /// What a host's disk has free beyond its reserve.

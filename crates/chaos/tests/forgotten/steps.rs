@@ -1199,6 +1199,12 @@ fn fill_disks_in_turn_and_restart(full: usize, wait_ms: u64) {
         let step = await_shown(cluster, step).step;
         (0..full).for_each(|host| cluster.set_full(host, true));
         cluster.wait(wait_ms);
+        let files = cluster.files(HOSTS - 2).into_keys().filter_map(|it| FileId::parse(&it));
+        let shared = files.filter(|file| file.kind == Kind::Register).max().unwrap();
+        assert!(
+            holders(cluster, |file| *file == shared).len() >= 2,
+            "the last confirmed revision has one copy"
+        );
         let servers = Vec::from_iter(cluster.layout().servers());
         cluster.disrupt(&servers, Disruption::Kill);
         start_all_but(cluster, &[]);
@@ -1385,5 +1391,25 @@ fn a_restored_job_waits_for_no_host_that_is_forgotten() {
         assert_eq!(restored.saved_step, view.saved_step - 1);
         assert!(restored.reason.unwrap().contains("data was lost"));
         assert!(order(cluster, "job", DesiredState::Run));
+    });
+}
+
+/// N997. Each listing waits for one slow disk.
+#[test]
+fn a_lost_store_is_rebuilt_without_a_listing_for_each_job_that_has_ended() {
+    run(2, &[], |cluster| {
+        let last = pause(cluster).saved_step + 2;
+        for number in 0..30 {
+            let name = format!("short-{number}");
+            cluster.fork(("job", None), &name, &[&format!("steps={last}")], |_| ());
+            cluster
+                .wait_until("it is done", |it| it.job(&name).is_some_and(|job| job.state == JobState::Done));
+        }
+        cluster.wait(WATCH_MS);
+        crash(cluster, Files::new());
+        cluster.set_ailing(HOSTS - 1, Ailment::SlowDisk { sync_ms: 1500 }, true);
+        start_all_but(cluster, &[]);
+        cluster.wait(LIMIT_MS);
+        assert_eq!(cluster.job("short-9").map(|job| (job.is_current, job.saved_step)), Some((true, last)));
     });
 }

@@ -62,6 +62,23 @@ pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
     Ok(restored.ok())
 }
 
+/// The same, beside an inventory of `all` jobs. That serves for the rebuild of a job that has been at rest throughout,
+/// since a listing for each of thousands of such jobs would take quadratic time.
+pub(crate) async fn restore_in_pass(term: &Arc<Term>, id: &JobId, all: &Inventory) -> Result<(), Deposed> {
+    let is_untouched = {
+        let State { jobs, register, .. } = &*term.state();
+        !jobs[id].live.is_current && !jobs[id].live.was_current && !register.lists_a_run(id)
+    };
+    if is_untouched {
+        let blocked = restore_from(term, id, all.of_job(id)).await?.err();
+        if blocked.is_none() || all.unanswered.is_empty() {
+            term.handle(Event::Blocked(id, blocked));
+            return Ok(());
+        }
+    }
+    restore(term, id).await.map(drop)
+}
+
 /// The inner error says why the saved step cannot be loaded.
 async fn restore_from(
     term: &Arc<Term>,

@@ -268,9 +268,10 @@ impl State {
 
     fn doubt_every_job(&mut self) {
         self.forget_fences();
-        self.jobs
-            .values_mut()
-            .for_each(|entry| (entry.live.is_current, entry.live.last_witnessed) = (false, None));
+        for JobEntry { live, .. } in self.jobs.values_mut() {
+            live.was_current |= live.is_current;
+            (live.is_current, live.last_witnessed) = (false, None);
+        }
     }
 
     /// Marks the jobs that an inventory of all jobs shows to be current.

@@ -260,9 +260,14 @@ impl Register {
             .filter(|doubt| doubt.step > record.saved_step() && !record.is_done())
     }
 
+    /// Whether some generation of the job may be running, in this term or another.
+    pub fn lists_a_run(&self, id: &JobId) -> bool {
+        self.runs.contains_key(id)
+    }
+
     /// Whether the revisions leave it open that this job has committed a step beyond `record`.
     pub fn allows_a_later_step(&self, id: &JobId, record: &JobRecord) -> bool {
-        self.runs.contains_key(id) || self.lost_step(id, record).is_some()
+        self.lists_a_run(id) || self.lost_step(id, record).is_some()
     }
 
     /// The manifest that `record` must go back to, or `Some(None)` for the job's start, if a store that went back has a step

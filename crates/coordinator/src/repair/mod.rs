@@ -33,10 +33,10 @@ use trimtab_job::placement::SavePlan;
 
 use crate::api::log_copies::{self, Listing};
 use crate::election::store::Deposed;
-use crate::inventory::Inventory;
+use crate::inventory::{FailedRoutes, Inventory};
 use crate::jobs::fence::fence_idle_jobs;
 use crate::jobs::records::confirm_last_writes;
-use crate::jobs::restore::{adopt_submission, read_manifest, restore};
+use crate::jobs::restore::{adopt_submission, read_manifest, restore_in_pass};
 use crate::record::{DesiredState, JobRecord, Saved};
 use crate::register::register_id;
 use crate::register::{Change, upkeep, witness};
@@ -118,11 +118,13 @@ pub(crate) struct Repairer {
     /// Each job's saved step, and when it was first seen to be that.
     seen: BTreeMap<JobId, (u64, Instant)>,
     queue: RepairQueue,
+    failed_routes: FailedRoutes,
 }
 
 impl Repairer {
     pub fn new(term: Arc<Term>) -> Self {
-        Self { term, manifests: BTreeMap::new(), seen: BTreeMap::new(), queue: RepairQueue::default() }
+        let (manifests, seen, queue, failed_routes) = Default::default();
+        Self { term, manifests, seen, queue, failed_routes }
     }
 
     /// Moves the store forward to whatever the disks prove.
@@ -188,7 +190,7 @@ impl Repairer {
         }
         for (id, turn) in suspects {
             match turn.try_lock() {
-                Ok(_turn) => drop(restore(term, &id).await?),
+                Ok(_turn) => restore_in_pass(term, &id, inventory).await?,
                 Err(_driven) => adopt_submission(term, &id, inventory).await?,
             }
         }
@@ -207,7 +209,9 @@ impl Repairer {
         let term = self.term.clone();
         let no_import = term.imports.try_write().ok().filter(|_| !term.state().register.imports().is_empty());
         let listing = Listing::begin(&term);
-        let inventory = term.fencing_inventory(None).await;
+        let mut inventory = term.fencing_inventory(None).await;
+        self.failed_routes.lock().retain(|_, until| Instant::now() < *until);
+        inventory.failed_routes = self.failed_routes.clone();
         listing.end(&term, &inventory);
         self.catch_up(&inventory).await?;
         if let Some(_no_import) = no_import {

@@ -1,13 +1,15 @@
 //! The order in which missing copies are made.
 //!
 //! Invariants:
-//! - Every job's state comes before any history, and a small job's before a large one's.
+//! - A file that lacks a copy comes before any that only lacks a failure domain or has a damaged copy besides.
+//! - Within each of those kinds, the files of holders that have just failed to reach the most hosts come last, and files that have been
+//!   tried take turns behind the others. So no repair that cannot succeed takes every pass's time.
+//! - Otherwise every job's state comes before any history, and a small job's before a large one's.
 //! - Content that forks share travels once. Its other names become links.
-//! - What failed in the last pass comes last in this one, so that it cannot take every pass's time.
 //! - Files that have all their copies take none of that time, however many they are.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -29,7 +31,8 @@ type Place = (usize, usize);
 
 #[derive(Default)]
 pub(super) struct RepairQueue {
-    failed: BTreeSet<FileId>,
+    /// When each file that the last pass had to repair was last tried.
+    tried_at: BTreeMap<FileId, Instant>,
 }
 
 impl RepairQueue {
@@ -40,16 +43,17 @@ impl RepairQueue {
         let repairs = groups.into_iter().map(|twins| repair(jobs, twins, inventory, deadline));
         let outcomes: Vec<_> =
             stream::iter(Vec::from_iter(repairs)).buffer_unordered(REPAIRS_AT_ONCE).collect().await;
-        self.failed.clear();
+        let earlier = std::mem::take(&mut self.tried_at);
         let mut is_finished = true;
         for ((job, index), outcome) in outcomes.into_iter().flatten() {
             let job = &mut jobs[job];
             is_finished &= outcome.is_some();
-            let Some(holders) = outcome else { continue };
-            if holders.len() < job.files.copies() {
-                self.failed.insert(job.needs.wanted[index].file.clone());
+            let file = job.needs.wanted[index].file;
+            let tried_at = outcome.as_ref().map(|_| deadline).or(earlier.get(file).copied());
+            self.tried_at.extend(tried_at.map(|at| (file.clone(), at)));
+            if let Some(holders) = outcome {
+                job.holders[index] = holders;
             }
-            job.holders[index] = holders;
         }
         is_finished
     }
@@ -72,7 +76,15 @@ impl RepairQueue {
         }));
         let rank = |&(job, index): &Place| {
             let file = jobs[job].needs.wanted[index].file;
-            (self.failed.contains(file), is_history(file), state_bytes[job], (job, index))
+            let has_its_copies = jobs[job].holders[index].len() >= jobs[job].files.copies();
+            (
+                has_its_copies,
+                inventory.failed_targets(file),
+                self.tried_at.get(file).copied(),
+                is_history(file),
+                state_bytes[job],
+                (job, index),
+            )
         };
         let has_work =
             |twins: &Vec<Place>| twins.iter().any(|&(job, index)| jobs[job].needs_repair(index, inventory));
@@ -80,7 +92,8 @@ impl RepairQueue {
         groups
             .iter_mut()
             .for_each(|twins| twins.sort_by_key(|&(job, index)| Reverse(jobs[job].holders[index].len())));
-        groups.sort_by_cached_key(|twins| twins.iter().map(rank).min());
+        let is_wanting = |&&(job, index): &&Place| jobs[job].needs_repair(index, inventory);
+        groups.sort_by_cached_key(|twins| twins.iter().filter(is_wanting).map(rank).min());
         groups
     }
 }

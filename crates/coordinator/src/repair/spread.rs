@@ -9,8 +9,10 @@
 //! - The names that forks give to one content move together, and stay links.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use tokio::time::Instant;
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::history;
@@ -23,6 +25,8 @@ use crate::term::{JobEntry, Term};
 /// Training needs the links too, and the next pass should come soon.
 const BYTES_PER_PASS: u64 = 128 << 20;
 const MOVES_AT_ONCE: usize = 4;
+/// No move is begun after this long, since only the next pass sees a new loss or unblocks a job.
+const MOVING_TIME: Duration = Duration::from_secs(3);
 
 /// The moves of one pass.
 #[derive(Default)]
@@ -104,7 +108,10 @@ impl Spread {
 
     /// Says whether any copy has moved. The repairer must hold no pins.
     pub async fn carry_out(&self, term: &Term, inventory: &Inventory) -> bool {
-        let moves = Vec::from_iter(self.moves.iter().map(|planned| self.move_copy(term, inventory, planned)));
+        let deadline = Instant::now() + MOVING_TIME;
+        let carry_out =
+            async |planned| Instant::now() < deadline && self.move_copy(term, inventory, planned).await;
+        let moves = Vec::from_iter(self.moves.iter().map(carry_out));
         stream::iter(moves).buffer_unordered(MOVES_AT_ONCE).collect::<Vec<bool>>().await.contains(&true)
     }
 
@@ -134,7 +141,7 @@ impl Spread {
                 }
             }
             for &host in self.contents[content].holders.iter().filter(|&&host| host != from).chain(&to) {
-                if !inventory.check(&inventory.hosts[host], name).await {
+                if !inventory.check_unless_hung(host, name).await {
                     return false;
                 }
             }

@@ -50,6 +50,8 @@ pub(crate) struct Live {
     pub note: Option<String>,
     /// Whether a task is forming generations for it.
     pub driven: bool,
+    /// Whether it was current before this term found a loss, so that a generation or an order may have changed its files at any moment.
+    pub was_current: bool,
     /// The generations that have failed since its last saved step.
     pub failures: u32,
     /// Every host that the running generation computes on or writes to.
