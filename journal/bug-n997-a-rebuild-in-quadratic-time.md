@@ -8,4 +8,4 @@
 
 **Test.** `a_lost_store_is_rebuilt_without_a_listing_for_each_job_that_has_ended`.
 
-**Cost.** None. The rebuild still makes a few swaps for each job, one after another.
+**Cost.** None. The rebuild still makes a few swaps for each job, one after another. The case with 1,000 jobs now answers after 13 s.

@@ -8,4 +8,4 @@
 
 **Test.** `a_host_whose_reads_hang_does_not_hold_up_the_next_pass`.
 
-**Cost.** Many small moves take more passes. While such a disk stays in the pool, one pass a minute still takes 20 s.
+**Cost.** Many small moves take more passes. While such a disk stays in the pool, one pass a minute still takes 20 s. If it returns with an old revision, one pass waits up to 30 s for that.

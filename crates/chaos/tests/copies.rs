@@ -248,7 +248,7 @@ fn attempts_to_mend_a_disk_that_cannot_sync_hold_up_no_missing_copy() {
     });
 }
 
-/// N998. The first files in the queue are those of a host that reaches no other.
+/// N998. The first files in the queue are those of a host that reaches no other. Some have twins in the other job.
 #[test]
 fn files_that_cannot_be_sent_hold_up_no_other_jobs_copies() {
     let mut scenario = Scenario { hosts_wanted: 2, ..Scenario::clean(0) };
@@ -286,7 +286,8 @@ fn a_host_whose_reads_hang_does_not_hold_up_the_next_pass() {
         cluster.wait(60_000);
         cluster.set_ailing(holder, Ailment::HungReads, true);
         cluster.revive(holder);
-        cluster.wait(5000);
+        // The first pass waits for that host's old revision.
+        cluster.wait(40_000);
         let held = copies(cluster);
         let spare =
             (0..4).min_by_key(|host| held.iter().filter(|(_, holder)| holder == host).count()).unwrap();

@@ -350,8 +350,9 @@ impl Inventory {
             let trusted = |host: usize| {
                 open(host) && !self.hosts[host].in_backoff && !failed.contains(&host) && !is_cut_off(host)
             };
-            targets =
-                repair_targets(&sites, &holders, |host| trusted(host) && twin_on(host).is_some(), copies);
+            let can_link =
+                |host: usize| open(host) && !self.hosts[host].in_backoff && twin_on(host).is_some();
+            targets = repair_targets(&sites, &holders, can_link, copies);
             if targets.is_empty() {
                 let has_room = |host: usize| trusted(host) && self.room_bytes(host) >= file.bytes;
                 targets = repair_targets(&sites, &holders, has_room, copies);

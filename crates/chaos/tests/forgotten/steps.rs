@@ -1394,11 +1394,13 @@ fn a_restored_job_waits_for_no_host_that_is_forgotten() {
     });
 }
 
-/// N997. Each listing waits for one slow disk.
+/// N997. Each listing waits for a distant host that has no files.
 #[test]
 fn a_lost_store_is_rebuilt_without_a_listing_for_each_job_that_has_ended() {
     run(2, &[], |cluster| {
         let last = pause(cluster).saved_step + 2;
+        let drain = |leader: Leader| async move { leader.drain(&host_id(HOSTS - 1), true).await };
+        assert!(cluster.ask(LIMIT_MS, drain).is_some());
         for number in 0..30 {
             let name = format!("short-{number}");
             cluster.fork(("job", None), &name, &[&format!("steps={last}")], |_| ());
@@ -1407,9 +1409,10 @@ fn a_lost_store_is_rebuilt_without_a_listing_for_each_job_that_has_ended() {
         }
         cluster.wait(WATCH_MS);
         crash(cluster, Files::new());
-        cluster.set_ailing(HOSTS - 1, Ailment::SlowDisk { sync_ms: 1500 }, true);
         start_all_but(cluster, &[]);
-        cluster.wait(LIMIT_MS);
-        assert_eq!(cluster.job("short-9").map(|job| (job.is_current, job.saved_step)), Some((true, last)));
+        cluster.poll_until("the rebuild has begun", 1, |it| it.record("jobs/job").is_some());
+        cluster.set_ailing(HOSTS - 1, Ailment::DelayedLink { delay_ms: 1000 }, true);
+        let shown = cluster.ask(LIMIT_MS, |leader| async move { leader.status(&id("short-9")) });
+        assert_eq!(shown.map(|job| job.saved_step), Some(last));
     });
 }

@@ -89,9 +89,9 @@ impl RepairQueue {
         let has_work =
             |twins: &Vec<Place>| twins.iter().any(|&(job, index)| jobs[job].needs_repair(index, inventory));
         let mut groups = Vec::from_iter(groups.into_values().filter(has_work));
-        groups
-            .iter_mut()
-            .for_each(|twins| twins.sort_by_key(|&(job, index)| Reverse(jobs[job].holders[index].len())));
+        for twins in &mut groups {
+            twins.sort_by_key(|place @ &(job, index)| (Reverse(jobs[job].holders[index].len()), rank(place)));
+        }
         let is_wanting = |&&(job, index): &&Place| jobs[job].needs_repair(index, inventory);
         groups.sort_by_cached_key(|twins| twins.iter().filter(is_wanting).map(rank).min());
         groups
