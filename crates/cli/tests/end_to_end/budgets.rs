@@ -140,3 +140,37 @@ fn a_log_that_nobody_reads_stops_neither_a_server_nor_a_host() {
     ));
     wait_until("the job to go on", || workspace.saved_step("long") > 1000);
 }
+
+#[test]
+fn one_users_reads_of_the_queue_hold_up_neither_anothers_steps_nor_her_requests() {
+    let mut workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let [ada, eve] = ["ada", "eve"].map(|name| add_user(&workspace, name));
+    let address = workspace.process("pool", "s0").address;
+    // These jobs never start, and their long lists make the queue costly to show.
+    let job_file = fs::read_to_string(workspace.path("job.toml")).unwrap();
+    let job_file = job_file.replace(r#""data""#, &format!("{:?}", workspace.path("data")));
+    let job_file = job_file.replace("tokens_per_step = 1024", "tokens_per_step = 16384");
+    let job_file =
+        format!("{job_file}hosts = 8\nmin_hosts = 8\nbalance.count_lag = [{}0]", "0,".repeat(60_000));
+    for number in 0..150 {
+        let body = json!({ "id": format!("q{number}"), "job_file": job_file }).to_string();
+        assert_eq!(status_of(&address, "POST", "/v1/jobs", &eve, &body), 200);
+    }
+    claim_id(&mut workspace, &ada);
+    workspace.run(&format!("submit job.toml --id adas --set tokens_per_step=64 {ENDLESS}"));
+    let saved_step = || workspace.run("status adas")[0]["saved_step"].as_u64().unwrap();
+    wait_until("the job to start", || saved_step() > 0);
+
+    let read = |_| {
+        let mut stream = TcpStream::connect(&address).unwrap();
+        write!(stream, "GET /v1/jobs HTTP/1.1\r\nHost: pool\r\nAuthorization: Bearer {eve}\r\n\r\n").unwrap();
+        stream.set_nonblocking(true).unwrap();
+        stream
+    };
+    let reads: Vec<_> = (0..300).map(read).collect();
+    let first = saved_step();
+    wait_until("the job to go on", || saved_step() > first + 10);
+    let waiting = reads.iter().filter(|read| read.peek(&mut [0]).is_err()).count();
+    assert!(waiting > 0, "ada had to wait for all of eve's reads");
+}

@@ -749,3 +749,37 @@ fn members_and_hosts_keep_their_disks_after_the_clock_is_set_back() {
     workspace.run(UP);
     assert_eq!(users(&workspace), ["ada"]);
 }
+
+#[test]
+fn a_server_reaches_etcd_once_its_certificate_has_been_renewed() {
+    let workspace = Workspace::new();
+    workspace.run(UP);
+    // etcd refuses the API's certificate, as it would one that has expired.
+    let install = |name: &str| {
+        for end in [".pem", "-key.pem"] {
+            fs::copy(
+                workspace.path(&format!("pool/control/{name}{end}")),
+                workspace.path(&format!("own{end}")),
+            )
+            .unwrap();
+        }
+    };
+    install("api");
+    fs::write(workspace.path("secret"), "1".repeat(64)).unwrap();
+    let [api, control] = [(); 2]
+        .map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap())
+        .map(|port| port.local_addr().unwrap());
+    let _server = workspace.start(&format!(
+        "server --id s --dir s --secret-file secret --token-file secret --api {api} --listen {control} --expect-hosts 1 \
+         --pool other --store {} --etcd-ca pool/control/etcd-ca.pem --etcd-certificate own.pem --etcd-key own-key.pem",
+        workspace.process("pool", "s0").flag("--store")
+    ));
+    let health = || {
+        let mut stream = std::net::TcpStream::connect(api).ok()?;
+        stream.write_all(b"GET /v1/health HTTP/1.1\r\nHost: pool\r\nConnection: close\r\n\r\n").ok()?;
+        std::io::read_to_string(stream).ok()
+    };
+    assert!(wait_for("the server to start", health).contains("electing"));
+    install("etcd");
+    wait_until("the server to lead", || health().is_some_and(|answer| answer.contains("leading")));
+}

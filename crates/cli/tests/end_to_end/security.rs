@@ -306,3 +306,56 @@ fn a_link_that_is_changed_after_the_submission_leads_neither_a_host_nor_an_expor
         fs::rename(&outside, &inside).unwrap();
     }
 }
+
+#[test]
+fn certificates_that_are_renewed_are_used_without_a_restart() {
+    let workspace = Workspace::new();
+    for name in ["old", "new"] {
+        let mut authority = CertificateParams::default();
+        authority.distinguished_name.push(rcgen::DnType::CommonName, name);
+        authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
+        let (server, key) =
+            (CertificateParams::new(["127.0.0.1".to_owned()]).unwrap(), KeyPair::generate().unwrap());
+        let certificate = server.signed_by(&key, &authority).unwrap().pem();
+        for (file, pem) in [("ca", authority.pem()), ("server", certificate), ("key", key.serialize_pem())] {
+            fs::write(workspace.path(&format!("{name}-{file}.pem")), pem).unwrap();
+        }
+    }
+    // The key is written in place, and the others are links, as certbot makes them.
+    let install_key =
+        |name| fs::copy(workspace.path(&format!("{name}-key.pem")), workspace.path("key.pem")).unwrap();
+    let link = |name: &str, file: &str| {
+        std::os::unix::fs::symlink(format!("{name}-{file}"), workspace.path("link")).unwrap();
+        fs::rename(workspace.path("link"), workspace.path(file)).unwrap();
+    };
+    install_key("old");
+    link("old", "ca.pem");
+    link("old", "server.pem");
+    let up = "cluster up --dir pool --hosts 2 --store etcd --tls-certificate server.pem --tls-key key.pem --tls-ca ca.pem";
+    workspace.run(up);
+    let (token, servers) =
+        (workspace.listing("pool").token, ["s0", "s1"].map(|id| workspace.process("pool", id)));
+    // One of the two forwards to the other.
+    let both_answer = |authority: &str| {
+        servers.iter().all(|server| {
+            let mut list = workspace.command(PROGRAM, "user list");
+            list.env("TRIMTAB_URL", format!("https://{}", server.address));
+            list.env("TRIMTAB_TOKEN", &token).env("TRIMTAB_CA", authority).output().unwrap().status.success()
+        })
+    };
+    assert!(both_answer("old-ca.pem"));
+
+    link("new", "server.pem");
+    let log = || fs::read_to_string(workspace.path("pool/logs/s0.log")).unwrap();
+    wait_until("the server to find that the key does not fit", || {
+        log().contains("keeps its earlier TLS files")
+    });
+    assert!(both_answer("old-ca.pem"));
+
+    install_key("new");
+    link("new", "ca.pem");
+    wait_until("the new certificate to be used", || both_answer("new-ca.pem"));
+    workspace.run(up);
+    assert!(servers.iter().all(|server| workspace.process("pool", &server.id).pid == server.pid));
+}

@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
 
@@ -62,6 +64,9 @@ pub(crate) fn no_such_job(id: &JobId) -> LeaderError {
     LeaderError::NotFound(format!("there is no job {id}; `trimtab queue` lists them"))
 }
 
+/// When a call of [`Leader::confirm`] began, and how it ended.
+type Confirmation = (Instant, Result<(), LeaderError>);
+
 /// The leading server, for one term. Cheap to clone.
 #[derive(Clone)]
 pub struct Leader {
@@ -72,6 +77,7 @@ pub struct Leader {
     pub(super) forkers: Arc<super::fork::Forkers>,
     pub(super) reserved_ids: super::import::ReservedIds,
     sequence: Arc<Mutex<Sequence>>,
+    last_confirmation: Arc<tokio::sync::Mutex<Option<Confirmation>>>,
     attempt: Option<Attempt>,
     shows_deleted_jobs: bool,
 }
@@ -88,6 +94,7 @@ impl Leader {
             forkers,
             reserved_ids,
             sequence,
+            last_confirmation: Arc::default(),
             attempt: None,
             shows_deleted_jobs: false,
         }
@@ -171,6 +178,24 @@ impl Leader {
         let leads =
             self.term.holds_lease().await && !self.term.has_lapsed() && !self.term.over.is_cancelled();
         if leads { Ok(()) } else { Err(LeaderError::Deposed) }
+    }
+
+    /// [`Leader::confirm`], for any number of callers at once. One confirmation serves all who asked before it began, so a
+    /// commit waits for the store behind one read at most.
+    pub async fn confirm_together(&self) -> Result<(), LeaderError> {
+        let (leader, asked_at) = (self.clone(), Instant::now());
+        // In a task of its own it gives up its turn at the store promptly, however busy the caller's thread is.
+        let confirming = tokio::spawn(async move {
+            let mut last = leader.last_confirmation.lock().await;
+            match &*last {
+                Some((began_at, outcome)) if *began_at > asked_at => outcome.clone(),
+                _ => {
+                    let began_at = Instant::now();
+                    last.insert((began_at, leader.confirm().await)).1.clone()
+                }
+            }
+        });
+        AbortOnDropHandle::new(confirming).await.unwrap_or(Err(LeaderError::Deposed))
     }
 
     /// Fires whenever a view may have changed.

@@ -28,8 +28,9 @@ pub(crate) async fn to_the_leader(
             let mut role = server.role.clone();
             let replaced =
                 role.wait_for(|role| !matches!(role, Role::Following { api_url: now } if *now == api_url));
+            let http = server.tls.borrow().http.clone();
             tokio::select! {
-                response = forward(&server.http, &api_url, request) => response,
+                response = forward(&http, &api_url, request) => response,
                 _ = replaced => Err(ApiError::unavailable("the leading server has changed")),
             }
         }
@@ -43,7 +44,7 @@ pub(crate) async fn to_the_leader(
             let response = next.run(request).await;
             // Errors are confirmed too, because "no such job" from a deposed leader may be wrong.
             if needs_confirming {
-                leader.confirm().await?;
+                leader.confirm_together().await?;
             }
             Ok(response)
         }

@@ -1,6 +1,8 @@
 //! Accepts HTTP connections.
 //!
 //! Invariants:
+//! - Connections and their requests run on one thread of their own, so no number of them takes a thread that commits steps.
+//!   A task that a request spawns, and a socket that it opens, belong to the server's runtime, since training may come to need them.
 //! - Plain HTTP is served on loopback only. There it may share a port with TLS.
 //! - The number of connections is bounded, and one that stalls in its handshake or its headers is closed.
 //! - A connection whose client has stopped reading is closed too, because its response holds memory and may
@@ -8,9 +10,7 @@
 //! - Each request says when it was [`Received`], which is long before it is read if the process was frozen.
 
 use std::os::fd::{AsRawFd, RawFd};
-use std::path::PathBuf;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Router;
@@ -19,18 +19,17 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::runtime::Handle;
+use tokio::sync::{oneshot, watch};
+use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 
-use super::ServeError;
 use super::sequencer::Received;
-use crate::client::transport::cryptography;
+use super::tls::Tls;
 
 const CONNECTIONS_MAX: usize = 2048;
 /// For the TLS handshake, for a request's headers, and for an idle connection.
@@ -44,42 +43,30 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECTION_AGE_MAX: Duration = Duration::from_secs(3600);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// The PEM files of a server's TLS.
-#[derive(Clone, Debug)]
-pub struct TlsFiles {
-    /// The server's certificate, then any intermediate ones.
-    pub certificate: PathBuf,
-    /// Its private key.
-    pub key: PathBuf,
-    /// The private authority that signed the pool's certificates, if any. Servers forward to each other.
-    pub authority: Option<PathBuf>,
-    /// Whether a client on loopback may do without TLS.
-    pub is_optional: bool,
-}
-
-impl TlsFiles {
-    pub(super) fn acceptor(&self) -> Result<TlsAcceptor, ServeError> {
-        let unusable = |path: &PathBuf, error: &dyn std::error::Error| {
-            ServeError::Settings(format!("{} cannot be used for TLS: {error}", path.display()))
-        };
-        let chain: Vec<CertificateDer> = CertificateDer::pem_file_iter(&self.certificate)
-            .and_then(Iterator::collect)
-            .map_err(|error| unusable(&self.certificate, &error))?;
-        let key = PrivateKeyDer::from_pem_file(&self.key).map_err(|error| unusable(&self.key, &error))?;
-        let config = rustls::ServerConfig::builder_with_provider(cryptography())
-            .with_safe_default_protocol_versions()
-            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key));
-        Ok(Arc::new(config.map_err(|error| unusable(&self.certificate, &error))?).into())
-    }
-}
-
-/// Serves `router` until dropped.
-pub(super) async fn accept(
+/// Serves `router` until dropped. It returns only if its thread cannot start, or has crashed.
+pub(super) async fn serve(
     listener: TcpListener,
-    tls: Option<TlsAcceptor>,
+    tls: watch::Receiver<Tls>,
     allows_plain: bool,
     router: Router,
-) -> ! {
+) -> std::io::Error {
+    let (runtime, (mut running, ended)) = (Handle::current(), oneshot::channel::<()>());
+    let run = move || {
+        runtime.block_on(LocalSet::new().run_until(async {
+            tokio::select! {
+                () = running.closed() => {}
+                _ = accept(listener, tls, allows_plain, router) => {}
+            }
+        }));
+    };
+    if let Err(error) = std::thread::Builder::new().name("api".into()).spawn(run) {
+        return error;
+    }
+    let _ = ended.await;
+    std::io::Error::other("the API's thread has crashed")
+}
+
+async fn accept(listener: TcpListener, tls: watch::Receiver<Tls>, allows_plain: bool, router: Router) -> ! {
     let mut connections = JoinSet::new();
     loop {
         while connections.try_join_next().is_some() {}
@@ -88,8 +75,8 @@ pub(super) async fn accept(
         }
         match listener.accept().await {
             Ok((stream, _)) => {
-                let serving = open(stream, tls.clone(), allows_plain, router.clone());
-                connections.spawn(timeout(CONNECTION_AGE_MAX, serving));
+                let serving = open(stream, tls.borrow().acceptor.clone(), allows_plain, router.clone());
+                connections.spawn_local(timeout(CONNECTION_AGE_MAX, serving));
             }
             Err(error) => {
                 tracing::warn!("cannot accept a connection to the API: {error}");
@@ -167,6 +154,23 @@ mod tests {
     use tokio::time::Instant;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_request_that_keeps_its_thread_busy_stops_no_task_of_the_server() {
+        let waits_for_a_task = async || {
+            let (done, is_done) = std::sync::mpsc::channel();
+            tokio::spawn(async move { done.send(()) });
+            is_done.recv_timeout(Duration::from_secs(60)).map_or("starved", |()| "ran")
+        };
+        let router = Router::new().route("/", axum::routing::get(waits_for_a_task));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        tokio::spawn(serve(listener, watch::channel(Tls::load(None).unwrap()).1, true, router));
+        client.write_all(b"GET / HTTP/1.1\r\nHost: pool\r\nConnection: close\r\n\r\n").await.unwrap();
+        let mut answer = String::new();
+        client.read_to_string(&mut answer).await.unwrap();
+        assert!(answer.ends_with("ran"), "{answer}");
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_connection_whose_client_stops_reading_is_closed() {

@@ -5,7 +5,8 @@
 //! - The leader sends a response only after the metadata store has confirmed that it still held the lease
 //!   when the response was built. A deposed leader therefore never returns stale data.
 //! - Every order reaches its handler with a `sequencer`, so an attempt that was held up undoes no later order.
-//! - Every request is idempotent, and bounded in size and time. Costly ones run within their user's `budget`.
+//! - Every request is idempotent, and bounded in size and time. All keep to their caller's `pace`, and costly ones also
+//!   run within their user's `budget`.
 
 mod admission;
 mod archive;
@@ -25,10 +26,12 @@ mod long_tasks;
 mod lookup;
 mod losses;
 mod metrics;
+mod pace;
 mod recent;
 mod routes;
 mod save_cost;
 mod sequencer;
+mod tls;
 mod users;
 
 use std::net::SocketAddr;
@@ -36,8 +39,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use admission::estimate;
-pub use listener::TlsFiles;
 pub use routes::openapi;
+pub use tls::TlsFiles;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
@@ -49,9 +52,9 @@ use trimtab_data::DataRoots;
 use self::budget::Budgets;
 use self::error::ApiError;
 use self::long_tasks::LongTasks;
+use self::tls::Tls;
 use crate::Token;
 use crate::archive::Archive;
-use crate::client::transport::http_client;
 use crate::job_log::JobLogs;
 
 /// Less than a client waits for an answer.
@@ -94,8 +97,8 @@ pub(crate) struct Server {
     data_roots: Arc<DataRoots>,
     is_on_loopback: bool,
     archive: Option<Archive>,
-    /// For forwarding to the leader.
-    http: reqwest::Client,
+    tls: watch::Receiver<Tls>,
+    paces: Arc<pace::Paces>,
     budgets: Arc<Budgets>,
     long_tasks: Arc<LongTasks>,
     summaries: Arc<dashboard::Summaries>,
@@ -129,10 +132,11 @@ pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(),
             "the API on {address} needs TLS; give it a certificate, or listen on 127.0.0.1"
         )));
     }
-    let authority = config.tls.as_ref().and_then(|tls| tls.authority.as_deref());
-    let http = http_client(authority, config.tls.is_some())
-        .map_err(|error| ServeError::Settings(error.to_string()))?;
-    let tls = config.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
+    let cannot_listen = |error| ServeError::Listen(config.listen, error);
+    let (renewals, tls) = watch::channel(Tls::load(config.tls.as_ref())?);
+    if let Some(files) = config.tls.clone() {
+        std::thread::Builder::new().spawn(|| files.keep_current(renewals)).map_err(cannot_listen)?;
+    }
     let open = |place: &str| {
         Archive::open(place).map_err(|error| ServeError::Settings(format!("--archive {place}: {error}")))
     };
@@ -147,7 +151,8 @@ pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(),
         data_roots: Arc::new(config.data_roots),
         is_on_loopback,
         archive,
-        http,
+        tls: tls.clone(),
+        paces: Arc::default(),
         budgets: Arc::default(),
         long_tasks: Arc::default(),
         summaries: Arc::default(),
@@ -159,8 +164,7 @@ pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(),
     let (logs, role) = (server.logs.clone(), server.role.clone());
     let _logging = AbortOnDropHandle::new(tokio::spawn(async move { logs.keep_current(role).await }));
     let _following = AbortOnDropHandle::new(tokio::spawn(dashboard::keep_current(server.clone())));
-    let listener =
-        TcpListener::bind(config.listen).await.map_err(|error| ServeError::Listen(config.listen, error))?;
+    let listener = TcpListener::bind(config.listen).await.map_err(cannot_listen)?;
     let allows_plain = is_on_loopback && config.tls.is_some_and(|tls| tls.is_optional);
-    listener::accept(listener, tls, allows_plain, routes::router(server)).await
+    Err(cannot_listen(listener::serve(listener, tls, allows_plain, routes::router(server)).await))
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header};
 use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::get;
@@ -17,7 +17,7 @@ use utoipa_axum::routes;
 
 use super::error::ApiError;
 use super::{
-    BODY_BYTES_MAX, Server, archive, dashboard, export, fork, forward, history, hosts, jobs, metrics,
+    BODY_BYTES_MAX, Server, archive, dashboard, export, fork, forward, history, hosts, jobs, metrics, pace,
     sequencer, users,
 };
 use crate::api::{Health, Problem};
@@ -88,16 +88,21 @@ pub(super) fn router(server: Server) -> Router {
     let forwarded = Router::from(leader_routes())
         .route_layer(from_fn_with_state(server.clone(), forward::to_the_leader))
         .route_layer(from_fn(sequencer::add_if_missing));
+    let description = bytes::Bytes::from(serde_json::to_vec(&openapi()).expect("its keys are strings"));
     Router::from(local_routes())
         .merge(forwarded)
         .merge(dashboard::router())
-        .route("/v1/openapi.json", get(async || Json(openapi())))
+        .route(
+            "/v1/openapi.json",
+            get(async move || ([(header::CONTENT_TYPE, "application/json")], description)),
+        )
         .fallback(async || ApiError::not_found("there is no such route; /v1/openapi.json lists them"))
         .method_not_allowed_fallback(async || {
             let problem = "the route has no such method; /v1/openapi.json lists them";
             ApiError::new(StatusCode::METHOD_NOT_ALLOWED, problem)
         })
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+        .layer(from_fn_with_state(server.clone(), pace::within_share))
         .layer(from_fn(limit_time))
         .with_state(server)
 }

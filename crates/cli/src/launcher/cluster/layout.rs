@@ -23,6 +23,16 @@ use crate::launcher::process::presence::{self, Presence};
 
 const NAME_PREFIX: &str = "trimtab-";
 
+/// The absolute path of a file that exists. Its symbolic links stay, since a certificate is often renewed by changing one.
+fn absolute_with_links(file: &Path) -> io::Result<PathBuf> {
+    fs::metadata(file)?;
+    // What comes before a `..` is resolved, so that the path does not depend on the current folder staying.
+    match file.ancestors().find(|part| part.ends_with("..")) {
+        Some(start) => Ok(start.canonicalize()?.join(file.strip_prefix(start).map_err(io::Error::other)?)),
+        None => std::path::absolute(file),
+    }
+}
+
 /// How long a cluster runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -191,11 +201,18 @@ impl Layout {
 
     /// The layout for the next start, or why these settings will not do. Changes nothing on disk.
     pub fn next(&self, folder: &Folder, mut settings: Settings, lifetime: Lifetime) -> Outcome<Self> {
-        for (flag, path) in settings.inputs_mut().into_iter().filter(|(_, path)| !path.starts_with("s3://")) {
+        let resolve = |flag: &str, path: &mut PathBuf, how: fn(&Path) -> io::Result<PathBuf>| -> Outcome {
             let given = path.clone();
-            *path = trimtab_data::within_time(move || given.canonicalize()).map_err(|error| {
+            *path = trimtab_data::within_time(move || how(&given)).map_err(|error| {
                 Failure::bad_input(format!("{flag} {}: {error}; give one that exists", path.display()))
             })?;
+            Ok(())
+        };
+        for root in settings.data_roots.iter_mut().filter(|root| !root.starts_with("s3://")) {
+            resolve("--data-root", root, Path::canonicalize)?;
+        }
+        for (flag, file) in settings.tls_files_mut() {
+            resolve(flag, file, absolute_with_links)?;
         }
         settings.host_disks = settings.host_disks.map(std::path::absolute).transpose().bad_input()?;
         let before = &self.settings;
@@ -249,8 +266,18 @@ impl Layout {
     /// Whether `next` is this cluster with more hosts, or with nothing changed.
     pub fn grows_into(&self, next: &Self) -> bool {
         let adds_hosts = next.settings.hosts > self.settings.hosts && self.disks == self.settings.hosts;
-        let same_otherwise =
-            Settings { hosts: self.settings.hosts, ..next.settings.clone() } == self.settings;
+        let [before, after] = [self, next].map(|layout| {
+            let mut settings = Settings { hosts: 0, ..layout.settings.clone() };
+            // Another path to the same file is no change.
+            for (_, file) in settings.tls_files_mut() {
+                let given = file.clone();
+                if let Ok(target) = trimtab_data::within_time(move || given.canonicalize()) {
+                    *file = target;
+                }
+            }
+            settings
+        });
+        let same_otherwise = before == after;
         same_otherwise
             && self.lifetime == next.lifetime
             && (adds_hosts || next.settings.hosts == self.settings.hosts)

@@ -237,8 +237,8 @@ pub struct ApiTlsArgs {
 }
 
 impl Settings {
-    /// Every path in the settings that must exist on this machine, with its flag.
-    pub fn inputs_mut(&mut self) -> Vec<(&'static str, &mut PathBuf)> {
+    /// Every TLS file in the settings, with its flag.
+    pub fn tls_files_mut(&mut self) -> Vec<(&'static str, &mut PathBuf)> {
         let tls = &mut self.local.etcd_tls;
         let files = [
             ("--etcd-ca", &mut tls.etcd_ca),
@@ -248,7 +248,6 @@ impl Settings {
             ("--tls-key", &mut self.tls.tls_key),
             ("--tls-ca", &mut self.tls.tls_ca),
         ];
-        let files = files.into_iter().filter_map(|(flag, path)| Some((flag, path.as_mut()?)));
-        self.data_roots.iter_mut().map(|root| ("--data-root", root)).chain(files).collect()
+        files.into_iter().filter_map(|(flag, path)| Some((flag, path.as_mut()?))).collect()
     }
 }

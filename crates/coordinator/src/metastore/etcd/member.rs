@@ -1,9 +1,13 @@
 //! A connection to one etcd member. Each call is sent once, and ends within its time limit.
+//!
+//! A connection outlasts the certificate that opened it. So the TLS files are read again whenever a call has failed.
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use prost::Message;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::metadata::MetadataValue;
@@ -44,34 +48,62 @@ pub struct EtcdSetupError {
 #[derive(Clone)]
 pub struct EtcdMember {
     url: String,
-    channel: Channel,
+    channel: Arc<Mutex<Channel>>,
+    /// The TLS files, and what the channel was made from. They are locked while they are read.
+    tls: Option<Arc<tokio::sync::Mutex<(EtcdTls, Pems)>>>,
+}
+
+/// The contents of the authority, the certificate and the key.
+type Pems = [Vec<u8>; 3];
+
+impl EtcdTls {
+    fn read(&self) -> Result<Pems, String> {
+        let read = |file: &Path| fs::read(file).map_err(|error| format!("{}: {error}", file.display()));
+        Ok([read(&self.authority)?, read(&self.certificate)?, read(&self.key)?])
+    }
+}
+
+fn open_channel(url: &str, tls: Option<&Pems>) -> Result<Channel, String> {
+    let endpoint = Endpoint::from_shared(url.to_owned())
+        .map_err(|error| with_causes(&error))?
+        .connect_timeout(CALL_TIMEOUT)
+        .http2_keep_alive_interval(Duration::from_secs(10))
+        .keep_alive_timeout(CALL_TIMEOUT);
+    let endpoint = match (endpoint.uri().scheme_str(), tls) {
+        (Some("http"), None) => endpoint,
+        (Some("https"), Some([authority, certificate, key])) => {
+            let config = ClientTlsConfig::new()
+                .ca_certificate(Certificate::from_pem(authority))
+                .identity(Identity::from_pem(certificate, key))
+                .timeout(CALL_TIMEOUT);
+            endpoint.tls_config(config).map_err(|error| with_causes(&error))?
+        }
+        _ => return Err("give https:// URLs with certificates, or http:// URLs without".into()),
+    };
+    Ok(endpoint.connect_lazy())
 }
 
 impl EtcdMember {
     /// `url` is the member's client URL: `https://` with `tls`, and `http://` or `unix://` without.
     pub fn new(url: &str, tls: Option<&EtcdTls>) -> Result<Self, EtcdSetupError> {
         let unusable = |why: String| EtcdSetupError { url: url.to_owned(), why };
-        let read =
-            |file: &Path| fs::read(file).map_err(|error| unusable(format!("{}: {error}", file.display())));
-        let endpoint = Endpoint::from_shared(url.to_owned())
-            .map_err(|error| unusable(with_causes(&error)))?
-            .connect_timeout(CALL_TIMEOUT)
-            .http2_keep_alive_interval(Duration::from_secs(10))
-            .keep_alive_timeout(CALL_TIMEOUT);
-        let endpoint = match (endpoint.uri().scheme_str(), tls) {
-            (Some("http"), None) => endpoint,
-            (Some("https"), Some(tls)) => {
-                let config = ClientTlsConfig::new()
-                    .ca_certificate(Certificate::from_pem(read(&tls.authority)?))
-                    .identity(Identity::from_pem(read(&tls.certificate)?, read(&tls.key)?))
-                    .timeout(CALL_TIMEOUT);
-                endpoint.tls_config(config).map_err(|error| unusable(with_causes(&error)))?
+        let pems = tls.map(EtcdTls::read).transpose().map_err(unusable)?;
+        let channel = Arc::new(open_channel(url, pems.as_ref()).map_err(unusable)?.into());
+        Ok(Self { url: url.to_owned(), channel, tls: tls.cloned().zip(pems).map(|tls| Arc::new(tls.into())) })
+    }
+
+    /// Has later calls use the TLS files as they are now, if they have changed and can be used. It does not wait for the disk.
+    fn reload_tls(&self) {
+        let Some(mut tls) = self.tls.clone().and_then(|tls| tls.try_lock_owned().ok()) else { return };
+        let (url, channel) = (self.url.clone(), self.channel.clone());
+        tokio::task::spawn_blocking(move || {
+            if let Ok(pems) = tls.0.read()
+                && pems != tls.1
+                && let Ok(new) = open_channel(&url, Some(&pems))
+            {
+                (*channel.lock(), tls.1) = (new, pems);
             }
-            _ => {
-                return Err(unusable("give https:// URLs with certificates, or http:// URLs without".into()));
-            }
-        };
-        Ok(Self { url: url.to_owned(), channel: endpoint.connect_lazy() })
+        });
     }
 
     /// The current Raft term, if this member can reach a majority right now.
@@ -170,8 +202,8 @@ impl EtcdMember {
         let mut request = tonic::Request::new(message);
         // With this header, a member that has no leader fails the call at once instead of waiting for one.
         request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
-        let mut client =
-            tonic::client::Grpc::new(self.channel.clone()).max_decoding_message_size(ANSWER_BYTES_MAX);
+        let channel = self.channel.lock().clone();
+        let mut client = tonic::client::Grpc::new(channel).max_decoding_message_size(ANSWER_BYTES_MAX);
         let call = async {
             client.ready().await.map_err(|error| with_causes(&error))?;
             let answer =
@@ -185,7 +217,9 @@ impl EtcdMember {
         };
         let answer =
             tokio::time::timeout(limit, call).await.unwrap_or_else(|_| Err(format!("silent for {limit:?}")));
-        answer.map_err(|why| MetaStoreError(format!("etcd at {}: {why}", self.url)))
+        answer
+            .inspect_err(|_| self.reload_tls())
+            .map_err(|why| MetaStoreError(format!("etcd at {}: {why}", self.url)))
     }
 }
 
