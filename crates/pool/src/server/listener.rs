@@ -23,7 +23,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
-use tokio::task::{JoinSet, LocalSet};
+use tokio::task::{JoinSet, LocalSet, spawn_local};
 use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
@@ -55,7 +55,7 @@ pub(super) async fn serve(
         runtime.block_on(LocalSet::new().run_until(async {
             tokio::select! {
                 () = running.closed() => {}
-                _ = accept(listener, tls, allows_plain, router) => {}
+                _ = spawn_local(accept(listener, tls, allows_plain, router)) => {}
             }
         }));
     };

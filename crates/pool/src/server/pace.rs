@@ -1,8 +1,8 @@
 //! Shares the API's thread among its callers, whatever routes they use.
 //!
 //! Invariants:
-//! - Each user's requests begin in order, and no faster than keeps them to a share of the thread's time. All callers without
-//!   a valid token count as one user.
+//! - Each user's requests begin in order, and the user owes a pause as long as the time that they have taken, so nobody gets
+//!   more than half of the thread. All callers without a valid token count as one user.
 //! - A request that has begun is never held up here, since it may hold a lock that a commit needs.
 //! - Only processor time counts, so a server that was frozen or starved makes nobody wait afterwards.
 
@@ -22,10 +22,8 @@ use tokio::time::{Instant, sleep_until};
 use super::Server;
 use super::users::authenticate;
 
-/// A caller gets one part in this many of the thread's time.
-const SHARES: u32 = 2;
-/// How far a caller may be ahead of that share, so that ordinary use never waits.
-const BURST: Duration = Duration::from_millis(500);
+/// How much of a pause a caller may owe, so that ordinary use never waits.
+const BURST: Duration = Duration::from_millis(250);
 
 /// The pace of each user who has called, and that of strangers.
 #[derive(Default)]
@@ -33,7 +31,7 @@ pub(super) struct Paces(Mutex<BTreeMap<Option<String>, Arc<Pace>>>);
 
 struct Pace {
     queue: tokio::sync::Mutex<()>,
-    /// When the caller's share will have covered all that they have used.
+    /// When the pause that the caller owes will be over.
     even_at: Mutex<Instant>,
 }
 
@@ -48,7 +46,15 @@ pub(super) async fn within_share(State(server): State<Server>, request: Request,
 
 impl Pace {
     async fn wait(&self) {
-        let _first_in_line = self.queue.lock().await;
+        let _first_in_line = match self.queue.try_lock() {
+            Ok(place) => place,
+            Err(_) => {
+                let place = self.queue.lock().await;
+                // The thread prefers the tasks that it has woken itself. This puts the request behind all that are ready.
+                let _ = tokio::spawn(async {}).await;
+                place
+            }
+        };
         loop {
             let even_at = *self.even_at.lock();
             if even_at <= Instant::now() + BURST {
@@ -63,7 +69,8 @@ impl Pace {
         let (began_at, used_before) = (Instant::now(), used());
         let outcome = work();
         let mut even_at = self.even_at.lock();
-        *even_at = began_at.max(*even_at) + SHARES * used().saturating_sub(used_before);
+        let owed = even_at.saturating_duration_since(began_at) + used().saturating_sub(used_before);
+        *even_at = Instant::now() + owed;
         outcome
     }
 }
