@@ -13,4 +13,4 @@ The thread of the heartbeats no longer waits for a lock that a listing holds for
 **Cost.** Two short-lived threads for each listing, and one for each count, which a put makes twice on a nearly full disk. A listing still takes time in proportion to the host's files, and the leader still gives it 8 s.
 
 **The case again.** On a machine with over six times as many runnable threads as cores, no host was lost up to 316,000 files, and the thread of the heartbeats took a tenth of a host's processor time.
-But from there on forks did not end within 300 s, so 390,000 files were not reached. The cause was not found. Listings that take more than their 8 s are the first thing to look at.
+But from there on forks did not end within 300 s, so 390,000 files were not reached. That was [N943](bug-n943-listings-that-pile-up.md).

@@ -26,10 +26,16 @@ use trimtab_checkpoint::{HostId, JobId};
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
 /// The timeout for a host that is already in backoff, which must not delay every recovery.
 const TIMEOUT_IN_BACKOFF: Duration = Duration::from_secs(2);
+/// A host reads its whole folder for any listing, so it gets one more second for each so many files that it has.
+const FILES_PER_EXTRA_SECOND: u64 = 20_000;
 /// A host that has not listed a job's files after this long is also asked just to name them.
 const NAMES_ASKED_AFTER: Duration = Duration::from_secs(1);
 /// A host that has been asked removes the files whether or not the answer is awaited.
 const REMOVAL_TIMEOUT_IN_BACKOFF: Duration = Duration::from_millis(500);
+
+pub(crate) fn extra_time(file_count: u64) -> Duration {
+    Duration::from_secs(file_count / FILES_PER_EXTRA_SECOND)
+}
 
 pub(crate) struct HostInventory {
     pub peer: Peer,
@@ -40,6 +46,8 @@ pub(crate) struct HostInventory {
     pub free_bytes: u64,
     /// The size of the files of all jobs. What forks share counts once.
     pub listed_bytes: u64,
+    /// How many files it had at the last listing of all jobs that it answered.
+    pub file_count: u64,
     pub continuity: Continuity,
     pub fencing_token: u64,
     /// Whether its session is new or it missed the last inventory, so that an earlier leader's removal may be on its way.
@@ -119,6 +127,7 @@ impl Inventory {
         let is_hurried = |host: &HostInventory| host.in_backoff && !is_needed(&host.peer.id);
         let answers = join_all(asked.iter().map(async |host| {
             let limit = if is_hurried(host) { TIMEOUT_IN_BACKOFF } else { TIMEOUT };
+            let limit = limit + extra_time(host.file_count);
             let listing = inventory.client.listing(&host.peer, job, fences || host.is_unlisted);
             let mut names = Vec::new();
             let ask_for_names = async {
@@ -150,6 +159,9 @@ impl Inventory {
             };
             host.free_bytes = listing.free_bytes;
             host.listed_bytes = listing.stored_bytes;
+            if job.is_none() {
+                host.file_count = listing.files.len() as u64;
+            }
             (host.continuity, host.fencing_token) = (listing.continuity, listing.fencing_token);
             host.is_sealed = listing.is_sealed;
             for held in listing.files {
@@ -423,6 +435,7 @@ impl Inventory {
             in_backoff: false,
             free_bytes: 0,
             listed_bytes: 0,
+            file_count: 0,
             continuity: Continuity::default(),
             fencing_token: 0,
             is_unlisted: false,
@@ -448,5 +461,102 @@ impl Inventory {
             }
         }
         inventory
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{io, sync::Arc};
+
+    use async_trait::async_trait;
+    use trimtab_checkpoint::files::{BlobStore, BlobStoreError, Disk, DiskEntry, Replay, serve};
+    use trimtab_net::{Endpoint, InMemory, Platform, Secret};
+
+    use super::*;
+
+    /// A disk that takes so long to list these files.
+    struct Crowded(Vec<DiskEntry>, Mutex<Duration>);
+
+    #[async_trait]
+    impl Disk for Crowded {
+        async fn write(&self, _: &str, _: Bytes) -> io::Result<()> {
+            unreachable!()
+        }
+
+        async fn sync(&self, _: &str) -> io::Result<()> {
+            unreachable!()
+        }
+
+        async fn rename(&self, _: &str, _: &str) -> io::Result<()> {
+            unreachable!()
+        }
+
+        async fn sync_folder(&self) -> io::Result<()> {
+            Ok(())
+        }
+
+        async fn read(&self, _: &str, _: Range<u64>) -> io::Result<Bytes> {
+            unreachable!()
+        }
+
+        async fn remove(&self, _: &str) -> io::Result<()> {
+            unreachable!()
+        }
+
+        async fn list(&self) -> io::Result<Vec<DiskEntry>> {
+            let delay = *self.1.lock();
+            sleep(delay).await;
+            Ok(self.0.clone())
+        }
+
+        async fn free_bytes(&self) -> io::Result<u64> {
+            Ok(1 << 40)
+        }
+    }
+
+    #[async_trait]
+    impl Replay for Crowded {
+        async fn replay(&self, _: Bytes, _: Vec<Source>) -> Result<Bytes, BlobStoreError> {
+            unreachable!()
+        }
+    }
+
+    /// Whether a host whose listings take 10 s is in an inventory, if it has answered an earlier one or not.
+    async fn is_waited_for(files: u64, has_answered: bool) -> bool {
+        let job: JobId = "j".parse().unwrap();
+        let name = |step| File::new(job.clone(), step, 1, Kind::Shard, Bytes::new()).id().to_string();
+        let entries = (1..=files).map(|step| DiskEntry { name: name(step), bytes: 0, is_synced: true });
+        let disk = Arc::new(Crowded(entries.collect(), Mutex::default()));
+        let endpoint = Endpoint::new(Arc::new(InMemory::default()), Secret::from_bytes([0; 32]), false);
+        let (mut acceptor, client) = (endpoint.listen("").await.unwrap(), FileClient::new(endpoint, None));
+        let blob_store = BlobStore::new("a".parse().unwrap(), disk.clone())
+            .on(Platform { compute_thread: false, ..Platform::REAL });
+        let (own_client, replay) = (client.clone(), disk.clone());
+        tokio::spawn(async move {
+            loop {
+                let (_, connection) = acceptor.next().await;
+                tokio::spawn(serve(connection, blob_store.clone(), own_client.clone(), replay.clone()));
+            }
+        });
+        let mut inventory = Inventory::of_hosts(Inventory::for_test("a", &[]).hosts, client);
+        if has_answered {
+            inventory = inventory.fill(None, |_| false, false).await;
+            assert_eq!(inventory.hosts.len(), 1);
+        }
+        *disk.1.lock() = Duration::from_secs(10);
+        inventory.fill(None, |_| false, false).await.unanswered.is_empty()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_host_with_many_files_gets_more_time_to_list_them() {
+        assert!(is_waited_for(100_000, true).await);
+        assert!(!is_waited_for(100, true).await);
+    }
+
+    /// Known issue N955.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the host is left out")]
+    async fn a_new_leader_gives_a_host_with_many_files_more_time_to_list_them() {
+        assert!(is_waited_for(100_000, false).await, "the host is left out");
     }
 }

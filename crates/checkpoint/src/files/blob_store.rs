@@ -317,7 +317,15 @@ impl BlobStore {
         let disk = &self.0.disk;
         let linked = with_timeout(from.bytes, async {
             disk.sync(&from.to_string()).await?;
-            disk.link(&from.to_string(), &to.to_string()).await
+            match disk.link(&from.to_string(), &to.to_string()).await {
+                // A fork that is asked for again finds the links of its first attempt.
+                Err(error)
+                    if error.kind() == io::ErrorKind::AlreadyExists && self.check(to).await.is_ok() =>
+                {
+                    disk.sync(&to.to_string()).await
+                }
+                outcome => outcome,
+            }
         });
         if linked.await.is_ok() {
             return with_timeout(0, disk.sync_folder()).await;
@@ -432,9 +440,12 @@ impl BlobStore {
 
     /// The files of `job` that may be readable. This waits for no sync, so none of them counts as a copy.
     pub async fn names(&self, job: &JobId) -> Result<Vec<FileId>, BlobStoreError> {
-        let entries = with_timeout(0, self.0.disk.list()).await?;
-        let of_job = entries.iter().filter(|entry| FileId::job_in_name(&entry.name) == job.as_str());
-        Ok(of_job.filter_map(|entry| FileId::parse(&entry.name)).collect())
+        let job = job.clone();
+        self.survey(move |entries| {
+            let of_job = entries.iter().filter(|entry| FileId::job_in_name(&entry.name) == job.as_str());
+            of_job.filter_map(|entry| FileId::parse(&entry.name)).collect()
+        })
+        .await
     }
 
     /// Lists the disk, after writing the newest revision again if the disk has lost it.
@@ -547,6 +558,27 @@ mod tests {
         assert_eq!(damage().await, [false]);
         std::fs::remove_dir_all(&path).unwrap();
         assert!(damage().await.is_empty());
+    }
+
+    #[tokio::test]
+    async fn a_link_that_is_asked_for_again_stays_a_link_unless_it_is_damaged() {
+        use std::os::unix::fs::MetadataExt;
+
+        let folder = tempfile::tempdir().unwrap();
+        let blob_store =
+            BlobStore::new("h0".parse().unwrap(), Arc::new(LocalDisk::new(folder.path().into())));
+        let [from, to] = ["parent", "fork"]
+            .map(|job| File::new(job.parse().unwrap(), 1, 1, Kind::Shard, "weights".into()));
+        let path = folder.path().join(to.id().to_string());
+        blob_store.put(&from, None).await.unwrap();
+        for _ in 0..2 {
+            blob_store.link(from.id(), to.id()).await.unwrap();
+            assert_eq!(path.metadata().unwrap().nlink(), 2);
+        }
+        std::fs::remove_file(&path).unwrap();
+        std::fs::write(&path, "weightz").unwrap();
+        blob_store.link(from.id(), to.id()).await.unwrap();
+        assert_eq!(blob_store.check(to.id()).await, Ok(()));
     }
 
     #[test]

@@ -9,6 +9,7 @@ use std::{
     io,
     os::unix::fs::MetadataExt,
     path::Path,
+    sync::{Arc, OnceLock, Weak},
     time::SystemTime,
 };
 
@@ -32,12 +33,43 @@ impl From<&Metadata> for FileVersion {
 /// Inodes are reused, so the time of creation is part of it where the file system keeps one.
 type FolderIdentity = (u64, u64, Option<SystemTime>);
 
-/// All methods block, and none holds a lock during a system call.
+/// All methods block. Only a listing holds a lock during a system call, and only other listings wait for that.
 #[derive(Default)]
 pub(super) struct Synced {
     files: Mutex<BTreeMap<String, FileVersion>>,
     /// The folder whose own name is durable.
     folder: Mutex<Option<FolderIdentity>>,
+    scans: Scans,
+}
+
+type Scanned = Result<Vec<DiskEntry>, Arc<io::Error>>;
+
+/// Runs one scan of the folder at a time. A scan cannot be cancelled, so those whose callers have given up would otherwise
+/// pile up, and slow each other down until none ends in time.
+#[derive(Default)]
+struct Scans {
+    running: Mutex<()>,
+    /// The result of the scan that has not begun yet.
+    next: Mutex<Weak<OnceLock<Scanned>>>,
+}
+
+impl Scans {
+    /// Gives the result of a scan that begins after this call. All who wait meanwhile share it.
+    fn share(&self, scan: impl FnOnce() -> io::Result<Vec<DiskEntry>>) -> io::Result<Vec<DiskEntry>> {
+        let shared = {
+            let mut next = self.next.lock();
+            let shared = next.upgrade().unwrap_or_default();
+            *next = Arc::downgrade(&shared);
+            shared
+        };
+        shared.get_or_init(|| {
+            let _running = self.running.lock();
+            *self.next.lock() = Weak::new();
+            scan().map_err(Arc::new)
+        });
+        let scanned = Arc::unwrap_or_clone(shared).into_inner().expect("it was just set");
+        scanned.map_err(|error| io::Error::new(error.kind(), error))
+    }
 }
 
 impl Synced {
@@ -104,6 +136,10 @@ impl Synced {
     }
 
     pub fn list(&self, folder: &Path) -> io::Result<Vec<DiskEntry>> {
+        self.scans.share(|| self.scan(folder))
+    }
+
+    fn scan(&self, folder: &Path) -> io::Result<Vec<DiskEntry>> {
         let mut gone = self.files.lock().clone();
         let (mut found, mut synced) = (Vec::new(), BTreeSet::new());
         for entry in fs::read_dir(folder)? {
@@ -129,6 +165,28 @@ impl Synced {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn listings_that_arrive_during_a_scan_share_the_next_one() {
+        let (scans, begun) = (Scans::default(), Mutex::new(0));
+        let scan = || {
+            *begun.lock() += 1;
+            Ok(vec![DiskEntry { name: String::new(), bytes: *begun.lock(), is_synced: false }])
+        };
+        std::thread::scope(|scope| {
+            let mut later = Vec::new();
+            let first = scans.share(|| {
+                let entries = scan();
+                later.extend((0..20).map(|_| scope.spawn(|| scans.share(scan))));
+                while scans.next.lock().strong_count() < 20 && !later.iter().any(|it| it.is_finished()) {
+                    std::thread::yield_now();
+                }
+                entries
+            });
+            assert_eq!(first.unwrap()[0].bytes, 1);
+            later.into_iter().for_each(|listing| assert_eq!(listing.join().unwrap().unwrap()[0].bytes, 2));
+        });
+    }
 
     #[test]
     fn a_file_is_synced_until_something_else_takes_its_place() {

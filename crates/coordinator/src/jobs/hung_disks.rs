@@ -14,7 +14,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 use trimtab_checkpoint::{HostId, JobId};
 
-use crate::inventory::TIMEOUT;
+use crate::inventory::{TIMEOUT, extra_time};
 use crate::term::{Event, Order, State, Task, Term};
 
 const PAUSE: Duration = Duration::from_secs(1);
@@ -22,8 +22,9 @@ const PAUSE: Duration = Duration::from_secs(1);
 pub(crate) async fn probe(term: &Arc<Term>, job: &JobId, host: &HostId) {
     let session = term.state().session(host).map(|it| (it.info.peer.clone(), it.gone.clone()));
     if let Some((peer, gone)) = session {
+        let limit = TIMEOUT + extra_time(term.state().hosts.get(host).map_or(0, |it| it.file_count));
         let until_listed = async {
-            while !matches!(timeout(TIMEOUT, term.files.listing(&peer, Some(job), false)).await, Ok(Ok(_))) {
+            while !matches!(timeout(limit, term.files.listing(&peer, Some(job), false)).await, Ok(Ok(_))) {
                 sleep(PAUSE).await;
             }
         };

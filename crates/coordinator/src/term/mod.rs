@@ -154,6 +154,7 @@ impl Term {
                 in_backoff: host.backoff.active(now).is_some(),
                 free_bytes: u64::MAX,
                 listed_bytes: 0,
+                file_count: host.file_count,
                 continuity: Continuity::default(),
                 fencing_token: 0,
                 is_unlisted: !host.is_listed,
