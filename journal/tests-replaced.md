@@ -579,3 +579,11 @@ Nobody but their author has checked these changes yet.
 |---|---|
 | `test_a_folder_in_the_layout_of_llama_2_gives_the_tokens_of_its_class` no longer expects `phimoe` to be refused. | The refusal was N736. The folder itself must now give the tokens of transformers, and not only a copy that was saved again. |
 | The model in `test_guard.py` has one more module, and its fixture can restart the worker. | Every case keeps its change, its steps and the failure that it expects. |
+
+## The fix of N945
+
+Nobody but its author has checked this change yet.
+
+| Change | Why it is as strict |
+|---|---|
+| `disks_outside_the_folder_outlast_its_layout_and_are_not_shared_with_a_copy` deletes the copy's `control/inode` along with the original. | That a copy started by itself once its original was out of sight was N945. The copy must still be refused before, and give the same digests afterwards. |

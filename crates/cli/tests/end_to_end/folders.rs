@@ -120,6 +120,7 @@ fn disks_outside_the_folder_outlast_its_layout_and_are_not_shared_with_a_copy() 
     let refused = workspace.try_run(&up("copy"));
     assert!(refused.status == Some(2) && refused.stderr.contains("is a copy of"), "{refused:?}");
     fs::remove_dir_all(workspace.path("pool")).unwrap();
+    fs::remove_file(workspace.path("copy/control/inode")).unwrap();
     assert_eq!(digests(&workspace.run("steps small --dir copy")), expected);
 
     for file in ["layout.json", "identity.json"] {
@@ -559,4 +560,24 @@ fn a_copy_whose_links_lead_to_its_originals_disks_does_not_start() {
     let ended = workspace.try_run("delete small --dir copy");
     assert!(ended.status == Some(2) && ended.stderr.contains("through a link"), "{ended:?}");
     assert_eq!(workspace.run("steps small --dir pool"), records);
+}
+
+#[test]
+fn a_copy_does_not_take_the_disks_of_an_original_that_was_moved() {
+    for flags in ["", "--host-disks disks"] {
+        let workspace = Workspace::new();
+        if flags.is_empty() {
+            fs::create_dir(workspace.path("pool")).unwrap();
+            fs::create_dir(workspace.path("drive")).unwrap();
+            std::os::unix::fs::symlink(workspace.path("drive"), workspace.path("pool/hosts")).unwrap();
+        }
+        workspace.run(&format!("cluster up --dir pool --hosts 2 {flags}"));
+        let records = workspace.run("submit job.toml --dir pool");
+        workspace.run("cluster down --dir pool");
+        copy(&workspace, "pool", "copy");
+        fs::rename(workspace.path("pool"), workspace.path("moved")).unwrap();
+        let ended = workspace.try_run("delete small --dir copy");
+        assert!(ended.status == Some(2) && ended.stderr.contains("only moved"), "{ended:?}");
+        assert_eq!(workspace.run("steps small --dir moved"), records);
+    }
 }

@@ -97,6 +97,11 @@ impl Folder {
         self.control("identity.json")
     }
 
+    /// Holds the inode number that `control/` had at the last start, which a move keeps and a copy does not.
+    pub fn inode(&self) -> PathBuf {
+        self.control("inode")
+    }
+
     pub fn listing(&self) -> PathBuf {
         self.join("cluster.json")
     }

@@ -67,14 +67,36 @@ impl Home {
             Some(original).zip(layout.outside_state().map(str::to_owned).or(linked))
         });
         match sharing {
-            None => Ok(()),
+            None => self.check_has_no_moved_original(folder, layout),
             Some((original, what)) => Err(Failure::bad_input(format!(
-                "{} is a copy of {}, and the two would share {what}; use the original, or delete it if the copy is to \
-                 take its place",
+                "{} is a copy of {}, and the two would share {what}; use the original, or delete it and {} if the copy \
+                 is to take its place",
                 folder.path().display(),
-                original.display()
+                original.display(),
+                folder.inode().display()
             ))),
         }
+    }
+
+    /// An original that is no longer in its place may have been moved, and only its user can tell.
+    fn check_has_no_moved_original(&self, folder: &Folder, layout: &Layout) -> Outcome {
+        let Some(path) = self.path.as_deref().filter(|path| !folder.is_at(path)) else { return Ok(()) };
+        let is_copy = fs::read_to_string(folder.inode()).is_ok_and(|it| Some(it) != inode_of_control(folder));
+        if !is_copy || self.original(folder, &layout.name).is_some() {
+            return Ok(());
+        }
+        let inside = folder.path().canonicalize()?;
+        let linked = disks_of(&inside).into_iter().find(|disk| !disk.starts_with(&inside));
+        let linked = linked.map(|disk| format!("{}, through a link", disk.display()));
+        layout.outside_state().map(str::to_owned).or(linked).map_or(Ok(()), |what| {
+            Err(Failure::bad_input(format!(
+                "{} is a copy of the cluster that was in {}. If that was only moved, the two would share {what}; use the \
+                 original, or delete {} if the original no longer exists",
+                folder.path().display(),
+                path.display(),
+                folder.inode().display()
+            )))
+        })
     }
 
     /// Fails if the folder is a copy that was made of hard links, as by `cp -al`. Its locks and its store are its original's.
@@ -130,6 +152,11 @@ impl Home {
         if let Some(secret) = secret(folder).filter(|_| is_first_start) {
             claim_disks(&disks, &secret);
         }
+        if let Some(inode) = inode_of_control(folder)
+            && fs::read_to_string(folder.inode()).ok().as_ref() != Some(&inode)
+        {
+            write_private(&folder.inode(), inode)?;
+        }
         // The layout is first, since a folder that is at home keeps the ports that it finds there.
         layout.write(folder)?;
         Self { name: layout.name.clone(), path: Some(folder.path().canonicalize()?), ..self }.write(folder)
@@ -154,6 +181,10 @@ fn disks_of(folder: &Path) -> BTreeSet<PathBuf> {
     let roles = ["hosts", "servers", "etcd"].into_iter().flat_map(|role| fs::read_dir(folder.join(role)));
     let disks = roles.flatten().flatten().flat_map(|disk| [disk.path(), disk.path().join("data")]);
     disks.filter_map(|disk| disk.canonicalize().ok()).filter(|disk| disk.is_dir()).collect()
+}
+
+fn inode_of_control(folder: &Folder) -> Option<String> {
+    Some(fs::metadata(folder.inode().parent()?).ok()?.ino().to_string())
 }
 
 fn secret(folder: &Folder) -> Option<Secret> {
