@@ -8,4 +8,4 @@
 
 **Test.** `only_its_owner_gets_the_steps_of_a_job_that_has_lost_its_submission`.
 
-**Cost.** The register has one more field for each job. A job that was lost under an earlier version has no known owner, and can still be claimed by anyone who has its job file.
+**Cost.** The register has one more field for each job. A job that was lost under an earlier version has no known owner, and could be claimed by anyone who had its job file, until [N942](bug-n942-a-lost-job-whose-owner-is-not-known.md).

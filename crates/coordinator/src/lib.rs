@@ -46,6 +46,7 @@ pub use api::drops::{DropPosition, Listed};
 pub use api::fork::Fork;
 pub use api::import::Importing;
 pub use api::leader::{Leader, LeaderError};
+pub use api::losses::FormerOwner;
 pub use api::missing::Missing;
 pub use api::reading::SavedStep;
 pub use api::sequencer::Sequencer;

@@ -31,7 +31,7 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::File;
 use trimtab_coordinator::metastore::budget::{self, RateLimiter, footprint_bytes};
 use trimtab_coordinator::metastore::{MetaStore, MetaStoreError};
-use trimtab_coordinator::{JobState, JobView, Leader, LeaderError, MODEL_OUTPUT, Role};
+use trimtab_coordinator::{JobState, JobView, Leader, LeaderError, MODEL_OUTPUT, Role, Submission};
 
 use crate::api::LogLine;
 
@@ -328,6 +328,16 @@ fn state_key(view: &JobView) -> String {
     if key.len() <= STATE_BYTES_MAX { key } else { blake3::hash(key.as_bytes()).to_string() }
 }
 
+/// The same words as the request logs that adds the job.
+fn origin_line(view: &JobView) -> LogLine {
+    let Submission { user, job, submitted_at, .. } = &view.submission;
+    let message = match &job.spec.fork {
+        Some(point) => format!("forked from step {} of job {} by={user}", point.step, point.job),
+        None => format!("submitted by={user}"),
+    };
+    LogLine { at: *submitted_at, ..line(Level::INFO, &message) }
+}
+
 fn state_line(view: &JobView) -> LogLine {
     let level = match view.state {
         JobState::Failed => Level::ERROR,
@@ -412,13 +422,27 @@ impl JobLogs {
     pub async fn keep_current(&self, role: watch::Receiver<Role>) {
         // The state last written for each job that has not ended.
         let mut written = BTreeMap::<JobId, String>::new();
+        let mut compared_by: Option<Leader> = None;
         loop {
             tokio::time::sleep(WRITE_INTERVAL).await;
             let Role::Leading(leader) = role.borrow().clone() else {
                 written.clear();
+                compared_by = None;
                 self.writing.lock().await.usage = None;
                 continue;
             };
+            // An earlier leader may have stored a log, and then failed to copy it.
+            if !compared_by.as_ref().is_some_and(|earlier| earlier.is_same_term(&leader))
+                && let Ok(logs) = self.store.list(KEY_PREFIX).await
+            {
+                for (key, log) in logs {
+                    key[KEY_PREFIX.len()..]
+                        .parse()
+                        .into_iter()
+                        .for_each(|id| leader.expect_log_copy(id, &log));
+                }
+                compared_by = Some(leader.clone());
+            }
             let mut due: BTreeMap<JobId, Option<String>> =
                 pending_jobs().into_iter().chain(leader.take_logs_to_copy()).map(|id| (id, None)).collect();
             let (views, mut jobs_by_user) = (leader.jobs(), BTreeMap::new());
@@ -457,7 +481,12 @@ fn updated(
     let mut log = stored.and_then(parse).unwrap_or(Log { submitted_at, ..Log::default() });
     let others = copies.iter().map(|file| &file.bytes()[..]).filter(|&bytes| Some(bytes) != stored);
     others.filter_map(parse).for_each(|other| log.merge(other));
-    lines.for_each(|line| log.append(line));
+    // The request that added the job may have ended, with its client or its server, before it could log that.
+    let origin = origin_line(view);
+    if log.lines.is_empty() {
+        log.append(origin.clone());
+    }
+    lines.filter(|line| line.message != origin.message).for_each(|line| log.append(line));
     if view.is_current && log.state != state_key(view) {
         log.state = state_key(view);
         log.append(state_line(view));

@@ -131,3 +131,95 @@ fn the_log_of_a_finished_job_is_copied_again_when_every_copy_is_lost() {
         hosts.iter().filter(|host| !copies(&workspace, host).is_empty()).count() >= 2
     });
 }
+
+/// Starts two hosts. While the file `fault` exists, they refuse to store a file whose name has this end, or else stop just
+/// before it. Either creates the file `met`.
+fn start_with_a_fault(workspace: &mut Workspace, end: &str, refuses: bool) {
+    const SOURCE: &str = r#"
+        #define _GNU_SOURCE
+        #include <errno.h>
+        #include <fcntl.h>
+        #include <stdlib.h>
+        #include <string.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int rename(const char *from, const char *to) {
+            while (strstr(to, END) && !access(getenv("FAULT"), F_OK)) {
+                close(creat(getenv("MET"), 0600));
+                if (REFUSES) return errno = EIO, -1;
+                usleep(10000);
+            }
+            return syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0);
+        }
+    "#;
+    let source = format!("#define END {end:?}\n#define REFUSES {}\n{SOURCE}", u8::from(refuses));
+    std::fs::write(workspace.path("fault.c"), source).unwrap();
+    assert!(workspace.command("cc", "-shared -fPIC -o fault.so fault.c").status().unwrap().success());
+    for (name, file) in [("LD_PRELOAD", "fault.so"), ("FAULT", "fault"), ("MET", "met")] {
+        workspace.environment.insert(name, workspace.path(file).display().to_string());
+    }
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.environment.remove("LD_PRELOAD");
+}
+
+#[test]
+fn an_order_whose_client_has_gone_is_in_the_log() {
+    let mut workspace = Workspace::new();
+    start_with_a_fault(&mut workspace, ".card", false);
+    for (order, line) in [
+        ("submit job.toml --id j --no-wait --set steps=100000", "submitted by=admin"),
+        ("pause j", "asked to pause by=admin"),
+    ] {
+        std::fs::write(workspace.path("fault"), "").unwrap();
+        let client = workspace.start(&format!("{order} --dir pool"));
+        wait_until("the order to reach a disk", || workspace.path("met").exists());
+        drop(client);
+        workspace.run("hosts --dir pool");
+        std::fs::remove_file(workspace.path("fault")).unwrap();
+        wait_until("the job", || workspace.try_run("status j --dir pool").status == Some(0));
+        wait_until(line, || says(&workspace, line));
+        let log = workspace.run("logs j --dir pool");
+        assert_eq!(log.iter().filter(|it| it["message"] == line).count(), 1, "{log:?}");
+        std::fs::remove_file(workspace.path("met")).unwrap();
+    }
+}
+
+#[test]
+fn a_submission_whose_server_died_before_it_answered_is_in_the_log() {
+    let mut workspace = Workspace::new();
+    start_with_a_fault(&mut workspace, ".card", false);
+    std::fs::write(workspace.path("fault"), "").unwrap();
+    let client = workspace.start("submit job.toml --id j --no-wait --dir pool");
+    wait_until("the order to reach a disk", || workspace.path("met").exists());
+    drop(client);
+    let server = workspace.process("pool", "s0");
+    server.kill();
+    std::fs::remove_file(workspace.path("fault")).unwrap();
+    workspace.successor("pool", &server);
+    wait_until("the job", || workspace.try_run("status j --dir pool").status == Some(0));
+    assert_eq!(workspace.run("logs j --dir pool")[0]["message"], "submitted by=admin");
+}
+
+#[test]
+fn a_log_that_could_not_be_copied_is_copied_by_the_next_leader() {
+    let mut workspace = Workspace::new();
+    start_with_a_fault(&mut workspace, ".lines", true);
+    let all_copies = || {
+        let of_host = |host: &'static str| copies(&workspace, host).into_iter().map(move |name| (host, name));
+        Vec::from_iter(["h0", "h1"].into_iter().flat_map(of_host))
+    };
+    workspace.run("submit job.toml --id j --dir pool --no-wait --set steps=100000");
+    workspace.run("pause j --dir pool");
+    wait_until("one version to be left", || {
+        says(&workspace, "paused at") && matches!(&all_copies()[..], [(_, one), (_, other)] if one == other)
+    });
+    std::fs::write(workspace.path("fault"), "").unwrap();
+    workspace.run("cancel j --dir pool");
+    wait_until("the last line", || says(&workspace, "cancelled at"));
+    workspace.run("cluster down --dir pool");
+    workspace.run("cluster up --dir pool --hosts 2");
+    wait_until("two copies with that line", || {
+        let read = |(host, name)| std::fs::read_to_string(workspace.path("pool/hosts").join(host).join(name));
+        all_copies().into_iter().flat_map(read).filter(|log| log.contains("cancelled at")).count() == 2
+    });
+}

@@ -105,6 +105,11 @@ fn lose_its_submission(workspace: &Workspace) -> serde_json::Value {
     workspace.ask("pause dear");
     let status = workspace.ask("status dear");
     fs::write(workspace.path("again.toml"), status["job_file"].as_str().unwrap()).unwrap();
+    restart_without_its_submission(workspace, "--hosts 6");
+    status
+}
+
+fn restart_without_its_submission(workspace: &Workspace, flags: &str) {
     workspace.run("cluster down --dir pool");
     fs::remove_dir_all(workspace.path("pool/servers")).unwrap();
     for file in walkdir::WalkDir::new(workspace.path("pool/hosts")).into_iter().flatten() {
@@ -113,9 +118,8 @@ fn lose_its_submission(workspace: &Workspace) -> serde_json::Value {
             fs::remove_file(file.path()).unwrap();
         }
     }
-    workspace.run("cluster up --dir pool --hosts 6");
+    workspace.run(&format!("cluster up --dir pool {flags}"));
     wait_until("the loss to be told", || answer(workspace, "jobs/dear").contains("data was lost"));
-    status
 }
 
 fn assert_goes_on_from(workspace: &Workspace, before: &serde_json::Value) {
@@ -187,6 +191,70 @@ fn only_its_owner_gets_the_steps_of_a_job_that_has_lost_its_submission() {
     assert!(refused.stderr.contains("that job is ada's"), "{refused:?}");
     let again = submit(&mut workspace, &ada);
     assert_eq!(again.status, Some(0), "{again:?}");
+}
+
+#[test]
+fn only_an_administrator_gets_the_steps_of_a_lost_job_whose_owner_is_not_known() {
+    let mut workspace = Workspace::new();
+    let up = "cluster up --dir pool --hosts 2 --data-root .";
+    let submit = format!("submit job.toml --id dear --set data.path={}", workspace.path("data").display());
+    workspace.run(up);
+    let records = workspace.run(&format!("{submit} --dir pool"));
+    workspace.run("cluster down --dir pool");
+    fs::remove_dir_all(workspace.path("pool/servers")).unwrap();
+    for file in walkdir::WalkDir::new(workspace.path("pool/hosts")).into_iter().flatten() {
+        if file.path().extension().is_some_and(|it| it == "card" || it == "register" || it == "jobs") {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+    workspace.run(up);
+    let token = workspace.ask("user add bob")["token"].as_str().unwrap().to_owned();
+    workspace.environment.extend([("TRIMTAB_URL", workspace.listing("pool").url), ("TRIMTAB_TOKEN", token)]);
+    let refused = workspace.try_run(&submit);
+    assert!(refused.stderr.contains("does not know who owned it"), "{refused:?}");
+    workspace.environment.retain(|name, _| !["TRIMTAB_URL", "TRIMTAB_TOKEN"].contains(name));
+    assert_eq!(workspace.run(&format!("{submit} --dir pool")).last(), records.last());
+}
+
+#[test]
+fn a_fork_does_not_take_the_steps_of_another_users_lost_job() {
+    let mut workspace = Workspace::new();
+    let up = "cluster up --dir pool --hosts 2 --data-root .";
+    workspace.run(up);
+    let token = workspace.ask("user add bob")["token"].as_str().unwrap().to_owned();
+    let as_bob = |workspace: &mut Workspace, line: &str| {
+        workspace
+            .environment
+            .extend([("TRIMTAB_URL", workspace.listing("pool").url), ("TRIMTAB_TOKEN", token.clone())]);
+        let ended = workspace.try_run(line);
+        workspace.environment.retain(|name, _| !["TRIMTAB_URL", "TRIMTAB_TOKEN"].contains(name));
+        ended
+    };
+    let submit = format!("submit job.toml --id parent --set data.path={}", workspace.path("data").display());
+    assert_eq!(as_bob(&mut workspace, &submit).status, Some(0));
+    let fork = "fork id:parent --id dear --set steps=20";
+    workspace.run(&format!("{fork} --dir pool"));
+    restart_without_its_submission(&workspace, "--hosts 2 --data-root .");
+    let refused = as_bob(&mut workspace, fork);
+    assert!(refused.stderr.contains("that job is admin's"), "{refused:?}");
+}
+
+#[test]
+fn a_fork_that_is_submitted_again_before_its_first_step_keeps_the_step_that_it_starts_from() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("submit job.toml --id parent --dir pool --set save.keep_every=3");
+    workspace.ask("submit job.toml --id first --no-wait --hosts 2 --set steps=1000000 --set priority=5");
+    workspace.saves_on("first", 2);
+    workspace.ask("fork parent --id dear --step 3 --no-wait --set save.keep_every=5");
+    workspace.ask("delete parent");
+    let status = workspace.ask("status dear");
+    assert_eq!(status["saved_step"], 3);
+    fs::write(workspace.path("again.toml"), status["job_file"].as_str().unwrap()).unwrap();
+    restart_without_its_submission(&workspace, "--hosts 2");
+    workspace.ask("cancel first");
+    workspace.run("submit again.toml --id dear --dir pool");
+    assert_eq!(workspace.ask("export dear weights --step 3")["step"], 3);
 }
 
 #[test]

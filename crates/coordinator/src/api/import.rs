@@ -127,8 +127,8 @@ impl Leader {
         }
     }
 
-    /// Adds a job whose saved step is `manifest`. Every file of it must have been imported, except the history
-    /// that was `lost` before.
+    /// Adds a job whose saved step is `manifest`. Every file of it must have been imported, except those
+    /// that were `lost` before.
     pub async fn import(
         &self,
         submission: Submission,
@@ -149,6 +149,8 @@ impl Leader {
             Ok(Some(JobRecord::new(Submission { initial_step, ..submission })))
         })
         .await?;
+        // From this revision on, no leader sweeps the files away.
+        register::publish_surely(&self.term).await?;
         self.job(id)
     }
 
@@ -162,7 +164,7 @@ impl Leader {
     ) -> Result<(), LeaderError> {
         let inventory = self.term.fencing_inventory(Some(&name.job)).await;
         let mut files = BTreeSet::from_iter(newest.files().chain(newest.earlier()).chain([name]).cloned());
-        for earlier in Vec::from_iter(newest.earlier()) {
+        for earlier in Vec::from_iter(newest.earlier().filter(|earlier| !lost.contains(earlier))) {
             let manifest = read_manifest(&inventory, earlier).await;
             files.extend(manifest.map_err(|_| too_few(0, copies, earlier))?.shard_files().cloned());
         }

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
 
-use crate::api::losses;
+use crate::api::losses::{self, FormerOwner};
 use crate::api::reading::OpenedSteps;
 use crate::api::segment_cache::SegmentCache;
 use crate::api::sequencer::{Attempt, Sequence, Sequencer, Subject};
@@ -320,7 +320,7 @@ impl Leader {
     }
 
     /// Who owned the job with this id, if the pool has lost its record. Whoever submits it again gets the steps that are left.
-    pub fn owner_of_lost_job(&self, id: &JobId) -> Result<Option<String>, LeaderError> {
+    pub fn owner_of_lost_job(&self, id: &JobId) -> Result<Option<FormerOwner>, LeaderError> {
         self.check_may_change(id)?;
         Ok(losses::owner_of_lost_job(&self.term.state(), id))
     }
@@ -371,7 +371,11 @@ impl Leader {
                 }
                 self.check_no_import(id)?;
                 let submitted_at = (self.term.config.platform.unix_time_s)();
-                return Ok(Some(JobRecord::new(Submission { initial_step, ..Submission::new(user, job, submitted_at) })));
+                // Until a later manifest says so, only the lost submission knew whether a fork keeps its first step.
+                let kept_step = (job.spec.fork.as_ref().map(|point| point.step))
+                    .filter(|&step| initial_step.as_ref().is_some_and(|it| it.manifest.step == step));
+                let submission = Submission::new(user, job, submitted_at);
+                return Ok(Some(JobRecord::new(Submission { initial_step, kept_step, ..submission })));
             };
             let submission = &record.submission;
             if submission.user == user && submission.job.spec.model.digest != job.spec.model.digest && job.runs_code() {

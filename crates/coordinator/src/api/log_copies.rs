@@ -52,6 +52,8 @@ pub(crate) struct LogCopies {
     listed_arrivals: u64,
     /// The jobs whose newest log is not known to have its copies.
     unwritten: BTreeSet<JobId>,
+    /// The hash of each log that the store had when this term began, until a pass has looked for its copies.
+    inherited: BTreeMap<JobId, blake3::Hash>,
     due: BTreeSet<JobId>,
     /// The jobs that the last pass found without any copy. Each was due once, since its log may be empty.
     uncopied: BTreeSet<JobId>,
@@ -103,9 +105,11 @@ pub(crate) fn review<'a>(term: &Term, inventory: &'a Inventory) -> Review<'a> {
     let mut by_key = BTreeMap::<_, Vec<_>>::new();
     inventory.logs.keys().for_each(|file| by_key.entry(key_of(file)).or_default().push(file));
     let (mut review, mut due, needed) = (Review::default(), Vec::new(), copies_needed(inventory));
-    let mut uncopied = BTreeSet::new();
+    let (mut uncopied, mut inherited) =
+        (BTreeSet::new(), std::mem::take(&mut term.log_copies.lock().inherited));
     for (id, entry) in term.state().jobs.iter().filter(|(_, it)| it.live.is_witnessed()) {
         let is_deleted = entry.record.submission.desired_state.is_deleted();
+        let stored = inherited.remove(id);
         let Some(files) = by_key.get(&key(id)) else {
             uncopied.extend((!is_deleted).then(|| id.clone()));
             continue;
@@ -116,7 +120,10 @@ pub(crate) fn review<'a>(term: &Term, inventory: &'a Inventory) -> Review<'a> {
         }
         let (intact, damaged): (Vec<_>, Vec<_>) =
             files.iter().copied().partition(|file| !inventory.logs[file].intact.is_empty());
-        if !matches!(intact[..], [only] if inventory.lasting_holders(only).len() >= needed) {
+        let is_copied = |only: &FileId| {
+            inventory.lasting_holders(only).len() >= needed && stored.is_none_or(|hash| hash == only.hash())
+        };
+        if !matches!(intact[..], [only] if is_copied(only)) {
             due.push(id.clone());
         }
         review.garbage.extend(damaged);
@@ -125,6 +132,7 @@ pub(crate) fn review<'a>(term: &Term, inventory: &'a Inventory) -> Review<'a> {
     let copies = &mut *term.log_copies.lock();
     due.extend(uncopied.difference(&copies.uncopied).cloned());
     copies.uncopied = uncopied;
+    copies.inherited.extend(inherited);
     copies.due.extend(due.into_iter().chain(std::mem::take(&mut copies.unwritten)));
     review
 }
@@ -173,6 +181,12 @@ impl Leader {
     /// The jobs whose logs have too few copies, or several versions. Each is returned once for each pass of the repairer.
     pub fn take_logs_to_copy(&self) -> BTreeSet<JobId> {
         std::mem::take(&mut self.term.log_copies.lock().due)
+    }
+
+    /// Makes the job due after the next pass, unless the disks have this `log`, which is in the store.
+    pub fn expect_log_copy(&self, id: JobId, log: &[u8]) {
+        let hash = blake3::hash(log);
+        self.term.log_copies.lock().inherited.insert(id, hash);
     }
 
     /// Every version of the job's log that can be read now. One that equals the `stored` log is not fetched.

@@ -34,13 +34,23 @@ pub(super) fn describe_lost_job(state: &State, id_or_name: &str) -> Option<Strin
     ))
 }
 
-/// Who owned the job with this id, if the pool has lost its record.
-pub(super) fn owner_of_lost_job(state: &State, id: &JobId) -> Option<String> {
+/// Who owned a job whose record the pool has lost.
+pub enum FormerOwner {
+    /// The register names this user.
+    Known(String),
+    /// The job has saved steps, but an earlier version listed it, or the register was lost too.
+    Unknown,
+}
+
+/// `None` unless the pool has lost the record of a job with this id.
+pub(super) fn owner_of_lost_job(state: &State, id: &JobId) -> Option<FormerOwner> {
     if state.jobs.contains_key(id) {
         return None;
     }
     let mut lost = state.register.listed_jobs().lost(|id| newest_record(state, id));
-    lost.find(|(lost, _)| *lost == id)?.1.user.clone()
+    let job = lost.find(|(lost, _)| *lost == id).map(|(_, job)| job);
+    let has_steps = state.register.is_unclaimed(id) || job.is_some_and(|job| job.saved_step > 0);
+    job.and_then(|job| job.user.clone()).map(FormerOwner::Known).or(has_steps.then_some(FormerOwner::Unknown))
 }
 
 /// The end of a message about hosts that are away: what only they can have. Empty if nothing is known to be missing.

@@ -367,6 +367,8 @@ impl Register {
 
     /// The next revision, without its lists of hosts, and still under the number of the head.
     fn draft(&self, term_id: u128, records: &JobRecords<'_>) -> Revision {
+        // The files of a job that has a record are no leftovers, even if that and its submissions are lost before the next pass.
+        let imports = self.imports.iter().filter(|id| !records.contains_key(id)).cloned().collect();
         let records = &records
             .iter()
             .map(|(id, record)| (*id, *record))
@@ -391,7 +393,7 @@ impl Register {
             checkpoint: checkpoint.map(|it| it.file.id().clone()),
             accounts: self.accounts.clone(),
             quarantine: self.quarantine.clone(),
-            imports: self.imports.clone(),
+            imports,
             ..Revision::default()
         }
     }

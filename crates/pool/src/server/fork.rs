@@ -10,7 +10,7 @@ use super::Server;
 use super::admission::{check_fits, check_may_submit, open_checked};
 use super::budget::Work;
 use super::error::{ApiError, Body, Query};
-use super::jobs::check_quota;
+use super::jobs::{check_may_claim, check_quota};
 use super::lookup::OwnJob;
 use super::users::authenticate;
 use crate::api::{ForkRequest, JobStatus, Role, Ticket, User};
@@ -48,6 +48,7 @@ async fn queue(
 ) -> Result<JobStatus, ApiError> {
     let id: JobId = id.unwrap_or_else(fresh_job_id).try_into().map_err(ApiError::invalid)?;
     check_quota(&leader, &caller, &id)?;
+    check_may_claim(&leader, &caller, &id)?;
     let fork = leader.begin_fork(&parent.id, step, &id).await?;
     set.insert(0, format!("name=\"{}\"", default_name(&leader, &parent, &id)));
     let (roots, parent_job, point) = (server.data_roots.clone(), fork.parent.clone(), fork.point.clone());

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use trimtab_checkpoint::JobId;
-use trimtab_coordinator::{DesiredState, JobView, Leader};
+use trimtab_coordinator::{DesiredState, FormerOwner, JobView, Leader};
 use trimtab_job::placement::MachineSpeeds;
 
 use super::Server;
@@ -104,19 +104,33 @@ pub(super) async fn submit(
     // The caller can make the checks take long, and may have been revoked since.
     authenticate(&headers, &server)?;
     check_quota(&leader, &caller, &id)?;
-    if let Some(owner) = leader.owner_of_lost_job(&id)? {
-        caller.must_own(&owner)?;
-    }
+    check_may_claim(&leader, &caller, &id)?;
     // The task is detached, so that a request which times out does not stop halfway.
     let queueing = {
         let (leader, id, user) = (leader.clone(), id.clone(), caller.user.clone());
-        turn.detach(async move { leader.submit(&id, &user, job).await })
+        turn.detach(async move {
+            let again = if leader.is_unused(&id) { "" } else { " again" };
+            let view = leader.submit(&id, &user, job).await;
+            view.inspect(|_| tracing::info!(by = user, job = %id, "submitted{again}"))
+        })
     };
     let view = queueing.await??;
-    tracing::info!(by = caller.user, job = %id, "submitted");
     server.flush_log(&leader, &id).await;
     leader.check_current(&view)?;
     Ok(Json((&view).into()))
+}
+
+/// Fails if `id` is that of a lost job which may be somebody else's. Whoever takes the id gets the steps that are left.
+pub(super) fn check_may_claim(leader: &Leader, caller: &User, id: &JobId) -> Result<(), ApiError> {
+    match leader.owner_of_lost_job(id)? {
+        None => Ok(()),
+        Some(FormerOwner::Known(owner)) => caller.must_own(&owner),
+        Some(FormerOwner::Unknown) => caller.must_be_admin().map_err(|_| {
+            ApiError::forbidden(format!(
+                "the pool has lost job {id} and does not know who owned it, so only an administrator may use that id"
+            ))
+        }),
+    }
 }
 
 /// Fails if the job `id` would be one too many for the caller.
@@ -197,11 +211,13 @@ async fn change(
 ) -> Reply<JobStatus> {
     let id = view.id;
     let order = {
-        let (leader, id, desired_state) = (leader.clone(), id.clone(), desired_state.clone());
-        async move { leader.set_desired_state(&id, desired_state).await }
+        let (leader, id, order) = (leader.clone(), id.clone(), format!("{desired_state:?}").to_lowercase());
+        async move {
+            let outcome = leader.set_desired_state(&id, desired_state).await;
+            outcome.inspect(|()| tracing::info!(by = caller.user, job = %id, "asked to {order}"))
+        }
     };
     turn.detach(order).await??;
-    tracing::info!(by = caller.user, job = %id, "asked to {}", format!("{desired_state:?}").to_lowercase());
     let status = leader.status(&id);
     server.flush_log(&leader, &id).await;
     Ok(Json((&status?).into()))
