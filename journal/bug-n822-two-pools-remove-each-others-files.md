@@ -11,4 +11,4 @@ Either the first sees the new index and removes nothing, or the second sees the 
 **Test.** `two_pools_that_delete_one_job_at_once_do_not_remove_each_others_files`.
 
 **Cost.** Two more listings for each update, and one small file while it removes any. If a server dies meanwhile, another pool's update of that job can wait ten minutes, and its archiving of other jobs with it.
-Earlier versions post no notices. A server that stops for over nine minutes just before one removal still makes that one.
+Earlier versions post no notices. A server that stops for over nine minutes just before one removal still made that one, until [N940](bug-n940-n941-an-archive-writer-that-stops-for-long.md).

@@ -11,4 +11,4 @@ Before `archive` or `delete` is confirmed, the server waits for the notices of i
 **Test.** `an_index_that_is_written_late_does_not_take_the_kept_steps_of_a_job_that_another_pool_has_deleted`, for a first index and for one that overwrites.
 
 **Cost.** Each update writes and removes one more small file, and judges the archive once more. If a server dies while it writes an index, another pool's `archive` or `delete` of that job can wait ten minutes.
-Earlier versions post no notices. A server that stops for over ten minutes just before it overwrites an index, or writes a later step's, still does so.
+Earlier versions post no notices. A server that stops for over ten minutes just before it overwrites an index, or writes a later step's, still did so, until [N941](bug-n940-n941-an-archive-writer-that-stops-for-long.md).

@@ -1,5 +1,9 @@
 """The archive against a server that speaks S3."""
 
+import contextlib
+import socket
+import threading
+import time
 import urllib.request
 from pathlib import Path
 
@@ -49,3 +53,55 @@ def test_a_kept_step_is_exported_from_a_new_pool(tmp_path, s3_env):
     assert restored == trained and verified["recomputed"]
     before, after = ((tmp_path / name / "model.safetensors").read_bytes() for name in ("before", "after"))
     assert before == after
+
+
+@contextlib.contextmanager
+def slow_uplink(endpoint, bytes_per_second, sent):
+    """Gives the address of a proxy that sends each connection's requests on at this rate."""
+    host, port = endpoint.removeprefix("http://").split(":")
+
+    def pipe(source, target, rate, lengths):
+        with contextlib.suppress(OSError):
+            while data := source.recv(16384):
+                time.sleep(len(data) / rate)
+                target.sendall(data)
+                lengths.append(len(data))
+        with contextlib.suppress(OSError):
+            target.shutdown(socket.SHUT_WR)
+
+    def relay(client):
+        with client, socket.create_connection((host, int(port))) as store:
+            threading.Thread(target=pipe, args=(client, store, bytes_per_second, sent), daemon=True).start()
+            pipe(store, client, float("inf"), [])
+
+    def accept(listener):
+        with contextlib.suppress(OSError):
+            while True:
+                threading.Thread(target=relay, args=(listener.accept()[0],), daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
+        threading.Thread(target=accept, args=(listener,), daemon=True).start()
+        yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+def test_a_file_that_takes_over_30_s_to_send_is_archived(tmp_path, s3_env):
+    folder = f"--dir={tmp_path / 'pool'}"
+    run("data", "prepare", tmp_path / "data", f"--source=code={REPOSITORY / 'crates'}", "--vocab=256")
+    keys = ["steps=1", "hosts=1", "save.copies=1", "model.hidden=128", "model.expert_width=1000"]
+    changes = [f"--set={key}" for key in (*keys, f"data.path={tmp_path / 'data'}")]
+    submit = ["submit", REPOSITORY / "fuzz/seeds/job_file/small.toml", "--id=big", *changes]
+    run("cluster", "up", folder, "--hosts=1", "--threads=1")
+    try:
+        run(*submit, folder, timeout=240)
+        sizes = [shard.stat().st_size for shard in tmp_path.glob("pool/hosts/h0/*.shard")]
+        largest = max(sizes)
+        sent = []
+        with slow_uplink(s3_env["AWS_ENDPOINT"], largest / 65, sent) as endpoint:
+            env = s3_env | {"AWS_ENDPOINT": endpoint}
+            run("cluster", "up", folder, "--hosts=1", "--threads=1", "--archive=s3://bucket/lab", env=env)
+            [archived] = run("archive", "big", folder, timeout=240)
+        assert archived["step"] == 1
+        assert sum(sent) < sum(sizes) + largest / 2, "a file was sent again"
+    finally:
+        run("cluster", "down", folder)

@@ -527,6 +527,10 @@ pub struct RestoreQuery {
     /// The job's id in this pool, if not the one that it had.
     #[param(pattern = "^[A-Za-z0-9_-]{1,64}$")]
     pub id: Option<String>,
+    /// Leave out the archived files that are damaged or gone. The job then lacks the steps or the history that were in them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[param(required = false)]
+    pub skip_damaged: bool,
 }
 
 /// The health of one server.

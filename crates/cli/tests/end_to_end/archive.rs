@@ -6,7 +6,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -844,4 +844,201 @@ fn a_restore_under_other_data_roots_leaves_the_archived_path_of_the_data_alone()
     workspace.ask("restore moved");
     workspace.ask("export moved weights");
     assert!(workspace.path("weights/tokenizer.json").exists());
+}
+
+/// Starts `pool` and `slow` on one archive. While the file `hold` exists, `slow` stops just before it writes the index of
+/// step 12 of `twin`, or else just before it removes one of that job's archived files, and creates the file `held`.
+fn start_a_pool_that_stops(workspace: &mut Workspace, before_the_index: bool) {
+    const SOURCE: &str = r#"
+        #define _GNU_SOURCE
+        #include <fcntl.h>
+        #include <stdlib.h>
+        #include <string.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        static void hold(const char *path, const char *part) {
+            if (!strstr(path, part) || strchr(path, '#') || access(getenv("HOLD"), F_OK)) return;
+            close(creat(getenv("HELD"), 0600));
+            while (!access(getenv("HOLD"), F_OK)) usleep(10000);
+        }
+        #ifdef INDEX
+        int rename(const char *from, const char *to) {
+            return hold(to, "/twin/000000012.json"), syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0);
+        }
+        #else
+        int unlink(const char *path) {
+            return hold(path, "/twin/files/"), syscall(SYS_unlinkat, AT_FDCWD, path, 0);
+        }
+        #endif
+    "#;
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    fs::write(workspace.path("hold.c"), SOURCE).unwrap();
+    let flags = format!("-shared -fPIC -o hold.so hold.c{}", if before_the_index { " -DINDEX" } else { "" });
+    assert!(workspace.command("cc", &flags).status().unwrap().success());
+    for (name, file) in [("LD_PRELOAD", "hold.so"), ("HOLD", "hold"), ("HELD", "held")] {
+        workspace.environment.insert(name, workspace.path(file).display().to_string());
+    }
+    workspace.run("cluster up --dir slow --hosts 2 --archive archive");
+    workspace.environment.remove("LD_PRELOAD");
+}
+
+/// Once `slow` has stopped, this makes it look as if that had been an hour ago.
+fn let_an_hour_pass(workspace: &Workspace) {
+    wait_until("the slow pool to stop", || workspace.path("held").exists());
+    for notice in files(workspace, "archive/twin/removals").iter().flat_map(fs::File::open) {
+        notice.set_modified(SystemTime::now() - Duration::from_secs(3600)).unwrap();
+    }
+}
+
+#[test]
+fn a_writer_that_stops_for_an_hour_before_its_index_does_not_take_another_pools_kept_steps() {
+    let mut workspace = Workspace::new();
+    start_a_pool_that_stops(&mut workspace, true);
+    workspace.run("submit job.toml --id twin --dir slow");
+    workspace.run("archive twin --dir slow");
+    fs::write(workspace.path("hold"), "").unwrap();
+    let (_slow, mut slow_outcome) = workspace.start("archive twin --dir slow");
+    let_an_hour_pass(&workspace);
+
+    workspace.run("submit job.toml --id twin --dir pool --set save.keep_every=4");
+    assert_eq!(workspace.ask("delete twin")["deleted"], true);
+    fs::remove_file(workspace.path("hold")).unwrap();
+    slow_outcome.next();
+    workspace.ask("restore twin --id again");
+    assert_eq!(workspace.ask("export again weights --step 4")["step"], 4);
+}
+
+#[test]
+fn a_writer_that_stops_for_an_hour_before_a_removal_does_not_take_another_pools_files() {
+    let mut workspace = Workspace::new();
+    start_a_pool_that_stops(&mut workspace, false);
+    let records = workspace.run("submit job.toml --id twin --dir pool");
+    workspace.ask("archive twin");
+    fs::write(workspace.path("hold"), "").unwrap();
+    workspace.run("submit job.toml --id twin --dir slow");
+    let_an_hour_pass(&workspace);
+
+    assert_eq!(workspace.ask("delete twin")["deleted"], true);
+    let before = files(&workspace, "archive/twin/files");
+    fs::remove_file(workspace.path("hold")).unwrap();
+    wait_until("the late removal", || before.iter().any(|file| !file.exists()));
+    workspace.run("cluster down --dir slow");
+    workspace.ask("restore twin --id again");
+    assert_eq!(workspace.run("steps again --dir pool"), records);
+}
+
+#[test]
+fn a_job_is_restored_in_a_pool_with_fewer_hosts_than_it_had_copies() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir other --hosts 3 --archive archive");
+    let records = workspace.run("submit job.toml --id done --dir other --hosts 3 --set save.copies=3");
+    workspace.run("delete done --dir other");
+    workspace.run("cluster up --dir pool --hosts 1 --archive archive");
+    workspace.ask("restore done");
+    assert_eq!(workspace.run("steps done --dir pool"), records);
+
+    // That has not changed what the archive says of the job.
+    workspace.ask("archive done");
+    workspace.run("restore done --id again --dir other");
+    let status = workspace.run("status again --dir other").remove(0);
+    assert!(status["job_file"].as_str().unwrap().contains("copies = 3"), "{status}");
+}
+
+/// Archives the finished job `done`, which keeps every third step.
+fn archive_kept_steps(workspace: &Workspace) -> Vec<Value> {
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    let records = workspace.run("submit job.toml --id done --dir pool --set save.keep_every=3");
+    workspace.ask("archive done");
+    records
+}
+
+fn archived_file(workspace: &Workspace, step: u64, kind: &str) -> PathBuf {
+    let is_it = |file: &PathBuf| {
+        file.extension().is_some_and(|it| it == kind)
+            && file.to_string_lossy().contains(&format!("done.{step:09}"))
+    };
+    files(workspace, "archive").into_iter().find(is_it).unwrap()
+}
+
+fn flip_a_bit(file: &Path) {
+    let mut bytes = fs::read(file).unwrap();
+    bytes[0] ^= 1;
+    fs::write(file, bytes).unwrap();
+}
+
+#[test]
+fn archived_files_that_give_errors_are_replaced() {
+    // The files are known by their inodes, which links in `bad` keep from being used again.
+    const SOURCE: &str = r#"
+        #define _GNU_SOURCE
+        #include <errno.h>
+        #include <stdio.h>
+        #include <stdlib.h>
+        #include <sys/stat.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        static int is_bad(int fd) {
+            struct stat file;
+            char path[4096];
+            if (fstat(fd, &file) || !S_ISREG(file.st_mode)) return 0;
+            snprintf(path, sizeof path, "%s/%lu", getenv("BAD"), (unsigned long)file.st_ino);
+            return !access(path, F_OK);
+        }
+        ssize_t read(int fd, void *to, size_t n) {
+            return is_bad(fd) ? errno = EIO, -1 : syscall(SYS_read, fd, to, n);
+        }
+        ssize_t pread64(int fd, void *to, size_t n, off64_t at) {
+            return is_bad(fd) ? errno = EIO, -1 : syscall(SYS_pread64, fd, to, n, at);
+        }
+    "#;
+    let mut workspace = Workspace::new();
+    fs::write(workspace.path("bad.c"), SOURCE).unwrap();
+    assert!(workspace.command("cc", "-shared -fPIC -o bad.so bad.c").status().unwrap().success());
+    for (name, file) in [("LD_PRELOAD", "bad.so"), ("BAD", "bad")] {
+        workspace.environment.insert(name, workspace.path(file).display().to_string());
+    }
+    let records = archive_kept_steps(&workspace);
+    fs::create_dir(workspace.path("bad")).unwrap();
+    for file in [archived_file(&workspace, 3, "shard"), archived_file(&workspace, 12, "manifest")] {
+        let inode = std::os::unix::fs::MetadataExt::ino(&file.metadata().unwrap());
+        fs::hard_link(file, workspace.path(&format!("bad/{inode}"))).unwrap();
+    }
+    flip_a_bit(&archived_file(&workspace, 6, "shard"));
+    workspace.ask("delete done");
+    workspace.ask("restore done --id again");
+    assert_eq!(workspace.run("steps again --dir pool"), records);
+}
+
+#[test]
+fn the_whole_steps_of_a_damaged_archive_can_be_restored() {
+    let workspace = Workspace::new();
+    let records = archive_kept_steps(&workspace);
+    workspace.ask("delete done");
+    flip_a_bit(&archived_file(&workspace, 11, "shard"));
+    flip_a_bit(&archived_file(&workspace, 9, "manifest"));
+    fs::remove_file(archived_file(&workspace, 3, "shard")).unwrap();
+    workspace.ask("restore done --id most --skip-damaged");
+    assert_eq!(workspace.run("steps most --dir pool"), records);
+    assert_eq!(workspace.ask("export most last")["step"], 12);
+    assert_eq!(workspace.ask("export most kept --step 6")["step"], 6);
+    let log = workspace.run("logs most --dir pool");
+    let names_a_gap = |line: &&Value| line["message"].as_str().unwrap().starts_with("restored without");
+    assert_eq!(log.iter().filter(names_a_gap).count(), 3, "{log:?}");
+
+    flip_a_bit(&archived_file(&workspace, 12, "shard"));
+    workspace.ask("restore done --id some --skip-damaged");
+    assert_eq!(digests(&workspace.run("fork some --step 6 --id again --dir pool")), digests(&records));
+}
+
+/// Known issue N953.
+#[test]
+#[should_panic(expected = "the kept steps are out of reach")]
+fn the_kept_steps_of_an_archive_whose_newest_manifest_is_damaged_can_be_restored() {
+    let workspace = Workspace::new();
+    archive_kept_steps(&workspace);
+    workspace.ask("delete done");
+    flip_a_bit(&archived_file(&workspace, 12, "manifest"));
+    let ended = workspace.try_run("restore done --id again --skip-damaged --dir pool");
+    assert_eq!(ended.status, Some(0), "the kept steps are out of reach: {ended:?}");
+    assert_eq!(workspace.ask("export again kept --step 6")["step"], 6);
 }

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use object_store::{ObjectStoreExt, PutMode};
+use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use trimtab_checkpoint::JobId;
@@ -15,7 +15,8 @@ use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_coordinator::{JobView, Leader, Submission};
 
-use super::{Archive, ArchiveError, has_computed, index_path};
+use super::retire::fresh_notice;
+use super::{Archive, ArchiveError, another_writer, has_computed, index_path};
 
 const CHECKSUM_KEY: &str = "checksum";
 
@@ -33,6 +34,14 @@ pub(super) struct Index {
 }
 
 impl Index {
+    pub fn new(submission: Submission, manifest: &FileId, lost: &BTreeSet<FileId>) -> Self {
+        Self {
+            submission,
+            manifest: manifest.to_string(),
+            lost: lost.iter().map(ToString::to_string).collect(),
+        }
+    }
+
     pub fn manifest_id(&self) -> Result<FileId, ArchiveError> {
         FileId::parse(&self.manifest).ok_or_else(|| ArchiveError::Damaged(self.manifest.clone()))
     }
@@ -51,7 +60,7 @@ impl Index {
         !self.lost.is_empty()
     }
 
-    fn encode(&self) -> Vec<u8> {
+    pub fn encode(&self) -> Vec<u8> {
         // The value goes through JSON text, so that numbers are hashed as a reader will parse them.
         let text = serde_json::to_vec(self).expect("plain data always encodes");
         let mut fields: Value = serde_json::from_slice(&text).expect("it was just encoded");
@@ -74,20 +83,6 @@ fn checksum(fields: &Value) -> Value {
 }
 
 impl Archive {
-    pub(super) async fn write_index(
-        &self,
-        submission: Submission,
-        manifest: &FileId,
-        lost: &BTreeSet<FileId>,
-        mode: PutMode,
-    ) -> Result<(), ArchiveError> {
-        let lost = lost.iter().map(ToString::to_string).collect();
-        let index = Index { submission, manifest: manifest.to_string(), lost };
-        let path = index_path(&manifest.job, manifest.step);
-        self.objects.put_opts(&path, index.encode().into(), mode.into()).await?;
-        Ok(())
-    }
-
     pub(super) async fn newest_index(&self, id: &JobId) -> Result<Option<Index>, ArchiveError> {
         let mut step = self.steps(id).await?.pop_last();
         // A listing may miss both an index that is being written and the one that it replaces.
@@ -117,7 +112,7 @@ impl Archive {
     pub(super) async fn repair_index(&self, leader: &Leader, job: &JobView) -> Result<bool, ArchiveError> {
         let Some(step) = self.steps(&job.id).await?.pop_last() else { return Ok(true) };
         let mut newest_intact = None;
-        for name in self.files(&job.id).await?.into_iter().rev() {
+        for name in self.readable_files(&job.id).await?.into_iter().rev() {
             if name.kind == Kind::Manifest && name.step <= step && newest_intact.is_none() {
                 newest_intact = match self.read(&name).await {
                     Err(ArchiveError::Damaged(_)) => None,
@@ -132,11 +127,27 @@ impl Archive {
         {
             return Ok(false);
         }
+        // Another writer may have replaced it meanwhile. Any later one sees the notice.
+        let is_still_damaged = async {
+            match self.index(&job.id, step).await {
+                Err(error) if error.is_missing_or_damaged() => Ok(()),
+                index => index.and(Err(another_writer(&job.id))),
+            }
+        };
         match newest_intact {
             Some((_, name)) if name.step == step => {
-                self.write_index(job.submission.clone(), &name, &BTreeSet::new(), PutMode::Overwrite).await?
+                let index = Index::new(job.submission.clone(), &name, &BTreeSet::new());
+                self.write_index(&index, is_still_damaged).await?;
             }
-            _ => self.objects.delete(&index_path(&job.id, step)).await?,
+            _ => {
+                let (path, notice) = (index_path(&job.id, step), fresh_notice(&job.id));
+                let removal = async {
+                    self.objects.put(&notice, format!("{path}\n").into()).await?;
+                    is_still_damaged.await?;
+                    self.remove(&path).await
+                };
+                removal.await.and(self.remove(&notice).await)?;
+            }
         }
         tracing::warn!(job = %job.id, "the archive's index of step {step} was damaged, and is replaced");
         Ok(true)

@@ -5,6 +5,8 @@
 //! JOB/STEP.json     an index: the job's submission, and the manifest of that step
 //! JOB/claim         which job has the id, for the time before its first index
 //! JOB/removals/X    the files that a writer is removing just now, or the index that it is writing
+//! JOB/drafts/X      that index, until it is renamed
+//! JOB/spares/NAME   a second copy of a file that a stopped writer may yet remove
 //! ```
 //!
 //! Invariants:
@@ -13,6 +15,7 @@
 //! - Steps are stored whole. A manifest may name a gradient log, but the archive has the whole forms in its place.
 //! - A pool that is behind the archive changes nothing there, and no index replaces one that keeps other steps.
 //! - A file is removed only once every index that led to it has been [replaced](retire).
+//! - A writer may stop for any time before any request. Others wait for it only so long, and then make that request harmless.
 //! - Nothing read back is believed unless it matches the hash in its name, or an index its checksum.
 //! - What one job has archived is never replaced by another that has the same id.
 
@@ -29,16 +32,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::sync::RwLock;
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::{File, FileId, Source};
+use trimtab_checkpoint::files::{File, FileId, Kind, Source};
 use trimtab_checkpoint::saved::{Manifest, ManifestError};
 use trimtab_coordinator::{DesiredState, JobView, Leader, LeaderError, SavedStep};
 
@@ -47,8 +51,13 @@ use self::index::Index;
 use self::publish::Published;
 use crate::api::Archived;
 
+const FILES: &str = "files";
+const SPARES: &str = "spares";
 const FILES_AT_ONCE: usize = 4;
 const STORE_ATTEMPTS: usize = 3;
+/// A file may take this long, and the time of its bytes at that rate.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
+const TRANSFER_BYTES_PER_SECOND_MIN: u64 = 25_000;
 const DELETION_POLL: Duration = Duration::from_secs(1);
 
 /// Why a job could not be archived or restored.
@@ -80,6 +89,8 @@ impl ArchiveError {
 #[derive(Clone)]
 pub(crate) struct Archive {
     objects: Arc<dyn ObjectStore>,
+    /// The same, with no limit on the time of a request. It carries the files, whose limits follow from their sizes.
+    unhurried: Arc<dyn ObjectStore>,
     /// Unless it is on S3.
     folder: Option<Arc<std::path::Path>>,
     locks: Arc<Mutex<BTreeMap<JobId, Weak<RwLock<()>>>>>,
@@ -90,8 +101,21 @@ impl Archive {
     pub(crate) fn open(place: &str) -> Result<Self, Box<dyn std::error::Error>> {
         if let Some(rest) = place.strip_prefix("s3://") {
             let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-            let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
-            return Ok(Self::on(PrefixStore::new(bucket, Path::parse(prefix)?)));
+            let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+            // As for data, an endpoint that is spelt with http:// is consent enough.
+            if builder
+                .get_config_value(&AmazonS3ConfigKey::Endpoint)
+                .is_some_and(|it| it.starts_with("http://"))
+            {
+                builder = builder.with_allow_http(true);
+            }
+            let prefix = Path::parse(prefix)?;
+            let unhurried =
+                builder.clone().with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "7d");
+            return Ok(Self {
+                unhurried: Arc::new(PrefixStore::new(unhurried.build()?, prefix.clone())),
+                ..Self::on(PrefixStore::new(builder.build()?, prefix))
+            });
         }
         if place.contains("://") {
             return Err("give a folder, or s3://BUCKET/PREFIX".into());
@@ -104,7 +128,27 @@ impl Archive {
     }
 
     fn on(objects: impl ObjectStore) -> Self {
-        Self { objects: Arc::new(objects), folder: None, locks: Arc::default() }
+        let objects = Arc::new(objects);
+        Self { unhurried: objects.clone(), objects, folder: None, locks: Arc::default() }
+    }
+
+    /// Gives up on S3 if `work`, which reads or writes `file`, is slower than any link that is of use.
+    async fn transfer<T>(
+        &self,
+        file: &FileId,
+        work: impl Future<Output = Result<T, ArchiveError>>,
+    ) -> Result<T, ArchiveError> {
+        if self.folder.is_some() {
+            return work.await;
+        }
+        let limit = TRANSFER_TIMEOUT + Duration::from_secs(file.bytes / TRANSFER_BYTES_PER_SECOND_MIN);
+        let source = || format!("{file} was not transferred within {} s", limit.as_secs()).into();
+        let outcome = tokio::time::timeout(limit, work).await;
+        outcome.map_err(|_| object_store::Error::Generic { store: "S3", source: source() })?
+    }
+
+    async fn write_at(&self, path: &Path, file: &FileId, bytes: Bytes) -> Result<(), ArchiveError> {
+        self.transfer(file, async { Ok(self.unhurried.put(path, bytes.into()).await.map(drop)?) }).await
     }
 
     /// This server changes a job's archive only while it holds this for writing. Other pools know nothing of it.
@@ -121,14 +165,8 @@ impl Archive {
     pub(crate) async fn store(&self, leader: &Leader, id: &JobId) -> Result<Archived, ArchiveError> {
         let damaged = self.damaged_files(id, ReadRate::Unlimited).await?;
         let _writing = self.lock(id).write_owned().await;
-        for _ in 0..STORE_ATTEMPTS {
-            // The job may be about to be deleted, and then no later update would remove any leftovers.
-            let (archived, published) = self.update(leader, id, &damaged, Duration::ZERO).await?;
-            if self.still_gives(&published).await? {
-                return Ok(archived);
-            }
-        }
-        Err(LeaderError::Unavailable(format!("another pool is archiving job {id} too; ask again")).into())
+        // The job may be about to be deleted, and then no later update would remove any leftovers.
+        self.update(leader, id, &damaged, Duration::ZERO).await
     }
 
     /// Copies the files that the archive lacks, and those in `damaged`. It does not check the others.
@@ -140,7 +178,16 @@ impl Archive {
         id: &JobId,
         damaged: &BTreeSet<FileId>,
         leftovers_stay: Duration,
-    ) -> Result<(Archived, Published), ArchiveError> {
+    ) -> Result<Archived, ArchiveError> {
+        let copying = async {
+            for _ in 0..STORE_ATTEMPTS {
+                let (archived, published) = self.copy_job(leader, id, damaged, leftovers_stay).await?;
+                if self.still_gives(&published).await? {
+                    return Ok(archived);
+                }
+            }
+            Err(another_writer(id))
+        };
         let deletion = async {
             loop {
                 tokio::time::sleep(DELETION_POLL).await;
@@ -150,7 +197,7 @@ impl Archive {
             }
         };
         tokio::select! {
-            outcome = self.copy_job(leader, id, damaged, leftovers_stay) => outcome,
+            outcome = copying => outcome,
             outcome = deletion => outcome,
         }
     }
@@ -173,10 +220,18 @@ impl Archive {
             let _ = tokio::task::spawn_blocking(move || folder::close_job(&root, id.as_str())).await;
         }
         let named = files_of(&saved).await?;
-        self.await_removals(id, &named).await?;
-        self.check_may_replace(leader, &job, &saved).await?;
+        let at_risk = self.await_removals(id, &named).await?;
+        // The archive cannot be judged while a manifest gives errors. Its name fixes its content, so this replaces nothing.
+        let (manifests, damaged): (BTreeSet<_>, _) =
+            damaged.iter().cloned().partition(|file| file.kind == Kind::Manifest);
         let mut copied = Copied::default();
-        self.copy_missing(&saved, &named, damaged, &mut copied).await?;
+        for file in manifests.iter().filter(|file| named.contains_key(file)) {
+            self.copy_out(&saved, file, &None).await?;
+            copied.bytes += file.bytes;
+        }
+        self.check_may_replace(leader, &job, &saved).await?;
+        self.keep_spares(&saved, &named, &at_risk).await?;
+        self.copy_missing(&saved, &named, &damaged, &mut copied).await?;
 
         // Copying may have taken hours, in which another pool may have written or removed anything.
         if copied.bytes > 0 {
@@ -185,7 +240,8 @@ impl Archive {
         }
         let replaced = self.publish(leader, &job, &saved, &named, &copied.lost, leftovers_stay).await?;
         // Now that the index leads to them, no other pool begins to remove them.
-        self.await_removals(id, &named).await?;
+        let at_risk = self.await_removals(id, &named).await?;
+        self.keep_spares(&saved, &named, &at_risk).await?;
         self.copy_missing(&saved, &named, &BTreeSet::new(), &mut copied).await?;
         self.retire(saved.manifest_id(), replaced).await?;
         let lost_files = copied.lost.len();
@@ -261,24 +317,72 @@ impl Archive {
         file: &FileId,
         to_replay: &Option<Source>,
     ) -> Result<(FileId, bool), ArchiveError> {
-        let bytes = match to_replay {
-            Some(source) => saved.read(source, file.step).await?,
-            None => match saved.file(file).await {
-                Err(_) if saved.is_lost_history(file) => return Ok((file.clone(), false)),
-                read => read?.bytes().clone(),
-            },
+        let Some(bytes) = self.content(saved, file, to_replay).await? else {
+            return Ok((file.clone(), false));
         };
-        self.objects.put(&file_path(file), bytes.into()).await?;
+        self.write_at(&file_path(file), file, bytes).await?;
         Ok((file.clone(), true))
     }
 
-    async fn read(&self, id: &FileId) -> Result<File, ArchiveError> {
-        let object = self.objects.get(&file_path(id)).await?;
-        let damaged = || ArchiveError::Damaged(id.to_string());
-        if object.meta.size != id.bytes {
-            return Err(damaged());
+    /// Gives `None` for history that the pool has lost, unless the archive can still read it.
+    async fn content(
+        &self,
+        saved: &SavedStep,
+        file: &FileId,
+        to_replay: &Option<Source>,
+    ) -> Result<Option<Bytes>, ArchiveError> {
+        Ok(match to_replay {
+            Some(source) => Some(saved.read(source, file.step).await?),
+            None => match saved.file(file).await {
+                Err(_) if saved.is_lost_history(file) => match self.read(file).await {
+                    Err(error) if error.is_missing_or_damaged() => None,
+                    read => Some(read?.bytes().clone()),
+                },
+                read => Some(read?.bytes().clone()),
+            },
+        })
+    }
+
+    /// Gives each file that is `at_risk` a second copy. No writer removes those.
+    async fn keep_spares(
+        &self,
+        saved: &SavedStep,
+        named: &Files,
+        at_risk: &BTreeSet<FileId>,
+    ) -> Result<(), ArchiveError> {
+        for file in at_risk {
+            match self.read_at(&spare_path(file), file).await {
+                Err(error) if error.is_missing_or_damaged() => {
+                    if let Some(bytes) = self.content(saved, file, &named[file]).await? {
+                        self.write_at(&spare_path(file), file, bytes).await?;
+                    }
+                }
+                spare => drop(spare?),
+            }
         }
-        File::checked(id, object.bytes().await?).ok_or_else(damaged)
+        Ok(())
+    }
+
+    async fn read(&self, id: &FileId) -> Result<File, ArchiveError> {
+        match self.read_at(&file_path(id), id).await {
+            Err(error) if error.is_missing_or_damaged() => match self.read_at(&spare_path(id), id).await {
+                Err(of_spare) if of_spare.is_missing_or_damaged() => Err(error),
+                spare => spare,
+            },
+            outcome => outcome,
+        }
+    }
+
+    async fn read_at(&self, path: &Path, id: &FileId) -> Result<File, ArchiveError> {
+        let reading = async {
+            let object = self.unhurried.get(path).await?;
+            let damaged = || ArchiveError::Damaged(id.to_string());
+            if object.meta.size != id.bytes {
+                return Err(damaged());
+            }
+            File::checked(id, object.bytes().await?).ok_or_else(damaged)
+        };
+        self.transfer(id, reading).await
     }
 
     async fn manifest_if_intact(&self, name: &FileId) -> Result<Option<Manifest>, ArchiveError> {
@@ -289,12 +393,19 @@ impl Archive {
     }
 
     async fn files(&self, id: &JobId) -> Result<BTreeSet<FileId>, ArchiveError> {
-        Ok(self.listing(id).await?.into_keys().collect())
+        Ok(self.listing(id, FILES).await?.into_keys().collect())
     }
 
-    async fn listing(&self, id: &JobId) -> Result<BTreeMap<FileId, ObjectMeta>, ArchiveError> {
+    /// Those too of which only a spare is left.
+    async fn readable_files(&self, id: &JobId) -> Result<BTreeSet<FileId>, ArchiveError> {
+        let mut files = self.files(id).await?;
+        files.extend(self.listing(id, SPARES).await?.into_keys());
+        Ok(files)
+    }
+
+    async fn listing(&self, id: &JobId, folder: &str) -> Result<BTreeMap<FileId, ObjectMeta>, ArchiveError> {
         let listed: Vec<_> =
-            self.objects.list(Some(&Path::from(format!("{id}/files")))).try_collect().await?;
+            self.objects.list(Some(&Path::from(format!("{id}/{folder}")))).try_collect().await?;
         let whole = |object: ObjectMeta| {
             let file = FileId::parse(object.location.filename()?)?;
             (file.bytes == object.size && file.job == *id).then_some((file, object))
@@ -375,6 +486,10 @@ struct Copied {
     lost: BTreeSet<FileId>,
 }
 
+fn another_writer(id: &JobId) -> ArchiveError {
+    LeaderError::Unavailable(format!("another pool is archiving job {id} too; ask again")).into()
+}
+
 fn taken(id: &JobId) -> ArchiveError {
     LeaderError::Conflict(format!("the archive holds a different job with the id {id}")).into()
 }
@@ -399,7 +514,11 @@ async fn files_of(saved: &SavedStep) -> Result<Files, ArchiveError> {
 }
 
 fn file_path(file: &FileId) -> Path {
-    Path::from(format!("{}/files/{file}", file.job))
+    Path::from(format!("{}/{FILES}/{file}", file.job))
+}
+
+fn spare_path(file: &FileId) -> Path {
+    Path::from(format!("{}/{SPARES}/{file}", file.job))
 }
 
 fn index_path(id: &JobId, step: u64) -> Path {

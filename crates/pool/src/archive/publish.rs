@@ -1,25 +1,25 @@
 //! Writing an index while another pool may be writing one for the same job.
 //!
 //! Invariants:
-//! - An index is overwritten only by a writer that has judged it. The first index of a step is written on the condition that
-//!   there is none.
-//! - A writer posts a notice of its index before it judges the others. Before a client is told that a job is archived, its server
-//!   waits for the notices of indices that would overwrite or hide its own, and looks at the newest. So one of the two always
-//!   sees the other.
+//! - A writer posts a notice of its index before it judges the others. Before an update counts as done, its writer waits for the
+//!   notices of indices that would overwrite or hide its own, and looks at the newest. So one of the two always sees the other.
+//! - An index comes to its place only by a rename of its draft, which is written before the notice and removed before it. So a
+//!   writer whose notice is gone can no longer write its index, however long it was stopped.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use object_store::{ObjectStoreExt, PutMode};
+use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::FileId;
-use trimtab_coordinator::{JobView, Leader, SavedStep, Submission};
+use trimtab_coordinator::{JobView, Leader, LeaderError, SavedStep, Submission};
 
+use super::index::Index;
 use super::retire::fresh_notice;
-use super::{Archive, ArchiveError, Files, keeps};
+use super::{Archive, ArchiveError, Files, another_writer, index_path, keeps};
 
-const CREATES: &str = "creates";
 const OVERWRITES: &str = "overwrites";
 
 /// What an index that has been written gives.
@@ -37,12 +37,18 @@ impl Published {
 
     /// Whether the index that this `line` of a notice announces would take its place.
     fn would_give_way_to(&self, line: &str) -> bool {
-        let Some((verb, name)) = line.split_once(' ') else { return false };
-        FileId::parse(name).is_some_and(|theirs| {
-            theirs.step > self.manifest.step
-                || theirs.step == self.manifest.step && verb == OVERWRITES && theirs != self.manifest
-        })
+        announced_manifest(line)
+            .is_some_and(|theirs| theirs.step >= self.manifest.step && theirs != self.manifest)
     }
+}
+
+/// The manifest of the index that this `line` of a notice announces, if it is no removal.
+pub(super) fn announced_manifest(line: &str) -> Option<FileId> {
+    FileId::parse(line.split_once(' ')?.1)
+}
+
+fn draft_of(id: &JobId, notice: &Path) -> Path {
+    Path::from(format!("{id}/drafts/{}", notice.filename().unwrap_or_default()))
 }
 
 impl Archive {
@@ -56,29 +62,45 @@ impl Archive {
         lost: &BTreeSet<FileId>,
         leftovers_stay: Duration,
     ) -> Result<Vec<Path>, ArchiveError> {
-        let (manifest, notice) = (saved.manifest_id(), fresh_notice(&job.id));
-        let writing = async {
-            let mut is_first = !self.steps(&job.id).await?.contains(&manifest.step);
-            loop {
-                let (verb, mode) =
-                    if is_first { (CREATES, PutMode::Create) } else { (OVERWRITES, PutMode::Overwrite) };
-                self.objects.put(&notice, format!("{verb} {manifest}\n").into()).await?;
-                self.check_may_replace(leader, job, saved).await?;
-                let replaced = self.replaced_by(saved, named, lost, leftovers_stay).await?;
-                let submission = self.submission_to_archive(job, manifest).await?;
-                match self.write_index(submission, manifest, lost, mode).await {
-                    // Another writer came first, or the store has no conditional writes.
-                    Err(_) if is_first => is_first = false,
-                    outcome => return outcome.map(|()| replaced),
-                }
-            }
+        let manifest = saved.manifest_id();
+        let index = Index::new(self.submission_to_archive(job, manifest).await?, manifest, lost);
+        let judge = async {
+            self.check_may_replace(leader, job, saved).await?;
+            self.replaced_by(saved, named, lost, leftovers_stay).await
         };
-        let outcome: Result<Vec<Path>, ArchiveError> = writing.await;
-        let removal = self.remove(&notice).await;
-        outcome.and_then(|replaced| removal.map(|()| replaced))
+        self.write_index(&index, judge).await
     }
 
-    /// A restore may have guessed where the job's folders are in this pool. The archived paths stay until it has trained here.
+    /// Writes `index` if `judge` succeeds, which runs once other writers can see the notice.
+    pub(super) async fn write_index<T>(
+        &self,
+        index: &Index,
+        judge: impl Future<Output = Result<T, ArchiveError>>,
+    ) -> Result<T, ArchiveError> {
+        let manifest = index.manifest_id()?;
+        let (id, notice) = (&manifest.job, fresh_notice(&manifest.job));
+        let writing = async {
+            let draft = draft_of(id, &notice);
+            self.objects.put(&draft, index.encode().into()).await?;
+            self.objects.put(&notice, format!("{OVERWRITES} {manifest}\n").into()).await?;
+            let verdict = judge.await?;
+            match self.objects.rename(&draft, &index_path(id, manifest.step)).await {
+                Err(object_store::Error::NotFound { .. }) => Err(another_writer(id)),
+                renamed => Ok(renamed.map(|()| verdict)?),
+            }
+        };
+        let outcome = writing.await;
+        let withdrawal = self.withdraw_index(id, &notice).await;
+        outcome.and_then(|verdict| withdrawal.map(|()| verdict))
+    }
+
+    /// Afterwards the index that `notice` announced has been written, or never will be.
+    pub(super) async fn withdraw_index(&self, id: &JobId, notice: &Path) -> Result<(), ArchiveError> {
+        self.remove(&draft_of(id, notice)).await?;
+        self.remove(notice).await
+    }
+
+    /// A restore may have fitted the job's paths and copies to this pool. The archived ones stay until it has trained here.
     async fn submission_to_archive(
         &self,
         job: &JobView,
@@ -92,6 +114,7 @@ impl Archive {
             Err(error) if error.is_missing_or_damaged() => return Ok(ours),
             index => index?.submission.job,
         };
+        Arc::make_mut(&mut ours.job).spec.save.copies = archived.spec.save.copies;
         let paths = Arc::make_mut(&mut ours.job).spec.paths_mut();
         for ((_, path), (_, archived)) in paths.zip(Arc::make_mut(&mut archived).spec.paths_mut()) {
             path.clone_from(archived);
@@ -102,9 +125,18 @@ impl Archive {
     /// Whether the newest index gives all that `ours` gave, once every writer that may not have seen ours is done.
     pub(super) async fn still_gives(&self, ours: &Published) -> Result<bool, ArchiveError> {
         let id = &ours.manifest.job;
-        self.await_notices(id, |line| ours.would_give_way_to(line)).await?;
+        let path = index_path(id, ours.manifest.step);
+        let pending =
+            self.await_notices(id, |line| ours.would_give_way_to(line) || line == path.as_ref()).await?;
         let Some(index) = self.newest_index(id).await? else { return Ok(false) };
         let name = index.manifest_id()?;
+        if let Some((notice, _)) = pending.first().filter(|_| name.step == ours.manifest.step) {
+            return Err(LeaderError::Conflict(format!(
+                "a server has begun to remove {path} from the archive, and has not finished. Once that server is known \
+                 to have ended, remove {notice} there"
+            ))
+            .into());
+        }
         if name == ours.manifest {
             return Ok(true);
         }

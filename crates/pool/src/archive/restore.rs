@@ -20,12 +20,13 @@ use super::{Archive, ArchiveError, FILES_AT_ONCE};
 impl Archive {
     /// Adds the archived job to the pool as `id`. An unfinished job is added paused, because its data may be
     /// at another path in this pool. If the pool has the job already, this puts back the files that it has lost.
-    /// `admit` may change the keys that do not change the result.
+    /// `admit` may change the keys that do not change the result. If it `skips_damaged` files, those are lost to the job.
     pub(crate) async fn restore(
         &self,
         leader: &Leader,
         archived: &JobId,
         id: &JobId,
+        skips_damaged: bool,
         admit: impl Fn(&mut Job),
     ) -> Result<JobView, ArchiveError> {
         let _reading = self.lock(archived).read_owned().await;
@@ -57,13 +58,25 @@ impl Archive {
         loop {
             admit(Arc::make_mut(&mut index.submission.job));
             let copies = index.submission.job.spec.save.copies;
+            let (imported, names, lost) = (&imported, BTreeMap::new(), Mutex::default());
             let importer =
-                Importer { archive: self, leader, id, copies, imported: &imported, names: BTreeMap::new() };
+                Importer { archive: self, leader, id, copies, skips_damaged, imported, names, lost };
             match importer.copy_job(&index).await {
                 Ok((name, manifest, lost)) => {
-                    return Ok(leader
-                        .import(as_restored(index.submission), &name, &manifest, &lost, copies)
-                        .await?);
+                    // A file that has only been replaced by a newer step's is not given up.
+                    if skips_damaged
+                        && let Some(newest) = self.newest_index(archived).await?
+                        && newest.manifest_id()? != index.manifest_id()?
+                    {
+                        index = newest;
+                        continue;
+                    }
+                    let job =
+                        leader.import(as_restored(index.submission), &name, &manifest, &lost, copies).await?;
+                    for file in lost.iter().filter(|_| skips_damaged) {
+                        tracing::warn!(job = %id, "restored without {file}");
+                    }
+                    return Ok(job);
                 }
                 Err(error @ ArchiveError::Store(object_store::Error::NotFound { .. })) => {
                     let name = index.manifest_id()?;
@@ -84,8 +97,9 @@ impl Archive {
         index: &Index,
     ) -> Result<(), ArchiveError> {
         let content = |file: &FileId| (*file.hash().as_bytes(), file.bytes);
-        let by_content =
-            BTreeMap::from_iter(self.files(archived).await?.into_iter().map(|file| (content(&file), file)));
+        let by_content = BTreeMap::from_iter(
+            self.readable_files(archived).await?.into_iter().map(|file| (content(&file), file)),
+        );
         let mut tried = BTreeSet::new();
         // A manifest that is put back may name more files that are missing.
         let missing = loop {
@@ -155,29 +169,53 @@ struct Importer<'a> {
     leader: &'a Leader,
     id: &'a JobId,
     copies: usize,
+    skips_damaged: bool,
     /// The files that need not be copied again, by their names in the archive.
     imported: &'a Mutex<BTreeSet<FileId>>,
     /// The new name of each manifest so far. Renaming changes a manifest's content, and so its hash.
     names: BTreeMap<FileId, FileId>,
+    /// The files that the job will lack, under their new names.
+    lost: Mutex<BTreeSet<FileId>>,
 }
 
 impl Importer<'_> {
-    /// Returns the newest manifest, under its new name, and those of its files that the archive never had.
+    /// Returns the newest manifest, under its new name, and the files that the archive never had or that were skipped.
     async fn copy_job(mut self, index: &Index) -> Result<(FileId, Manifest, BTreeSet<FileId>), ArchiveError> {
         let name = index.manifest_id()?;
         let newest = self.archive.read_whole(&name).await?;
         // The kept steps come first. A newer index has them too, so a second attempt has little left to do.
         for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
-            let manifest = self.archive.read_whole(&earlier).await?;
+            let Some(file) = self.read(&earlier).await? else { continue };
+            let manifest = Manifest::from_file(&file)?.with_whole_forms(&earlier, |_| true);
             self.copy_in(manifest.shard_files().collect()).await?;
             self.add_manifest(&earlier, manifest).await?;
         }
         let (lost, files): (Vec<_>, _) = newest.files().partition(|file| index.lacks(file));
-        let mut lost = Vec::from_iter(lost.into_iter().cloned());
-        lost.iter_mut().for_each(|file| file.job = self.id.clone());
+        lost.into_iter().for_each(|file| self.give_up(file));
         self.copy_in(files).await?;
         let (name, manifest) = self.add_manifest(&name, newest).await?;
-        Ok((name, manifest, lost.into_iter().collect()))
+        Ok((name, manifest, self.lost.into_inner()))
+    }
+
+    fn give_up(&self, file: &FileId) {
+        let mut file = file.clone();
+        file.job = self.id.clone();
+        self.lost.lock().insert(file);
+    }
+
+    /// Gives `None` for a file that is skipped.
+    async fn read(&self, file: &FileId) -> Result<Option<File>, ArchiveError> {
+        match self.archive.read(file).await {
+            Err(error) if self.skips_damaged && self.archive.is_fault_of(file, &error).await => {
+                self.give_up(file);
+                Ok(None)
+            }
+            Err(ArchiveError::Damaged(what)) => Err(LeaderError::Conflict(format!(
+                "the archive's copy of {what} is damaged; `trimtab restore --skip-damaged` brings back the rest"
+            ))
+            .into()),
+            read => read.map(Some),
+        }
     }
 
     async fn copy_in(&self, mut files: Vec<&FileId>) -> Result<(), ArchiveError> {
@@ -187,7 +225,7 @@ impl Importer<'_> {
     }
 
     async fn copy_one(&self, old: &FileId) -> Result<(), ArchiveError> {
-        let bytes = self.archive.read(old).await?.bytes().clone();
+        let Some(bytes) = self.read(old).await?.map(|file| file.bytes().clone()) else { return Ok(()) };
         let file = File::new(self.id.clone(), old.step, old.generation, old.kind, bytes)
             .after(old.previous_saved_step());
         self.leader.import_file(&file, self.copies).await?;

@@ -6,6 +6,7 @@
 //! - A writer posts a notice of its removals before it looks whether its index is the newest. Another looks for notices after
 //!   it has written its own index, waits for those that name its files, and then copies what is missing. So one of the two
 //!   always sees the other.
+//! - A removal cannot be revoked, so only its writer takes such a notice down. Whoever has given up waiting for it keeps spares.
 //! - A file that no index leads to may be part of another pool's copy in progress, so it stays for a day unless a
 //!   client has asked for the update. Such a writer finds it missing before it writes its index, and copies it again.
 
@@ -20,11 +21,12 @@ use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_coordinator::{LeaderError, SavedStep};
 
-use super::{Archive, ArchiveError, Files, file_path, index_path, keeps};
+use super::publish::announced_manifest;
+use super::{Archive, ArchiveError, FILES, Files, file_path, index_path, keeps};
 use crate::client::fresh_job_id;
 
 pub(super) const LEFTOVERS_STAY: Duration = Duration::from_secs(24 * 3600);
-/// The writer of an older notice has died. One that lives posts it again well before that, which allows for pauses and clocks.
+/// Nobody waits for an older notice, whose writer has died or is stopped. One that runs posts it again well before that.
 const NOTICE_LASTS: Duration = Duration::from_secs(600);
 const NOTICE_RENEWAL: Duration = Duration::from_secs(60);
 const NOTICE_POLL: Duration = Duration::from_millis(500);
@@ -66,7 +68,7 @@ impl Archive {
             };
             paths.extend((is_replaced && step < ours.step).then(|| index_path(id, step)));
         }
-        for (file, object) in self.listing(id).await? {
+        for (file, object) in self.listing(id, FILES).await? {
             let age = SystemTime::from(object.last_modified).elapsed().unwrap_or_default();
             let is_spent = replaced.contains(&file) || file.step < ours.step && age >= leftovers_stay;
             if is_spent && !named.contains_key(&file) && !staying.contains(&file) {
@@ -119,40 +121,52 @@ impl Archive {
         outcome.and(self.remove(&notice).await)
     }
 
-    /// Returns once no writer is about to remove any of the files that are `named`.
-    pub(super) async fn await_removals(&self, id: &JobId, named: &Files) -> Result<(), ArchiveError> {
-        let names_one = |line: &str| {
-            line.rsplit('/').next().and_then(FileId::parse).is_some_and(|file| named.contains_key(&file))
+    /// Waits for the writers that are about to remove any of the files that are `named`. Returns those that may still go.
+    pub(super) async fn await_removals(
+        &self,
+        id: &JobId,
+        named: &Files,
+    ) -> Result<BTreeSet<FileId>, ArchiveError> {
+        let needed = |line: &str| {
+            line.rsplit('/').next().and_then(FileId::parse).filter(|file| named.contains_key(file))
         };
-        self.await_notices(id, names_one).await
+        let pending = self.await_notices(id, |line| needed(line).is_some()).await?;
+        Ok(pending.iter().filter_map(|(_, line)| needed(line)).collect())
     }
 
-    /// Returns once none of the notices that are posted now has a line that `matters`.
+    /// Waits until none of the notices that are posted now has a line that `matters`, or until those are old. An old notice
+    /// of an index is then revoked. Returns the lines that matter of the others, each with its notice.
     pub(super) async fn await_notices(
         &self,
         id: &JobId,
         matters: impl Fn(&str) -> bool,
-    ) -> Result<(), ArchiveError> {
+    ) -> Result<Vec<(Path, String)>, ArchiveError> {
         let notices: Vec<_> =
             self.objects.list(Some(&Path::from(format!("{id}/removals")))).try_collect().await?;
+        let mut pending = Vec::new();
         // Whoever posts a later one sees the index that has been written.
-        for notice in notices {
+        for notice in notices.into_iter().map(|notice| notice.location) {
             loop {
-                let object = match self.objects.get(&notice.location).await {
+                let object = match self.objects.get(&notice).await {
                     Err(object_store::Error::NotFound { .. }) => break,
                     object => object?,
                 };
-                if SystemTime::from(object.meta.last_modified).elapsed().is_ok_and(|age| age > NOTICE_LASTS) {
-                    self.remove(&notice.location).await?;
-                    break;
+                let is_old =
+                    SystemTime::from(object.meta.last_modified).elapsed().is_ok_and(|age| age > NOTICE_LASTS);
+                let text = String::from_utf8_lossy(&object.bytes().await?).into_owned();
+                let lines = Vec::from_iter(text.lines().filter(|line| matters(line)));
+                if is_old && announced_manifest(text.trim_end()).is_some() {
+                    self.withdraw_index(id, &notice).await?;
+                } else if is_old {
+                    pending.extend(lines.into_iter().map(|line| (notice.clone(), line.to_owned())));
+                } else if !lines.is_empty() {
+                    tokio::time::sleep(NOTICE_POLL).await;
+                    continue;
                 }
-                if !String::from_utf8_lossy(&object.bytes().await?).lines().any(&matters) {
-                    break;
-                }
-                tokio::time::sleep(NOTICE_POLL).await;
+                break;
             }
         }
-        Ok(())
+        Ok(pending)
     }
 
     pub(super) async fn remove(&self, path: &Path) -> Result<(), ArchiveError> {

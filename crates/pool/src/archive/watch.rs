@@ -110,7 +110,7 @@ impl Archive {
                     tracing::warn!(job = %job.id, "not archived: {ahead}")
                 }
                 outcome => {
-                    *archived = outcome?.0.step;
+                    *archived = outcome?.step;
                     tracing::info!(job = %job.id, "archived step {archived}");
                 }
             }

@@ -174,8 +174,8 @@ impl Client {
     }
 
     /// Brings a job from the archive into the pool, under its own id or a new one.
-    pub async fn restore(&self, archived: &str, id: Option<String>) -> Answer<JobStatus> {
-        let query = RestoreQuery { id };
+    pub async fn restore(&self, archived: &str, id: Option<String>, skip_damaged: bool) -> Answer<JobStatus> {
+        let query = RestoreQuery { id, skip_damaged };
         self.long_task(&["archive", archived, "restore"], |call| call.query(&query)).await
     }
 

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use bytesize::ByteSize;
 use trimtab_checkpoint::saved::history::SEAL_BYTES;
-use trimtab_coordinator::{HostView, Leader, host_shapes};
+use trimtab_coordinator::{HostState, HostView, Leader, host_shapes};
 use trimtab_data::{DataError, DataRoots, Dataset, is_private, is_s3};
 use trimtab_job::placement::{HostShape, MachineSpeeds, Parallelism, footprint, resident_bytes};
 use trimtab_job::{Job, JobSpec, Upload};
@@ -106,7 +106,11 @@ fn copies_min(leader: &Leader) -> usize {
 /// Makes a job that another pool has admitted keep this pool's rules. It is not refused, since its steps may be all that is
 /// wanted, and a job that no host suits stalls with the reason. Its result stays the same.
 pub(super) fn admit_restored(roots: &DataRoots, leader: &Leader, job: &mut Job) {
-    job.spec.save.copies = job.spec.save.copies.max(copies_min(leader));
+    let hosts = leader.hosts();
+    let is_lasting = |host: &&HostView| !matches!(host.state, HostState::Draining | HostState::Drained);
+    let copies_max = Some(hosts.iter().filter(is_lasting).count()).filter(|&count| count > 0);
+    let copies = &mut job.spec.save.copies;
+    *copies = (*copies).min(copies_max.unwrap_or(usize::MAX)).max(copies_min(leader));
     // A job may always read the folders that it is bound to. Its digests tell whether the one of that name is the same.
     for (_, path) in job.spec.paths_mut().filter(|(_, path)| !roots.allow(path)) {
         if let Some(root) = roots.iter().min_by_key(|root| is_s3(root)) {

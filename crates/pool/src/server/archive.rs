@@ -114,11 +114,11 @@ pub(super) async fn restore(
     let (leader, archive) = (server.leader_for(&caller, &headers)?, archive_of(&server)?);
     let archived: JobId = job.parse().map_err(ApiError::not_found)?;
     let id: JobId = query.id.unwrap_or(job).parse().map_err(ApiError::invalid)?;
-    let what = format!("restore {archived} as {id}");
+    let what = format!("restore {archived} as {id}{}", if query.skip_damaged { " in part" } else { "" });
     let roots = server.data_roots.clone();
     let work = async move {
         let admit = |job: &mut _| admit_restored(&roots, &leader, job);
-        Ok(JobStatus::from(&archive.restore(&leader, &archived, &id, admit).await?))
+        Ok(JobStatus::from(&archive.restore(&leader, &archived, &id, query.skip_damaged, admit).await?))
     };
     server.run_long_task(&caller, what, ticket, work).await
 }

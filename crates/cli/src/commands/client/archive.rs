@@ -32,10 +32,13 @@ pub struct RestoreArgs {
     /// Its id in this pool. A deleted job needs a new one [default: the same]
     #[arg(long)]
     id: Option<String>,
+    /// Leave out the archived files that are damaged or gone, and give up the steps or the history in them
+    #[arg(long)]
+    skip_damaged: bool,
 }
 
 pub async fn restore(args: RestoreArgs, output: Output) -> Outcome {
-    let job = args.pool.connect().await?.client.restore(&args.job, args.id).await?;
+    let job = args.pool.connect().await?.client.restore(&args.job, args.id, args.skip_damaged).await?;
     if job.state == JobState::Paused {
         output
             .note(format_args!("To train on: {}", args.pool.suggest(&format!("resume {}", by_id(&job.id)))));
