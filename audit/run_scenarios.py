@@ -21,6 +21,7 @@ from scenarios import (
     model_checks,
     newest_step,
     odd_hosts,
+    other_halves,
 )
 from scenarios import own_models, references, remainders, saves, shares, sick_hosts, size, steering, store
 from scenarios.cluster import Cluster
@@ -82,6 +83,7 @@ if __name__ == "__main__":
             + steering.SCENARIOS
             + documents.SCENARIOS
             + remainders.SCENARIOS
+            + other_halves.SCENARIOS
             + at_length.SCENARIOS
             + launchers.SCENARIOS
             + size.SCENARIOS,

@@ -576,3 +576,24 @@ Nobody but their author has checked these changes yet.
 |---|---|
 | `test_a_folder_in_the_layout_of_llama_2_gives_the_tokens_of_its_class` no longer expects `phimoe` to be refused. | The refusal was N736. The folder itself must now give the tokens of transformers, and not only a copy that was saved again. |
 | The model in `test_guard.py` has one more module, and its fixture can restart the worker. | Every case keeps its change, its steps and the failure that it expects. |
+
+## The audit of b61307b
+
+No existing check changed. Six new scenarios of `audit/scenarios/other_halves.py` were corrected after their first run, and nobody but their author has checked that yet.
+
+| Scenario | Its mistake | What it demands now |
+|---|---|---|
+| `folders_of_transformers_load_exactly` | It expected a refusal for a configuration with one layer fewer. The last layer is then one for multi-token prediction, which is ignored as documented. | A configuration with one layer more is refused. |
+| `refusals_name_their_keys` | Its large job first passed another limit, whose key was rightly named, and then none. | Each job passes the limit of its own key, and one more passes that of `tokens_per_step`. |
+| `every_command_reports_alike` | It expected `status` to fail for a stranger, who may read a job's line of the queue. | That command shows no more than that line. |
+| `code_travels_with_the_archive` | It counted the record of a deletion as a leftover. | The code has 50 kB that do not compress, and only cards of at most 8 KiB may stay. |
+| `log_keeps_its_newest_lines` | Two jobs had one name, so it watched the one that waits. | The same, with two names. |
+| `built_in_rerouting_is_plain_transformers` | Its control spoiled the first layer, which changed the second one's choices. The control's effect was then 4.1e-5, where it had asked for ten times its tolerance of 5e-6. | It spoils the last layer. The tolerance is now 2e-6, and the control must still show ten times that. |
+
+Three cases of the review of `4fcd48e` fail as they are written. The auditor judged each, and ran a corrected form, which held.
+
+| Case | Why it fails | The corrected form |
+|---|---|---|
+| X3 | Its jobs insist on 50 hosts, which is now refused for so small a step. | They insist on 16. Over 400 must be accepted, the next must get 409, and a new leader must list them all. |
+| X12 | A stray shard no longer makes a job unconfirmed. | The scene goes on without that, and no other user may see the traceback. That is weaker, so `test_an_unconfirmed_job_shows_no_other_user_its_traceback` was run too, and passed. |
+| Y19 | It compares the norms of random draws, which differ in a large model, as documented. | The values are not random, and all must be equal. That fails on `4fcd48e`, with twice the norm. |
