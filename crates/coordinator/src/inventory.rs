@@ -2,7 +2,7 @@
 //!
 //! This is the only source of file locations. A host that does not answer is left out, so an inventory may
 //! count too few copies, but never counts one that the disk did not list.
-//! A disk whose syncs are too slow for a listing may still name a job's files. Those are read as a last resort, and prove nothing.
+//! A disk whose syncs are too slow for a listing may still name its files. Those are read as a last resort, and are no copies.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -79,8 +79,10 @@ pub(crate) struct Inventory {
     pub job_lists: BTreeMap<FileId, Holders>,
     /// The files of [`Kind::Drain`].
     pub drains: BTreeMap<FileId, Holders>,
-    /// The files that unanswered hosts have named.
-    unsynced: BTreeMap<FileId, Vec<Peer>>,
+    /// Those of them that have named their files.
+    pub named_by: Vec<HostId>,
+    /// The files that they have named.
+    unsynced: BTreeMap<JobId, BTreeMap<FileId, Vec<Peer>>>,
     /// The files of [`Kind::Log`].
     pub logs: BTreeMap<FileId, Holders>,
     /// How many hosts may hold files, present or not.
@@ -102,6 +104,7 @@ impl Inventory {
             commits,
             job_lists,
             drains,
+            named_by: Vec::new(),
             unsynced: BTreeMap::new(),
             logs,
             pool_size: usize::MAX,
@@ -112,19 +115,25 @@ impl Inventory {
 
     /// Asks the hosts for the files of one job, or of all. A host in backoff gets less time, unless it `is_needed`.
     /// If it `fences`, no removal that was decided from an earlier inventory takes a file that this one lists. A host's first
-    /// listing always fences, since a step may be adopted from it.
-    pub async fn fill(self, job: Option<&JobId>, is_needed: impl Fn(&HostId) -> bool, fences: bool) -> Self {
+    /// listing always fences, since a step may be adopted from it. If it `wants_names`, slow hosts are asked for those.
+    pub async fn fill(
+        self,
+        job: Option<&JobId>,
+        is_needed: impl Fn(&HostId) -> bool,
+        fences: bool,
+        wants_names: bool,
+    ) -> Self {
         let mut inventory = self;
         let asked = std::mem::take(&mut inventory.hosts);
         let is_hurried = |host: &HostInventory| host.in_backoff && !is_needed(&host.peer.id);
         let answers = join_all(asked.iter().map(async |host| {
             let limit = if is_hurried(host) { TIMEOUT_IN_BACKOFF } else { TIMEOUT };
             let listing = inventory.client.listing(&host.peer, job, fences || host.is_unlisted);
-            let mut names = Vec::new();
+            let mut names = None;
             let ask_for_names = async {
-                if let Some(job) = job {
+                if wants_names {
                     sleep(NAMES_ASKED_AFTER).await;
-                    names = inventory.client.names(&host.peer, job).await.unwrap_or_default();
+                    names = inventory.client.names(&host.peer, job).await.ok();
                 }
                 std::future::pending().await
             };
@@ -140,8 +149,10 @@ impl Inventory {
         for (mut host, (answer, names)) in asked.into_iter().zip(answers) {
             let Some(Ok(Ok(listing))) = answer else {
                 if !host.gone.is_cancelled() {
-                    for file in names {
-                        inventory.unsynced.entry(file).or_default().push(host.peer.clone());
+                    inventory.named_by.extend(names.is_some().then(|| host.peer.id.clone()));
+                    for file in names.into_iter().flatten() {
+                        let files = inventory.unsynced.entry(file.job.clone()).or_default();
+                        files.entry(file).or_default().push(host.peer.clone());
                     }
                     inventory.overdue.extend((!is_hurried(&host)).then(|| host.peer.id.clone()));
                     inventory.unanswered.push(host.peer.id);
@@ -204,6 +215,16 @@ impl Inventory {
         self.jobs.get(job).into_iter().flat_map(BTreeMap::keys)
     }
 
+    /// The files of `job` that unanswered hosts have named, oldest first.
+    pub fn named_files(&self, job: &JobId) -> impl Iterator<Item = &FileId> + use<'_> {
+        self.unsynced.get(job).into_iter().flat_map(BTreeMap::keys)
+    }
+
+    /// The jobs that have such files, and none that a disk lists.
+    pub fn jobs_only_named(&self) -> impl Iterator<Item = &JobId> {
+        self.unsynced.keys().filter(|job| !self.jobs.contains_key(job))
+    }
+
     /// The newest step that the job's files from this generation on prove to have been committed.
     pub fn proven_since(&self, job: &JobId, generation: u64) -> u64 {
         trimtab_checkpoint::saved::proven_step(self.files(job).filter(|file| file.generation >= generation))
@@ -245,7 +266,8 @@ impl Inventory {
 
     /// The hosts from which `file` can be read. Unless one has listed it as intact, they include those that only named it.
     pub fn readable_from(&self, file: &FileId) -> Vec<Peer> {
-        let last_resort = self.unsynced.get(file).filter(|_| self.holders(file).intact.is_empty());
+        let named = self.unsynced.get(&file.job).and_then(|files| files.get(file));
+        let last_resort = named.filter(|_| self.holders(file).intact.is_empty());
         self.sources(file).into_iter().chain(last_resort.into_iter().flatten().cloned()).collect()
     }
 

@@ -430,11 +430,19 @@ impl BlobStore {
         Ok(DiskListing { files, free_bytes, stored_bytes, is_sealed, continuity, fencing_token })
     }
 
-    /// The files of `job` that may be readable. This waits for no sync, so none of them counts as a copy.
-    pub async fn names(&self, job: &JobId) -> Result<Vec<FileId>, BlobStoreError> {
-        let entries = with_timeout(0, self.0.disk.list()).await?;
-        let of_job = entries.iter().filter(|entry| FileId::job_in_name(&entry.name) == job.as_str());
-        Ok(of_job.filter_map(|entry| FileId::parse(&entry.name)).collect())
+    /// The files of `job` that may be readable, or the submissions and manifests of all jobs. This waits for no sync, so none
+    /// of them counts as a copy.
+    pub async fn names(&self, job: Option<&JobId>) -> Result<Vec<FileId>, BlobStoreError> {
+        let (entries, job) = (with_timeout(0, self.0.disk.list()).await?, job.cloned());
+        self.compute(async move {
+            let names = entries.iter().map(|entry| &entry.name);
+            let names =
+                names.filter(|name| job.as_ref().is_none_or(|job| FileId::job_in_name(name) == job.as_str()));
+            let is_wanted =
+                |file: &FileId| job.is_some() || matches!(file.kind, Kind::Submission | Kind::Manifest);
+            Ok(names.filter_map(|name| FileId::parse(name)).filter(is_wanted).collect())
+        })
+        .await
     }
 
     /// Lists the disk, after writing the newest revision again if the disk has lost it.

@@ -177,9 +177,10 @@ impl FileClient {
         }
     }
 
-    /// Names the files of `job` on `peer` without waiting for a sync. They can be read, but may not be durable.
-    pub async fn names(&self, peer: &Peer, job: &JobId) -> Result<Vec<FileId>, FileError> {
-        match self.call(peer, Request::Name(job.clone()), Bytes::new()).await? {
+    /// Names the files of `job` on `peer`, or the submissions and manifests of all jobs, without waiting for a sync. They can
+    /// be read, but may not be durable.
+    pub async fn names(&self, peer: &Peer, job: Option<&JobId>) -> Result<Vec<FileId>, FileError> {
+        match self.call(peer, Request::Name(job.cloned()), Bytes::new()).await? {
             (Reply::Named(files), _) => Ok(files),
             _ => Err(FileError::Unreachable(peer.id.clone(), "it answered out of turn".into())),
         }

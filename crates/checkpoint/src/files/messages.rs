@@ -40,8 +40,8 @@ pub(super) enum Request {
     Replay(Vec<Source>, Option<FileId>),
     /// Replay this chunk of the job in the payload, and send it.
     ReadReplayed(Source),
-    /// Name the job's files, without making them durable.
-    Name(JobId),
+    /// Name the job's files, or the submissions and manifests of all jobs, without making them durable.
+    Name(Option<JobId>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

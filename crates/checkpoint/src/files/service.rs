@@ -36,7 +36,8 @@ pub async fn serve(
         loop {
             let finished = tokio::time::timeout(WORKING_NOTICE, &mut work).await;
             let (reply, payload) = finished.unwrap_or((Reply::Working, Bytes::new()));
-            let (is_last, is_listing) = (!matches!(reply, Reply::Working), matches!(reply, Reply::Listed(_)));
+            let (is_last, is_listing) =
+                (!matches!(reply, Reply::Working), matches!(reply, Reply::Listed(_) | Reply::Named(_)));
             let send = async move { Ok(sender.send(&reply, payload).await.map(|()| sender)) };
             // Encoding a listing takes long too.
             let sent = if is_listing { blob_store.compute(send).await } else { send.await };
@@ -65,7 +66,7 @@ async fn answer(
             }
             return Ok((Reply::Listed(blob_store.listing(job.as_ref()).await?), Bytes::new()));
         }
-        Request::Name(job) => return Ok((Reply::Named(blob_store.names(&job).await?), Bytes::new())),
+        Request::Name(job) => return Ok((Reply::Named(blob_store.names(job.as_ref()).await?), Bytes::new())),
         Request::Put(id) => {
             blob_store.put(&File::checked(&id, payload).ok_or(BlobStoreError::Damaged)?, limit).await?
         }

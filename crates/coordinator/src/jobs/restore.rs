@@ -9,6 +9,7 @@
 //! - A step in doubt is given up only if the saved one is whole without it.
 //! - The caller holds the job's `turn` lock, so no generation of this term is running.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -347,6 +348,23 @@ pub(crate) async fn give_up_lost_step(term: &Arc<Term>, id: &JobId) -> Result<()
     Ok(())
 }
 
+/// The job's submissions that are newer than `age`, newest first. While the store is being rebuilt, they include one that a slow
+/// host has only named, if the register lists its version. Any other may be neither durable nor confirmed.
+pub(crate) fn readable_submissions<'a>(
+    term: &Term,
+    id: &JobId,
+    inventory: &'a Inventory,
+    age: Option<(u64, u64)>,
+) -> Vec<&'a FileId> {
+    let register = &term.state().register;
+    let listed =
+        register.listed_jobs().order(id).filter(|_| !register.is_settled()).map(|(version, _)| *version);
+    let lacked = listed.filter(|&version| age.is_none_or(|(known, _)| known < version));
+    let named =
+        inventory.named_files(id).filter(|file| file.kind == Kind::Submission && Some(file.step) == lacked);
+    BTreeSet::from_iter(inventory.submissions_after(id, age).chain(named)).into_iter().rev().collect()
+}
+
 /// Creates or updates the job's record from a newer submission on the disks, if there is one.
 ///
 /// Two jobs can have one id if a disk returns that no leader knew of. The one that has saved steps keeps it.
@@ -367,7 +385,7 @@ pub(crate) async fn adopt_submission(
     };
     let manifests = inventory.files(id).filter(|file| file.kind == Kind::Manifest);
     let rivals_manifest = manifests.max().filter(|_| old.as_ref().is_some_and(has_no_step));
-    for file in inventory.submissions_after(id, age.filter(|_| rivals_manifest.is_none())) {
+    for file in readable_submissions(term, id, inventory, age.filter(|_| rivals_manifest.is_none())) {
         let Ok(content) = inventory.fetch(file).await else { continue };
         let Ok(submission) = serde_json::from_slice::<Submission>(content.bytes()) else { continue };
         let is_foreign = old.as_ref().is_some_and(|old| !old.submission.is_same_job(&submission));

@@ -36,7 +36,7 @@ use crate::election::store::Deposed;
 use crate::inventory::Inventory;
 use crate::jobs::fence::fence_idle_jobs;
 use crate::jobs::records::confirm_last_writes;
-use crate::jobs::restore::{adopt_submission, read_manifest, restore};
+use crate::jobs::restore::{adopt_submission, read_manifest, readable_submissions, restore};
 use crate::record::{DesiredState, JobRecord, Saved};
 use crate::register::register_id;
 use crate::register::{Change, upkeep, witness};
@@ -152,12 +152,17 @@ impl Repairer {
 
     async fn catch_up(&self, inventory: &Inventory) -> Result<(), Deposed> {
         let term = &self.term;
+        if !term.state().has_confirmed_every_job() {
+            // Every job that is restored or started next would wait for these hosts again.
+            term.handle(Event::ListingsOverdue(&register_id(), inventory.overdue.clone()));
+        }
         upkeep::examine(term, inventory).await;
         let unknown: Vec<&JobId> = {
             let state = term.state();
-            inventory.jobs.keys().filter(|id| !state.jobs.contains_key(id)).collect()
+            let ids = inventory.jobs.keys().chain(inventory.jobs_only_named());
+            ids.filter(|id| !state.jobs.contains_key(id)).collect()
         };
-        if unknown.iter().any(|id| inventory.submissions_after(id, None).next().is_some()) {
+        if unknown.iter().any(|id| !readable_submissions(term, id, inventory, None).is_empty()) {
             // Before the job can be shown, since any revision may say how far it had come.
             upkeep::examine_all(term, inventory).await;
         }

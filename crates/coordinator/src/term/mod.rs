@@ -190,8 +190,9 @@ impl Term {
     ) -> Inventory {
         // A slow host may have the only copy of what a blocked job lacks.
         let is_patient = self.state().jobs.values().any(|entry| entry.live.blocked.is_some());
-        let inventory =
-            self.present_hosts().fill(job, |host| is_patient || needed.contains(host), fences).await;
+        let wants_names = job.is_some() || !self.state().has_confirmed_every_job();
+        let is_needed = |host: &HostId| is_patient || needed.contains(host);
+        let inventory = self.present_hosts().fill(job, is_needed, fences, wants_names).await;
         self.handle(Event::Inventoried(&inventory, job));
         inventory
     }

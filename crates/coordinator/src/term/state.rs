@@ -74,6 +74,11 @@ impl State {
         self.hosts.keys().filter(trains).filter(|id| !self.register.quarantine().holds(id)).collect()
     }
 
+    /// Whether the store is known to have every job, and each of its records to be current.
+    pub fn has_confirmed_every_job(&self) -> bool {
+        self.register.is_settled() && self.jobs.values().all(|entry| entry.live.is_current)
+    }
+
     /// Jobs are never removed during a term, so an id that came from the state is good.
     pub fn job(&mut self, id: &JobId) -> &mut JobEntry {
         self.jobs.get_mut(id).expect("jobs are never removed during a term")

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::sabotage::{Bug, planted};
+use trimtab_checkpoint::saved::proven_step;
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::inventory::Inventory;
@@ -100,7 +101,7 @@ impl Register {
             Some(run) => {
                 witnesses_have_answered(id, run, pool)
                     && self.has_taken_its_floor(id, pool)
-                    && (pool.absent.is_empty() || may_go_on_without_the_absent(pool.records[id], run, pool))
+                    && (pool.absent.is_empty() || may_go_on_without_the_absent(id, run, pool))
             }
             None => {
                 let record = pool.records[id];
@@ -223,11 +224,18 @@ impl Register {
     }
 }
 
-/// Whether the record has every order that the run lists, and a holder of its manifests is here.
-fn may_go_on_without_the_absent(record: &JobRecord, run: &Run, pool: &Snapshot<'_>) -> bool {
+/// Whether the record has every order that the run lists, and a holder of its manifests is here. One that has only named its
+/// files will do if the record has the newest commit that the witnesses know, and no name proves a later one.
+fn may_go_on_without_the_absent(id: &JobId, run: &Run, pool: &Snapshot<'_>) -> bool {
+    let record = pool.records[id];
+    let names_will_do = run.generation > 0
+        && run.floor.as_ref().is_none_or(|floor| (floor.step, floor.generation) <= record.saved_position())
+        && proven_step(pool.inventory.named_files(id)) <= record.saved_step();
+    let is_here =
+        |host| !pool.absent.contains(host) || names_will_do && pool.inventory.named_by.contains(host);
     record.submission.version >= run.submission_version
         && (run.floor.is_some() || record.saved_step() >= run.saved_step)
-        && run.manifest_holders.iter().any(|holder| !pool.absent.contains(holder))
+        && run.manifest_holders.iter().any(is_here)
 }
 
 /// Whether the newest commit has been read, even if the disk of one witness has gone back unnoticed. That takes two
