@@ -23,7 +23,7 @@ use crate::term::{Event, HostEntry, Order, State, Term};
 
 const PAUSE: Duration = Duration::from_secs(3);
 const TEST_TIMEOUT: Duration = Duration::from_secs(5);
-const TEST_BYTES_MIN: u64 = 64 << 10;
+pub(super) const TEST_BYTES_MIN: u64 = 64 << 10;
 /// Enough that a link which loses a tenth of its packets loses several of these.
 const SMALL_ROUND_TRIPS: usize = 48;
 /// Long enough that a fault which comes and goes every 20 s keeps its host out.

@@ -1,6 +1,6 @@
 //! Hosts' health: which hosts are left out of jobs, why, and for how long.
 //!
-//! A host is judged by the time that it costs a job, and only in comparison with the job's other hosts.
+//! A host is judged by the time that it costs a job, and only in comparison with other hosts.
 //!
 //! Invariants:
 //! - A wrong verdict costs time and nothing else, and every verdict comes with a reason that `trimtab hosts` shows.
@@ -12,6 +12,7 @@
 //! | `vitals` | What have the hosts measured in the last few seconds? |
 //! | `symptoms` | Whose processor, disk, link or process stands out from the rest? |
 //! | `outside_holders` | Is a host slow that keeps a job's copies and does not train it? |
+//! | `spare_disks` | Are most of a job's disks far slower than those of idle hosts? |
 //! | `loading` | Is a host slow that is still loading a job's own model? |
 //! | `pace` | How long does a step of this job usually take? |
 //! | `cost` | Has waiting for those hosts cost more than regrouping would? |
@@ -29,6 +30,7 @@ pub(crate) mod links;
 mod loading;
 mod outside_holders;
 mod pace;
+mod spare_disks;
 mod symptoms;
 mod verdict;
 mod vitals;
@@ -38,5 +40,6 @@ pub(crate) use checkups::{Case, follow};
 pub use deadline::Stall;
 pub(crate) use loading::{LoadingTest, Starvation};
 pub(crate) use outside_holders::{LinkTest, is_too_slow_to_hold};
+pub(crate) use spare_disks::DiskTest;
 pub(crate) use vitals::Pulses;
 pub(crate) use watch::{JobHealth, leave_out_if_slow, look};

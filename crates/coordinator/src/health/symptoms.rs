@@ -14,7 +14,7 @@ use super::vitals::{Load, SPELLS_KEPT_FOR};
 const EXCESS_SHARE_MIN: f64 = 0.15;
 const SEVERE_EXCESS_SHARE: f64 = 0.5;
 /// A disk that is not always busy is hidden behind the next step.
-const SEVERE_DISK_BUSY_SHARE: f64 = 0.85;
+pub(super) const SEVERE_DISK_BUSY_SHARE: f64 = 0.85;
 const DISK_SLOWER_MIN: f64 = 3.0;
 /// A disk whose calls have taken this long for a moment is slow too, however many quick ones lower its mean.
 const SLOW_DISK_CALL_S: f64 = 0.2;

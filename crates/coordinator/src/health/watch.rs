@@ -18,7 +18,7 @@ use super::deadline::{self, Patience, Stall, Waiting};
 use super::pace::{Pace, StepTime};
 use super::symptoms::{self, Part, Reading, SlowAlike};
 use super::vitals::Work;
-use super::{loading, outside_holders};
+use super::{loading, outside_holders, spare_disks};
 use crate::jobs::suitability::{can_do_without, spare_trainers};
 use crate::term::{Interruption, JobEntry, Order, State, Task};
 
@@ -54,6 +54,7 @@ pub(crate) struct JobHealth {
     harmless: Harmless,
     slow_alike: SlowAlike,
     pub(super) link_tests: outside_holders::LinkTests,
+    pub(super) disk_tests: spare_disks::DiskTests,
     /// When its hosts' processors are next tested, if some host is still loading then.
     pub(super) loading_test_at: Option<Instant>,
     /// The hosts without which it was no faster.
@@ -267,6 +268,11 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
     let mut found = symptoms::find(&readings);
     let disk_spells_s = disk_spells_s(state, job, now);
     state.job(job).live.health.slow_alike.excuse(&mut found, &readings, &disk_spells_s, elapsed_s);
+    for (rank, symptom) in spare_disks::symptoms(state, job, &readings, now) {
+        let symptoms = found.entry(rank).or_default();
+        symptoms.retain(|it| it.part != symptom.part);
+        symptoms.insert(symptoms.partition_point(|it| it.part < symptom.part), symptom);
+    }
     let health = &state.jobs[job].live.health;
     found.retain(|&rank, _| !health.tolerates(now, &health.members[rank].0));
     let mut holders = outside_holders::symptoms(state, job, &readings, now);

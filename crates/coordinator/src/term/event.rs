@@ -68,6 +68,8 @@ pub(crate) enum Event<'a> {
     NoFaster(&'a Case),
     /// The link of this host, which keeps the job's copies, is narrow, as these words say.
     NarrowLink(&'a JobId, &'a HostId, String),
+    /// Most idle disks of this test would need these seconds for one host's part of a save.
+    SpareDisksTested(&'a health::DiskTest, f64),
     /// Some hosts were starved throughout this test.
     SlowToLoad(&'a health::LoadingTest, &'a health::Starvation),
     /// The host cannot read the job's data, for this reason.
@@ -154,6 +156,7 @@ impl State {
             Event::Links(finding) => links::note(self, finding),
             Event::TakenBack(case, well_for) => case.close(self, well_for),
             Event::NoFaster(case) => case.tolerate(self),
+            Event::SpareDisksTested(test, spare_s) => test.note_result(self, spare_s),
             Event::NarrowLink(job, holder, why) => self.note_narrow_link(job, holder, why),
             Event::SlowToLoad(test, starvation) => test.leave_out(self, starvation),
             Event::DataUnread(job, host, why) => self.job(job).live.note_unread_data(host, why),

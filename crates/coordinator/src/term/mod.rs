@@ -116,6 +116,7 @@ impl Term {
                 Task::ProbeDisk(job, host) => hung_disks::probe(&self, &job, &host).await,
                 Task::Checkups(case) => health::follow(&self, &case).await,
                 Task::TestLink(test) => test.run(&self).await,
+                Task::TestDisks(test) => test.run(&self).await,
                 Task::TestLoading(test) => test.run(&self).await,
             }
             Ok::<_, Deposed>(())

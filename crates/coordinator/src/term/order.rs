@@ -5,7 +5,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::SelfTest;
 use trimtab_protocol::{self as protocol, Fault, Report};
 
-use crate::health::{Case, LinkTest, LoadingTest};
+use crate::health::{Case, DiskTest, LinkTest, LoadingTest};
 use crate::jobs::generation::Generation;
 use crate::jobs::hung_data::Occasion;
 
@@ -40,6 +40,8 @@ pub(crate) enum Task {
     Checkups(Case),
     /// Find out whether the link of a host that keeps a job's copies is narrow.
     TestLink(LinkTest),
+    /// Find out whether idle hosts have much faster disks than a job's own.
+    TestDisks(DiskTest),
     /// Find out whether a host that is loading a job's own model has a slow processor.
     TestLoading(LoadingTest),
 }
