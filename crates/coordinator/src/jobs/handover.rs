@@ -2,9 +2,9 @@
 //!
 //! Invariants:
 //! - The record is only a hint. It may be missing, old or written by a deposed leader, and then some jobs change hosts.
-//! - It is written when a grant changes and otherwise twice a minute, never for each step.
+//! - It is written when a grant changes or a job cannot be loaded, and otherwise twice a minute, never for each step.
 
-use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -12,8 +12,9 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use crate::cause;
 use crate::election::store::TermStore;
+use crate::membership::lacked::Lacked;
 use crate::metastore::{MetaStore, MetaStoreError, decode, encode};
-use crate::term::{Interruption, JobEntry, State, Term};
+use crate::term::{Event, Interruption, JobEntry, State, Term};
 
 const KEY: &str = "schedule";
 const POLL: Duration = Duration::from_millis(500);
@@ -21,6 +22,8 @@ const POLL: Duration = Duration::from_millis(500);
 const POLICY_SAVED_EVERY: Duration = Duration::from_secs(30);
 /// Only so many jobs pass on what has interrupted them, so that the record stays small.
 const CAUSES_MAX: usize = 128;
+/// Likewise for the names of the hosts that jobs have lacked.
+const LACKED_NAMES_MAX: usize = 1024;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Handover {
@@ -33,6 +36,8 @@ struct Handover {
     /// For each job with an interruption, its saved step and the Unix time at which the fault struck.
     #[serde(default)]
     faults: BTreeMap<JobId, (u64, f64)>,
+    #[serde(default)]
+    lacked: BTreeMap<JobId, Lacked>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -60,7 +65,15 @@ impl Handover {
             let began_at = live.interruption.as_ref()?.began_at(record.saved_step());
             Some((id.clone(), (record.saved_step(), now_s - began_at.elapsed().as_secs_f64())))
         });
+        let mut room = LACKED_NAMES_MAX;
+        let lacked = state.jobs.iter().filter_map(|(id, JobEntry { record, live })| {
+            let size = Some(live.lacked.size(record.saved_step()))
+                .filter(|&size| size > 0 && record.wants_hosts())?;
+            room = room.checked_sub(1 + size)?;
+            Some((id.clone(), live.lacked.clone()))
+        });
         Self {
+            lacked: lacked.collect(),
             jobs: running.collect(),
             policy: state.policy.snapshot(),
             usual_steps: usual_steps.collect(),
@@ -71,9 +84,11 @@ impl Handover {
 
 /// Takes up what the last leader left. The jobs must have been loaded.
 pub(crate) async fn load(store: &dyn MetaStore, state: &mut State, now_s: f64) -> Result<(), MetaStoreError> {
-    let Handover { jobs, policy, usual_steps, faults } =
+    let Handover { jobs, policy, usual_steps, faults, lacked } =
         decode(store.get(KEY).await?.as_deref()).unwrap_or_default();
     state.policy.restore(policy);
+    state.note_handed_over(&lacked);
+    state.jobs.values_mut().for_each(|entry| entry.live.lacked = entry.live.lacked_in_handover.clone());
     for (id, Running { hosts, interruption }) in jobs {
         if let Some(entry) = state.jobs.get_mut(&id).filter(|entry| entry.record.wants_hosts()) {
             usual_steps.get(&id).into_iter().for_each(|&usual| entry.live.health.inherit_usual_step(usual));
@@ -89,8 +104,10 @@ pub(crate) async fn load(store: &dyn MetaStore, state: &mut State, now_s: f64) -
 }
 
 /// Keeps the record current.
-pub(super) async fn keep(term: &Term) -> Infallible {
+pub(super) async fn keep(term: &Arc<Term>) -> Infallible {
     let (mut written, mut written_at) = (Handover::of(term), Instant::now());
+    // What this term has found so far is not in the store yet.
+    written.lacked.clear();
     loop {
         sleep(POLL).await;
         let current = Handover::of(term);
@@ -98,9 +115,13 @@ pub(super) async fn keep(term: &Term) -> Infallible {
         let policy_is_due = has_drifted && written_at.elapsed() >= POLICY_SAVED_EVERY;
         let steps = |it: &Handover| Vec::from_iter(it.faults.values().map(|(step, _)| *step));
         // A store that does not answer is the election's concern.
-        if (current.jobs != written.jobs || steps(&current) != steps(&written) || policy_is_due)
+        if (current.jobs != written.jobs
+            || steps(&current) != steps(&written)
+            || current.lacked != written.lacked
+            || policy_is_due)
             && write(&term.store, &current).await == Ok(true)
         {
+            term.handle(Event::LackedHandedOver(&current.lacked));
             (written, written_at) = (current, Instant::now());
         }
     }

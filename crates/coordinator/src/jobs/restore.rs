@@ -28,7 +28,7 @@ use crate::election::store::Deposed;
 use crate::inventory::Inventory;
 use crate::jobs::adoption::Adoption;
 use crate::jobs::{adoption, hung_disks, records};
-use crate::membership;
+use crate::membership::{self, lacked};
 use crate::record::{DesiredState, JobRecord, Saved, Submission};
 use crate::register::{Change, witness};
 use crate::term::{Event, JobEntry, State, Term};
@@ -52,12 +52,14 @@ pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
     let needed = hung_disks::worth_waiting_for(&term.state(), id);
     let inventory = term.inventory_that_needs(id, &needed).await;
     let (unanswered, was_hurried) = (inventory.unanswered.clone(), inventory.unanswered != inventory.overdue);
+    let mut away = lacked::away(&term.state(), &inventory);
     let mut restored = restore_from(term, id, inventory).await?;
     if restored.is_err() && was_hurried {
         let inventory = term.inventory_that_needs(id, &[needed, unanswered].concat()).await;
+        away = lacked::away(&term.state(), &inventory);
         restored = restore_from(term, id, inventory).await?;
     }
-    term.handle(Event::Blocked(id, restored.as_ref().err().cloned()));
+    term.handle(Event::Blocked(id, restored.as_ref().err().cloned(), away));
     Ok(restored.ok())
 }
 

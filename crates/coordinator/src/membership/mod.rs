@@ -7,6 +7,7 @@
 //! - The store records only which hosts exist, which are draining and by what order, and which are forgotten while the register
 //!   still lists them. Its record ends with the term that wrote it, so no earlier leader's swap can follow an order.
 
+pub(crate) mod lacked;
 pub(crate) mod reach;
 pub(crate) mod standing;
 mod unclaimed;

@@ -15,7 +15,7 @@ use trimtab_protocol::HostInfo;
 
 use super::reach::counted_info;
 use crate::scheduler::fits_in_memory;
-use crate::term::{State, Term};
+use crate::term::{JobEntry, State, Term};
 
 /// Sizing a job takes time, in which the lease is not renewed.
 const JOBS_COMPARED_MAX: usize = 64;
@@ -56,11 +56,26 @@ pub(crate) fn compare(term: &Term, roster: &Roster) -> [Standing; 2] {
             Vec::from_iter(hosts.iter().filter(|info| may_train(&state, info)).map(|&info| info.clone()))
         };
         let would_stop_a_job = lacks_a_running_jobs_file(&state, &sides[1]);
-        (oldest_jobs(&state), sides.map(|hosts| (hosts.len(), trainers(&hosts))), would_stop_a_job)
+        let [own, theirs] =
+            sides.each_ref().map(|hosts| BTreeSet::from_iter(hosts.iter().map(|info| &info.peer.id)));
+        let oldest = oldest_jobs(&state);
+        let jobs_except = |lacks_files: &dyn Fn(&JobEntry, u64) -> bool| {
+            let jobs = oldest.iter().filter(|entry| !lacks_files(entry, entry.record.saved_step()));
+            Vec::from_iter(jobs.map(|entry| entry.record.submission.job.clone()))
+        };
+        // The leader's own failure counts only once its successor would know of it.
+        let jobs = [
+            jobs_except(&|entry, step| {
+                entry.lacks_files() && entry.live.lacked_in_handover.rules_out(step, &own)
+            }),
+            jobs_except(&|entry, step| entry.live.lacked.rules_out(step, &theirs)),
+        ];
+        (jobs, sides.map(|hosts| (hosts.len(), trainers(&hosts))), would_stop_a_job)
     };
-    let [own, theirs] = sides.map(|(hosts, trainers)| Standing {
-        jobs: (hosts >= majority).then(|| jobs.iter().filter(|job| can_run(job, &trainers)).count()),
-        hosts,
+    let [own, theirs] = [0, 1].map(|side| {
+        let (hosts, trainers) = &sides[side];
+        let count = || jobs[side].iter().filter(|job| can_run(job, trainers)).count();
+        Standing { jobs: (*hosts >= majority).then(count), hosts: *hosts }
     });
     [own, Standing { jobs: theirs.jobs.map(|jobs| if would_stop_a_job { 0 } else { jobs }), ..theirs }]
 }
@@ -79,11 +94,13 @@ fn may_train(state: &State, info: &HostInfo) -> bool {
     info.threads > 0 && !is_draining && !state.register.quarantine().holds(&info.peer.id)
 }
 
-fn oldest_jobs(state: &State) -> Vec<Arc<Job>> {
-    let wanting = state.jobs.values().filter(|entry| entry.record.wants_hosts());
-    let mut submissions = Vec::from_iter(wanting.map(|entry| &entry.record.submission));
-    submissions.sort_by(|one, other| one.submitted_at.total_cmp(&other.submitted_at));
-    submissions.iter().take(JOBS_COMPARED_MAX).map(|submission| submission.job.clone()).collect()
+fn oldest_jobs(state: &State) -> Vec<&JobEntry> {
+    let mut wanting = Vec::from_iter(state.jobs.values().filter(|entry| entry.record.wants_hosts()));
+    wanting.sort_by(|one, other| {
+        one.record.submission.submitted_at.total_cmp(&other.record.submission.submitted_at)
+    });
+    wanting.truncate(JOBS_COMPARED_MAX);
+    wanting
 }
 
 fn can_run(job: &Arc<Job>, trainers: &[HostInfo]) -> bool {

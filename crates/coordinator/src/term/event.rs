@@ -2,7 +2,7 @@
 //!
 //! Invariant: once a term has begun, [`State::handle`] is the only way in. It does no I/O and never waits.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak, atomic::AtomicU64};
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use crate::election::LAPSE;
 use crate::health::{self, Case, links};
 use crate::inventory::Inventory;
 use crate::jobs::generation::{Ending, Generation, Plan};
+use crate::membership::lacked::Lacked;
 use crate::record::{JobRecord, Recovery};
 use crate::register::{self, CachedSuspects};
 use crate::term::{Copies, HolderSets, Order, Session, State};
@@ -86,8 +87,10 @@ pub(crate) enum Event<'a> {
     StepsFound(&'a Inventory),
     /// The records have been moved forward to what this inventory of all jobs shows.
     CaughtUp(&'a Inventory),
-    /// Why a job's saved step cannot be loaded, or that it can.
-    Blocked(&'a JobId, Option<String>),
+    /// Why a job's saved step cannot be loaded, or that it can, while these hosts are away.
+    Blocked(&'a JobId, Option<String>, BTreeSet<HostId>),
+    /// The next leader will inherit this.
+    LackedHandedOver(&'a BTreeMap<JobId, Lacked>),
     /// Whether a job must wait for a later step on the disks, which clients may have seen.
     AwaitsAdoption(&'a JobId, bool),
     /// Whether the step that the disks prove is whole on none of them, though every host has answered.
@@ -166,8 +169,15 @@ impl State {
 
             Event::Inventoried(inventory, job) => self.note_disk_use(inventory, job.is_none()),
             Event::StepsFound(inventory) => self.note_proven_steps(inventory),
-            Event::CaughtUp(inventory) => self.mark_current_jobs(inventory),
-            Event::Blocked(job, why) => self.block(job, why),
+            Event::CaughtUp(inventory) => {
+                self.mark_current_jobs(inventory);
+                self.note_unconfirmed_jobs(inventory);
+            }
+            Event::Blocked(job, why, away) => {
+                self.note_lacked(job, away, why.is_none());
+                self.block(job, why);
+            }
+            Event::LackedHandedOver(lacked) => self.note_handed_over(lacked),
             Event::AwaitsAdoption(job, awaits) => self.job(job).live.awaits_adoption = awaits,
             Event::StepLost(job, is_lost) => self.job(job).live.is_step_lost = is_lost,
             Event::StepGivenUp(job) => {

@@ -18,6 +18,7 @@ use crate::jobs::following::Trail;
 use crate::jobs::full_disks::FullDisks;
 use crate::jobs::output::HeldOutput;
 use crate::jobs::own_code::Strikes;
+use crate::membership::lacked::Lacked;
 use crate::record::{DesiredState, JobRecord, Recovery};
 use crate::register::CachedSuspects;
 use crate::term::{Order, State};
@@ -75,6 +76,9 @@ pub(crate) struct Live {
     pub struck_at: Option<Instant>,
     /// Why its saved step cannot be loaded. It gets no hosts until that changes.
     pub blocked: Option<String>,
+    /// The hosts without which it could not go on, and what the next leader will learn of that.
+    pub lacked: Lacked,
+    pub lacked_in_handover: Lacked,
     /// Why its generations keep ending before they save a step.
     pub trouble: Option<String>,
     pub suspicion: Suspicion,

@@ -11,7 +11,7 @@ use trimtab_checkpoint::saved::proven_step;
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::inventory::Inventory;
-use crate::record::{DesiredState, JobRecord};
+use crate::record::DesiredState;
 use crate::register::revision::{Revision, register_id};
 use crate::register::run::Run;
 use crate::register::{JobRecords, Register};
