@@ -9,9 +9,12 @@
 
 **Fix of N805.** A standby counts as running no job if it lacks a file of a job that is running. That only lowers a standby's standing, so two servers still do not take turns.
 
-**N806 is open,** and no fix was tried. A leader does not know which of the hosts that it lacks have a job's files. If it gave way whenever a job is blocked, two servers would take turns over a job whose data is really lost.
-The register's manifest holders are known to both, and could be part of their standings.
+**Fix of N806.** A leader does not know which of the hosts that it lacks have a job's files, and if it gave way whenever a job is blocked, two servers would take turns over data that is really lost.
+So a leader that cannot load or confirm a job notes the hosts that were away, and leaves that in the store for its successors (`membership/lacked.rs`). While the job stays at that step, it does not count for any server that lacks all of those hosts.
+A standby that has one of them therefore gets one try. The leader's own failure counts only once it is in the store. The register's manifest holders were not used, since they are listed only while a job runs, and a job needs its shards too.
 
-**Tests.** `a_leader_does_not_give_way_to_a_standby_that_cannot_reach_a_running_jobs_files`. `a_leader_gives_way_to_a_standby_with_as_many_hosts_if_only_those_have_a_jobs_files` is expected to fail.
+**Tests.** `a_leader_does_not_give_way_to_a_standby_that_cannot_reach_a_running_jobs_files`. `a_leader_gives_way_to_a_standby_with_as_many_hosts_if_only_those_have_a_jobs_files` was expected to fail, and passes unchanged.
+`a_new_leader_gives_way_to_a_standby_with_fewer_hosts_if_only_those_have_a_jobs_files` covers a job that is not confirmed, and `two_servers_do_not_take_turns_over_a_job_whose_files_neither_has` the single try. Both fail without the fix.
 
 **Cost.** Queued jobs that only the standby could run wait, so that a running one goes on.
+A try that finds nothing costs one or two changes of leader, which restart the other jobs. The record in the store takes at most 1,024 more names, and a job that does not fit gets no try.
