@@ -21,7 +21,7 @@ pub enum Test {
     Disk { bytes: usize },
     /// The seconds that so many compute threads need for one second of processor time.
     Processor { threads: usize },
-    /// The same for one thread with the priority of a job's own code that is loading, which therefore cannot starve it.
+    /// The same for one thread with the priority of a job's own code that is loading, or for that code if it needs fewer.
     Loader,
 }
 

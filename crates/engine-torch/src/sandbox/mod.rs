@@ -18,4 +18,4 @@ mod usage;
 pub use environment::Environment;
 pub use isolation::{Contents, Isolation, Sandbox, SandboxError};
 pub use process::{Cause, Ending, Process};
-pub use usage::Limits;
+pub use usage::{Limits, descendants_cpu_seconds};

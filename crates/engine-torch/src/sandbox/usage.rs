@@ -112,6 +112,16 @@ impl Meter {
     }
 }
 
+/// The processor time of all that this process has started, without its own.
+pub fn descendants_cpu_seconds() -> f64 {
+    let mut unvisited = Vec::new();
+    let mut seconds = Measured::read(std::process::id(), &mut unvisited).map_or(0.0, |it| it.reaped_seconds);
+    while let Some(pid) = unvisited.pop() {
+        seconds += Measured::read(pid, &mut unvisited).map_or(0.0, |it| it.own_seconds + it.reaped_seconds);
+    }
+    seconds
+}
+
 struct Measured {
     /// The folder in `/proc` of one of its threads. The first thread's says nothing once that thread has ended.
     folder: String,
