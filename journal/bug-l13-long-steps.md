@@ -38,8 +38,10 @@ in `chaos/tests/simulator.rs` is expected to fail.
 
 | Seed | What happens | Why it stays |
 |---|---|---|
+| 1003145, with `--gradient-log` | A dead link costs one restart, and experts serve after 9 s. On seven hosts a step takes 5 s, and the next save is four steps away, so none is saved within 30 s. | Saving the first step after a fault would break P60, by which only the multiples of `save.every` are saved. |
 | 1207621 | A host whose process stops only while it computes passes its tests, rejoins, and is lost again. Experts serve after 6.5 s, and steps are saved 13 s apart. | No test of an idle host shows that fault. |
 | 1303299 | Several dead links are found after 7.5 s, and two saved steps on the other hosts take over 22 s. | A shorter timeout for a link would end generations for passing delays. |
+| 1503292, with `--slow-parts --dead-links` | Four dead links cost one restart, after 7.8 s, and a step is saved 16 s after the fault. The next save is four steps of about 4.3 s later. | Even a restart at the instant of the fault would leave only about 5 s to spare, which is less than the timeout for a link. |
 | 1500076 | A slow disk is left out after 13 s, of which the job stands still for few. Experts serve 3 s later, and no step is saved in the next 13 s. | Leaving a host out while the job still computes would cost restarts for every passing delay. |
 
 **Attacked.** An independent tester found that when several hosts stopped again together, only the first was left out, which cost a second restart. They now go together; `hosts_that_stop_again_together_go_together` shows it.
