@@ -532,13 +532,13 @@ The test of a user's turn took a generation's number for a start, which nothing 
 **The changes for N264, N265 and N501** were accepted by an independent tester. Four template cases demand Python's text in place of a refusal. Qwen4Moe's `initializer_range` is 0.09 because at 0.1 two scores tie, and plain PyTorch then differs
 from itself by four times the tolerance. The job also passed at 0.099, 0.101 and 0.11. Another tester accepted the changes for N461 and N520 to N523, and saw the old forms of the two changed workloads pass too.
 
-**The case `N482` in `audit/known_issues/`** is now `python/tests/test_slow_hosts.py`, with the same job, throttle, 40 s and verdict. The case was racy, so it could not fail `./test.sh`. The test is skipped if the job still waits
-on a machine that gives a thread less than half a core, where the other hosts may be nearly as slow.
+**The case `N482` in `audit/known_issues/`** is now `python/tests/test_slow_hosts.py`, with the same job, throttle, 40 s and verdict. The case was racy, so it could not fail `./test.sh`. The test was at first skipped if the job still waited
+on a machine that gave a thread less than half a core, where the other hosts may be nearly as slow.
 
-A reviewer accepted that test on one condition: it must not skip after it has failed, since a reverted fix then passes on a busy machine. **The condition is not met, and the test is unchanged.**
-Deciding before the run would let it fail merely because the machine is busy. The runtime leaves a host out only if its best result is over four times the median host's worst, so load on the other hosts rightly keeps the slow one in.
-Two seconds before the run say little about the 40 s that count, in which `./test.sh` starts other tests beside it. On one busy machine, 25 successive samples ranged from 0.46 to 0.82 of a core, and fell below the limit of 0.5 three times.
-So on a busy machine a reverted fix can still show as a skip.
+A reviewer accepted that test on one condition: it must not skip after it has failed, since a reverted fix then passes on a busy machine. **The skip is now gone,** with the same job, throttle and 40 s.
+The runtime leaves a host out only if its best result is over four times the median host's worst, so load on the other hosts rightly keeps the slow one in, and a sample of the machine before or after says little about that.
+So the test reads the leader's own results from its log. A job that still waits fails it, unless the leader has measured the host as over four times too slow, and the others as at least a quarter as slow in every one of its tests.
+A runtime that does not test, does not see the throttle or does not act on its results therefore fails at any load. The new `a_starved_host_is_left_out_if_it_is_still_loading_and_the_job_can_do_without_it` checks the step from those results to the verdict without any clock.
 
 ## A step that was lost before the store went back
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -48,16 +49,16 @@ def throttle(pid, seconds):
         send(pid, signal.SIGCONT)
 
 
-def share_of_a_core():
-    """What a thread gets of the next two seconds."""
-    began, used = time.monotonic(), time.thread_time()
-    while time.monotonic() < began + 2:
-        pass
-    return (time.thread_time() - used) / 2
+def loading_tests(folder, host):
+    """The leader's results in each test: the host's least seconds for one of processor time, and the others' most."""
+    log = (folder / "logs/s0.log").read_text()
+    found = re.findall(rf"tested its processor job=job host={host} best=(\S+) usual=(\S+)", log)
+    return [(float(best), float(usual)) for best, usual in found]
 
 
 @pytest.fixture
-def pool(tmp_path):
+def pool(tmp_path, monkeypatch):
+    monkeypatch.setenv("TRIMTAB_LOG", "warn,trimtab=info,trimtab_coordinator::health::loading=debug")
     words = ["--dir", tmp_path / "pool", "--json"]
     call("cluster", "up", "--hosts=4", "--threads=1", *words)
     yield words
@@ -77,8 +78,10 @@ def test_a_job_does_not_wait_for_a_slow_host_to_load_its_model(tmp_path, pool):
         time.sleep(0.2)
     processes = json.loads((tmp_path / "pool/cluster.json").read_text())["processes"]
     throttle(next(process["pid"] for process in processes if process["id"] == hosts[0]), 40)
+    tests = loading_tests(tmp_path / "pool", hosts[0])
     status = call("status", "job", *pool)[0]
-    still_waits = status["saved_step"] == 0 and hosts[0] in status["hosts"]
-    if still_waits and share_of_a_core() < 0.5:
-        pytest.skip("on a machine this busy, the other hosts may be nearly as slow")
-    assert not still_waits, f"after 40 s it still waits for {hosts[0]}"
+    if status["saved_step"] == 0 and hosts[0] in status["hosts"]:
+        # Waiting is right only if the leader has found the host slow, and the others nearly as slow each time.
+        waits = f"after 40 s it still waits for {hosts[0]}"
+        assert any(best > 4 for best, _ in tests), f"{waits}, and has not found it slow: {tests}"
+        assert all(best <= 4 * usual for best, usual in tests), f"{waits}, although the others are fast: {tests}"

@@ -80,11 +80,14 @@ impl LoadingTest {
             let tests = self.hosts.iter().map(|(_, address)| time_test(term, address, &Test::Loader));
             starvation.add_round(join_all(tests).await);
             if starvation.slow_hosts().next().is_none() {
-                return;
+                break;
             }
             sleep(ROUNDS_APART).await;
         }
         term.handle(Event::SlowToLoad(&self, &starvation));
+        for ((host, _), best) in self.hosts.iter().zip(&starvation.best) {
+            tracing::debug!(job = %self.job, %host, best, usual = starvation.usual, "tested its processor");
+        }
     }
 
     /// Leaves out the slow hosts for which the generation still waits, unless the job needs them.
@@ -119,6 +122,26 @@ impl LoadingTest {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_starved_host_is_left_out_if_it_is_still_loading_and_the_job_can_do_without_it() {
+        for (has_begun, hosts_needed, goes) in [(false, 2, true), (true, 2, false), (false, 3, false)] {
+            let (mut state, job) = (crate::term::tests::pool(), "j".parse().unwrap());
+            let hosts: [HostId; 3] = ["a", "b", "c"].map(|name| name.parse().unwrap());
+            let JobEntry { record, live } = state.job(&job);
+            (live.grant, live.hosts_needed) = (hosts[..2].to_vec(), hosts_needed);
+            live.health.members = live.grant.iter().cloned().zip(0..).collect();
+            live.health.work.resize_with(2, Default::default);
+            live.health.work[0].has_begun = has_begun;
+            let tested = hosts.iter().map(|id| (id.clone(), "".into())).collect();
+            let test = LoadingTest { job: job.clone(), generation: record.generation, hosts: tested };
+            test.leave_out(&mut state, &Starvation { best: vec![20.0, 1.0, 1.0], usual: 1.0 });
+            assert_eq!(
+                Vec::from_iter(state.jobs[&job].live.left_out().into_keys()),
+                Vec::from_iter(goes.then_some(&hosts[0]))
+            );
+        }
+    }
 
     #[test]
     fn only_a_host_that_is_starved_in_every_round_and_far_more_than_the_others_is_slow() {

@@ -71,7 +71,7 @@ pub(crate) enum Event<'a> {
     NarrowLink(&'a JobId, &'a HostId, String),
     /// Most idle disks of this test would need these seconds for one host's part of a save.
     SpareDisksTested(&'a health::DiskTest, f64),
-    /// Some hosts were starved throughout this test.
+    /// How far the hosts were starved in this test.
     SlowToLoad(&'a health::LoadingTest, &'a health::Starvation),
     /// The host cannot read the job's data, for this reason.
     DataUnread(&'a JobId, &'a HostId, String),

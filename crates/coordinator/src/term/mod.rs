@@ -14,7 +14,7 @@ mod job;
 mod order;
 mod state;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::{collections::BTreeSet, future::poll_fn, ops::Deref, pin::pin, sync::Arc, task::Poll};
 

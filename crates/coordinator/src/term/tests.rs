@@ -35,7 +35,7 @@ fn join(state: &mut State, name: &str, number: u64) -> CancellationToken {
 }
 
 /// The hosts `a`, `b` and `c`, and the job `j` at step 7.
-fn pool() -> State {
+pub(crate) fn pool() -> State {
     let mut state = State::new(Box::new(FairShare::default()), 0, true, &Default::default());
     state.jobs.insert(job(), JobEntry::new(record_at(7)));
     state.job(&job()).live.is_current = true;

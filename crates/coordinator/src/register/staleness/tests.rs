@@ -1,6 +1,7 @@
 //! Hosts are single letters. A pool's head is revision 5, which all of its hosts hold unless a test says otherwise.
 
 use super::*;
+use crate::record::JobRecord;
 use crate::record::tests::{file, record_at};
 use crate::register::Finding;
 use crate::register::run::Doubt;
