@@ -364,6 +364,7 @@ impl Leader {
         self.check_may_change(id)?;
         restore::check_replaces_nothing(&self.term, id, &job).await?;
         let initial_step = self.step_of_lost_fork(id, &job).await;
+        let (copies, hosts) = (job.spec.save.copies, self.term.known_hosts());
         self.change(id, Subject::JobFile, |record| {
             let Some(record) = record else {
                 if job.spec.fork.is_some() && initial_step.is_none() {
@@ -386,6 +387,12 @@ impl Leader {
             {
                 return Err(LeaderError::Conflict(format!(
                     "the id {id} belongs to another job; submit under a new id"
+                )));
+            }
+            // Its saved steps would lack copies for good, and no host that has one could be drained.
+            if record.saved.is_some() && copies > hosts.max(submission.job.spec.save.copies) {
+                return Err(LeaderError::Conflict(format!(
+                    "`save.copies` of job {id} cannot be raised to {copies}, since the pool has {hosts} hosts; add hosts first"
                 )));
             }
             Ok((submission.job != job || submission.is_restated).then(|| record.with_job(job)))

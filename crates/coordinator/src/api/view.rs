@@ -132,7 +132,7 @@ pub struct HostView {
     pub id: HostId,
     /// Where it stands.
     pub state: HostState,
-    /// Why it is set aside, quarantined or unconfirmed.
+    /// Why it is set aside, quarantined or unconfirmed, or which job keeps it draining.
     pub reason: Option<String>,
     /// Whether the leader knows the last orders for every host. If not, the list of hosts may also lack some.
     pub is_current: bool,
@@ -253,6 +253,21 @@ fn state_of_a_runnable_job(entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> (J
     (state, Some(refusal.map_or(too_few.clone(), |refusal| format!("{too_few}; {refusal}"))))
 }
 
+/// Names a job whose saved steps want more copies than the hosts that stay can keep.
+fn job_that_holds_up_drains(state: &State) -> Option<String> {
+    let staying = state.hosts.values().filter(|host| host.session.is_some() && !host.draining).count();
+    state.jobs.iter().find_map(|(id, JobEntry { record, .. })| {
+        let Submission { job, user, desired_state, .. } = &record.submission;
+        let copies = job.spec.save.copies;
+        (record.saved.is_some() && *desired_state != DesiredState::Delete && copies > staying).then(|| {
+            format!(
+                "job {id} of {user} has `save.copies` = {copies}, and only {staying} hosts can keep them; add hosts, have \
+                 it submitted again with fewer copies, or delete it"
+            )
+        })
+    })
+}
+
 pub(crate) fn host(state: &State, id: &HostId) -> HostView {
     let (host, quarantined_for, now) =
         (&state.hosts[id], state.register.quarantine().reason(id), Instant::now());
@@ -274,6 +289,7 @@ pub(crate) fn host(state: &State, id: &HostId) -> HostView {
     let is_current = state.register.has_quorum();
     // An order of this term outranks any that the leader has yet to find.
     let is_known = is_current || host.has_drain_order && host.draining;
+    let drain_waits = (host.draining && !host.drained).then(|| job_that_holds_up_drains(state)).flatten();
     let state = match session {
         None if !is_known => HostState::Down,
         _ if !is_known => HostState::Unconfirmed,
@@ -290,7 +306,8 @@ pub(crate) fn host(state: &State, id: &HostId) -> HostView {
         id: id.clone(),
         state,
         reason: if is_current {
-            quarantined_for.or(backoff.filter(|_| state == HostState::SetAside))
+            let drain_waits = drain_waits.filter(|_| state == HostState::Draining);
+            quarantined_for.or(drain_waits).or(backoff.filter(|_| state == HostState::SetAside))
         } else {
             Some(HOSTS_NOT_KNOWN_CURRENT.into())
         },

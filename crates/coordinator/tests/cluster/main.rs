@@ -281,6 +281,24 @@ async fn a_job_without_steps_that_wants_too_many_copies_keeps_no_host_from_being
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_finished_job_cannot_ask_for_more_copies_than_hosts_and_is_named_if_it_holds_up_a_drain() {
+    let mut cluster = Cluster::new();
+    let (leader, _) = cluster.train().await;
+    let submit = async |copies| {
+        let mut job = (*leader.job(&id()).unwrap().submission.job).clone();
+        job.spec.save.copies = copies;
+        leader.submit(&id(), "ada", job).await
+    };
+    assert!(submit(16).await.is_err_and(|error| error.to_string().contains("cannot be raised to 16")));
+    submit(4).await.unwrap();
+    leader.drain(&"h0".parse().unwrap(), true).await.unwrap();
+    let reason = leader.hosts()[0].reason.clone().unwrap();
+    assert!(reason.starts_with(&format!("job {} of ", id())), "{reason}");
+    submit(3).await.unwrap();
+    until(async || leader.hosts()[0].state == HostState::Drained).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_host_can_be_forgotten_before_the_leader_has_noticed_that_it_was_stopped() {
     let mut cluster = Cluster::new();
     let leader = cluster.start("store", &[0, 1, 2]).await;

@@ -90,7 +90,7 @@ pub async fn drain(args: DrainArgs, output: Output) -> Outcome {
                 "moving work and copies off {}; that needs enough other hosts to take them",
                 host.id
             ));
-            host = await_drained(&session.client, host).await?;
+            host = await_drained(&session.client, host, output).await?;
         }
         let advice = if host.state == HostState::Drained { "; it may be stopped" } else { "" };
         output.result(&host, format_args!("{} is {}{advice}", host.id, host.state))?;
@@ -98,8 +98,13 @@ pub async fn drain(args: DrainArgs, output: Output) -> Outcome {
     Ok(())
 }
 
-async fn await_drained(client: &Client, mut host: HostStatus) -> Outcome<HostStatus> {
+async fn await_drained(client: &Client, mut host: HostStatus, output: Output) -> Outcome<HostStatus> {
+    let mut said = None;
     while host.state == HostState::Draining {
+        if let Some(reason) = host.reason.take().filter(|reason| said.as_ref() != Some(reason)) {
+            output.note(format_args!("{}: {reason}", host.id));
+            said = Some(reason);
+        }
         tokio::time::sleep(POLL_INTERVAL).await;
         let hosts = client.hosts().await?;
         if hosts.iter().any(|host| host.may_be_stale) {
