@@ -19,6 +19,8 @@ or if a job's only fast witness has restarted too.
 **Tests.** `a_new_leader_starts_a_job_whose_manifest_is_only_on_hosts_whose_syncs_take_ten_seconds` in `chaos/tests/liveness.rs` was expected to fail, and passes unchanged.
 `a_store_is_rebuilt_from_files_that_are_only_on_hosts_whose_syncs_take_ten_seconds` covers old and empty stores, and fails without the fix.
 
+The tester's case now saves a step after 10 s.
+
 **Cost.** The request for names has changed, so the protocol is now 12. A slow disk reads its folder twice in each pass while a job is unconfirmed.
 
 ## N804: a job on two hosts
@@ -33,6 +35,6 @@ A disk of the job has a severe symptom while one of its syncs takes five times a
 An idle host's latest sync was not used in place of a test, since it may be older than a fault that has struck all disks.
 
 **Tests.** `a_job_on_two_hosts_whose_syncs_take_ten_seconds_moves_to_idle_ones`, in the same file, was expected to fail, and passes unchanged. `a_job_leaves_its_slow_disks_if_they_are_most_of_its_own` has other sizes and delays,
-and fails without the fix. `a_job_does_not_move_to_idle_hosts_whose_disks_are_as_slow` shows the limit.
+and fails without the fix. `a_job_does_not_move_to_idle_hosts_whose_disks_are_as_slow` shows the limit. The tester's case now saves a step after 17 s.
 
 **Cost.** Each test writes up to 16 MiB on each of those hosts. One that shows no faster disks doubles the pause, up to about 9 minutes. A job whose disks all stall for about 15 s now restarts on others.

@@ -15,6 +15,7 @@ A standby that has one of them therefore gets one try. The leader's own failure 
 
 **Tests.** `a_leader_does_not_give_way_to_a_standby_that_cannot_reach_a_running_jobs_files`. `a_leader_gives_way_to_a_standby_with_as_many_hosts_if_only_those_have_a_jobs_files` was expected to fail, and passes unchanged.
 `a_new_leader_gives_way_to_a_standby_with_fewer_hosts_if_only_those_have_a_jobs_files` covers a job that is not confirmed, and `two_servers_do_not_take_turns_over_a_job_whose_files_neither_has` the single try. Both fail without the fix.
+On real processes, a job that was resumed during the tester's cut waited 10 s, and for the whole 75 s without the fix.
 
 **Cost.** Queued jobs that only the standby could run wait, so that a running one goes on.
 A try that finds nothing costs one or two changes of leader, which restart the other jobs. The record in the store takes at most 1,024 more names, and a job that does not fit gets no try.

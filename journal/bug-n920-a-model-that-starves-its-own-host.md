@@ -8,6 +8,6 @@ It did not show with a sandbox on a kernel that shares the processor between ses
 
 **Fix.** The host also measures the processor time of the processes that it has started, during the same test, and reports the better of the two results (`host/src/checkup.rs`).
 
-**Test.** `a_host_is_not_slow_for_the_processor_time_that_its_job_takes`, in that file, fails without the fix.
+**Test.** `a_host_is_not_slow_for_the_processor_time_that_its_job_takes`, in that file, fails without the fix. The case above now keeps its host.
 
 **Cost.** Each test reads `/proc` twice. A slow host is waited for if its job loads on so many cores that they add up to a quarter of a healthy one.

@@ -77,8 +77,11 @@ def test_a_job_does_not_wait_for_a_slow_host_to_load_its_model(tmp_path, pool):
         assert time.time() < deadline, "the job got no hosts"
         time.sleep(0.2)
     processes = json.loads((tmp_path / "pool/cluster.json").read_text())["processes"]
-    throttle(next(process["pid"] for process in processes if process["id"] == hosts[0]), 40)
+    pid = next(process["pid"] for process in processes if process["id"] == hosts[0])
+    throttle(pid, 38)
+    # The status has two seconds to follow these.
     tests = loading_tests(tmp_path / "pool", hosts[0])
+    throttle(pid, 2)
     status = call("status", "job", *pool)[0]
     if status["saved_step"] == 0 and hosts[0] in status["hosts"]:
         # Waiting is right only if the leader has found the host slow, and the others nearly as slow each time.
