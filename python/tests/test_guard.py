@@ -235,6 +235,22 @@ def test_a_job_of_27ee6b40_is_stopped_if_it_restarts_before_a_step_reads_such_a_
         train(READ_LATE, IN_STEP_2, is_old=True, restart=4)
 
 
+def test_a_cached_tensor_that_one_step_writes_to_is_stopped(train):
+    with pytest.raises(UnsupportedModel, match="members.cached changes in step 4, and step 5 depends"):
+        train("plain", IN_STEP_4 + "self.members.cached.data.fill_(0.5)")
+
+
+def test_a_cached_value_of_the_step_that_the_next_step_reads_is_stopped(train):
+    value = "plain; Members.began = functools.cached_property(lambda _: current_step()); Members.began.attrname = 'began'"
+    change = "self.last.scale = 1.0 + current_step() - self.members.began if current_step() in (5, 6) else 1.0"
+    with pytest.raises(UnsupportedModel, match="members.began changes in step 5, and step 6 depends"):
+        train(value, change)
+
+
+def test_every_pass_may_fill_a_cached_tensor(train):
+    train("plain", "self.members.cached.data.fill_(current_step())")
+
+
 # Ways to read the global `it` or `Scale.it` that do not fail if the name is missing.
 FORGIVING_READS = {
     "dictionary": "globals().get('it', plain)",

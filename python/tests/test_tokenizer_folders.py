@@ -123,6 +123,57 @@ def test_a_long_document_is_not_cut_within_a_token(stops, tmp_path):
     assert np.array_equal(np.fromfile(tmp_path / "data/text.tokens", "u1")[:-1], model.encode(text).ids)
 
 
+def counting_tokenizer(folder):
+    """It splits numbers into threes, as Llama 3's does, and has no normalizer."""
+    model, words = Tokenizer(models.BPE()), Regex(QWENS_PATTERN.replace(r"|\p{N}|", r"|\p{N}{1,3}|"))
+    steps = [pre_tokenizers.Split(words, "isolated"), pre_tokenizers.ByteLevel(False, use_regex=False)]
+    model.pre_tokenizer, model.decoder = pre_tokenizers.Sequence(steps), decoders.ByteLevel()
+    alphabet = pre_tokenizers.ByteLevel.alphabet()
+    trainer = trainers.BpeTrainer(special_tokens=["</s>"], initial_alphabet=alphabet, show_progress=False)
+    model.train_from_iterator(map(str, range(1000)), trainer)
+    PreTrainedTokenizerFast(tokenizer_object=model, eos_token="</s>").save_pretrained(folder)
+
+
+def assert_text_has_the_tokens_of_transformers(text, folder, tmp_path, records=1):
+    sources = {"text": write_jsonl(tmp_path / "text.jsonl", [{"text": text}] * records)}
+    vocab = trimtab.prepare(tmp_path / "data", sources, tokenizer=folder)["vocab"]
+    wanted = AutoTokenizer.from_pretrained(folder)(text, add_special_tokens=False).input_ids
+    assert np.array_equal(np.fromfile(tmp_path / "data/text.tokens", "u1" if vocab <= 256 else "<u2")[: len(wanted)], wanted)
+
+
+def test_a_long_number_has_the_tokens_of_transformers(tmp_path):
+    counting_tokenizer(folder := tmp_path / "tokenizer")
+    text = "".join(random.Random(0).choices("0123456789", k=200_000))
+    assert_text_has_the_tokens_of_transformers(text, folder, tmp_path)
+
+
+OTHER_CLASSES = {"GPT2Tokenizer": "dbrx", "Qwen2Tokenizer": "qwen3_moe", "GPTNeoXTokenizer": "olmoe", "GemmaTokenizer": "gemma"}
+
+
+@pytest.mark.parametrize("name, model_type", [*OTHER_CLASSES.items(), ("GPT2Tokenizer", "granitemoe")])
+def test_a_file_that_splits_text_otherwise_than_its_class_gives_the_tokens_of_transformers(name, model_type, tmp_path):
+    (llama_2_style_tokenizer if model_type == "gemma" else counting_tokenizer)(folder := tmp_path / "tokenizer")
+    name_class(folder, name, "tokenizer_config.json", model_type, {})
+    text = "the class" if model_type == "gemma" else "the wo\u0308rld 12345"
+    assert_text_has_the_tokens_of_transformers(text, folder, tmp_path, records=99)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N979 in the README's known issues")
+def test_a_file_that_splits_text_otherwise_than_a_rarer_class_gives_the_tokens_of_transformers(tmp_path):
+    counting_tokenizer(folder := tmp_path / "tokenizer")
+    name_class(folder, "CohereTokenizer", "tokenizer_config.json", "cohere", {})
+    assert_text_has_the_tokens_of_transformers("the wo\u0308rld 12345", folder, tmp_path, records=99)
+
+
+@pytest.mark.parametrize("name", OTHER_CLASSES)
+def test_a_file_that_agrees_with_its_class_is_kept_as_it_is(name, tmp_path):
+    (llama_2_style_tokenizer if "Gemma" in name else counting_tokenizer)(folder := tmp_path / "tokenizer")
+    name_class(folder, name, "tokenizer_config.json", OTHER_CLASSES[name], {})
+    AutoTokenizer.from_pretrained(folder).save_pretrained(folder)
+    assert_text_has_the_tokens_of_transformers("the class", folder, tmp_path, records=99)
+    assert (tmp_path / "data/tokenizer.json").read_bytes() == (folder / "tokenizer.json").read_bytes()
+
+
 def test_a_long_document_without_spaces_has_the_tokens_of_transformers(tmp_path):
     theirs, text = qwen_style_tokenizer(tmp_path / "qwen"), "中文。\n" * 30_000
     (tmp_path / "text.txt").write_text(text)

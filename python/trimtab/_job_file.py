@@ -3,6 +3,7 @@
 import json
 import numbers
 import os
+import re
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
@@ -24,7 +25,12 @@ def settings(keys: Mapping[str, Any], prefix: str = "") -> Iterator[str]:
     """One `KEY=VALUE` for each leaf, so that setting part of a section keeps the rest."""
     for key, value in keys.items():
         if isinstance(value, Mapping):
-            yield from settings(value, f"{prefix}{key}.")
+            leaves = list(settings(value, f"{prefix}{key}."))
+            # A table for model() must arrive as it is, and no setting can name an empty one or such a key in it.
+            is_whole = not value or not all(re.fullmatch(r"[^.=\s]([^.=]*[^.=\s])?", str(it)) for it in value)
+            if is_whole and f"{prefix}{key}".startswith("model.args."):
+                leaves = [f"{prefix}{key}={_toml(value)}"]
+            yield from leaves
         elif value is not None:
             yield f"{prefix}{key}={_toml(value)}"
         elif f"{prefix}{key}".startswith("model.args."):
@@ -32,6 +38,13 @@ def settings(keys: Mapping[str, Any], prefix: str = "") -> Iterator[str]:
                 f"`{prefix}{key}` is None, which a job file cannot hold, and leaving it out would give model() its "
                 "default; pass a value that stands for None, such as false"
             )
+
+
+def has_other_keys(value: object) -> bool:
+    """Whether any key is not a string, and so would become one."""
+    if isinstance(value, Mapping):
+        return any(not isinstance(key, str) or has_other_keys(it) for key, it in value.items())
+    return isinstance(value, list | tuple) and any(map(has_other_keys, value))
 
 
 def _toml(value: object) -> str:
@@ -42,7 +55,8 @@ def _toml(value: object) -> str:
     if isinstance(value, str | os.PathLike):
         return json.dumps(os.fspath(value), ensure_ascii=False)
     if isinstance(value, Mapping):
-        return "{" + ", ".join(f"{_toml(key)} = {_toml(item)}" for key, item in value.items()) + "}"
+        names = (_toml(it if isinstance(it, str | os.PathLike) else _toml(it)) for it in value)
+        return "{" + ", ".join(f"{name} = {_toml(item)}" for name, item in zip(names, value.values())) + "}"
     if isinstance(value, Iterable):
         return "[" + ", ".join(map(_toml, value)) + "]"
     raise TypeError(f"a job file cannot hold {value!r}")

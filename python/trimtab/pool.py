@@ -6,7 +6,7 @@ import os
 from collections.abc import Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Self
 
-from ._job_file import JobFile, file_and_overrides
+from ._job_file import JobFile, file_and_overrides, has_other_keys
 from ._program import Path, TrimtabWarning, options, run, stream
 from .job import Job, table
 
@@ -43,6 +43,7 @@ class Pool:
         """Queues a job and returns at once. With an `id`, submitting twice queues one job."""
         path, overrides = file_and_overrides(job, set)
         flags = [*options(hosts=hosts, id=id), *(f"--set={override}" for override in overrides)]
+        flags += ["--other-keys"] * has_other_keys([job, set])
         return Job(self, self._run("submit", path, "--no-wait", *flags)[0]["id"])
 
     def job(self, id_or_name: str) -> Job:

@@ -149,6 +149,25 @@ fn data_without_special_tokens_keeps_the_digest_of_format_1() {
 }
 
 #[test]
+fn the_order_of_samples_that_megatron_keeps_beside_its_data_is_no_text() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    fs::create_dir_all(at("in/web/cache")).unwrap();
+    fs::write(at("in/web.idx"), megatron_index(&[100])).unwrap();
+    fs::write(at("in/web.bin"), Vec::from_iter((900..1000u16).flat_map(u16::to_le_bytes))).unwrap();
+    let header = format!("{:117}\n", "{'descr': '<u2', 'fortran_order': False, 'shape': (2,), }");
+    let array = [b"\x93NUMPY\x01\x00\x76\x00", header.as_bytes(), &[7, 0, 8, 0]].concat();
+    for name in
+        ["web/cache/0a-GPTDataset-train-shuffle_index", "web_train_indexmap_9ns_8sl_1s_doc_idx", "zebra"]
+    {
+        fs::write(at(&format!("in/{name}.npy")), &array).unwrap();
+    }
+    let (data, skipped) = run_reporting(&at("out"), &recipe(&at("in"), Vocabulary::Size(1000)));
+    assert_eq!(tokens(&data.unwrap()), Vec::from_iter((900..1000).chain([7, 8])));
+    assert_eq!(skipped.len(), 2, "{skipped:?}");
+}
+
+#[test]
 fn megatron_tokens_are_taken_as_they_are_and_damage_is_named() {
     let folder = tempfile::tempdir().unwrap();
     let at = |name: &str| folder.path().join(name);

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use trimtab_model::OptimizerConfig;
-use trimtab_model::torch::Kernels;
+use trimtab_model::torch::{Asked, Kernels};
+use trimtab_numerics::RowPrecision;
 
 /// Small enough to stay in the cache between the worker's write and the host's read.
 pub const WINDOW_VALUES: usize = 1 << 18;
@@ -27,6 +28,8 @@ pub struct Build<'a> {
     pub compile: bool,
     pub has_aux_loss: bool,
     pub overrides_choices: bool,
+    pub moves_bias: bool,
+    pub row_precision: RowPrecision,
     /// Whether this is the client's build, which measures the model and checks it against plain PyTorch.
     pub is_trial: bool,
     /// The memory that the check may use.
@@ -38,6 +41,7 @@ pub struct Build<'a> {
     pub observed: Option<&'a str>,
     /// How many the job has, which tells whether they are [`Probe::aligned_chunks`]. It is 0 for a trial.
     pub dense_chunks: usize,
+    pub asked: &'a Asked,
     pub args: &'a toml::Table,
     pub optimizer: &'a OptimizerConfig,
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trimtab_data::{BatchShape, Batches, DataRoots, Dataset, Heldout};
 use trimtab_model::ModelConfig;
+use trimtab_model::torch::Probe;
 
 use crate::{BatchLayout, JobError, JobSpec, Upload};
 
@@ -69,6 +70,23 @@ impl Job {
         job.spec.torch.as_mut()?.probe = Some(probe);
         (self.fingerprint() != earlier.fingerprint() && job.fingerprint() == earlier.fingerprint())
             .then_some(job)
+    }
+
+    /// This job as earlier versions would have bound the same job file, for one whose steps are all that is left of it.
+    /// `probe` is what the client has sent, before its chunks were aligned.
+    pub fn as_earlier_versions_bound_it(&self, probe: Option<&Probe>) -> Vec<Self> {
+        let mut jobs = Vec::new();
+        for probe in [probe.cloned(), probe.and_then(Probe::before_the_guard)] {
+            for tiny_gradients in [self.spec.numerics.tiny_gradients, Some(false)] {
+                let mut job = self.clone();
+                job.spec.numerics.tiny_gradients = tiny_gradients;
+                if let (Some(torch), Some(probe)) = (&mut job.spec.torch, &probe) {
+                    torch.probe = Some(probe.clone());
+                }
+                jobs.extend(job.spec.validate().is_ok().then_some(job));
+            }
+        }
+        jobs
     }
 
     /// A spec that gives this job's fingerprint wherever it is bound, also where the job is not known.

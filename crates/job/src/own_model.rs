@@ -80,6 +80,7 @@ impl JobSpec {
     /// What the PyTorch engine needs to know of this job, on data with `vocab` tokens.
     pub fn torch_job(&self, vocab: usize) -> TorchJob {
         let layout = self.batch_layout();
+        let moves_bias = !matches!(self.balance.controller, ControllerKind::None | ControllerKind::Aux);
         TorchJob {
             model: self.model.clone(),
             torch: self.torch.clone().unwrap_or_default(),
@@ -90,8 +91,10 @@ impl JobSpec {
             chunk_sequences: layout.chunk_sequences,
             expert_chunk_rows: layout.expert_chunk_rows,
             has_aux_loss: self.balance.controller == ControllerKind::Aux,
-            overrides_choices: self.balance.capacity_factor.is_finite()
-                || !matches!(self.balance.controller, ControllerKind::None | ControllerKind::Aux),
+            overrides_choices: self.balance.capacity_factor.is_finite() || moves_bias,
+            moves_bias,
+            row_precision: self.exchange.precision,
+            asked: Default::default(),
         }
     }
 

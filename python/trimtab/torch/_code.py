@@ -14,7 +14,9 @@ import sys
 from collections.abc import Iterable, Iterator, MutableMapping
 from pathlib import Path
 from types import CellType, FunctionType, MemberDescriptorType, ModuleType
+from typing import Any
 
+import torch
 from torch import nn
 
 from ._experts import UnsupportedModel
@@ -175,6 +177,26 @@ class Members(MutableMapping[str, object]):
 
     def __len__(self) -> int:
         return len(self.copy())
+
+
+class ScriptedAttributes(Members):
+    """Those that TorchScript keeps for a module outside its `__dict__`, other than its parameters and buffers."""
+
+    def __init__(self, module: Any) -> None:
+        super().__init__(module)
+        self._own = module._c
+        kind = getattr(torch._C, "ConcreteModuleType").from_jit_type(self._own._type())
+        self._names = sorted(kind.get_attributes().keys() - {*module._parameters.keys(), *module._buffers.keys()})
+
+    def copy(self) -> dict[str, object]:
+        return {name: self._own.getattr(name) for name in self._names}
+
+    def __setitem__(self, key: str, value: object) -> None:
+        self._own.setattr(key, value)
+
+
+def scripted_attributes(modules: Iterable[nn.Module]) -> list[ScriptedAttributes]:
+    return [ScriptedAttributes(it) for it in modules if isinstance(it, torch.jit.ScriptModule)]
 
 
 def closure_name(function: FunctionType, variable: str) -> str:

@@ -19,6 +19,7 @@ from typing import Any
 import torch
 import torch.nn.functional as F
 from torch import Tensor, nn
+from torch.utils import _pytree as pytree
 
 from ._experts import Experts, Runtime, UnsupportedModel, within_groups
 from ._top_k import TopK, answer, answer_with_bias, wrap_forward
@@ -26,6 +27,7 @@ from ._top_k import TopK, answer, answer_with_bias, wrap_forward
 # Where `steer()` keeps the bias of a router that has no place for one.
 ADDED_BIAS = "steering.bias"
 _OWN_BIASES = ("e_score_correction_bias", "expert_bias")
+_ROUTED = "<rows>", "<choices>", "<gates>"
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -65,7 +67,7 @@ class _Elsewhere(Tensor):
 
     @classmethod
     def __torch_dispatch__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:  # type: ignore[override]
-        weight = next(it for it in torch.utils._pytree.tree_leaves((args, kwargs)) if isinstance(it, cls))
+        weight = next(it for it in pytree.tree_leaves((args, kwargs)) if isinstance(it, cls))
         raise UnsupportedModel(
             f"{weight._name} is read outside its expert's forward pass, but a host has the weights of only some "
             "experts. Leave the experts' parameters out, and use the optimizer's weight decay for a penalty on them"
@@ -216,13 +218,17 @@ class StackedLayer(Layer):
 
     Attributes:
         mlp: The experts as two plain projections, which is faster, if the class says that they are that.
+        call: The arguments with which an expert is run, which are those of the pass that built the layer.
+        given: Those of its last call with any besides the rows, the choices and the gates. Names stand for these three.
     """
 
     def __init__(
         self, model: nn.Module, path: str, autocast: torch.dtype | None, top_k: TopK, call: tuple[Any, Any]
     ) -> None:
         super().__init__(path, model.get_submodule(path), autocast)
-        self._router, self._top_k, self._call = model.get_submodule(top_k.router), top_k, call
+        self._router, self._top_k, self.call = model.get_submodule(top_k.router), top_k, call
+        self.given: tuple[Any, Any] | None = None
+        self._is_given_more = len(call[0]) + len(call[1]) > len(_ROUTED)
         self.named = dict(self.module.named_parameters(path))
         self.count = next(len(it) for it in self.named.values() if it.ndim == 3)
         self.top_k, self.groups, self.top_groups = top_k.k, top_k.groups, top_k.top_groups
@@ -260,19 +266,27 @@ class StackedLayer(Layer):
             def like(traced: Tensor, tensor_R1: Tensor) -> Tensor:
                 return tensor_R1.view(*[1] * (traced.ndim - 2), len(rows_RD), *[-1][: traced.ndim - 1])
 
-            rows, chosen, gates = routed_arguments(*self._call)  # type: ignore[misc]
+            rows, chosen, gates = routed_arguments(*self.call)  # type: ignore[misc]
             tensors = {
                 id(rows): like(rows, rows_RD),
                 id(chosen): like(chosen, chosen.new_full((len(rows_RD), 1), expert)),
                 id(gates): like(gates, gates.new_ones(len(rows_RD), 1)),
             }
-            args, kwargs = torch.utils._pytree.tree_map(lambda it: tensors.get(id(it), it), self._call)
+            args, kwargs = pytree.tree_map(lambda it: tensors.get(id(it), it), self.call)
             output: Tensor = self._forward(*args, **kwargs)
             return output.reshape(rows_RD.shape)
 
         # The module's own code runs, and finds this expert's weights in every row.
         with _holding(self._places, [it.expand(self.count, *it.shape) for it in self._values.values()]):
             yield self._under_autocast(forward)
+
+    def call_as(self, given: tuple[Any, Any]) -> tuple[Any, Any] | None:
+        """`call` with the other arguments of `given`, unless they are plainly the same."""
+        tensors = dict(zip(_ROUTED, routed_arguments(*self.call) or ()))
+        call = pytree.tree_map(lambda it: tensors.get(it, it) if isinstance(it, str) else it, given)
+        (new, new_tree), (old, old_tree) = map(pytree.tree_flatten, (call, self.call))
+        is_same = (a is b or (isinstance(a, int | float | str) and a == b) for a, b in zip(new, old))
+        return None if new_tree == old_tree and all(is_same) else call
 
     def forget_groups(self, unmasks_gates: bool) -> None:
         """See `TopK.without_groups`."""
@@ -294,6 +308,12 @@ class StackedLayer(Layer):
     def hand_over(self, number: int, runtime: Runtime) -> None:
         def combine(_: Any, *args: Any, **kwargs: Any) -> Tensor:
             rows, chosen, gates = routed_arguments(args, kwargs)  # type: ignore[misc]
+            if self._is_given_more or len(args) + len(kwargs) > len(_ROUTED):
+
+                def named(it: Any) -> Any:
+                    return _ROUTED[0] if it is rows else _ROUTED[1] if it is chosen else _ROUTED[2] if it is gates else it
+
+                self.given = tuple([named(it) for it in args]), {key: named(it) for key, it in kwargs.items()}
             rows_TD = rows.reshape(-1, rows.shape[-1])
             chosen_TK, gates_TK = chosen.reshape(len(rows_TD), -1), gates.reshape(len(rows_TD), -1)
             output_TD = runtime.combine(number, rows_TD.float(), chosen_TK, gates_TK.float())

@@ -9,7 +9,7 @@ Shapes: B sequences, S positions, E experts.
 
 from __future__ import annotations
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, redirect_stdout
 from pathlib import Path
 from typing import Any
@@ -56,22 +56,32 @@ class Model:
         seq_len: int = 16,
         *,
         saves_buffers: bool = True,
+        before_passes: Callable[[Model], None] | None = None,
     ) -> None:
         self.vocab, self.args, self.seed, self.seq_len = vocab, dict(args), seed, seq_len
         with all_seeded(seed), importing(Path(folder)) as self.code:
-            self._build(saves_buffers)
-            self.files = files_of(Path(folder))
-            self.closures = closures_of(self.files.values())
+            self._make()
+            if before_passes:
+                self._find_code(Path(folder))
+                before_passes(self)
+            self._take_apart(saves_buffers)
+            self._find_code(Path(folder))
 
-    def _build(self, saves_buffers: bool) -> None:
-        vocab, args, seed, seq_len = self.vocab, self.args, self.seed, self.seq_len
-        with seeded(seed, "dense"), DeferringExperts():
-            self.module: nn.Module = self.code.model(vocab, **args)
+    def _find_code(self, folder: Path) -> None:
+        self.files = files_of(folder)
+        self.closures = closures_of(self.files.values())
+
+    def _make(self) -> None:
+        with seeded(self.seed, "dense"), DeferringExperts():
+            self.module: nn.Module = self.code.model(self.vocab, **self.args)
         if not isinstance(self.module, nn.Module):
             raise UnsupportedModel(f"model() must return a torch.nn.Module, not {type(self.module).__name__}")
         self.recipes = settle(self.module.train())
         self.named = dict(self.module.named_parameters())
         _check_weights(self.named)
+
+    def _take_apart(self, saves_buffers: bool) -> None:
+        vocab, seed, seq_len = self.vocab, self.seed, self.seq_len
         holders = [it for it in self.module.modules() if isinstance(it, Experts) or stacks_experts(it)]
         self._replay_all_but({weight for it in holders for weight in it.parameters()})
         # What the pass prints would pass for that of step 1.
@@ -99,8 +109,8 @@ class Model:
         self.dense: dict[str, Tensor] = {
             name: it for name, it in self.named.items() if it not in of_experts and it not in biases
         }
-        for layer in self.layers:
-            _try_an_expert(layer, self.hidden)
+        for layer, rows_TD in zip(self.layers, trace.rows_TD):
+            _try_an_expert(layer, rows_TD)
         for name, it in self.module.named_buffers() if saves_buffers else ():
             is_plain = it.dtype == torch.float32 and not it.is_sparse and it.isfinite().all()
             if it in saved and it not in biases and not name.startswith(inside) and is_plain:
@@ -252,22 +262,28 @@ class Model:
 
 @contextmanager
 def _evaluating(module: nn.Module) -> Iterator[None]:
-    attributes = Attributes(module.modules())
+    attributes, was_training = Attributes(module.modules()), module.training
     try:
         module.eval()
         yield
+        # A `train` of the user's may also set something that is no attribute.
+        module.train(was_training)
     finally:
         attributes.restore()
 
 
-def _try_an_expert(layer: Layer, hidden: int) -> None:
+def _try_an_expert(layer: Layer, rows_TD: Tensor) -> None:
     """Takes the first expert for all, since running each would take long."""
     if not isinstance(layer, ListedLayer):
         return
     with _evaluating(layer.module[0]), layer.running(0) as expert, seeded(), torch.enable_grad():
         with reporting_to(Report(None)), redirect_stdout(None):
             try:
-                expert(torch.randn(2, hidden))
+                try:
+                    expert(torch.randn(2, rows_TD.shape[1]))
+                except Exception:
+                    # It need only accept rows like those that its layer gives it.
+                    expert(rows_TD[:2].clone())
             except (AttributeError, LookupError, RuntimeError, TypeError) as error:
                 raise UnsupportedModel(
                     f"an expert of {layer.path} fails on two rows by themselves ({type(error).__name__}: {error}). It "

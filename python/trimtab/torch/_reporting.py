@@ -82,6 +82,17 @@ def reporting_to(report: Report) -> Iterator[Report]:
         _Now.report, _Now.step_as_tensor = before
 
 
+@contextlib.contextmanager
+def asking_anew() -> Iterator[Report]:
+    """Within it, the report's `asked_for_step` tells of this block alone."""
+    report = _Now.report or Report(None)
+    before, report.asked_for_step = report.asked_for_step, False
+    try:
+        yield report
+    finally:
+        report.asked_for_step |= before
+
+
 def current_step() -> int:
     """The step that the job is computing, from 1. An evaluation has the step that it follows.
 

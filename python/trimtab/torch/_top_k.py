@@ -33,31 +33,67 @@ _SQUASHES = (torch.softmax, Tensor.softmax, F.softmax, torch.sigmoid, Tensor.sig
 _CALLS_KEPT = 16
 
 
+# A call's function, the width of what it ranks, and how many of each row's best it gives. That is -1 for all, and 0 if
+# it does not rank rows from the best down.
+_Form = tuple[str, int, int]
+# A call's kind, and how many of that kind came before it.
+_Place = tuple[str, int]
+_CHOICE = "choice"
+
+
+def _form(function: Any, args: Any, kwargs: Any) -> _Form:
+    def given(at: int, name: str, default: Any) -> Any:
+        return args[at] if len(args) > at else kwargs.get(name, default)
+
+    shape = given(0, "input", None).shape
+    if function in _TOP_K:
+        name, dim, best = "topk", given(2, "dim", -1), given(1, "k", 0) if given(3, "largest", True) else 0
+    elif function in _SORT + _ARGSORT:
+        name, dim, best = "sort", given(1, "dim", -1), -1 if given(2, "descending", False) else 0
+    else:
+        name, dim, best = "max", given(1, "dim", kwargs.get("axis")), 1
+    if len(shape) < 2 or not isinstance(dim, int) or dim not in (-1, len(shape) - 1):
+        return name, 0, 0
+    return name, shape[-1], int(best)
+
+
+def _place(forms: list[_Form], experts: int, k: int) -> _Place:
+    """That of the last call. All that could make the choice are of one kind, since an evaluation may use another."""
+    kinds = [
+        _CHOICE if width == experts and best in (k, -1) else f"{name} {width}" for name, width, best in forms
+    ]
+    return kinds[-1], sum([it == kinds[-1] for it in kinds[:-1]])
+
+
 @dataclasses.dataclass(frozen=True)
 class TopK:
     """How one router chooses. Its calls of `topk`, `max`, `sort` and the like are numbered within its forward pass.
 
+    Each kind of call is numbered by itself, so one that only some passes make, as for a metric, moves no other kind.
+
     Attributes:
         router: The path of the module whose forward pass makes the choice.
-        call: The number of the call that makes it.
-        scores_call: The number of the call that is given the scores. A router that limits groups masks them later,
+        call: The place of the call that makes it.
+        groups_call: That of the call before it, which chooses the groups if there are any.
+        scores_call: That of the call that is given the scores. A router that limits groups masks them later,
             and the bias must take part in choosing the groups.
         ranks_groups_by_best: Whether it ranks groups by their best expert, and not by their best two.
         ranks_logits: Whether those are not a softmax or a sigmoid. Their softmax is then steered.
         adds_own_bias: Whether the router adds its own selection bias to such scores.
-        gates_call: The number of the call that is given the gates' values, if that is not `call`.
+        gates_call: The place of the call that is given the gates' values, if that is not `call`.
     """
 
     router: str
-    call: int
-    scores_call: int
+    call: _Place
+    groups_call: _Place
+    scores_call: _Place
     k: int
     groups: int
     top_groups: int
     ranks_groups_by_best: bool
     ranks_logits: bool
     adds_own_bias: bool
-    gates_call: int | None = None
+    gates_call: _Place | None = None
 
     def without_groups(self, unmasks_gates: bool) -> TopK:
         """The bias is then added to the scores that the router has masked, and may choose a masked expert."""
@@ -69,7 +105,7 @@ class TopK:
 @dataclasses.dataclass(frozen=True)
 class _Call:
     module: str
-    number: int
+    forms: list[_Form]
     ranked: Tensor
     indices: Tensor | None
 
@@ -81,8 +117,8 @@ class Observer(TorchFunctionMode):
         super().__init__()
         self._calls: collections.deque[_Call] = collections.deque(maxlen=_CALLS_KEPT)
         self._squashed: collections.deque[Tensor] = collections.deque(maxlen=_CALLS_KEPT)
-        self._count = 0
-        # The modules that are running, each with the count at which it began.
+        self._forms: list[_Form] = []
+        # The modules that are running, each with the number of calls before it began.
         self._running: list[tuple[str, int]] = []
 
     @contextlib.contextmanager
@@ -95,7 +131,7 @@ class Observer(TorchFunctionMode):
             yield
 
     def _enter(self, path: str) -> Callable[..., None]:
-        return lambda *_: self._running.append((path, self._count))
+        return lambda *_: self._running.append((path, len(self._forms)))
 
     def _leave(self, *_: Any) -> None:
         self._running.pop()
@@ -110,10 +146,10 @@ class Observer(TorchFunctionMode):
             )
             path, began = self._running[-1]
             ranked = (args[0] if args else kwargs["input"]).detach().float().clone()
+            self._forms.append(_form(function, args, kwargs or {}))
             self._calls.append(
-                _Call(path, self._count - began, ranked, None if indices is None else indices.clone())
+                _Call(path, self._forms[began:], ranked, None if indices is None else indices.clone())
             )
-            self._count += 1
         return result
 
     def find(self, chosen_TK: Tensor, experts: int, bias_E: Tensor | None) -> TopK | None:
@@ -146,8 +182,9 @@ class Observer(TorchFunctionMode):
         ranks_logits = not adds_own_bias and not self._is_squashed(ranked_TE, ranked_TE.new_zeros(()), k)
         return TopK(
             call.module,
-            call.number,
-            scored.number,
+            _place(call.forms, experts, k),
+            _place(call.forms[:-1] or call.forms, experts, k),
+            _place(scored.forms, experts, k),
             k,
             groups,
             top_groups,
@@ -173,30 +210,46 @@ class _Answer(TorchFunctionMode):
     def __init__(self, top_k: TopK, experts: int, choose: Callable[[Tensor], Tensor]) -> None:
         super().__init__()
         self.top_k, self.experts, self.choose = top_k, experts, choose
-        self.count = 0
+        self.forms: list[_Form] = []
         self.scores: Any = None
         self.gates: Tensor | None = None
         self.chosen_TK: Any = None
+        self.is_answered = False
+
+    def run(self, forward: Callable[..., Any], args: Any, kwargs: Any) -> Any:
+        with self:
+            output = forward(*args, **kwargs)
+        for name, width, best in () if self.is_answered else self.forms[::-1]:
+            if name == "topk" and width == self.experts and best not in (0, self.top_k.k):
+                raise self._other_k(best)
+        return output
+
+    def _other_k(self, k: int) -> UnsupportedModel:
+        return UnsupportedModel(
+            f"{self.top_k.router} asks for a top-k of {k}, and its layer was given {self.top_k.k} choices "
+            "before; pass on all of them, and keep their number the same in every step and in evaluation"
+        )
 
     def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
         if function not in _SELECTIONS:
             return function(*args, **kwargs)
-        ranked, number = args[0] if args else kwargs["input"], self.count
-        self.count += 1
-        if number == self.top_k.scores_call:
+        self.forms.append(_form(function, args, kwargs))
+        ranked, place = args[0] if args else kwargs["input"], _place(self.forms, self.experts, self.top_k.k)
+        if place == self.top_k.scores_call:
             self.scores = ranked
-        if number == self.top_k.gates_call:
+        if place == self.top_k.gates_call:
             self.gates = ranked
-        if number == self.top_k.call - (self.top_k.groups > 1):
+        if place == (self.top_k.groups_call if self.top_k.groups > 1 else self.top_k.call):
             scores_TE = self.scores.reshape(-1, self.experts).float()
             self.chosen_TK = self.choose(
                 scores_TE.softmax(-1) if self.top_k.ranks_logits else scores_TE.clamp(min=0)
             )
             if self.top_k.groups > 1:
                 return self._with_chosen_groups_first(function, ranked, args[1:], kwargs)
-        if number != self.top_k.call:
+        if place != self.top_k.call:
             return function(*args, **kwargs)
+        self.is_answered = True
         chosen = self.chosen_TK.view(*ranked.shape[:-1], -1)
         if function in _SORT + _ARGSORT:
             # The chosen come first, and the others keep their order.
@@ -211,10 +264,7 @@ class _Answer(TorchFunctionMode):
         values = (ranked if self.gates is None else self.gates.reshape(ranked.shape)).gather(-1, chosen)
         if function in _TOP_K:
             if (k := args[1] if len(args) > 1 else kwargs["k"]) != self.top_k.k:
-                raise UnsupportedModel(
-                    f"{self.top_k.router} asks for a top-k of {k}, and its layer was given {self.top_k.k} choices "
-                    "before; pass on all of them, and keep their number the same in every step and in evaluation"
-                )
+                raise self._other_k(k)
             return torch.return_types.topk((values, chosen))
         if not (args[2] if len(args) > 2 else kwargs.get("keepdim", False)):
             values, chosen = values.squeeze(-1), chosen.squeeze(-1)
@@ -236,8 +286,7 @@ def answer(router: nn.Module, top_k: TopK, experts: int, choose: Callable[[Tenso
     """Makes `choose`, which maps scores `[T, E]` to experts `[T, K]`, choose for `router`."""
 
     def forward(stock: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
-        with _Answer(top_k, experts, choose):
-            return stock(*args, **kwargs)
+        return _Answer(top_k, experts, choose).run(stock, args, kwargs)
 
     wrap_forward(router, forward)
 
@@ -276,8 +325,7 @@ def answer_with_bias(
         saved = getattr(getattr(stock, "__self__", None), "steering", router.steering)
         if not isinstance(saved, SavedBias):
             return stock(*args, **kwargs)
-        with _Answer(top_k, len(bias_E), functools.partial(choose, saved.bias)):
-            return stock(*args, **kwargs)
+        return _Answer(top_k, len(bias_E), functools.partial(choose, saved.bias)).run(stock, args, kwargs)
 
     wrap_forward(router, forward)
 

@@ -9,13 +9,14 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import itertools
 from collections.abc import Callable, Iterable, Iterator, MutableMapping
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 
-from ._code import Members
+from ._code import Members, scripted_attributes
 from ._experts import Experts, UnsupportedModel
 from ._layers import Layer, ListedLayer, StackedLayer, own_bias, routed_arguments, stacks_experts
 from ._top_k import Observer
@@ -28,7 +29,20 @@ class Attributes:
     """The attributes of some modules as they were at one moment, and the items of `containers`. No value is copied."""
 
     def __init__(self, modules: Iterable[nn.Module], containers: Iterable[Any] = ()) -> None:
-        self._saved = [(it, it.copy()) for it in (*map(vars, modules), *containers)]
+        modules = list(modules)
+        tables: list[Any] = [*map(vars, modules), *scripted_attributes(modules), *containers]
+        self._saved = [(it, it.copy()) for it in tables]
+
+    def keep_what_has_changed(self) -> list[object]:
+        """Forgets the tables that are as they were. Returns the keys of the items that are new, or are other objects."""
+
+        def items(table: Any) -> dict[object, object]:
+            return dict(table.items() if isinstance(table, MutableMapping) else enumerate(table))
+
+        pairs = ((items(current.copy()), items(saved)) for current, saved in self._saved)
+        keys = [[key for key, it in now.items() if before.get(key, before) is not it] for now, before in pairs]
+        self._saved = list(itertools.compress(self._saved, keys))
+        return list(itertools.chain(*keys))
 
     def restore(self) -> None:
         for current, saved in self._saved:
@@ -76,7 +90,7 @@ class Trace:
         # Layers are made afterwards, from the model as it was.
         self._called: dict[str, Callable[[], Layer]] = {}
         self._teachers: set[str] = set()
-        self._routers: set[tuple[str, int]] = set()
+        self._routers: set[tuple[str, object]] = set()
         with self._standing_in(), self._observer.watching(model):
             buffers = {name: it.clone() for name, it in model.named_buffers()}
             versions = {name: it._version for name, it in model.named_parameters()}

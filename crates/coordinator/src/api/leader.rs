@@ -357,6 +357,11 @@ impl Leader {
         quorum.and(Err(LeaderError::NotFound(format!("there is no host {id}; `trimtab hosts` lists them"))))
     }
 
+    /// That of the steps on the disks, if the job `id` has lost its record.
+    pub async fn fingerprint_of_lost_job(&self, id: &JobId) -> Option<blake3::Hash> {
+        restore::fingerprint_of_lost_job(&self.term, id).await
+    }
+
     /// Adds a job. Repeating the call changes nothing, except that it takes up a new size, priority or
     /// other setting that does not affect the result.
     pub async fn submit(&self, id: &JobId, user: &str, job: Job) -> Result<JobView, LeaderError> {

@@ -478,6 +478,26 @@ async fn restate_lost_order(term: &Arc<Term>, id: &JobId, inventory: &Inventory)
     Ok(())
 }
 
+fn may_have_steps_but_no_record(term: &Term, id: &JobId) -> bool {
+    let State { register, jobs, .. } = &*term.state();
+    let has_record = jobs.contains_key(id) || register.proposed(id).is_some();
+    !has_record && register.step_to_seek(id).is_some()
+}
+
+/// That of the newest manifest which can be read, if the job `id` has lost its record.
+pub(crate) async fn fingerprint_of_lost_job(term: &Arc<Term>, id: &JobId) -> Option<blake3::Hash> {
+    if !may_have_steps_but_no_record(term, id) {
+        return None;
+    }
+    let inventory = term.inventory(Some(id)).await;
+    for name in Vec::from_iter(inventory.files(id).rev().filter(|file| file.kind == Kind::Manifest)) {
+        if let Ok(manifest) = read_manifest(&inventory, name).await {
+            return Some(manifest.fingerprint);
+        }
+    }
+    None
+}
+
 /// Fails if the disks hold the steps of a job that has lost its record, and `job` would not go on from them, or if only a
 /// host that is away could tell.
 pub(crate) async fn check_replaces_nothing(
@@ -485,12 +505,7 @@ pub(crate) async fn check_replaces_nothing(
     id: &JobId,
     job: &Job,
 ) -> Result<(), LeaderError> {
-    let may_have_steps = {
-        let State { register, jobs, .. } = &*term.state();
-        let has_record = jobs.contains_key(id) || register.proposed(id).is_some();
-        !has_record && register.step_to_seek(id).is_some()
-    };
-    if !may_have_steps {
+    if !may_have_steps_but_no_record(term, id) {
         return Ok(());
     }
     let inventory = term.inventory(Some(id)).await;

@@ -97,12 +97,22 @@ fn cut(text: &[u8], splits_between: Option<SplitsBetween>) -> usize {
         let latest_first = || (PIECE_BYTES / 2..=PIECE_BYTES).rev();
         kinds.iter().flat_map(move |is| latest_first().filter(move |at| is(*at)).take(CUTS_CHECKED_MAX))
     };
-    let keeps_tokens = |&at: &usize| {
+    let keeps_tokens = |from: usize, at: usize| {
         splits_between.is_none_or(|splits_between| {
-            let start = (at - CONTEXT_BYTES..at).find(|at| starts_char(*at)).unwrap_or(at);
+            let start = (from..at).find(|at| starts_char(*at)).unwrap_or(at);
             let end = (at..at + CONTEXT_BYTES).rfind(|at| starts_char(*at)).unwrap_or(at);
             splits_between(&text[start..at], &text[at..end])
         })
     };
-    places().find(keeps_tokens).or_else(|| places().next()).unwrap_or(PIECE_BYTES)
+    // A rule that counts, as Llama 3's for digits does, is followed only from the start of its run, or of the piece.
+    let counted = |at: usize| {
+        let is_in_run = |byte: &u8| byte.is_ascii_digit() || !byte.is_ascii();
+        text[..at].iter().rposition(|byte| !is_in_run(byte)).unwrap_or(0).min(at - CONTEXT_BYTES)
+    };
+    let is_in_number = |at: usize| {
+        let first = text[at..].utf8_chunks().next().and_then(|chunk| chunk.valid().chars().next());
+        first.is_some_and(char::is_numeric)
+    };
+    let from = |at: usize| if is_in_number(at) { counted(at) } else { at - CONTEXT_BYTES };
+    places().find(|&at| keeps_tokens(from(at), at)).or_else(|| places().next()).unwrap_or(PIECE_BYTES)
 }

@@ -22,6 +22,7 @@ const TYPES_WITHOUT_A_CLASS: &str = "\
     mixtral modernbert modernbert-decoder molmo molmo2 nemo_speechlm nemotron nvfp4 nystromformer olmo2 olmo3 \
     olmo_hybrid omniasr opencua openvla paddleocr_vl pegasus_x persimmon phi3 phi3_v phimoe pix2struct pixtral \
     pocket_tts smolvlm stablelm step3_vl umt5 vipllava voxtral voxtral_realtime xlm-roberta-xl";
+const QWENS_WORDS: &str = r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+";
 
 pub(super) struct Pretrained {
     /// Of `tokenizer.json`.
@@ -88,19 +89,21 @@ fn as_its_class_splits_text(file: Vec<u8>, config: &Value, path: &Path) -> Vec<u
     // The file may be another program's, and transformers could then not load the folder at all.
     let model = read_json(&path.with_file_name("config.json")).unwrap_or_default();
     let class = config["tokenizer_class"].as_str().or(model["tokenizer_class"].as_str()).unwrap_or_default();
+    if TYPES_WITHOUT_A_CLASS.split(' ').any(|it| model["model_type"] == it) {
+        return file;
+    }
     let scheme = match class.trim_end_matches("Fast") {
         "LlamaTokenizer" | "CodeLlamaTokenizer" if config["add_prefix_space"] == false => "never",
         "LlamaTokenizer" if config["legacy"] == true => "always",
         "LlamaTokenizer" | "CodeLlamaTokenizer" => "first",
-        _ => return file,
+        other => return with_the_pipeline_of(other, &file, config).unwrap_or(file),
     };
     let Ok(mut parts) = serde_json::from_slice::<BTreeMap<String, &RawValue>>(&file) else { return file };
     let [normalizer, pre_tokenizer, decoder] =
         ["normalizer", "pre_tokenizer", "decoder"].map(|name| parts.get(name).map_or("null", |it| it.get()));
     let metaspace =
         json!({ "type": "Metaspace", "replacement": "▁", "prepend_scheme": scheme, "split": false });
-    if TYPES_WITHOUT_A_CLASS.split(' ').any(|it| model["model_type"] == it)
-        || [pre_tokenizer, decoder].iter().any(|it| it.contains("\"ByteLevel\""))
+    if [pre_tokenizer, decoder].iter().any(|it| it.contains("\"ByteLevel\""))
         || normalizer == "null"
             && serde_json::from_str::<Value>(pre_tokenizer).is_ok_and(|it| it == metaspace)
     {
@@ -109,6 +112,55 @@ fn as_its_class_splits_text(file: Vec<u8>, config: &Value, path: &Path) -> Vec<u
     let metaspace = to_raw_value(&metaspace).expect("it is JSON");
     parts.extend([("normalizer".into(), RawValue::NULL), ("pre_tokenizer".into(), &*metaspace)]);
     serde_json::to_vec(&parts).expect("it is JSON")
+}
+
+/// The same for the other common classes. `None` if the file splits text as its class does, or is of another kind.
+fn with_the_pipeline_of(class: &str, file: &[u8], config: &Value) -> Option<Vec<u8>> {
+    let bytes = |use_regex: bool| {
+        let add_prefix_space = config["add_prefix_space"] == true;
+        json!({ "type": "ByteLevel", "add_prefix_space": add_prefix_space, "trim_offsets": true, "use_regex": use_regex })
+    };
+    let nfc = json!({ "type": "NFC" });
+    let wanted = match class {
+        "GPT2Tokenizer" => [Value::Null, bytes(true)],
+        "GPTNeoXTokenizer" => [nfc, bytes(true)],
+        "Qwen2Tokenizer" => {
+            let words = json!({ "type": "Split", "pattern": { "Regex": QWENS_WORDS }, "behavior": "Isolated", "invert": false });
+            [nfc, json!({ "type": "Sequence", "pretokenizers": [words, bytes(false)] })]
+        }
+        // It also splits at spaces, of which this leaves none.
+        "GemmaTokenizer" => {
+            [json!({ "type": "Replace", "pattern": { "String": " " }, "content": "▁" }), Value::Null]
+        }
+        _ => return None,
+    };
+    fn essence(part: &Value) -> Value {
+        match part["type"].as_str() {
+            Some("ByteLevel") => json!([part["add_prefix_space"] == true, part["use_regex"] != false]),
+            Some("Split") if part["pattern"]["String"] == " " => Value::Null,
+            Some("Sequence") => {
+                let lists =
+                    ["normalizers", "pretokenizers"].into_iter().filter_map(|key| part[key].as_array());
+                let mut steps = Vec::from_iter(lists.flatten().map(essence));
+                if steps.len() > 1 { steps.into() } else { steps.pop().unwrap_or_default() }
+            }
+            _ => part.clone(),
+        }
+    }
+    const NAMES: [&str; 2] = ["normalizer", "pre_tokenizer"];
+    let mut parts = serde_json::from_slice::<BTreeMap<String, &RawValue>>(file).ok()?;
+    let texts = NAMES.map(|name| parts.get(name).map_or("null", |it| it.get()));
+    let found = texts.map(|text| essence(&serde_json::from_str(text).unwrap_or_default()));
+    // An `auto_map` names other code than the class's.
+    if !config["auto_map"].is_null()
+        || texts[1].contains("\"ByteLevel\"") == wanted[1].is_null()
+        || found == wanted.each_ref().map(essence)
+    {
+        return None;
+    }
+    let wanted = wanted.map(|part| to_raw_value(&part).expect("it is JSON"));
+    parts.extend(NAMES.map(String::from).into_iter().zip(wanted.iter().map(|part| &**part)));
+    serde_json::to_vec(&parts).ok()
 }
 
 /// The special tokens without names. Of the four lists that the files may have, transformers heeds only some.

@@ -44,8 +44,10 @@ impl TokenArray {
     /// Takes the token files out of `files`, which are sorted by path.
     pub fn take_from(files: &mut Vec<InputFile>) -> Result<Vec<Self>, DataError> {
         let (mut arrays, mut is_taken) = (Vec::new(), vec![false; files.len()]);
+        let has_index = files.iter().any(|file| file.path.extension().is_some_and(|it| it == "idx"));
         for (number, file) in files.iter().enumerate() {
             match file.path.extension().and_then(|extension| extension.to_str()) {
+                Some("npy") if has_index && is_megatron_cache(file) => continue,
                 Some("npy") => arrays.push(Self::npy(file)?),
                 Some("idx") => {
                     let bin = file.path.with_extension("bin");
@@ -182,6 +184,14 @@ impl TokenArray {
             DataError::bad_input(&self.file.path, problem)
         })
     }
+}
+
+/// Megatron keeps the order of its samples beside the data set that it trains on.
+fn is_megatron_cache(file: &InputFile) -> bool {
+    const ENDS: &str = "-document_index -sample_index -shuffle_index -dataset_index -dataset_sample_index \
+                        _doc_idx _sample_idx _shuffle_idx";
+    let name = file.path.file_stem().unwrap_or_default().to_string_lossy();
+    name.contains("_indexmap") || ENDS.split_whitespace().any(|end| name.ends_with(end))
 }
 
 fn is_megatron_index(file: &InputFile) -> bool {

@@ -4,7 +4,8 @@ mod code;
 mod config;
 mod probe;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
+use trimtab_numerics::RowPrecision;
 
 pub use code::{Code, CodeError, Files, write_files};
 pub use config::{Kernels, TorchConfig};
@@ -35,6 +36,23 @@ pub struct TorchJob {
     pub has_aux_loss: bool,
     /// Whether a bias or a capacity may give a token other experts than its router would.
     pub overrides_choices: bool,
+    /// Whether the balance controller changes the routers' bias.
+    pub moves_bias: bool,
+    /// What the rows that travel to the experts are rounded to.
+    pub row_precision: RowPrecision,
+    /// Only the client's trial has this.
+    pub asked: Asked,
+}
+
+/// How the user has asked for a job, where its keys do not show that.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Asked {
+    /// The job file and each override. They have the order of the tables in `model.args`.
+    pub texts: Vec<String>,
+    /// Whether Python has written the keys of such a table, and some were not strings.
+    pub has_other_keys: bool,
+    /// Whether an id was given, under which an earlier version may have begun the job.
+    pub has_id: bool,
 }
 
 impl TorchJob {

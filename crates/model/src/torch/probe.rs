@@ -118,6 +118,32 @@ impl Probe {
         serde_json::from_str::<Observed>(self.observed.as_ref()?).ok().map(|it| it.aligned_chunks)
     }
 
+    /// The same model as `4fcd48e` described it, before the guard. The trial offers the sizes within `observed`.
+    pub fn before_the_guard(&self) -> Option<Self> {
+        #[derive(Deserialize)]
+        struct Observed {
+            before_the_guard: (Vec<[usize; 2]>, usize),
+        }
+        let observed = serde_json::from_str::<Observed>(self.observed.as_ref()?).ok()?;
+        let (chunks, expert_optimizer_values) = observed.before_the_guard;
+        // The text counts in the fingerprint as it is, so it is not parsed and written again.
+        let (start, rest) = self.checkpoint.rsplit_once(r#","unsaved":{"#)?;
+        let end = &rest[rest.find(r#","adds_bias":"#)?..];
+        let (groups, top_groups) =
+            if self.ranks_groups_by_best { (1, 1) } else { (self.groups, self.top_groups) };
+        Some(Self {
+            groups,
+            top_groups,
+            ranks_groups_by_best: false,
+            chunks,
+            expert_optimizer_values,
+            has_own_optimizer: false,
+            checkpoint: format!("{start}{end}"),
+            observed: None,
+            ..self.clone()
+        })
+    }
+
     pub(crate) fn validate(&self) -> Result<(), ConfigError> {
         let refuse = |remedy: String| Err(ConfigError { key: "model.code", remedy });
         let (dense, expert) = (values_in(&self.dense), values_in(&self.expert));

@@ -95,6 +95,7 @@ pub(super) async fn submit(
     let leader = server.leader_for(&caller, &headers)?;
     let id: JobId =
         submission.id.clone().unwrap_or_else(fresh_job_id).try_into().map_err(ApiError::invalid)?;
+    let probe = submission.probe.clone();
     let admission = {
         let (server, leader, caller) = (server.clone(), leader.clone(), caller.clone());
         async move { admit(&server, &leader, &caller, submission, MachineSpeeds::ORDINARY) }
@@ -110,7 +111,15 @@ pub(super) async fn submit(
     // The task is detached, so that a request which times out does not stop halfway.
     let queueing = {
         let (leader, id, user) = (leader.clone(), id.clone(), caller.user.clone());
-        turn.detach(async move { leader.submit(&id, &user, job).await })
+        turn.detach(async move {
+            let saved = leader.fingerprint_of_lost_job(&id).await.filter(|saved| *saved != job.fingerprint());
+            let as_saved = saved.and_then(|saved| {
+                job.as_earlier_versions_bound_it(probe.as_ref())
+                    .into_iter()
+                    .find(|it| it.fingerprint() == saved)
+            });
+            leader.submit(&id, &user, as_saved.unwrap_or(job)).await
+        })
     };
     let view = queueing.await??;
     tracing::info!(by = caller.user, job = %id, "submitted");

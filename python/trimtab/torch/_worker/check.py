@@ -18,23 +18,26 @@ from __future__ import annotations
 import contextlib
 import itertools
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 
 from .._experts import Experts, UnsupportedModel
 from .._layers import StackedLayer
 from .._model import IGNORED_TARGET, Model
 from .._reporting import Report, reporting_to
 from .._seeds import seed, seeded
+from .._trace import Attributes
 from . import experts
+from .arguments import as_written, written_keys
 from .guard import TRIAL_STEPS, TrialGuard
-from .marks import SHARED, Marker
+from .marks import SHARED, Marker, changed, scripted_values
 from .optimizers import Chunk
 from .own_optimizer import OwnOptimizer, Rate
 from .reference import UNIT, Halves, Outcome, Reference, WithoutRandomness
+from .short_passes import refuse_other_calls
 from .worker import Suspended, Worker, build
 
 _ATTEMPTS = 3
@@ -51,6 +54,8 @@ _STEPS_REHEARSED = 2000
 _LOSS_SCALE = 64.0
 # Relative to a tensor's norm: in float32, and if anything is computed in 16 bits.
 _TOLERANCES = {"forward": (1e-4, 3e-2), "gradient": (1e-3, 0.15), "update": (1e-3, 1e-3)}
+# By how much the rounding of its rows may change a layer's output. It usually changes that by less than 1%.
+_ROUNDING_MAX = 0.05
 _SCHEDULE = "For a schedule, use trimtab.torch.current_step()"
 
 
@@ -64,6 +69,10 @@ class _ExpertsDiffer(_Differs):
             f"{difference}, though its input agrees. An expert gets any few of its rows, perhaps on another host, so "
             "it must be one that never mixes them and reads nothing else; and the layer must only add up gate times output"
         )
+
+
+class _RuinedByRounding(_Differs):
+    """The rows that travel to the experts do not bear the job's precision."""
 
 
 class _TermsDiffer(_Differs):
@@ -87,12 +96,18 @@ def check(worker: Worker, costs: dict[str, int]) -> list[str]:
             "the memory of the machine that submitted it; run it with smaller model.args to check it"
         ]
     with reporting_to(Report(1)):
-        comparison = _Comparison(worker, build(job | {"trial_seq_len": seq_len}), seq_len)
+        unused: list[Attributes] = []
+        plain = build(job | {"trial_seq_len": seq_len}, lambda it: unused.append(Attributes((), _containers_of(it))))
+        cached, comparison = unused[0].keep_what_has_changed(), _Comparison(worker, plain, seq_len)
         left_out = comparison.fit(min(_VALUES_MAX, spare_bytes // _BYTES_PER_VALUE))
+        if cached:
+            comparison.refuse_caches(unused[0], cached, "asked" in job and "init" in written_keys(job["asked"]))
         macs = costs["dense_macs_per_token"] + len(model.layers) * model.top_k * one_expert
         activation_bytes = 4 * job["seq_len"] * (costs["activation_bytes_per_token"] + 8 * model.vocab)
         is_quick, fits = 2 * job["seq_len"] * macs <= _MACS_MAX, 2 * activation_bytes <= spare_bytes
         changing = comparison.run(job["seq_len"] if is_quick and fits else seq_len)
+        if 4 * dense <= spare_bytes and "asked" in job:
+            comparison.refuse_other_arguments(as_written(job["args"], job["asked"]), is_whole=not left_out)
     with reporting_to(Report(job["steps"])):
         for refuse_coupling in checks_of_last_update:
             refuse_coupling()
@@ -118,6 +133,11 @@ def check(worker: Worker, costs: dict[str, int]) -> list[str]:
             "model with smaller model.args to check all of it"
         )
     return notes
+
+
+def _containers_of(model: Model) -> list[Any]:
+    marker = Marker(model)
+    return marker.global_containers() + marker.containers(model.module.modules())
 
 
 class _Comparison:
@@ -198,8 +218,10 @@ class _Comparison:
         self.worker.take_gradient = lambda weight, first, gradient: self._add_gradient(
             weight, None if gradient.shape == weight.shape else slice(first, first + len(gradient)), gradient
         )
+        self._refuse_aliases()
         for self.step in range(1, TRIAL_STEPS + 1):
-            self._compare_passes(f"step {self.step}", is_training=True)
+            with self._hiding_from_optimizer() if self.step == TRIAL_STEPS else contextlib.nullcontext():
+                self._compare_passes(f"step {self.step}", is_training=True)
             with _refusing(f"step {self.step}"), reporting_to(Report(self.step)):
                 self._update(self.step)
         if full_seq_len > self.seq_len:
@@ -214,9 +236,190 @@ class _Comparison:
         self._compare_passes("an evaluation", is_training=False)
         if self.worker.job["overrides_choices"]:
             self._refuse_masked_experts()
+        if self.worker.job.get("moves_bias") or any(it.any() for it in self.model.initial_biases_E):
+            for step in sorted({1, self.step}):
+                self._refuse_reading_bias(step, metrics_alone=True)
         changing = self._what_passes_change()
         self.worker.guard.mixes_masks = hasattr(self.plain.code, "loss") and self._mixes_masks()
         return changing
+
+    def refuse_other_arguments(self, written: dict[str, Any], is_whole: bool) -> None:
+        """Fails if `model()` builds another model from those. Which weights get which random values does not count."""
+        if not (names := [name for name, it in written.items() if repr(it) != repr(self.plain.args[name])]):
+            return
+        try:
+            other = build(self.worker.job | {"args": written, "trial_seq_len": self.seq_len})
+        except Exception:
+            # It is written for the arguments as a job gives them.
+            return
+        ours, theirs = (it.named | it.dense for it in (self.plain, other))
+        is_same = {name: it.shape for name, it in ours.items()} == {name: it.shape for name, it in theirs.items()}
+        if is_same and is_whole:
+            for name, it in theirs.items():
+                it.data = ours[name].detach()
+            for layer, bias_E in zip(other.layers, self.biases_E):
+                if layer.bias is not None:
+                    layer.bias.detach().copy_(bias_E.view_as(layer.bias))
+            references = self.reference, Reference(other, self.halves)
+
+            def agrees(batch: tuple[Tensor, Tensor]) -> bool:
+                wanted, found = (it.run(self.step, *batch, True, 1).losses_BS for it in references)
+                return bool((found - wanted).norm() <= _TOLERANCES["forward"][self.halves.round] * wanted.norm())
+
+            is_same = any(agrees(self._batch()) for _ in range(_ATTEMPTS))
+        if not is_same:
+            raise UnsupportedModel(
+                f"model() builds another model from model.args.{' and '.join(names)} as you wrote it than as a job gives "
+                f"it, which is {self.plain.args[names[0]]!r:.200}. A job sorts the keys of a table and makes them strings; "
+                "pass a list of pairs instead"
+            )
+
+    def refuse_caches(self, unused: Attributes, keys: list[object], loads_weights: bool) -> None:
+        """Building a model runs passes on random tokens, before `init.path` is read, and their items stay in its containers.
+
+        `unused` has them without those `keys`. Fails if a pass depends on the tokens or the weights of the one that filled them.
+        """
+        as_built, batch = Attributes(self.plain.module.modules(), _containers_of(self.plain)), self._batch()
+        weights = [(it, it.data) for it in self.plain.named.values() if loads_weights and it.is_contiguous()]
+
+        def losses(first: tuple[Tensor, Tensor], has_other_weights: bool) -> Tensor:
+            as_built.restore()
+            unused.restore()
+            for weight, data in weights if has_other_weights else ():
+                weight.data = 0.5 * data + 0.01
+            self.reference.run(1, *first, True, 1)
+            for weight, data in weights:
+                weight.data = data
+            return self.reference.run(1, *batch, True, 1).losses_BS
+
+        wanted, found, again = losses(batch, False), losses(self._batch(), True), losses(batch, False)
+        as_built.restore()
+        if torch.equal(again, wanted) and not torch.allclose(found, wanted, rtol=1e-4, atol=1e-5, equal_nan=True):
+            names = ", ".join(dict.fromkeys(f"`{it}`" for it in keys))
+            raise UnsupportedModel(
+                f"the first pass leaves something in a dictionary, a list or a global variable ({names:.200}) that depends "
+                "on its tokens or on the weights, and later passes read it. A job's first pass has random tokens, and comes "
+                "before init.path is read; compute that value in every pass"
+            )
+
+    def _refuse_aliases(self) -> None:
+        """A job puts each weight into the host's memory, and a tensor that shared the weight's stays behind."""
+
+        def storage(it: object) -> int:
+            is_plain = isinstance(it, Tensor) and type(it) in (Tensor, nn.Parameter) and it.layout == torch.strided
+            return it.untyped_storage().data_ptr() if isinstance(it, Tensor) and is_plain and it.numel() else 0
+
+        trained = {storage(it): name for name, it in self.plain.named.items() if it.requires_grad and storage(it)}
+        held = {name: it for name, (it, _) in self.reference.remembered().items()}
+        held |= {f"the buffer {name}": it for name, it in self.plain.module.named_buffers()}
+        for name, alias in held.items():
+            if not isinstance(alias, Tensor) or alias in self.names and alias.requires_grad:
+                continue
+            if not (weight := trained.get(storage(alias))) or not alias.is_floating_point():
+                continue
+            batch, data = self._batch(), alias.data
+            for step in (1, self.worker.job["steps"]):
+                wanted = self.reference.run(step, *batch, True, 1).losses_BS
+                alias.data = data + torch.arange(data.numel()).sin().view(data.shape)
+                found = self.reference.run(step, *batch, True, 1).losses_BS
+                alias.data = data
+                if not torch.allclose(found, wanted, equal_nan=True):
+                    raise UnsupportedModel(
+                        f"{name} shares the memory of {weight}, and in a job it would keep its first values while that "
+                        "weight is trained. Take the view, or `detach()`, in the forward pass"
+                    )
+
+    @contextlib.contextmanager
+    def _hiding_from_optimizer(self) -> Iterator[None]:
+        """Fails if an update depends on a number that the passes within it have left behind, however large that must be."""
+        if not self.optimizer or self.optimizer.is_stock():
+            yield
+            return
+        marker = Marker(self.model)
+
+        def tables() -> list[Any]:
+            of_weights = [vars(it) for it in self.model.named.values()]
+            found = marker.global_containers() + marker.containers_in(of_weights)
+            return [it for it in found if not isinstance(it, set)]
+
+        def numbers() -> dict[tuple[int, object], tuple[Any, Any, int]]:
+            return {
+                (id(getattr(table, "owner", table)), key): (table, it, it._version if type(it) is Tensor else 0)
+                for table in tables()
+                for key, it in (table.items() if isinstance(table, Mapping) else enumerate(table))
+                if isinstance(it, float) or (type(it) is Tensor and it.is_floating_point() and not it.is_inference())
+            }
+
+        before = numbers()
+        yield
+        left = [
+            (table, place[1], it)
+            for place, (table, it, version) in numbers().items()
+            if place not in before or before[place][1] is not it or before[place][2] != version
+        ]
+        as_left = Attributes((), tables())
+
+        def updated(chunk: Chunk, factor: float) -> Tensor:
+            weights, saved = torch.linspace(-1, 1, chunk.parameters), torch.zeros(chunk.optimizer_values)
+            try:
+                for table, key, it in left:
+                    table[key] = (it.detach() if isinstance(it, Tensor) else it) * factor
+                with seeded(UNIT), reporting_to(Report(self.step)), contextlib.suppress(Exception):
+                    chunk.update(weights, saved, 0.01 * weights.cos(), Rate(1e-3, 1.0), is_first=True)
+            finally:
+                as_left.restore()
+            return weights.nan_to_num()
+
+        chunks = self.worker.chunks
+        for chunk in (*chunks.dense, *(it[0] for it in chunks.experts)) if left else ():
+            wanted = updated(chunk, 1.0)
+            if not all(torch.equal(updated(chunk, it), wanted) for it in (1e6, 1e-6)):
+                if torch.equal(updated(chunk, 1.0), wanted):
+                    names = ", ".join(dict.fromkeys(f"`{key}`" for _, key, _ in left))
+                    raise UnsupportedModel(
+                        f"the optimizer depends on a value that the forward pass leaves on a parameter or in a variable "
+                        f"({names:.200}). An update runs in any process, which has seen only some token chunks or none. "
+                        "Let it depend on the weights, their gradients and `optimizer.state` alone"
+                    )
+
+    def _refuse_reading_bias(self, step: int, metrics_alone: bool) -> None:
+        """The hosts add the bias to the scores, and the model's own tensor is zero in every pass of a job."""
+        batch, choices = [it[:1] for it in self._batch()], dict[int, Tensor]()
+        biases = [it.bias.detach() for it in self.model.layers if it.bias is not None]
+
+        def values(size: float) -> dict[str, Tensor]:
+            this = self.worker.start_pass(UNIT, step, batch[0], batch[1], True, WithoutRandomness(self.halves))
+            this.is_guarded, this.is_silent, found, answer = False, True, {}, list[Tensor]()
+            take, self.worker.take_gradient = self.worker.take_gradient, lambda *_: None
+            try:
+                for bias in biases:
+                    bias.copy_(torch.linspace(0, size, bias.numel()).view_as(bias))
+                for number, layer in enumerate(self.model.layers):
+                    scores_TE = self.worker.advance(this, *answer).tensors[0]
+                    chosen_TK = choices.setdefault(number, layer.within_groups(scores_TE).topk(layer.top_k).indices)
+                    rows_TD, gates_TK = self.worker.advance(this, chosen_TK).tensors
+                    found[f"a gate of {layer.path}"] = gates_TK.detach().clone()
+                    answer = [0.5 * rows_TD.detach().tanh()]
+                self.worker.advance(this, *answer)
+            finally:
+                this.this.abandon()
+                self.worker.take_gradient = take
+                for bias in biases:
+                    bias.zero_()
+            metrics = {f"the metric {name}": torch.tensor(it) for name, it in this.report.values().items()}
+            return metrics if metrics_alone else found | {"the loss": this.this.losses} | metrics
+
+        if biases and (without := values(0.0)):
+            biased, again = values(0.25), values(0.0)
+            for name, it in without.items():
+                # A clock's reading differs anyway.
+                if name in again and torch.equal(it, again[name]):
+                    if (biased.get(name, it) - it).norm() > 1e-3 * it.norm() + 1e-6:
+                        raise UnsupportedModel(
+                            f"{name} depends on the routers' selection bias. A job keeps that bias on its hosts and only "
+                            "chooses experts with it, so the model would always read zeros. Do not read it; each step's "
+                            "record has it, as `bias_e4` of its `layers`"
+                        )
 
     def _mixes_masks(self) -> bool:
         """Whether the last sequence's loss changes if most targets of the first are masked, as a prompt's are."""
@@ -236,9 +439,16 @@ class _Comparison:
     def _refuse_masked_experts(self) -> None:
         """A bias may choose any expert. If the router masks it, its gate is zero, and no drop is published."""
         batch = [it[:1] for it in self._batch()]
-        for layer, as_written, steered in zip(
-            self.model.layers, self._zero_gates(batch, takes_worst=False), self._zero_gates(batch, True)
+        for layer, (as_written, best_TK, gates_TK), (steered, worst_TK, steered_TK) in zip(
+            self.model.layers, self._gates(batch, takes_worst=False), self._gates(batch, True)
         ):
+            has_choice = not torch.equal(best_TK.sort().values, worst_TK.sort().values)
+            if has_choice and torch.equal(gates_TK, steered_TK) and _are_gates_of(gates_TK, best_TK):
+                raise UnsupportedModel(
+                    f"the gates of {layer.path} are its router's best scores, whichever experts are chosen. A bias or "
+                    "rerouting would give a token the gate of another expert. Take the gates and the choices from one "
+                    "call, or gather the scores by the choices"
+                )
             if steered and not as_written:
                 raise UnsupportedModel(
                     f"the router of {layer.path} masks some of its experts, or gives them a gate of zero. A bias or "
@@ -246,8 +456,8 @@ class _Comparison:
                     'groups as DeepSeek does; or set balance.controller to "aux" and balance.capacity_factor to inf'
                 )
 
-    def _zero_gates(self, batch: list[Tensor], takes_worst: bool) -> list[bool]:
-        """For each layer, whether it has one. The worst choices are those that a large bias would make."""
+    def _gates(self, batch: list[Tensor], takes_worst: bool) -> list[tuple[bool, Tensor, Tensor]]:
+        """For each layer, whether a gate is masked, the chosen scores and the gates. A large bias makes the worst choices."""
         this = self.worker.start_pass(
             UNIT, self.step, batch[0], batch[1], False, WithoutRandomness(self.halves)
         )
@@ -261,7 +471,8 @@ class _Comparison:
                 rows_TD, gates_TK = self.worker.advance(this, chosen_TK).tensors
                 # The gates of an `Experts` may be anything, so only its scores show a mask.
                 is_masked_TK = isinstance(layer, StackedLayer) | (scores_TE.gather(1, chosen_TK) == 0)
-                found.append(bool((is_masked_TK & (gates_TK.nan_to_num() == 0)).any()))
+                is_masked = bool((is_masked_TK & (gates_TK.nan_to_num() == 0)).any())
+                found.append((is_masked, scores_TE.gather(1, chosen_TK), gates_TK.clone()))
                 answer = [torch.zeros_like(rows_TD)]
         finally:
             this.this.abandon()
@@ -292,6 +503,11 @@ class _Comparison:
                 first = difference
                 if isinstance(difference, _TermsDiffer):
                     self.terms_of_chunks = difference.names
+        if isinstance(first, _RuinedByRounding):
+            with _refusing(when):
+                raise first
+        with contextlib.suppress(AssertionError, LookupError, RuntimeError, TypeError, ValueError):
+            self._refuse_reading_bias(self.step, metrics_alone=False)
         hint = "".join(
             f"; {name} changes with each pass. {_SCHEDULE}" for name in self._what_passes_change()[:1]
         )
@@ -372,6 +588,8 @@ class _Comparison:
                     self._compare_choices(layer, torch.cat([it.tensors[0] for it in stops]), expected)
                     answers = [(it,) for it in chosen]
                 elif kind == "rows":
+                    if self.model.layers[layer] in passes[0].calls:
+                        refuse_other_calls(self.worker, passes[0])
                     routed[layer] = [
                         (it.tensors[0].detach().clone(), it.tensors[1].detach().clone(), its)
                         for it, its in zip(stops, chosen)
@@ -386,12 +604,40 @@ class _Comparison:
                         )
                     except _Differs as difference:
                         raise _ExpertsDiffer(difference) from None
+                    if is_training and self.step >= TRIAL_STEPS:
+                        self._compare_rounded(layer, outputs_TD, *map(torch.cat, zip(*routed[layer])))
                 else:
                     pairs = zip(routed[layer], stops)
                     answers = [self._experts_backward(layer, *it, stop.tensors[0]) for it, stop in pairs]
         finally:
             for it in passes:
                 it.this.abandon()
+
+    def _compare_rounded(self, layer: int, outputs_TD: Tensor, rows_TD: Tensor, *routing_TK: Tensor) -> None:
+        """A large column coarsens its neighbours, and a whole number may arrive a little too low.
+
+        An expert with jumps, such as a `sign`, magnifies any rounding. So this must do far more harm than one that treats
+        each column by itself and keeps whole numbers.
+        """
+
+        def harm(given_TD: Tensor) -> float:
+            try:
+                found_TD = self._experts_forward(layer, True, given_TD, *routing_TK)
+            except (AssertionError, IndexError, RuntimeError, ValueError):
+                return 1.0
+            return float((found_TD - outputs_TD).norm() / outputs_TD.norm().clamp(min=1e-30))
+
+        if (precision := self.worker.job.get("row_precision", "f32")) == "f32":
+            return
+        if (of_job := harm(experts.rounded(rows_TD, precision))) > _ROUNDING_MAX:
+            unit_D = rows_TD.square().mean(0).sqrt().clamp(min=1e-30) / 24
+            fair_TD = rows_TD.where((rows_TD == rows_TD.round()).all(0), (rows_TD / unit_D).round() * unit_D)
+            if of_job > 2 * harm(fair_TD):
+                raise _RuinedByRounding(
+                    f"the output of {self.model.layers[layer].path} is off by {of_job:.0%} once its rows are rounded to "
+                    f'{precision}, as they are on their way to the experts. Set exchange.precision to "f32" if a column '
+                    "holds an id, a position or other values that are far larger than the rest"
+                )
 
     def _compare_metrics(
         self, found: Report, chunk: tuple[Tensor, Tensor], answers: list[tuple[Tensor, ...]]
@@ -477,13 +723,19 @@ class _Comparison:
     ) -> tuple[Tensor, ...]:
         d_rows_TD, d_gates_TK = torch.zeros_like(rows_TD), torch.zeros_like(gates_TK)
         for expert, tokens, choices in self._each_expert(layer, True, chosen_TK):
-            d_rows_RD, d_gates_TK[tokens, choices], gradients = experts.backward(
-                self.model.layers[layer],
-                expert,
-                rows_TD[tokens],
-                gates_TK[tokens, choices],
-                d_outputs_TD[tokens],
-            )
+            with reporting_to(Report(self.step)) as of_hooks:
+                d_rows_RD, d_gates_TK[tokens, choices], gradients = experts.backward(
+                    self.model.layers[layer],
+                    expert,
+                    rows_TD[tokens],
+                    gates_TK[tokens, choices],
+                    d_outputs_TD[tokens],
+                )
+            if of_hooks.asked_for_step:
+                raise UnsupportedModel(
+                    f"a hook on a weight of {self.model.layers[layer].path} uses current_step(). It runs with the experts, "
+                    "which are not told the step; apply that schedule in your own optimizer"
+                )
             d_rows_TD.index_add_(0, tokens, d_rows_RD)
             for weight in self.model.layers[layer].weights(expert):
                 if weight.value in gradients:
@@ -543,11 +795,14 @@ class _Comparison:
 
         A job would reset such an attribute, so that is refused. Global variables are returned.
         """
-        batch, states = self._batch(), []
+        batch, states, scripted = self._batch(), [], []
+        marker = Marker(self.plain, sees_scripts=True)
+        prefixes = {it: f"the attribute {path}." for path, it in self.plain.module.named_modules()}
         for _ in range(2):
             self.plain.module.zero_grad()
             self.reference.run(self.step, batch[0][:1], batch[1][:1], True, 1)
             states.append(self.reference.remembered())
+            scripted.append(marker.marks(scripted_values(prefixes)) | marker.globals())
         changing = [
             name for name, it in states[1].items() if name not in states[0] or states[0][name][1] != it[1]
         ]
@@ -556,9 +811,10 @@ class _Comparison:
                 f"{name} changes from one forward pass to the next, but every pass of a job begins with the model as "
                 f"it was built, and each host runs other passes. {_SCHEDULE}"
             )
-        if changing and self._depends_on_global_counts(batch[0][:1], batch[1][:1]):
+        counts = changing + changed(*scripted)
+        if counts and self._depends_on_global_counts(batch[0][:1], batch[1][:1]):
             raise UnsupportedModel(
-                f"{changing[0]} counts passes, and the loss depends on that later. Each of a job's processes would count "
+                f"{counts[0]} counts passes, and the loss depends on that later. Each of a job's processes would count "
                 f"for itself. {_SCHEDULE}"
             )
         return changing
@@ -584,6 +840,14 @@ class _Comparison:
             raise UnsupportedModel(f"{name} is not finite, in plain PyTorch too")
         if not error <= _TOLERANCES[kind][self.halves.round] * max(size, floor):
             raise _Differs(f"{name} is off by {error / max(size, floor, 1e-30):.2%}")
+
+
+def _are_gates_of(gates_TK: Tensor, scores_TK: Tensor) -> bool:
+    """Whether they vary, and are a multiple of those scores or of their shares."""
+    gates_TK, scores_TK = gates_TK.sort().values, scores_TK.sort().values
+    ratios = gates_TK / scores_TK, gates_TK / scores_TK * scores_TK.sum(1, keepdim=True)
+    spread = gates_TK.std() / gates_TK.mean().abs()
+    return bool(spread > 1e-5) and any(it.std() / it.mean().abs() < 0.1 * spread for it in ratios)
 
 
 def _joined(outcomes: list[Outcome]) -> Outcome:

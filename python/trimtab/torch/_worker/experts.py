@@ -17,6 +17,8 @@ from .._layers import Layer, Mlp, StackedLayer, Weight
 from .._reporting import Report, reporting_to
 from .products import padded
 
+_VALUES_OF_A_SCALE = 32
+
 
 @torch.no_grad()
 def forward(layer: Layer, number: int, inputs_RD: Tensor) -> Tensor:
@@ -76,6 +78,18 @@ def backward(
         d_gates_R[:rows],
         {it.value: _hooked(it, gradients[it.value]) for it in weights if it.value in gradients},
     )
+
+
+def rounded(rows_RD: Tensor, precision: str) -> Tensor:
+    """Rows as an expert gets them. See crates/numerics/src/row_precision.rs."""
+    if precision != "int8":
+        return rows_RD.bfloat16().float() if precision == "bf16" else rows_RD
+    runs = []
+    for run in torch.split(rows_RD, _VALUES_OF_A_SCALE, 1):
+        bits = run.abs().amax(1, keepdim=True).clamp(min=2.0**-100).view(torch.int32)
+        scale = ((bits + 0xFFFF) & ~0xFFFF).view(torch.float32)
+        runs.append((run * (127 / scale)).round() * (scale * (1 / 127)))
+    return torch.cat(runs, 1)
 
 
 def _hooked(weight: Weight, gradient: Tensor) -> Tensor:

@@ -7,7 +7,8 @@ computes, unless a pass leaves something behind that a later one reads.
 - The trial finds the attributes that passes read before they assign them. No pass may change one of those, or a global
   variable or a closure's variable of the user's, unless the trial saw that passes make it anew, as they do a cache.
 - The trial of 27ee6b40 saw fewer values. In its jobs, a change to any other is tried in that step and in every later
-  one, and fails the job only if it shows.
+  one, and fails the job only if it shows. So is, in any job, a change that no trial sees: within TorchScript, to a
+  method that every module has, or to the value of a cached property.
 - A pass is judged before its last answer, so a step that breaks these rules is never saved.
 """
 
@@ -19,6 +20,7 @@ import ctypes
 import dataclasses
 import functools
 import inspect
+import itertools
 import json
 import re
 import signal
@@ -31,12 +33,13 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from .._code import closure_name
+from .._code import ScriptedAttributes, closure_name
 from .._experts import UnsupportedModel
-from .._layers import ListedLayer
+from .._layers import Layer, ListedLayer
 from .._model import IGNORED_TARGET, Model
+from .._reporting import asking_anew
 from .._trace import Attributes
-from .marks import BOOKKEEPING, CLOSURE, GLOBAL, OF_EVERY_MODULE, SHARED, Marks, Marker, changed, touched
+from .marks import BOOKKEEPING, CLOSURE, GLOBAL, OF_EVERY_MODULE, SHARED, Marks, Marker, changed, scripted_values, touched
 
 # The first steps of the trial. Its later ones are the job's last.
 TRIAL_STEPS = 3
@@ -48,6 +51,9 @@ _ABSENT = object()
 _CLASS = "__class__"
 # Before the name of a cached property, it names the attribute that has what the property computed.
 _COMPUTED = "__computed_"
+# Before the same name, it names how that value was marked when it was computed, or None if it depends on the step.
+_AS_COMPUTED = "__as_computed_"
+_METHODS_OF_EVERY_MODULE = {name for name, it in vars(nn.Module).items() if inspect.isfunction(it)}
 _here = threading.local()
 
 
@@ -86,12 +92,17 @@ def _is_bound_as_usual(module: nn.Module, name: str, value: object) -> bool:
     return isinstance(value, MethodType) and value.__func__ is function and value.__self__ is owner
 
 
-def _note_what_is_computed(cached: functools.cached_property[Any]) -> None:
-    """Its own value can then be told from one that a pass has assigned."""
+def _note_what_is_computed(cached: functools.cached_property[Any], mark: Callable[[object], str]) -> None:
+    """Its own value can then be told from one that a pass has assigned or written to."""
     compute = cached.func
 
     def noting(module: nn.Module) -> Any:
-        value = vars(module)[f"{_COMPUTED}{cached.attrname}"] = compute(module)
+        if torch.compiler.is_compiling():
+            value = vars(module)[f"{_COMPUTED}{cached.attrname}"] = compute(module)
+            return value
+        with asking_anew() as report:
+            value = vars(module)[f"{_COMPUTED}{cached.attrname}"] = compute(module)
+            vars(module)[f"{_AS_COMPUTED}{cached.attrname}"] = None if report.asked_for_step else mark(value)
         return value
 
     setattr(cached, "func", noting)
@@ -104,7 +115,7 @@ class Beginning:
     Attributes:
         kind: Equal for passes that should assign the same attributes.
         added: The items that it has added to a global variable or a closure's.
-        all_values: As `attributes`, with those that the trial of an earlier version did not see.
+        all_values: As `attributes`, with those that the job's trial did not see.
         unjudged: Those of the latter that it has changed or added.
         assigned: The attributes that it has assigned. Only the trial knows them.
     """
@@ -133,15 +144,21 @@ class Guard:
         self._model, self._marker = model, Marker(model)
         self._prefixes = {it: f"{path}{'.' * bool(path)}" for path, it in model.module.named_modules()}
         self._members = self._find_members()
+        self._cached: set[str] = set()
         for kind in {base for it in self._prefixes for base in type(it).__mro__ if base.__module__ in model.files}:
             for member in vars(kind).values():
                 if isinstance(member, functools.cached_property):
-                    _note_what_is_computed(member)
+                    _note_what_is_computed(member, self._mark_whole)
+                    self._cached.add(str(member.attrname))
         self._added: set[str] = set()
-        self._marker_of_all = Marker(model)
+        self._read_in: dict[Layer, list[tuple[nn.Module, Iterable[str]]]] = {}
+        self._marker_of_all = Marker(model, sees_scripts=True)
+        self._scripted = {it: path for it, path in self._prefixes.items() if isinstance(it, torch.jit.ScriptModule)}
         self._tried: tuple[tuple[int, bool], set[str]] = (0, True), set()
         self.unjudged_since: dict[str, tuple[str, int]] = {}
         self._adopt(json.loads(observed or "{}"))
+        outside = self._marker.global_containers() + self._marker.containers(self._prefixes) if observed else []
+        self._trial_saw_all = self._marker.sees_methods and not any(isinstance(it, ScriptedAttributes) for it in outside)
         values = self._all_values() if observed else {}
         judged = {id(it) for it, _ in self._attributes().values()} if values else set()
         judged.update(map(id, (*model.module.parameters(), *model.named.values())))
@@ -217,13 +234,44 @@ class Guard:
         beginning.unjudged = [it for it in (*changed(before, after), *added) if _pattern(it) not in judged]
 
     def _all_values(self) -> Marks:
-        if self._marker.sees_methods:
-            return {}
+        # The trial has seen those that a class overrides, such as `forward`.
+        hidden = ((it, vars(it).keys() & _METHODS_OF_EVERY_MODULE) for it in self._prefixes)
+        of_every_module = ((it, [name for name in names if not _is_method(it, name)]) for it, names in hidden)
+        named = self._values_of(of_every_module), scripted_values(self._scripted), self._caches_that_would_differ()
+        unseen = self._marker_of_all.marks(itertools.chain(*named))
+        if self._trial_saw_all:
+            return unseen
         hiding = (
             (it, [_CLASS, *(name for name in vars(it).keys() - OF_EVERY_MODULE if _is_method(it, name))])
             for it in self._prefixes
         )
-        return self._marker_of_all.marks(self._values_of([*self._read, *hiding])) | self._marker_of_all.globals()
+        of_modules = self._marker_of_all.marks(self._values_of([*self._read, *hiding]))
+        return unseen | of_modules | self._marker_of_all.globals()
+
+    def _mark_whole(self, value: object) -> str:
+        return repr([(name, mark) for name, (_, mark) in self._marker.marks([("", value)]).items()])
+
+    def _caches_that_would_differ(self) -> Iterator[tuple[str, object]]:
+        """The values of cached properties that the next pass, which computes them again, might not get."""
+        for name, (module, prefix) in itertools.product(sorted(self._cached), self._prefixes.items()):
+            own = vars(module)
+            if _AS_COMPUTED + name in own and own.get(name, _ABSENT) is own[_COMPUTED + name]:
+                if own[_AS_COMPUTED + name] != self._mark_whole(own[name]):
+                    yield prefix + name, own[name]
+
+    def switched(self, beginning: Beginning, layer: Layer, has_one_mode: bool) -> list[str]:
+        """The watched attributes of a layer's experts that are not as the pass found them, though it may put them back.
+
+        Without `has_one_mode`, passes in another mode have taken turns with it.
+        """
+        if layer not in self._read_in:
+            modules = set(layer.module.modules())
+            self._read_in[layer] = [it for it in self._read if it[0] in modules]
+        now = self._marker.marks(self._values_of(self._read_in[layer]))
+        before = {name: beginning.attributes[name] for name in now if name in beginning.attributes}
+        renewed = self._renewed[beginning.is_training]
+        names = changed(before, now)
+        return [it for it in names if (has_one_mode if it.endswith(".training") else _pattern(it) not in renewed)]
 
     def first_of_their_step(self, beginning: Beginning) -> list[str]:
         """The kinds of `unjudged` change, of this pass or an earlier one, that have not been given for its step."""
@@ -351,6 +399,9 @@ class TrialGuard(Guard):
 
     def _attributes(self) -> Marks:
         return self._marks_of(self._observed)
+
+    def _all_values(self) -> Marks:
+        return {}
 
     def _marks_of(self, modules: Iterable[nn.Module]) -> Marks:
         named = [(it, sorted({*vars(it), *self._names_of(type(it)), _CLASS} - BOOKKEEPING)) for it in modules]

@@ -22,7 +22,7 @@ import numpy
 import torch
 from torch import Tensor, nn
 
-from .._code import Cell, Members
+from .._code import Cell, Members, scripted_attributes
 from .._model import Model
 
 GLOBAL, CLOSURE = "the global variable ", "the variable "
@@ -84,11 +84,11 @@ def touched(before: Marks, after: Marks) -> set[str]:
 
 class Marker:
     """Without `sees_methods`, it sees what 27ee6b40 did: no methods of classes, no class of an object, and nothing
-    within a module or a parameter."""
+    within a module or a parameter. Only with `sees_scripts` does it mark the attributes that TorchScript keeps."""
 
-    def __init__(self, model: Model) -> None:
+    def __init__(self, model: Model, sees_scripts: bool = False) -> None:
         self._model, self._files, self._closures = model, model.files, model.closures
-        self.sees_methods = True
+        self.sees_methods, self._sees_scripts = True, sees_scripts
 
     @functools.cached_property
     def _of_model(self) -> set[int]:
@@ -149,10 +149,10 @@ class Marker:
         )
 
     def global_counts(self) -> dict[tuple[int, object], tuple[Any, int]]:
-        """Each whole number among the global variables, with the dictionary or the list that holds it."""
+        """Each whole number among the global variables and scripted attributes, with the table that holds it."""
         return {
             (id(table.owner if isinstance(table, Members) else table), key): (table, value)
-            for table in self.global_containers()
+            for table in (*self.global_containers(), *scripted_attributes(self._model.module.modules()))
             if isinstance(table, dict | list | Cell | Members)
             for key, value in (enumerate(table) if isinstance(table, list) else table.items())
             if type(value) is int
@@ -166,6 +166,7 @@ class Marker:
                 for _, module in self._modules_in("", value, set()):
                     own = vars(module), module._parameters, module._buffers, module._modules
                     found.update((id(it), it) for it in own if type(it) in _MUTABLE)
+                    found.update((id(module), it) for it in scripted_attributes([module]))
                     for _, it in _values_in(module):
                         add(it, depth - 1)
             elif depth and (items := self._items(value)) is not None:
@@ -187,7 +188,8 @@ class Marker:
             for path, module in self._modules_in(name, value, set()):
                 found[path + _CLASS] = type(module), _mark(type(module))
                 others = (it for it in module._modules.items() if not self._is_outside(it[1]))
-                for key, it in (*_values_in(module), *others):
+                scripted = (it.copy().items() for it in scripted_attributes([module]) if self._sees_scripts)
+                for key, it in itertools.chain(_values_in(module), others, *scripted):
                     self._add(found, _item_name(path, key), it, depth - 1)
         elif isinstance(value, nn.Parameter) and self._is_outside(value):
             found[name] = value, _mark(value.detach(), _VALUES_OF_A_PARAMETER_MAX)
@@ -235,6 +237,12 @@ class Marker:
         else:
             is_open = type(value).__module__ in self._files and hasattr(type(value), "__slots__")
         return [Members(value)] if is_open else []
+
+
+def scripted_values(prefixes: dict[Any, str]) -> Iterator[tuple[str, object]]:
+    for module, prefix in prefixes.items():
+        for table in scripted_attributes([module]):
+            yield from ((prefix + name, it) for name, it in table.copy().items())
 
 
 def _item_name(name: str, key: object) -> str:

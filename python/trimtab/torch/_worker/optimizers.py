@@ -231,6 +231,9 @@ class Chunk:
                         chunk.update(ours, saved, gradient.clone(), rate, is_first=step == 1)
                 except UnsupportedModel as error:
                     raise UnsupportedModel(f"in step {step}, {error}") from None
+                for _, weight in trained:
+                    # As after `zero_grad`, since an optimizer may keep the last one.
+                    weight.grad = gradient.clone().view_as(weight)
                 with seeded(step):
                     _step(kept, trained)
             if (ours - theirs).norm() > 1e-3 * (theirs - start).norm() + 1e-6 * theirs.norm():
@@ -316,6 +319,12 @@ def _step(
             weight.grad = None
     before = [(weight.detach(), weight.grad) for _, weight in trained]
     for optimizer in optimizers:
+        held = (it for group in optimizer.param_groups for it in group["params"])
+        if type(optimizer) is torch.optim.SparseAdam and any(it.grad is not None for it in held):
+            raise UnsupportedModel(
+                "SparseAdam needs sparse gradients, and a job sums all gradients as dense tensors, also those of an "
+                "embedding with sparse=True; give those weights to Adam or AdamW"
+            )
         optimizer.step()
     for (_, weight), (values, gradient) in zip(trained, before):
         # An optimizer may assign to `data` or clear the gradient.

@@ -126,7 +126,8 @@ def _combine(
     if not torch.equal(chosen_TK, _here.current._answers.get(("scores", layer), [chosen_TK[:0]])[0]):
         raise UnsupportedModel(
             f"MoE layer {layer} did not get the choices that were made for it. A job routes by the scores and the bias "
-            "alone, so pass the choices on as they are; to explore, add noise to the scores"
+            "alone, so pass the choices on as they are; to explore, add noise to the scores. A router must take its gates "
+            "and its choices from one call, and rank the scores for an occasional metric only after that"
         )
     output_TD: Tensor = _here.current._ask("rows", layer, rows_TD, gates_TK)[0]
     return output_TD.clone()

@@ -9,16 +9,32 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.utils import _pytree as pytree
+from torch.utils._python_dispatch import TorchDispatchMode
 
 from .._checkpoint import describe_checkpoint
+from .._reporting import Report, reporting_to
 from .check import check
 from .guard import TrialGuard
-from .optimizers import Chunk
+from .optimizers import Chunk, Chunks
 from .short_passes import refuse_mixing
 from .worker import Worker
 
 
 _TRIAL_SEQ_LEN = 64
+
+
+class _BytesMade(TorchDispatchMode):  # type: ignore[no-untyped-call]
+    """Counts the new tensors of a forward pass, which are all that autograd could keep."""
+
+    bytes = 0
+
+    def __torch_dispatch__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        result = function(*args, **(kwargs or {}))
+        if torch.is_grad_enabled() and not (function.is_view or function._schema.is_mutable):
+            made = (it for it in pytree.tree_leaves(result) if isinstance(it, Tensor))
+            self.bytes += sum(it.numel() * it.element_size() for it in made)
+        return result
 
 
 def _rehearse(worker: Worker, seq_len: int) -> int:
@@ -35,7 +51,15 @@ def _rehearse(worker: Worker, seq_len: int) -> int:
 
     inputs, targets = (torch.zeros(shape, dtype=torch.int64) for _ in range(2))
     hooks = torch.autograd.graph.saved_tensors_hooks(note, lambda tensor: tensor)
-    worker.run_without_host(worker.start_pass(1, 1, inputs, targets, True, around=hooks))
+    try:
+        worker.run_without_host(worker.start_pass(1, 1, inputs, targets, True, around=hooks))
+    except RuntimeError as error:
+        # `torch.func.grad` does not run under such hooks.
+        if "saved tensor hooks" not in str(error):
+            raise
+        made = _BytesMade()  # type: ignore[no-untyped-call]
+        worker.run_without_host(worker.start_pass(1, 1, inputs, targets, True, around=made))
+        return made.bytes
     return sum(kept.values())
 
 
@@ -77,6 +101,11 @@ def describe(worker: Worker) -> dict[str, Any]:
             notes = _measure_and_check(worker, costs)
         found = worker.guard.finish()
         found |= {"aligned_chunks": _sizes(worker.chunks.aligned)} if worker.chunks.aligned else {}
+        if job.get("asked", {}).get("has_id"):
+            # If the optimizer needs what came with the guard, no earlier version has trained with it.
+            with contextlib.suppress(Exception), reporting_to(Report(1)):
+                old = Chunks(model, job | {"is_trial": False}, predates_guard=True)
+                found["before_the_guard"] = [_sizes(old.dense), old.expert_optimizer_values]
         observed = json.dumps(found, separators=(",", ":"))
 
     def shapes(named: Iterable[tuple[str, Tensor]]) -> list[dict[str, Any]]:

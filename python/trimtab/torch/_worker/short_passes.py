@@ -17,13 +17,14 @@ import contextlib
 import functools
 import math
 from collections.abc import Iterator
-from typing import TYPE_CHECKING, NoReturn
+from typing import TYPE_CHECKING, Any, NoReturn
 
 import torch
 from torch import Tensor
+from torch.utils import _pytree as pytree
 
 from .._experts import UnsupportedModel
-from .._layers import ListedLayer
+from .._layers import ListedLayer, StackedLayer
 from .._seeds import all_seeded, seeded
 from .._trace import Attributes
 from . import experts
@@ -31,7 +32,7 @@ from .marks import Marker
 from .reference import UNIT, Halves, WithoutRandomness
 
 if TYPE_CHECKING:
-    from .worker import Worker
+    from .worker import Suspended, Worker
 
 _ATTEMPTS = 8
 # Relative to a tensor's norm: in float32, and if anything is computed in 16 bits. Trained weights magnify rounding more
@@ -99,6 +100,51 @@ def refuse_reading(worker: Worker, step: int, names: list[str], since: int, left
         for name, it in outcomes[1].items():
             if any(_compare(name, *pair, "forward", False) for pair in zip(outcomes[0].get(name, ()), it)):
                 refuse(name)
+
+
+def refuse_other_calls(worker: Worker, ended: Suspended) -> None:
+    """Fails if a pass has given stacked experts other arguments than they are run with, and those make a difference."""
+    step, is_training, tried = ended.beginning.step, ended.is_training, worker.calls_tried
+    calls: dict[StackedLayer, Any] = {it: call for it, given in ended.calls.items() if (call := it.call_as(given))}
+    # The text of any other object does not show all its values.
+    is_plain = all(isinstance(it, int | float | str | None) for it in pytree.tree_leaves([*ended.calls.values()]))
+    if not calls or (key := hash((repr([*ended.calls.values()]), is_training, is_plain or step))) in tried:
+        return
+    as_built, outcomes = {it: it.call for it in calls}, []
+    for each in (calls, as_built):
+        try:
+            for layer, call in each.items():
+                layer.call = call
+            with _leaving_nothing(worker), worker.trying_experts(is_training, is_as_built=False):
+                # An argument that differs in every step must not take long.
+                count = _EXPERTS_TRIED if len(tried) < _EXPERTS_TRIED else 1
+                outcomes.append(_run_experts(worker, step, is_training, count))
+        finally:
+            for layer, call in as_built.items():
+                layer.call = call
+    for name, it in outcomes[1].items():
+        if any(_compare(name, *pair, "forward", False) for pair in zip(outcomes[0][name], it)):
+            raise UnsupportedModel(
+                f"{name} depends on an argument besides its rows, choices and gates, which is another in "
+                f"{'' if is_training else 'the evaluation after '}step {step} than when the model was built. Experts run "
+                "apart from the pass, and always get the first. Apply a schedule to their rows or gates, and let them "
+                "read `self.training` themselves"
+            )
+    tried.append(key)
+
+
+def refuse_switching(worker: Worker, step: int, is_training: bool, names: list[str]) -> None:
+    """Fails if the experts compute otherwise with the attributes that they now have than with those of a new worker."""
+    outcomes = []
+    for is_as_built in (False, True):
+        with _leaving_nothing(worker), worker.trying_experts(is_training, is_as_built, is_suspended=True):
+            outcomes.append(_run_experts(worker, step, is_training, _EXPERTS_TRIED))
+    for name, it in outcomes[1].items():
+        if any(_compare(name, *pair, "forward", False) for pair in zip(outcomes[0][name], it)):
+            raise UnsupportedModel(
+                f"the attribute {names[0]} is changed around its layer's call in step {step}, and {name} depends on "
+                "that. Experts run apart from the pass, perhaps on another host; apply a schedule to their rows or gates"
+            )
 
 
 def _run_experts(worker: Worker, step: int, is_training: bool, count: int) -> dict[str, list[Tensor]]:

@@ -23,7 +23,7 @@ import torch
 from torch import Tensor
 
 from .._experts import UnsupportedModel
-from .._layers import ListedLayer
+from .._layers import ListedLayer, StackedLayer
 from .._model import IGNORED_TARGET, Model
 from .._reporting import Report, reporting_to
 from .._seeds import seed
@@ -34,13 +34,14 @@ from .guard import TRIAL_STEPS, Beginning, Guard, TrialGuard, name_writes
 from .optimizers import Chunks
 from .own_optimizer import Rate
 from .passes import HostRuntime, Pass, Stop
-from .short_passes import refuse_mixing, refuse_reading
+from .short_passes import refuse_mixing, refuse_other_calls, refuse_reading, refuse_switching
 from .vocabulary import is_stock, loss_in_blocks, use_sparse_embedding
 
 # As in crates/model/src/engine.rs.
 _EVALUATION_UNIT = 0
 # As in crates/engine-torch/src/self_test.rs. What it prints would pass for that of step 1.
 _SELF_TEST_STEP = 0
+_CALLS_KEPT = 256
 
 
 def predates_guard(job: dict[str, Any]) -> bool:
@@ -48,10 +49,11 @@ def predates_guard(job: dict[str, Any]) -> bool:
     return not job["is_trial"] and "observed" not in job
 
 
-def build(job: dict[str, Any]) -> Model:
+def build(job: dict[str, Any], before_passes: Callable[[Model], None] | None = None) -> Model:
     arguments = job["vocab"], job["args"], job["seed"], job["trial_seq_len"]
     with reporting_to(Report(1)):
-        return Model(os.environ["TRIMTAB_CODE"], *arguments, saves_buffers=not job["predates_check"])
+        folder, saves_buffers = os.environ["TRIMTAB_CODE"], not job["predates_check"]
+        return Model(folder, *arguments, saves_buffers=saves_buffers, before_passes=before_passes)
 
 
 class _Flat:
@@ -80,6 +82,8 @@ class Suspended:
     is_guarded: bool = True
     checks_model: bool = False
     weights: int = 0
+    modes_set: int = 0
+    calls: dict[StackedLayer, Any] = dataclasses.field(default_factory=dict)
 
 
 class Worker:
@@ -91,6 +95,7 @@ class Worker:
         guard: Judges every pass.
         shared: What holds the global variables and those of closures.
         shared_as_built: Those, as a new worker has them.
+        calls_tried: Hashes of the latest arguments that `refuse_other_calls` has found harmless.
         may_differ_by_chance: Whether `refuse_mixing` has seen the model as it is written differ from itself.
     """
 
@@ -130,7 +135,9 @@ class Worker:
         self._experts_as_built = AttributesAndClasses(self._of_experts, ())
         self._may_mix = not predates_guard(job) and (runs_users_code or self.guard.has_schedule)
         self.may_differ_by_chance = False
-        self._experts_are_training = True
+        self.calls_tried: collections.deque[int] = collections.deque(maxlen=_CALLS_KEPT)
+        self._experts_are_training, self._modes_set = True, 0
+        self._switches_tried: object = None
         self._passes: dict[int, Suspended] = {}
 
     def start_pass(
@@ -193,24 +200,42 @@ class Worker:
         """Runs a pass to its next stop."""
         suspended.attributes.restore()
         self._runtime.sequences = len(suspended.batch[0])
-        if suspended.is_training != self.model.module.training:
+        if suspended.this.stop.kind == "new":
+            # The attributes do not have all that a `train` of the user's may have set for the pass before.
+            self.prepare_experts(suspended.is_training)
+        elif suspended.is_training != self.model.module.training:
             self._set_mode(suspended.is_training)
         if suspended.is_guarded and suspended.this.stop.kind == "new":
             self.guard.begin(suspended.beginning)
+            suspended.modes_set = self._modes_set
         with (
             self.guard.keeping_weights(),
             reporting_to(suspended.report),
             contextlib.redirect_stdout(None if suspended.is_silent else sys.stdout),
         ):
             stop = suspended.this.resume(*answer)
+        for layer in self.model.layers:
+            if isinstance(layer, StackedLayer) and layer.given:
+                suspended.calls[layer], layer.given = layer.given, None
+        if suspended.is_guarded and stop.kind == "rows" and stop.layer is not None and not self.job["is_trial"]:
+            self._try_switches(suspended, stop.layer)
         if suspended.is_guarded and stop.layer is None:
             self.guard.end(suspended.beginning, suspended.report.asked_for_step)
         suspended.attributes = AttributesAndClasses(self._modules, self._containers)
         return stop
 
+    def _try_switches(self, suspended: Suspended, layer: int) -> None:
+        beginning, has_one_mode = suspended.beginning, suspended.modes_set == self._modes_set
+        names = self.guard.switched(beginning, self.model.layers[layer], has_one_mode)
+        if names and self._switches_tried != (tried := (beginning.step, beginning.is_training, names)):
+            modes_set = self._modes_set
+            refuse_switching(self, beginning.step, beginning.is_training, names)
+            self._switches_tried, self._modes_set = tried, modes_set
+
     def try_what_is_left(self, ended: Suspended) -> None:
         """Fails if later passes depend on something that this one has left behind, and the guard has let pass."""
         step = ended.beginning.step
+        refuse_other_calls(self, ended)
         if added := self.guard.first_of_their_kind(ended.beginning.added):
             refuse_reading(self, step, added, step)
         if unjudged := [self.guard.unjudged_since[it] for it in self.guard.first_of_their_step(ended.beginning)]:
@@ -218,14 +243,20 @@ class Worker:
             refuse_reading(self, step, list(names), max(steps), ended.attributes)
 
     @contextlib.contextmanager
-    def trying_experts(self, is_training: bool, is_as_built: bool) -> Iterator[None]:
-        """Within it the experts may be run, and their attributes are then put back."""
+    def trying_experts(self, is_training: bool, is_as_built: bool, is_suspended: bool = False) -> Iterator[None]:
+        """Within it the experts may be run, and their attributes are then put back.
+
+        With `is_suspended`, the modules are as a pass has them at a stop, and only `is_as_built` changes that.
+        """
         modules, were_training = self._modules + self._of_experts, self._experts_are_training
         before = AttributesAndClasses(modules, self.guard.containers(modules))
         try:
             if is_as_built:
                 self._experts_as_built.restore()
-            self._set_mode(is_training)
+            if is_as_built and is_suspended:
+                self._attributes_as_built.restore()
+            if is_as_built or not is_suspended or self._experts_are_training != is_training:
+                self._set_mode(is_training)
             yield
         finally:
             before.restore()
@@ -240,6 +271,7 @@ class Worker:
         with self.guard.keeping_weights(), self.guard.setting_mode():
             self.model.module.train(is_training)
         self._experts_are_training = is_training
+        self._modes_set += 1
 
     def _hand_over_gradient(self, weight: Tensor) -> None:
         gradient, weight.grad = weight.grad, None

@@ -1,12 +1,12 @@
 //! `trimtab submit`, and the job file arguments that `trimtab run` shares.
 
 use std::num::NonZeroU32;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use indicatif::{HumanBytes, HumanCount};
 use trimtab_engine_torch::sandbox::{Contents, Environment, Isolation, Limits, Sandbox};
-use trimtab_job::{JobError, JobSpec};
-use trimtab_model::torch::Code;
+use trimtab_job::JobSpec;
+use trimtab_model::torch::{Asked, Code, TorchJob};
 use trimtab_pool::api::{Estimate, JobStatus, SpeedsQuery, Submission};
 
 use super::follow::until_done;
@@ -28,33 +28,41 @@ pub struct JobFile {
     /// Set a key of the job file, as in model.experts=512
     #[arg(long = "set", value_name = "KEY=VALUE")]
     sets: Vec<String>,
+    /// For the Python package: a table in `model.args` had keys that were not strings
+    #[arg(long, hide = true)]
+    other_keys: bool,
 }
 
 impl JobFile {
     /// Also returns the code that `model.code` names. Its model is built with the one of `pythons` that the job names,
     /// or else with `python3`.
     pub fn read(&self, pythons: &[NamedPython]) -> Outcome<(JobSpec, Option<Code>)> {
-        self.read_with(JobSpec::read, pythons)
+        self.read_with(false, pythons)
     }
 
-    fn read_with(
-        &self,
-        read: fn(&Path, &[String]) -> Result<JobSpec, JobError>,
-        pythons: &[NamedPython],
-    ) -> Outcome<(JobSpec, Option<Code>)> {
+    fn read_with(&self, has_id: bool, pythons: &[NamedPython]) -> Outcome<(JobSpec, Option<Code>)> {
+        let read = if has_id { JobSpec::read_resubmitted } else { JobSpec::read };
         let hosts = self.hosts.map(|hosts| format!("hosts={hosts}"));
         let sets: Vec<String> = self.sets.iter().cloned().chain(hosts).collect();
         let mut spec = read(&self.path, &sets).bad_input()?;
         let code = spec.pack_code().bad_input()?;
         if let Some(code) = &code {
-            probe_own_model(&mut spec, code, pythons)?;
+            // A pipe cannot be read twice.
+            let text = self.path.is_file().then(|| std::fs::read_to_string(&self.path).ok()).flatten();
+            let texts = text.into_iter().chain(sets).collect();
+            probe_own_model(
+                &mut spec,
+                code,
+                pythons,
+                Asked { texts, has_other_keys: self.other_keys, has_id },
+            )?;
         }
         Ok((spec, code))
     }
 }
 
 /// Builds the model in `model.code` here, so that no server has to run it, and mistakes show at once.
-fn probe_own_model(spec: &mut JobSpec, code: &Code, pythons: &[NamedPython]) -> Outcome {
+fn probe_own_model(spec: &mut JobSpec, code: &Code, pythons: &[NamedPython], asked: Asked) -> Outcome {
     let contents = Contents { code: code.clone(), support: trimtab_engine_torch::support_files() };
     let vocab = match spec.model.vocab {
         Some(vocab) => vocab,
@@ -72,7 +80,8 @@ fn probe_own_model(spec: &mut JobSpec, code: &Code, pythons: &[NamedPython]) -> 
     let limits = Limits { memory_bytes, cores: 1 };
     let sandbox =
         Sandbox::new(environment.clone(), Isolation::best(&environment), contents, limits).bad_input()?;
-    spec.probe_model(vocab, |job| trimtab_engine_torch::probe(job, &sandbox)).bad_input()
+    spec.probe_model(vocab, |job| trimtab_engine_torch::probe(&TorchJob { asked, ..job.clone() }, &sandbox))
+        .bad_input()
 }
 
 #[derive(clap::Args)]
@@ -113,8 +122,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
-    let read = if args.id.is_some() { JobSpec::read_resubmitted } else { JobSpec::read };
-    let (mut spec, code) = args.job.read_with(read, &[])?;
+    let (mut spec, code) = args.job.read_with(args.id.is_some(), &[])?;
     for (key, path) in spec.paths_mut() {
         // A folder that is not on this machine is left for the server to find under its data roots.
         if path.exists() {

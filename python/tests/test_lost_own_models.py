@@ -1,0 +1,65 @@
+"""A job that an earlier version began, and of which only the steps are left, is submitted again."""
+
+import json
+import re
+import shutil
+import time
+import tomllib
+import urllib.request
+
+import pytest
+from research_models import COMMON
+from test_plain_pytorch import prepare_data
+from test_research_models import KEYS
+from test_trial import JOB
+
+import trimtab
+from trimtab.torch._worker.probe import describe
+from trimtab.torch._worker.worker import Worker, build
+
+
+def call(pool, path, body=None):
+    with open(f"{pool.dir}/cluster.json") as file:
+        cluster = json.load(file)
+    headers = {"Authorization": f"Bearer {cluster['token']}", "Content-Type": "application/json"}
+    with urllib.request.urlopen(urllib.request.Request(f"{cluster['url']}/v1/{path}", body, headers)) as response:
+        return response.read().decode()
+
+
+@pytest.mark.parametrize("version", ["4fcd48e", "27ee6b40"])
+def test_a_lost_job_of_an_earlier_version_goes_on_once_it_is_submitted_again(version, tmp_path, monkeypatch):
+    prepare_data(tmp_path)
+    (tmp_path / "code").mkdir()
+    # Its norms end within a block, so a new job with Muon has other chunks.
+    (tmp_path / "code" / "model.py").write_text(COMMON)
+    keys = KEYS | {"steps": 2, "data.path": tmp_path / "data", "model.code": tmp_path / "code"}
+    keys |= {"optimizer.kind": "muon"}
+    with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as pool:
+        unaligned = pool.submit(keys | {"numerics.tiny_gradients": False}).wait()
+        bound = json.loads(call(pool, f"jobs/{unaligned.id}/report"))["job_file"]
+        probe = tomllib.loads(bound)["torch"]["probe"]
+        if version == "4fcd48e":
+            monkeypatch.setenv("TRIMTAB_CODE", str(tmp_path / "code"))
+            job = JOB | {"is_trial": False, "optimizer": JOB["optimizer"] | dict(kind="muon", muon_momentum=0.95)}
+            old = describe(Worker(build(job), job))["ok"]["probe"]
+            checkpoint = json.loads(probe["checkpoint"])
+            del probe["observed"], checkpoint["config"]["trimtab"]["unsaved"]
+            probe |= {key: old[key] for key in ("chunks", "expert_optimizer_values")}
+            probe["checkpoint"] = json.dumps(checkpoint, separators=(",", ":"))
+        sections = (it for it in re.split(r"(?m)^(?=\[)", bound) if not re.match(r"\[+torch\.probe", it))
+        body = {"id": "old", "job_file": re.sub(r"(?m)^digest = .*", "", "".join(sections)), "probe": probe}
+        call(pool, "jobs", json.dumps(body | {"code": call(pool, f"jobs/{unaligned.id}/export/code")}).encode())
+        digests = list(pool.job("old").wait().steps().digest)
+    shutil.rmtree(tmp_path / "pool" / "servers")
+    for card in (tmp_path / "pool" / "hosts").glob("*/old.*.card"):
+        card.unlink()
+    with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as pool:
+        for _ in range(600):
+            with pytest.raises(trimtab.TrimtabError) as loss:
+                pool.job("old")
+            if "data was lost" in str(loss.value):
+                break
+            time.sleep(0.1)
+        with pytest.raises(trimtab.BadInput, match="steps of another job"):
+            pool.submit(keys | {"seed": 99}, id="old")
+        assert list(pool.submit(keys, id="old").wait().steps().digest) == digests
