@@ -5,6 +5,7 @@
 **Cause.** A job moves each weight into the host's memory, and the view stays behind. The trial's updates are too small to show that.
 
 **Fix.** The trial finds the attributes, buffers and global variables that share a trained weight's storage. It changes each, and refuses the job if the loss of the first or the last step depends on that.
+It also refuses two parameters that overlap, which were seen only if they began at the same address.
 
 **Tests.** `test_what_experts_updates_and_views_would_miss_is_stopped_if_it_matters` in `python/tests/test_what_a_job_gives.py`, in the cases of aliases.
 

@@ -310,6 +310,15 @@ APART = {
     "alias_in_a_buffer": Case(
         ALIAS.format("self.register_buffer('table', self.head.weight.data)", 0.01), "table shares the memory of head.weight"
     ),
+    "parameter_within_another": Case(
+        ALIAS.format("self.table = nn.Parameter(self.head.weight.data[:, 16:])", 0.01), "shares the memory of table"
+    ),
+    "parameters_side_by_side": Case("""
+        def model(vocab):
+            net = MyNet(vocab)
+            net.embedding.weight.data, net.head.weight.data = torch.zeros(2, vocab, 32)
+            return fill(net)
+        """),
     "alias_that_makes_no_difference": Case(ALIAS.format("self.table = self.head.weight.detach()", 0)),
 }
 

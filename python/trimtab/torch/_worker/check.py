@@ -310,6 +310,11 @@ class _Comparison:
             return it.untyped_storage().data_ptr() if isinstance(it, Tensor) and is_plain and it.numel() else 0
 
         trained = {storage(it): name for name, it in self.plain.named.items() if it.requires_grad and storage(it)}
+        sharing: dict[int, list[tuple[str, Tensor]]] = {}
+        for name, it in self.plain.named.items():
+            sharing.setdefault(storage(it), []).append((name, it))
+        for address in trained:
+            _refuse_overlap(sharing[address])
         held = {name: it for name, (it, _) in self.reference.remembered().items()}
         held |= {f"the buffer {name}": it for name, it in self.plain.module.named_buffers()}
         for name, alias in held.items():
@@ -840,6 +845,21 @@ class _Comparison:
             raise UnsupportedModel(f"{name} is not finite, in plain PyTorch too")
         if not error <= _TOLERANCES[kind][self.halves.round] * max(size, floor):
             raise _Differs(f"{name} is off by {error / max(size, floor, 1e-30):.2%}")
+
+
+def _refuse_overlap(named: list[tuple[str, Tensor]]) -> None:
+    """Parameters may be parts of one storage, if those have no value in common."""
+    if len(named) < 2:
+        return
+    owners = torch.full((named[0][1].untyped_storage().nbytes() // 4,), -1, dtype=torch.int32)
+    for number, (name, it) in enumerate(named):
+        own = owners.as_strided(it.shape, it.stride(), it.storage_offset())
+        if (other := int(own.max())) >= 0 and (it.requires_grad or named[other][1].requires_grad):
+            raise UnsupportedModel(
+                f"{name} shares the memory of {named[other][0]}, and a job would train them apart. Keep one parameter, "
+                "and take the part that you need in the forward pass"
+            )
+        own.fill_(number)
 
 
 def _are_gates_of(gates_TK: Tensor, scores_TK: Tensor) -> bool:
