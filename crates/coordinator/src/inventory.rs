@@ -142,6 +142,8 @@ impl Inventory {
         Self {
             unanswered: self.unanswered.clone(),
             overdue: self.overdue.clone(),
+            named_by: self.named_by.clone(),
+            unsynced: self.unsynced.get(job).map(|files| (job.clone(), files.clone())).into_iter().collect(),
             jobs: part(&self.jobs),
             commits: part(&self.commits),
             pool_size: self.pool_size,
