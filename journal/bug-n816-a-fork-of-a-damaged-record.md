@@ -8,4 +8,4 @@
 
 **Test.** `a_job_whose_record_is_damaged_is_not_forked`.
 
-**Cost.** Of such a job only the weights can be carried on, by `export` and `init.path`.
+**Cost.** Of such a job only the weights can be carried on, by `export` and `init.path`; see also [N1025](bug-n1025-an-export-of-a-damaged-record.md).

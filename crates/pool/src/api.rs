@@ -498,7 +498,7 @@ pub struct Archived {
     pub files: usize,
     /// How much of them had to be copied this time.
     pub copied_bytes: u64,
-    /// The files of its history that the pool has lost, and that the archive therefore lacks.
+    /// The files of its history or of its earlier steps that the pool has lost, and that the archive therefore lacks.
     #[serde(default)]
     pub lost_files: usize,
 }

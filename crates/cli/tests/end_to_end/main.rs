@@ -1,6 +1,7 @@
 //! The real program, with real processes, sockets and disks.
 
 mod archive;
+mod archive_after_losses;
 mod bad_input;
 mod budgets;
 mod cluster;

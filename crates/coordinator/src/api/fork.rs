@@ -65,8 +65,10 @@ impl Leader {
     ) -> Result<Fork, LeaderError> {
         self.check_may_change(id)?;
         let (leader, id, job) = (self.clone(), id.clone(), parent.to_string());
+        // The caller decides whether a parent may be named that is deleted and waits to be archived.
+        let parents = self.with_deleted_jobs();
         if self.is_unused(&id) {
-            let saved = self.open(parent, step).await?;
+            let saved = parents.open(parent, step).await?;
             check_computed_from(saved.job(), saved.manifest()).map_err(LeaderError::Conflict)?;
             let point = ForkPoint { job, step: saved.manifest().step };
             return Ok(Fork { leader, id, point, parent: saved.job().clone(), step: Some(saved) });
@@ -74,7 +76,7 @@ impl Leader {
         let point = self.job(&id).ok().and_then(|view| view.submission.job.spec.fork.clone());
         match point.filter(|point| point.job == job && step.is_none_or(|step| step == point.step)) {
             Some(point) => {
-                Ok(Fork { leader, id, point, parent: self.job(parent)?.submission.job, step: None })
+                Ok(Fork { leader, id, point, parent: parents.job(parent)?.submission.job, step: None })
             }
             None => {
                 Err(LeaderError::Conflict(format!("the id {id} belongs to another job; fork under a new id")))

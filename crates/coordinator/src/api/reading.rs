@@ -19,7 +19,9 @@ use trimtab_protocol::replay::encode_job;
 
 use crate::api::leader::{Leader, LeaderError, no_such_job};
 use crate::inventory::Inventory;
-use crate::jobs::restore::{describe_chunks, describe_file, fetch_manifest, name_some, prefer_whole_forms};
+use crate::jobs::restore::{
+    check_computed_from, describe_chunks, describe_file, fetch_manifest, name_some, prefer_whole_forms,
+};
 use crate::record::{DesiredState, Submission};
 use crate::term::{JobEntry, Pin};
 
@@ -90,6 +92,27 @@ impl SavedStep {
     /// Whether `file` is part of the history, and every host has answered that it has no good copy. A job goes on without it.
     pub fn is_lost_history(&self, file: &FileId) -> bool {
         matches!(file.kind, Kind::Records | Kind::Drops) && self.inventory.is_lost(file)
+    }
+
+    /// Whether `file` is no part of this step's state, and every host has answered that it has no good copy of it, or of
+    /// something from which it is `replayed`.
+    pub fn is_lost_from_the_past(&self, file: &FileId, replayed: Option<&Source>) -> bool {
+        let is_lost = match replayed {
+            Some(source) => source.extents().any(|extent| self.inventory.is_lost(&extent.file)),
+            None => self.inventory.is_lost(file),
+        };
+        is_lost && self.whole_shards(&self.id, &self.manifest).iter().all(|(own, _)| own != file)
+    }
+
+    /// Whether some present host has a copy of `file`, even a damaged one.
+    pub fn is_on_a_disk(&self, file: &FileId) -> bool {
+        !self.inventory.sources(file).is_empty()
+    }
+
+    /// Fails if the job's record is damaged, so that [`Self::job`] is not what the step was computed from.
+    pub fn check_job_file(&self) -> Result<(), LeaderError> {
+        check_computed_from(self.job(), self.newest.as_ref().unwrap_or(&self.manifest))
+            .map_err(LeaderError::Conflict)
     }
 
     /// The error for `what`, which lies in `file` and cannot be read.

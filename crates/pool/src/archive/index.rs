@@ -28,7 +28,7 @@ pub(super) struct Index {
     #[serde(rename = "card")]
     pub submission: Submission,
     manifest: String,
-    /// The files of the history that the pool had lost.
+    /// The files of the history and of earlier steps that the pool had lost.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     lost: BTreeSet<String>,
 }
@@ -54,6 +54,14 @@ impl Index {
 
     pub fn lacks(&self, file: &FileId) -> bool {
         !self.lost.is_empty() && self.lost.contains(&file.to_string())
+    }
+
+    /// What it lacks of the state of earlier steps.
+    pub fn lost_state(&self) -> impl Iterator<Item = FileId> {
+        self.lost
+            .iter()
+            .filter_map(|name| FileId::parse(name))
+            .filter(|it| matches!(it.kind, Kind::Manifest | Kind::Shard))
     }
 
     pub fn has_gaps(&self) -> bool {

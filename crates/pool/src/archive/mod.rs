@@ -11,7 +11,7 @@
 //!
 //! Invariants:
 //! - An index is written after every file that it leads to, so the newest index can always be restored.
-//!   It lists any history that the pool had lost, which a restored job then lacks too.
+//!   It lists what the pool had lost of the history and of earlier steps, which a restored job then lacks too.
 //! - Steps are stored whole. A manifest may name a gradient log, but the archive has the whole forms in its place.
 //! - A pool that is behind the archive changes nothing there, and no index replaces one that keeps other steps.
 //! - A file is removed only once every index that led to it has been [replaced](retire).
@@ -169,6 +169,24 @@ impl Archive {
         self.update(leader, id, &damaged, Duration::ZERO).await
     }
 
+    /// Likewise, but fails if the disks have something that the archive lacks. What they cannot read now may yet be mended.
+    pub(crate) async fn store_to_delete(&self, leader: &Leader, id: &JobId) -> Result<(), ArchiveError> {
+        if self.store(leader, id).await?.lost_files == 0 {
+            return Ok(());
+        }
+        let (saved, index) = (leader.open(id, None).await?, self.newest_index(id).await?);
+        let Some(file) = index.iter().flat_map(Index::lost_state).find(|file| saved.is_on_a_disk(file))
+        else {
+            return Ok(());
+        };
+        Err(LeaderError::Conflict(format!(
+            "step {} is archived, but not all of step {}, since the disks have only damaged copies of {file}",
+            saved.manifest().step,
+            file.step
+        ))
+        .into())
+    }
+
     /// Copies the files that the archive lacks, and those in `damaged`. It does not check the others.
     ///
     /// It gives up once the job is deleted, since it pins the job's files, and the archive may never answer.
@@ -219,15 +237,14 @@ impl Archive {
             let id = id.clone();
             let _ = tokio::task::spawn_blocking(move || folder::close_job(&root, id.as_str())).await;
         }
-        let named = files_of(&saved).await?;
+        let named = self.files_of(&saved).await?;
         let at_risk = self.await_removals(id, &named).await?;
         // The archive cannot be judged while a manifest gives errors. Its name fixes its content, so this replaces nothing.
         let (manifests, damaged): (BTreeSet<_>, _) =
             damaged.iter().cloned().partition(|file| file.kind == Kind::Manifest);
         let mut copied = Copied::default();
         for file in manifests.iter().filter(|file| named.contains_key(file)) {
-            self.copy_out(&saved, file, &None).await?;
-            copied.bytes += file.bytes;
+            copied.note(self.copy_out(&saved, file, &None).await?);
         }
         self.check_may_replace(leader, &job, &saved).await?;
         self.keep_spares(&saved, &named, &at_risk).await?;
@@ -246,7 +263,7 @@ impl Archive {
         self.retire(saved.manifest_id(), replaced).await?;
         let lost_files = copied.lost.len();
         if lost_files > 0 {
-            tracing::warn!(job = %id, "the archive lacks {lost_files} files of the history, which the pool has lost");
+            tracing::warn!(job = %id, "the archive lacks {lost_files} files of the history or of earlier steps, which the pool has lost");
         }
         let archived = Archived {
             id: id.to_string(),
@@ -300,17 +317,11 @@ impl Archive {
             Vec::from_iter(named.keys().filter(|file| !present.contains(file) || damaged.contains(file)));
         let copies = Vec::from_iter(missing.iter().map(|file| self.copy_out(saved, file, &named[file])));
         let outcomes: Vec<_> = stream::iter(copies).buffer_unordered(FILES_AT_ONCE).try_collect().await?;
-        for (file, is_copied) in outcomes {
-            if is_copied {
-                copied.bytes += file.bytes;
-            } else {
-                copied.lost.insert(file);
-            }
-        }
+        outcomes.into_iter().for_each(|outcome| copied.note(outcome));
         Ok(())
     }
 
-    /// Gives `false` for history that the pool has lost.
+    /// Gives `false` for a file of the history or of an earlier step that the pool has lost.
     async fn copy_out(
         &self,
         saved: &SavedStep,
@@ -324,23 +335,52 @@ impl Archive {
         Ok((file.clone(), true))
     }
 
-    /// Gives `None` for history that the pool has lost, unless the archive can still read it.
+    /// Gives `None` for such a file, unless the archive can still read it.
     async fn content(
         &self,
         saved: &SavedStep,
         file: &FileId,
         to_replay: &Option<Source>,
     ) -> Result<Option<Bytes>, ArchiveError> {
-        Ok(match to_replay {
-            Some(source) => Some(saved.read(source, file.step).await?),
-            None => match saved.file(file).await {
-                Err(_) if saved.is_lost_history(file) => match self.read(file).await {
-                    Err(error) if error.is_missing_or_damaged() => None,
-                    read => Some(read?.bytes().clone()),
-                },
+        let read = match to_replay {
+            Some(source) => saved.read(source, file.step).await,
+            None => saved.file(file).await.map(|file| file.bytes().clone()),
+        };
+        Ok(match read {
+            Err(_) if saved.is_lost_from_the_past(file, to_replay.as_ref()) => match self.read(file).await {
+                Err(error) if error.is_missing_or_damaged() => None,
                 read => Some(read?.bytes().clone()),
             },
+            read => Some(read?),
         })
+    }
+
+    /// The files of `saved`, of its history and of its earlier steps.
+    async fn files_of(&self, saved: &SavedStep) -> Result<Files, ArchiveError> {
+        let (id, newest) = (saved.manifest_id(), saved.manifest());
+        let mut files = BTreeMap::from_iter(saved.whole_shards(id, newest));
+        files.extend(newest.history_files().chain([id]).map(|file| (file.clone(), None)));
+        for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
+            let manifest = match saved.file(&earlier).await {
+                Ok(file) => Some(Manifest::from_file(&file)?),
+                Err(error) => match self.manifest_if_intact(&earlier).await? {
+                    None if !saved.is_lost_from_the_past(&earlier, None) => return Err(error.into()),
+                    archived => archived,
+                },
+            };
+            match manifest {
+                Some(manifest) => files.extend(saved.whole_shards(&earlier, &manifest)),
+                // A disk may return with the manifest alone.
+                None => {
+                    let is_of_it = |file: &FileId| file.kind == Kind::Shard && file.step == earlier.step;
+                    for shard in self.files(&id.job).await?.into_iter().filter(is_of_it) {
+                        files.entry(shard).or_default();
+                    }
+                }
+            }
+            files.insert(earlier, None);
+        }
+        Ok(files)
     }
 
     /// Gives each file that is `at_risk` a second copy. No writer removes those.
@@ -482,8 +522,18 @@ async fn has_computed(
 #[derive(Default)]
 struct Copied {
     bytes: u64,
-    /// The history that neither the pool nor the archive has.
+    /// The files that neither the pool nor the archive has.
     lost: BTreeSet<FileId>,
+}
+
+impl Copied {
+    fn note(&mut self, (file, is_copied): (FileId, bool)) {
+        if is_copied {
+            self.bytes += file.bytes;
+        } else {
+            self.lost.insert(file);
+        }
+    }
 }
 
 fn another_writer(id: &JobId) -> ArchiveError {
@@ -501,17 +551,6 @@ fn keeps(newest: &Manifest, step: u64) -> bool {
 
 /// The files to archive, each with the chunk to replay if no host has it.
 type Files = BTreeMap<FileId, Option<Source>>;
-
-async fn files_of(saved: &SavedStep) -> Result<Files, ArchiveError> {
-    let (id, newest) = (saved.manifest_id(), saved.manifest());
-    let mut files = BTreeMap::from_iter(saved.whole_shards(id, newest));
-    files.extend(newest.history_files().chain([id]).map(|file| (file.clone(), None)));
-    for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
-        files.extend(saved.whole_shards(&earlier, &Manifest::from_file(&saved.file(&earlier).await?)?));
-        files.insert(earlier, None);
-    }
-    Ok(files)
-}
 
 fn file_path(file: &FileId) -> Path {
     Path::from(format!("{}/{FILES}/{file}", file.job))

@@ -66,9 +66,35 @@ impl Archive {
         let index = Index::new(self.submission_to_archive(job, manifest).await?, manifest, lost);
         let judge = async {
             self.check_may_replace(leader, job, saved).await?;
+            self.check_hides_no_whole_step(&index, saved).await?;
             self.replaced_by(saved, named, lost, leftovers_stay).await
         };
         self.write_index(&index, judge).await
+    }
+
+    /// Fails if `ours` lacks part of a step that the newest index keeps in other files, which another pool has written.
+    async fn check_hides_no_whole_step(&self, ours: &Index, saved: &SavedStep) -> Result<(), ArchiveError> {
+        let id = &saved.manifest_id().job;
+        let mut broken = BTreeSet::from_iter(ours.lost_state().map(|file| file.step));
+        if broken.is_empty() {
+            return Ok(());
+        }
+        let Some(index) = self.newest_index(id).await? else { return Ok(()) };
+        for file in index.lost_state() {
+            broken.remove(&file.step);
+        }
+        let name = index.manifest_id()?;
+        let mut kept = self.manifest_if_intact(&name).await?.map(|it| it.kept).unwrap_or_default();
+        kept.extend(index.submission.keeps(name.step).then_some(name));
+        kept.retain(|theirs| {
+            broken.contains(&theirs.step) && saved.manifest().earlier().all(|it| it != theirs)
+        });
+        let Some(FileId { step, .. }) = kept.first() else { return Ok(()) };
+        Err(LeaderError::Conflict(format!(
+            "the archive keeps step {step} of job {id}, from another pool, and this one has lost it; nothing was changed \
+             there. To archive this one, move the folder {id} out of the archive"
+        ))
+        .into())
     }
 
     /// Writes `index` if `judge` succeeds, which runs once other writers can see the notice.

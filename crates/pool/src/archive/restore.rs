@@ -185,14 +185,16 @@ impl Importer<'_> {
         let newest = self.archive.read_whole(&name).await?;
         // The kept steps come first. A newer index has them too, so a second attempt has little left to do.
         for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
+            if index.lacks(&earlier) {
+                self.give_up(&earlier);
+                continue;
+            }
             let Some(file) = self.read(&earlier).await? else { continue };
             let manifest = Manifest::from_file(&file)?.with_whole_forms(&earlier, |_| true);
-            self.copy_in(manifest.shard_files().collect()).await?;
+            self.copy_in(index, manifest.shard_files().collect()).await?;
             self.add_manifest(&earlier, manifest).await?;
         }
-        let (lost, files): (Vec<_>, _) = newest.files().partition(|file| index.lacks(file));
-        lost.into_iter().for_each(|file| self.give_up(file));
-        self.copy_in(files).await?;
+        self.copy_in(index, newest.files().collect()).await?;
         let (name, manifest) = self.add_manifest(&name, newest).await?;
         Ok((name, manifest, self.lost.into_inner()))
     }
@@ -218,7 +220,9 @@ impl Importer<'_> {
         }
     }
 
-    async fn copy_in(&self, mut files: Vec<&FileId>) -> Result<(), ArchiveError> {
+    async fn copy_in(&self, index: &Index, files: Vec<&FileId>) -> Result<(), ArchiveError> {
+        let (lost, mut files): (Vec<_>, Vec<_>) = files.into_iter().partition(|file| index.lacks(file));
+        lost.into_iter().for_each(|file| self.give_up(file));
         files.retain(|file| !self.imported.lock().contains(file));
         let copies: Vec<_> = files.into_iter().map(|file| self.copy_one(file)).collect();
         stream::iter(copies).buffer_unordered(FILES_AT_ONCE).try_collect().await

@@ -13,7 +13,7 @@ use trimtab_checkpoint::files::FileId;
 use trimtab_coordinator::{DesiredState, JobView, Leader, Role};
 
 use super::retire::LEFTOVERS_STAY;
-use super::{Archive, ArchiveError, ReadRate};
+use super::{Archive, ArchiveError, ReadRate, keeps};
 
 const PASS_EVERY: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(30);
@@ -42,7 +42,7 @@ impl Archive {
             tokio::time::sleep(PASS_EVERY).await;
             let Role::Leading(leader) = role.borrow().clone() else { continue };
             let leader = leader.with_deleted_jobs();
-            for JobView { id, .. } in
+            for JobView { id, saved_step, .. } in
                 leader.jobs().into_iter().filter(|job| job.submission.desired_state.is_deleted())
             {
                 if warned_at.get(&id).is_some_and(|at: &Instant| at.elapsed() < PAUSE_AFTER_FAILURE) {
@@ -51,7 +51,8 @@ impl Archive {
                 if let Err(error) = self.finish_deletion(&leader, &id).await {
                     tracing::warn!(
                         job = %id,
-                        "deleted, but its files stay until it is archived: {error}. `trimtab delete id:{id} --force` gives them up"
+                        "deleted, but its files stay until it is archived: {error}. `trimtab export` and `trimtab fork` take \
+                         `id:{id} --step {saved_step}`, or a kept step, and `trimtab delete id:{id} --force` gives the files up"
                     );
                     warned_at.insert(id, Instant::now());
                 }
@@ -64,7 +65,7 @@ impl Archive {
         let saved = leader.open(id, None).await?;
         saved.check_readable().await?;
         drop(saved);
-        self.store(leader, id).await?;
+        self.store_to_delete(leader, id).await?;
         Ok(leader.set_desired_state(id, DesiredState::Delete).await?)
     }
 
@@ -100,13 +101,17 @@ impl Archive {
         let last_kept = job.submission.last_kept(job.saved_step).unwrap_or(0);
         let due = if job.state.has_ended() { job.saved_step } else { last_kept };
         if *archived < due {
-            // Another server may have archived a later step.
-            *archived = self.newest_step(leader, job).await?;
+            // Another server may have archived it.
+            if self.newest_step(leader, job).await? >= due && self.gives_steps_up_to(leader, job, due).await?
+            {
+                *archived = due;
+            }
         }
         if *archived < due || damaged.is_some() {
             match self.update(leader, &job.id, damaged.unwrap_or(&BTreeSet::new()), LEFTOVERS_STAY).await {
                 // Trying again is of no use until the job has caught up, and then a step is due anyway.
                 Err(ahead @ ArchiveError::Ahead { .. }) => {
+                    *archived = due;
                     tracing::warn!(job = %job.id, "not archived: {ahead}")
                 }
                 outcome => {
@@ -118,12 +123,35 @@ impl Archive {
         Ok(())
     }
 
+    /// Whether the newest index gives step `due` and the steps that `job` keeps before it. Another pool may keep fewer.
+    async fn gives_steps_up_to(
+        &self,
+        leader: &Leader,
+        job: &JobView,
+        due: u64,
+    ) -> Result<bool, ArchiveError> {
+        let Some(index) = self.newest_index(&job.id).await? else { return Ok(false) };
+        let Some(theirs) = self.manifest_if_intact(&index.manifest_id()?).await? else { return Ok(false) };
+        let saved = leader.open(&job.id, None).await?;
+        let kept = saved.manifest().kept.iter().map(|kept| kept.step).filter(|&step| step < due);
+        Ok(kept.chain([due]).all(|step| keeps(&theirs, step)))
+    }
+
     async fn keep_checking(&self, role: &watch::Receiver<Role>, findings: &Findings) {
         let mut due_at: BTreeMap<JobId, Instant> = BTreeMap::new();
+        let mut term: Option<Leader> = None;
         loop {
             let jobs = match &*role.borrow() {
-                Role::Leading(leader) => leader.jobs(),
-                _ => Vec::new(),
+                Role::Leading(leader) => {
+                    if !term.replace(leader.clone()).is_some_and(|last| last.is_same_term(leader)) {
+                        due_at.clear();
+                    }
+                    leader.jobs()
+                }
+                _ => {
+                    term = None;
+                    Vec::new()
+                }
             };
             let is_due = |job: &JobView| due_at.get(&job.id).is_none_or(|due| *due <= Instant::now());
             let Some(job) = jobs.into_iter().find(|job| job.saved_step > 0 && is_due(job)) else {

@@ -79,8 +79,8 @@ pub(super) async fn prepare_deletion(
         let (leader, id) = (leader.clone(), id.clone());
         async move {
             let is_a_host_away = || leader.hosts().iter().any(|host| host.state == HostState::Down);
-            match archive.store(&leader, &id).await {
-                Ok(_) => Ok(DesiredState::Delete),
+            match archive.store_to_delete(&leader, &id).await {
+                Ok(()) => Ok(DesiredState::Delete),
                 Err(ArchiveError::Pool(LeaderError::Unavailable(_))) if is_a_host_away() => {
                     Ok(DesiredState::DeleteOnceArchived)
                 }

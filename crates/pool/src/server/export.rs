@@ -29,7 +29,7 @@ use trimtab_model::weights::{ExportFile, safetensors_header, tokenizer_config_js
 use super::Server;
 use super::budget::Work;
 use super::error::{ApiError, Path, Query};
-use super::lookup::find_own;
+use super::lookup::{find_own, for_step};
 use super::users::authenticate;
 use crate::api::{EXPORTED_STEP_HEADER, ExportQuery, User};
 
@@ -65,7 +65,7 @@ pub(super) async fn export(
     Path((job, name)): Path<(String, String)>,
     Query(ExportQuery { step }): Query<ExportQuery>,
 ) -> Result<Response, ApiError> {
-    let leader = server.leader()?;
+    let leader = for_step(&server.leader()?, &job, step);
     let id = find_own(&leader, &caller, &job)?.id;
     let file = ExportFile::named(&name).ok_or_else(|| {
         ApiError::not_found(format!(
@@ -146,12 +146,14 @@ async fn contents(
     let once = |bytes: Vec<u8>| stream::once(future::ok(bytes.into()));
     let whole = match file {
         ExportFile::Config => {
+            saved.check_job_file()?;
             // The weights stay usable when the data is gone. The tokenizer's files then report that.
             let stop_tokens = from_data(job, roots, Dataset::stop_tokens).unwrap_or_default();
             job.config_json(stop_tokens, saved.manifest().numerics).map_err(ApiError::internal)?
         }
         ExportFile::Tokenizer => from_data(job, roots, Dataset::exported_tokenizer_json)?,
         ExportFile::TokenizerConfig => {
+            saved.check_job_file()?;
             let keys = |data: &Dataset| Ok(data.special_tokens().tokenizer_config(&data.tokenizer_json()?));
             let config = job.config_json(None, saved.manifest().numerics).map_err(ApiError::internal)?;
             tokenizer_config_json(from_data(job, roots, keys)?, &config)

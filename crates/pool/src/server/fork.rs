@@ -9,9 +9,9 @@ use trimtab_coordinator::{JobView, Leader};
 use super::Server;
 use super::admission::{check_fits, check_may_submit, open_checked};
 use super::budget::Work;
-use super::error::{ApiError, Body, Query};
+use super::error::{ApiError, Body, Path, Query};
 use super::jobs::{check_may_claim, check_quota};
-use super::lookup::OwnJob;
+use super::lookup::{find_own, for_step};
 use super::users::authenticate;
 use crate::api::{ForkRequest, JobStatus, Role, Ticket, User};
 use crate::client::fresh_job_id;
@@ -26,11 +26,15 @@ const NAME_STEM_BYTES_MAX: usize = 52;
 )]
 pub(super) async fn fork(
     State(server): State<Server>,
-    OwnJob { leader, caller, view: parent }: OwnJob,
+    caller: User,
+    Path(job): Path<String>,
     Query(ticket): Query<Ticket>,
     headers: HeaderMap,
     request: Result<Body<ForkRequest>, ApiError>,
 ) -> Result<Response, ApiError> {
+    let leader = server.leader_for(&caller, &headers)?;
+    let step = request.as_ref().ok().and_then(|Body(request, _)| request.step);
+    let parent = find_own(&for_step(&leader, &job, step), &caller, &job)?;
     check_may_submit(&server, &caller)?;
     let Body(request, _turn) = request?;
     let what = format!("fork {} {}", parent.id, blake3::hash(format!("{request:?}").as_bytes()));

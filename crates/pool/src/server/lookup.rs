@@ -84,6 +84,12 @@ pub(super) fn find_own(leader: &Leader, caller: &User, job: &str) -> Result<JobV
     Ok(view)
 }
 
+/// The handle through which a request that names a `step` of `job` finds it. A deleted job that waits to be archived may wait
+/// for ever, so its steps can still be read by its id.
+pub(super) fn for_step(leader: &Leader, job: &str, step: Option<u64>) -> Leader {
+    if step.is_some() && job.starts_with(ID_PREFIX) { leader.with_deleted_jobs() } else { leader.clone() }
+}
+
 /// Fails if the word `job`, which means `view` now, would mean another user's job to an administrator once `view` is
 /// deleted. The request could then not be sent again.
 pub(super) fn check_unambiguous(

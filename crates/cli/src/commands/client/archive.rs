@@ -13,7 +13,7 @@ pub async fn store(target: Target, output: Output) -> Outcome {
     let Archived { id, step, files, copied_bytes, lost_files } = &archived;
     if *lost_files > 0 {
         output.note(format_args!(
-            "warning: the archive lacks {lost_files} files of the history, which the pool has lost"
+            "warning: the archive lacks {lost_files} files of the history or of earlier steps, which the pool has lost"
         ));
     }
     let copied = HumanBytes(*copied_bytes);

@@ -10,7 +10,7 @@ use trimtab_model::weights::{ExportFile, TOKENIZER_MODULE};
 use trimtab_pool::ClientError;
 
 use super::Target;
-use crate::launcher::failure::{BadInput, Outcome};
+use crate::launcher::failure::{BadInput, Failure, Outcome};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -37,10 +37,21 @@ pub async fn run(Args { target, out, step }: Args, output: Output) -> Outcome {
     let step = fetch(ExportFile::Weights, step).await?;
     // The other files are the same at every step, and a running job may have left this one behind by now.
     let fetch = async |file| match fetch(file, None).await {
-        Err(ClientError::Refused { status: 410, .. }) => fetch(file, Some(step)).await,
+        Err(ClientError::Refused { status: 404 | 410, .. }) => fetch(file, Some(step)).await,
         fetched => fetched,
     };
-    fetch(ExportFile::Config).await?;
+    match fetch(ExportFile::Config).await {
+        // A damaged record must not lock the weights in.
+        Err(ClientError::Refused { status: 409, message }) => {
+            staged.finish(ExportFile::Weights.name())?;
+            return Err(Failure::other(format!(
+                "{} has only the weights of step {step}: {message}. Take the other files from the export of a job with \
+                 the same model and data",
+                out.display()
+            )));
+        }
+        fetched => fetched?,
+    };
     match fetch(ExportFile::Tokenizer).await {
         // Data gets moved and deleted. That must not lock the weights in.
         Err(ClientError::Refused { status: 409, message }) => {

@@ -21,7 +21,7 @@ mod verify;
 use std::path::{Path, PathBuf};
 
 use clap::Subcommand;
-use trimtab_pool::api::{JobStatus, QueueEntry};
+use trimtab_pool::api::{ID_PREFIX, JobStatus, QueueEntry};
 use trimtab_pool::{Client, ClientError};
 
 pub use self::follow::until_done;
@@ -157,7 +157,7 @@ impl Target {
     }
 
     /// Looks the job up for one of its steps, by default the newest. A job that has lost that one has no status, but may
-    /// still have earlier ones.
+    /// still have earlier ones. Nor has one that is deleted and waits to be archived.
     async fn find_step(&self, client: &Client, step: Option<u64>) -> Outcome<StepOfJob> {
         let refusal = match client.status(&self.job).await {
             Ok(JobStatus { id, name, saved_step, .. }) => {
@@ -165,6 +165,11 @@ impl Target {
             }
             Err(refusal) => refusal,
         };
+        if let (ClientError::Refused { status: 404, .. }, Some(id), Some(step)) =
+            (&refusal, self.job.strip_prefix(ID_PREFIX), step)
+        {
+            return Ok(StepOfJob { id: id.into(), name: id.into(), step });
+        }
         if let (ClientError::Refused { status: 410, message }, Some(step)) = (&refusal, step) {
             for entry in client.queue().await? {
                 // Only the server knows which job a name means to this user.

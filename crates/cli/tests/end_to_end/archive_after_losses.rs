@@ -1,0 +1,179 @@
+//! Neither a loss in the pool nor what another pool has archived keeps a job's whole steps out of the archive, or out of reach.
+
+use std::fs;
+use std::path::PathBuf;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::support::{Workspace, digests, signal, wait_until};
+
+const UP: &str = "cluster up --dir pool --hosts 2 --archive archive";
+
+/// The files of the job `j` under `folder` that are of this step and kind. There is at least one.
+fn files(workspace: &Workspace, folder: &str, step: u64, kind: &str) -> Vec<PathBuf> {
+    let is_wanted = |name: &str| name.starts_with(&format!("j.{step:09}")) && name.ends_with(kind);
+    let entries = walkdir::WalkDir::new(workspace.path(folder)).into_iter().flatten();
+    let found = Vec::from_iter(
+        entries.filter(|it| is_wanted(&it.file_name().to_string_lossy())).map(|it| it.into_path()),
+    );
+    assert!(!found.is_empty());
+    found
+}
+
+fn lose(workspace: &Workspace, step: u64, kind: &str) {
+    files(workspace, "pool/hosts", step, kind).iter().for_each(|it| fs::remove_file(it).unwrap());
+}
+
+/// Trains `j` to its end in a pool that has no archive, and stops the pool.
+fn train(workspace: &Workspace) -> Vec<Value> {
+    workspace.run("cluster up --dir pool --hosts 2");
+    let records = workspace.run("submit job.toml --id j --dir pool --set save.keep_every=3");
+    workspace.run("cluster down --dir pool");
+    records
+}
+
+fn assert_refused(workspace: &Workspace, line: &str, words: &str) {
+    let ended = workspace.try_run(&format!("{line} --dir pool"));
+    assert!(ended.status == Some(2) && ended.stderr.contains(words), "{line}: {ended:?}");
+}
+
+/// N1020.
+#[test]
+fn a_job_is_archived_further_after_the_pool_has_lost_a_kept_step_that_the_archive_has() {
+    let workspace = Workspace::new();
+    workspace.run(UP);
+    workspace.ask("submit job.toml --id j --no-wait --set steps=20000 --set save.keep_every=3");
+    wait_until("some steps", || workspace.saved_step("j") > 5);
+    let paused = workspace.ask("pause j")["saved_step"].as_u64().unwrap();
+    workspace.ask("archive j");
+    workspace.run("cluster down --dir pool");
+    lose(&workspace, 3, ".manifest");
+    lose(&workspace, 3, ".shard");
+
+    workspace.run(UP);
+    workspace.ask("resume j");
+    wait_until("later steps", || workspace.saved_step("j") > paused + 3);
+    let last = workspace.ask("cancel j");
+    workspace.ask("delete j");
+    assert_eq!(workspace.ask("restore j --id again")["digest"], last["digest"]);
+    workspace.ask("export again kept --step 3");
+}
+
+/// N1020.
+#[test]
+fn a_job_that_has_lost_kept_steps_is_archived_and_restored_without_them() {
+    let workspace = Workspace::new();
+    let records = train(&workspace);
+    lose(&workspace, 3, ".manifest");
+    lose(&workspace, 9, ".shard");
+    workspace.run(UP);
+    assert!(workspace.ask("archive j")["lost_files"].as_u64() > Some(1));
+    workspace.ask("delete j");
+    assert_eq!(workspace.ask("restore j --id again")["digest"], records[11]["digest"]);
+    workspace.ask("export again last");
+    assert_eq!(digests(&workspace.run("fork again --step 6 --id fork --dir pool")), digests(&records));
+    assert!(workspace.try_run("export again lost --step 9 --dir pool").stderr.contains("data was lost"));
+}
+
+/// N1020.
+#[test]
+fn a_job_whose_kept_step_is_only_damaged_is_archived_but_not_deleted() {
+    let workspace = Workspace::new();
+    train(&workspace);
+    for file in files(&workspace, "pool/hosts", 6, ".manifest") {
+        fs::write(&file, vec![0; file.metadata().unwrap().len() as usize]).unwrap();
+    }
+    workspace.run(UP);
+    assert_eq!(workspace.ask("archive j")["step"], 12);
+    assert_refused(&workspace, "delete j", "not all of step 6");
+}
+
+/// N1020.
+#[test]
+fn a_job_whose_newest_step_is_lost_is_not_archived_without_it() {
+    let workspace = Workspace::new();
+    train(&workspace);
+    lose(&workspace, 12, ".shard");
+    workspace.run(UP);
+    assert_refused(&workspace, "delete j", "data was lost");
+    assert!(!workspace.path("archive/j/000000012.json").exists());
+}
+
+/// N1021.
+#[test]
+fn the_steps_of_a_deleted_job_that_cannot_be_archived_are_exported_and_forked() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir other --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id j --dir other --set steps=3");
+    workspace.run("archive j --dir other");
+    workspace.run("cluster down --dir other");
+    let records = train(&workspace);
+
+    let up = "cluster up --dir pool --hosts 5 --archive archive --no-restart";
+    workspace.run(up);
+    ["h0", "h1"].map(|host| workspace.process("pool", host)).iter().for_each(|host| host.kill());
+    assert_eq!(workspace.ask("delete j")["awaits_archive"], true);
+    workspace.run("cluster down --dir pool");
+    workspace.run(up);
+    assert_eq!(workspace.ask("export id:j last --step 12")["step"], 12);
+    assert_eq!(digests(&workspace.run("fork id:j --step 6 --id fork --dir pool")), digests(&records));
+    for line in ["status id:j", "export id:j out", "fork id:j"] {
+        assert_refused(&workspace, line, "there is no job");
+    }
+    workspace.ask("delete id:j --force");
+    assert_refused(&workspace, "export id:j out --step 12", "there is no job");
+}
+
+/// N1022.
+#[test]
+fn kept_steps_are_archived_although_another_pool_has_archived_the_last_step() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir other --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id j --dir other --set steps=100");
+    workspace.run("delete j --dir other");
+    workspace.run("cluster down --dir other");
+    let index = || fs::read_to_string(workspace.path("archive/j/000000100.json")).unwrap();
+    let theirs = index();
+
+    // The first check of a job's archive ends in an update too, so it must come before the job's end.
+    workspace.run(UP);
+    workspace.ask("submit job.toml --id j --no-wait --set steps=100 --set save.keep_every=10");
+    wait_until("a step", || workspace.saved_step("j") > 0);
+    if workspace.try_run("pause j --dir pool").status == Some(0) {
+        let log = || fs::read_to_string(workspace.path("pool/logs/s0.log")).unwrap();
+        wait_until("the check", || log().contains("not archived"));
+        std::thread::sleep(std::time::Duration::from_secs(6));
+        workspace.ask("resume j");
+    }
+    wait_until("another index", || index() != theirs);
+    workspace.ask("restore j --id again");
+    workspace.ask("export again kept --step 50");
+}
+
+/// N1023.
+#[test]
+fn a_server_checks_the_archive_again_when_it_regains_the_lead() {
+    let mut workspace = Workspace::new();
+    workspace.run(&format!("{UP} --store etcd"));
+    workspace.run("submit job.toml --id j --dir pool");
+    workspace.ask("archive j");
+    workspace.environment.insert("TRIMTAB_TOKEN", workspace.listing("pool").token);
+    let servers = ["s0", "s1"].map(|id| workspace.process("pool", id));
+    let shard = files(&workspace, "archive", 12, ".shard").remove(0);
+    let sound = fs::read(&shard).unwrap();
+    // Each is frozen in turn, so the other leads. In the first round that may be the one that led already.
+    for round in 0..4 {
+        let (frozen, other) = (&servers[round % 2], &servers[1 - round % 2]);
+        if round > 0 {
+            fs::write(&shard, vec![0; sound.len()]).unwrap();
+        }
+        signal(frozen.pid, Signal::STOP);
+        workspace.environment.insert("TRIMTAB_URL", format!("http://{}", other.address));
+        workspace.run("status j");
+        wait_until("the shard to be mended", || fs::read(&shard).unwrap() == sound);
+        // A server that is frozen while it writes an index would hold the other up.
+        workspace.run("archive j");
+        signal(frozen.pid, Signal::CONT);
+    }
+}
