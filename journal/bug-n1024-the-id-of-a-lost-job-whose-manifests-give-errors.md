@@ -1,6 +1,6 @@
 # N1024: another job took the id of a lost job while its manifests gave read errors
 
-**How it showed.** It was found by reading the fix of [N855](bug-n855-the-id-of-a-lost-job-while-hosts-are-away.md), and then shown on real processes whose reads of those manifests gave `EIO`. Another job was accepted under the id, so the lost job
+**How it showed.** It was found by reading the fix of [N855](bug-n855-the-id-of-a-lost-job-while-hosts-are-away.md), and then shown on real processes whose reads of those manifests gave `EIO`. Another job's record took the id, so the lost job
 could no longer be submitted again to go on from its steps.
 
 **Cause.** The check passed over any manifest that it could not read, and asked only whether a host was away.

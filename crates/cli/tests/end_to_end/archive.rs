@@ -559,6 +559,27 @@ fn a_job_whose_id_has_parts_of_a_lost_step_goes_on_without_them_once_it_is_resum
     assert_sound(&workspace, "lost");
 }
 
+/// N1026. There are so many parts that repair passes begin while they are removed.
+#[test]
+fn a_resume_removes_every_part_of_a_lost_step_although_repair_passes_come_between() {
+    let workspace = Workspace::new();
+    let archived = lose_a_job_in_part(&workspace);
+    fs::write(workspace.path("part"), "part").unwrap();
+    for step in 100_000..104_000 {
+        let part = File::new("lost".parse().unwrap(), step, 1, Kind::Shard, "part".into());
+        fs::hard_link(workspace.path("part"), workspace.path(&format!("pool/hosts/h0/{}", part.id())))
+            .unwrap();
+    }
+    std::thread::scope(|scope| {
+        let resume = scope.spawn(|| workspace.ask("resume lost"));
+        while !resume.is_finished() {
+            workspace.try_run(&format!("submit job.toml --id lost --no-wait --dir pool {ENDLESS}"));
+        }
+    });
+    assert!(on_hosts(&workspace, "lost.00010", ".shard").is_empty());
+    wait_until("a later step", || workspace.saved_step("lost") > archived);
+}
+
 #[test]
 fn a_resume_does_not_give_up_a_kept_step_along_with_the_parts_of_a_lost_one() {
     let workspace = Workspace::new();

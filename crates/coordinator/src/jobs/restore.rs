@@ -36,6 +36,7 @@ use crate::term::{Event, JobEntry, State, Term};
 
 const NAMED_CHUNKS_MAX: usize = 12;
 const NAMED_HOSTS_MAX: usize = 8;
+const FRUITLESS_REMOVALS_MAX: usize = 8;
 const TURN_POLL: Duration = Duration::from_millis(100);
 
 /// A job whose saved step can be loaded.
@@ -413,7 +414,7 @@ pub(crate) async fn give_up_lost_step(term: &Arc<Term>, id: &JobId) -> Result<()
     if inventory.hosts.len() >= inventory.pool_size && !may_have_a_later_step(id, job, step, &inventory).await
     {
         let later = inventory.files(id).filter(|file| file.kind != Kind::Submission && file.step > step);
-        term.unless_lapsed(inventory.remove(later.collect())).await;
+        remove_surely(term, id, later.cloned().collect(), inventory).await?;
         term.handle(Event::StepGivenUp(id));
     }
     Ok(())
@@ -434,6 +435,29 @@ pub(crate) fn readable_submissions<'a>(
     let named =
         inventory.named_files(id).filter(|file| file.kind == Kind::Submission && Some(file.step) == lacked);
     BTreeSet::from_iter(inventory.submissions_after(id, age).chain(named)).into_iter().rev().collect()
+}
+
+/// Any repair pass fences a removal off, and no sweep would take these `files` afterwards.
+async fn remove_surely(
+    term: &Arc<Term>,
+    id: &JobId,
+    mut files: Vec<FileId>,
+    mut inventory: Inventory,
+) -> Result<(), String> {
+    let mut fruitless = 0;
+    while let Some(file) = files.first() {
+        if fruitless == FRUITLESS_REMOVALS_MAX {
+            return Err(format!(
+                "job {id} is not resumed, since the hosts have not removed {file}; try again"
+            ));
+        }
+        let count = files.len();
+        term.unless_lapsed(inventory.remove(files.iter().collect())).await;
+        inventory = term.inventory(Some(id)).await;
+        files.retain(|file| !inventory.sources(file).is_empty());
+        fruitless += usize::from(files.len() == count);
+    }
+    Ok(())
 }
 
 /// Creates or updates the job's record from a newer submission on the disks, if there is one.
