@@ -13,7 +13,12 @@ behind every request that was ready. Each request also put a read of the lease i
   Only the start of a request waits, because one that has begun may hold a lock that a commit needs.
 - Requests share their reads of the lease. One read serves all that asked before it began, so the guarantee is the same.
 
-The OpenAPI description is also built once.
+The OpenAPI description is also built once. The scheduler now remembers how many hosts each job wants, since a flood of orders made it work that out for every queued job each time.
+On a busy machine such a flood took a job from 10.6 to 2.8 steps a second before that change, and from 11.2 to 9.4 after it. No test covers that, since only speed shows it.
+
+In the tester's cases the job now goes from 9.7 to 6.9 steps a second, with `status` answered at once, and from 11.3 to 10.8.
+
+A first version counted the time that the thread had waited for a core as part of the caller's pause. On a busy machine one user's queue then ran without a break, and others waited for up to 16 s. The test showed that.
 
 **Tests.** `one_users_reads_of_the_queue_hold_up_neither_anothers_steps_nor_her_requests` fails without the fix. `a_request_that_keeps_its_thread_busy_stops_no_task_of_the_server` guards the thread.
 

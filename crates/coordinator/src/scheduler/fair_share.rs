@@ -27,6 +27,8 @@ pub struct FairShare {
 
 struct Size {
     job: Arc<Job>,
+    /// Every order causes a decision, which must not take longer for long job files in the queue.
+    hosts_wanted: usize,
     min_hosts: usize,
     need: Room,
     /// Whether the hosts have changed since it was worked out.
@@ -63,7 +65,8 @@ impl Size {
     /// is that of the smallest host in the job's widest run. Otherwise a few large hosts would keep it off
     /// many small ones.
     fn of(job: &Arc<Job>, memories: &[u64]) -> Self {
-        let most = hosts_wanted(job).min(memories.len()).max(job.min_hosts());
+        let hosts_wanted = hosts_wanted(job);
+        let most = hosts_wanted.min(memories.len()).max(job.min_hosts());
         // Fewer hosts seldom need less, so most numbers of hosts need not be tried.
         let needed_bytes = |hosts: usize| footprint(job, hosts).memory_bytes;
         let mut widest = most.min(memories.len());
@@ -83,7 +86,7 @@ impl Size {
             memory_bytes: footprint(job, min_hosts).memory_bytes,
             disk_bytes: footprint(job, most).disk_bytes,
         };
-        Self { job: job.clone(), min_hosts, need, is_stale: false }
+        Self { job: job.clone(), hosts_wanted, min_hosts, need, is_stale: false }
     }
 }
 
@@ -176,7 +179,7 @@ fn index(claim: &Claim, size: &Size, indices: &BTreeMap<&HostId, usize>) -> sche
         id: claim.id.to_string(),
         user: claim.user.clone(),
         priority: claim.job.spec.priority.into(),
-        hosts_wanted: hosts_wanted(&claim.job),
+        hosts_wanted: size.hosts_wanted,
         min_hosts: size.min_hosts,
         // Once a job has begun, its own files are part of what fills the disks.
         need: Room { disk_bytes: if claim.saved_step == 0 { size.need.disk_bytes } else { 0 }, ..size.need },
