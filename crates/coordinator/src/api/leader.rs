@@ -15,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
 
-use crate::api::losses;
+use crate::api::losses::{self, FormerOwner};
 use crate::api::reading::OpenedSteps;
 use crate::api::segment_cache::SegmentCache;
 use crate::api::sequencer::{Attempt, Sequence, Sequencer, Subject};
@@ -345,7 +345,7 @@ impl Leader {
     }
 
     /// Who owned the job with this id, if the pool has lost its record. Whoever submits it again gets the steps that are left.
-    pub fn owner_of_lost_job(&self, id: &JobId) -> Result<Option<String>, LeaderError> {
+    pub fn owner_of_lost_job(&self, id: &JobId) -> Result<Option<FormerOwner>, LeaderError> {
         self.check_may_change(id)?;
         Ok(losses::owner_of_lost_job(&self.term.state(), id))
     }
@@ -382,6 +382,11 @@ impl Leader {
         quorum.and(Err(LeaderError::NotFound(format!("there is no host {id}; `trimtab hosts` lists them"))))
     }
 
+    /// That of the steps on the disks, if the job `id` has lost its record.
+    pub async fn fingerprint_of_lost_job(&self, id: &JobId) -> Option<blake3::Hash> {
+        restore::fingerprint_of_lost_job(&self.term, id).await
+    }
+
     /// Adds a job. Repeating the call changes nothing, except that it takes up a new size, priority or
     /// other setting that does not affect the result.
     pub async fn submit(&self, id: &JobId, user: &str, job: Job) -> Result<JobView, LeaderError> {
@@ -389,6 +394,7 @@ impl Leader {
         self.check_may_change(id)?;
         restore::check_replaces_nothing(&self.term, id, &job).await?;
         let initial_step = self.step_of_lost_fork(id, &job).await;
+        let (copies, hosts) = (job.spec.save.copies, self.term.known_hosts());
         self.change(id, Subject::JobFile, |record| {
             let Some(record) = record else {
                 if job.spec.fork.is_some() && initial_step.is_none() {
@@ -396,7 +402,11 @@ impl Leader {
                 }
                 self.check_no_import(id)?;
                 let submitted_at = (self.term.config.platform.unix_time_s)();
-                return Ok(Some(JobRecord::new(Submission { initial_step, ..Submission::new(user, job, submitted_at) })));
+                // Until a later manifest says so, only the lost submission knew whether a fork keeps its first step.
+                let kept_step = (job.spec.fork.as_ref().map(|point| point.step))
+                    .filter(|&step| initial_step.as_ref().is_some_and(|it| it.manifest.step == step));
+                let submission = Submission::new(user, job, submitted_at);
+                return Ok(Some(JobRecord::new(Submission { initial_step, kept_step, ..submission })));
             };
             let submission = &record.submission;
             if submission.user == user && submission.job.spec.model.digest != job.spec.model.digest && job.runs_code() {
@@ -411,6 +421,12 @@ impl Leader {
             {
                 return Err(LeaderError::Conflict(format!(
                     "the id {id} belongs to another job; submit under a new id"
+                )));
+            }
+            // Its saved steps would lack copies for good, and no host that has one could be drained.
+            if record.saved.is_some() && copies > hosts.max(submission.job.spec.save.copies) {
+                return Err(LeaderError::Conflict(format!(
+                    "`save.copies` of job {id} cannot be raised to {copies}, since the pool has {hosts} hosts; add hosts first"
                 )));
             }
             Ok((submission.job != job || submission.is_restated).then(|| record.with_job(job)))

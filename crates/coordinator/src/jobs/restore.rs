@@ -10,6 +10,7 @@
 //! - A step in doubt is given up only if the saved one is whole without it.
 //! - The caller holds the job's `turn` lock, so no generation of this term is running.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,7 +29,7 @@ use crate::election::store::Deposed;
 use crate::inventory::Inventory;
 use crate::jobs::adoption::Adoption;
 use crate::jobs::{adoption, hung_disks, records};
-use crate::membership;
+use crate::membership::{self, lacked};
 use crate::record::{DesiredState, JobRecord, Saved, Submission};
 use crate::register::{Change, witness};
 use crate::term::{Event, JobEntry, State, Term};
@@ -53,13 +54,33 @@ pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Resto
     let needed = hung_disks::worth_waiting_for(&term.state(), id);
     let inventory = term.inventory_that_needs(id, &needed).await;
     let (unanswered, was_hurried) = (inventory.unanswered.clone(), inventory.unanswered != inventory.overdue);
+    let mut away = lacked::away(&term.state(), &inventory);
     let mut restored = restore_from(term, id, inventory).await?;
     if restored.is_err() && was_hurried {
         let inventory = term.inventory_that_needs(id, &[needed, unanswered].concat()).await;
+        away = lacked::away(&term.state(), &inventory);
         restored = restore_from(term, id, inventory).await?;
     }
-    term.handle(Event::Blocked(id, restored.as_ref().err().cloned()));
+    term.handle(Event::Blocked(id, restored.as_ref().err().cloned(), away));
     Ok(restored.ok())
+}
+
+/// The same, beside an inventory of `all` jobs. That serves for the rebuild of a job that has been at rest throughout,
+/// since a listing for each of thousands of such jobs would take quadratic time.
+pub(crate) async fn restore_in_pass(term: &Arc<Term>, id: &JobId, all: &Inventory) -> Result<(), Deposed> {
+    let is_untouched = {
+        let State { jobs, register, .. } = &*term.state();
+        !jobs[id].live.is_current && !jobs[id].live.was_current && !register.lists_a_run(id)
+    };
+    if is_untouched {
+        let blocked = restore_from(term, id, all.of_job(id)).await?.err();
+        if blocked.is_none() || all.unanswered.is_empty() {
+            let away = lacked::away(&term.state(), all);
+            term.handle(Event::Blocked(id, blocked, away));
+            return Ok(());
+        }
+    }
+    restore(term, id).await.map(drop)
 }
 
 /// The inner error says why the saved step cannot be loaded.
@@ -398,6 +419,23 @@ pub(crate) async fn give_up_lost_step(term: &Arc<Term>, id: &JobId) -> Result<()
     Ok(())
 }
 
+/// The job's submissions that are newer than `age`, newest first. While the store is being rebuilt, they include one that a slow
+/// host has only named, if the register lists its version. Any other may be neither durable nor confirmed.
+pub(crate) fn readable_submissions<'a>(
+    term: &Term,
+    id: &JobId,
+    inventory: &'a Inventory,
+    age: Option<(u64, u64)>,
+) -> Vec<&'a FileId> {
+    let register = &term.state().register;
+    let listed =
+        register.listed_jobs().order(id).filter(|_| !register.is_settled()).map(|(version, _)| *version);
+    let lacked = listed.filter(|&version| age.is_none_or(|(known, _)| known < version));
+    let named =
+        inventory.named_files(id).filter(|file| file.kind == Kind::Submission && Some(file.step) == lacked);
+    BTreeSet::from_iter(inventory.submissions_after(id, age).chain(named)).into_iter().rev().collect()
+}
+
 /// Creates or updates the job's record from a newer submission on the disks, if there is one.
 ///
 /// Two jobs can have one id if a disk returns that no leader knew of. The one that has saved steps keeps it.
@@ -418,7 +456,7 @@ pub(crate) async fn adopt_submission(
     };
     let manifests = inventory.files(id).filter(|file| file.kind == Kind::Manifest);
     let rivals_manifest = manifests.max().filter(|_| old.as_ref().is_some_and(has_no_step));
-    for file in inventory.submissions_after(id, age.filter(|_| rivals_manifest.is_none())) {
+    for file in readable_submissions(term, id, inventory, age.filter(|_| rivals_manifest.is_none())) {
         let Ok(content) = inventory.fetch(file).await else { continue };
         let Ok(submission) = serde_json::from_slice::<Submission>(content.bytes()) else { continue };
         let is_foreign = old.as_ref().is_some_and(|old| !old.submission.is_same_job(&submission));
@@ -478,6 +516,26 @@ async fn restate_lost_order(term: &Arc<Term>, id: &JobId, inventory: &Inventory)
     Ok(())
 }
 
+fn may_have_steps_but_no_record(term: &Term, id: &JobId) -> bool {
+    let State { register, jobs, .. } = &*term.state();
+    let has_record = jobs.contains_key(id) || register.proposed(id).is_some();
+    !has_record && register.step_to_seek(id).is_some()
+}
+
+/// That of the newest manifest which can be read, if the job `id` has lost its record.
+pub(crate) async fn fingerprint_of_lost_job(term: &Arc<Term>, id: &JobId) -> Option<blake3::Hash> {
+    if !may_have_steps_but_no_record(term, id) {
+        return None;
+    }
+    let inventory = term.inventory(Some(id)).await;
+    for name in Vec::from_iter(inventory.files(id).rev().filter(|file| file.kind == Kind::Manifest)) {
+        if let Ok(manifest) = read_manifest(&inventory, name).await {
+            return Some(manifest.fingerprint);
+        }
+    }
+    None
+}
+
 /// Fails if the disks hold the steps of a job that has lost its record, and `job` would not go on from them, or if only a
 /// host that is away could tell.
 pub(crate) async fn check_replaces_nothing(
@@ -485,12 +543,7 @@ pub(crate) async fn check_replaces_nothing(
     id: &JobId,
     job: &Job,
 ) -> Result<(), LeaderError> {
-    let may_have_steps = {
-        let State { register, jobs, .. } = &*term.state();
-        let has_record = jobs.contains_key(id) || register.proposed(id).is_some();
-        !has_record && register.step_to_seek(id).is_some()
-    };
-    if !may_have_steps {
+    if !may_have_steps_but_no_record(term, id) {
         return Ok(());
     }
     let inventory = term.inventory(Some(id)).await;

@@ -14,7 +14,7 @@ mod job;
 mod order;
 mod state;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::{collections::BTreeSet, future::poll_fn, ops::Deref, pin::pin, sync::Arc, task::Poll};
 
@@ -116,6 +116,7 @@ impl Term {
                 Task::ProbeDisk(job, host) => hung_disks::probe(&self, &job, &host).await,
                 Task::Checkups(case) => health::follow(&self, &case).await,
                 Task::TestLink(test) => test.run(&self).await,
+                Task::TestDisks(test) => test.run(&self).await,
                 Task::TestLoading(test) => test.run(&self).await,
             }
             Ok::<_, Deposed>(())
@@ -154,6 +155,7 @@ impl Term {
                 in_backoff: host.backoff.active(now).is_some(),
                 free_bytes: u64::MAX,
                 listed_bytes: 0,
+                file_count: host.file_count,
                 continuity: Continuity::default(),
                 fencing_token: 0,
                 is_unlisted: !host.is_listed,
@@ -190,8 +192,9 @@ impl Term {
     ) -> Inventory {
         // A slow host may have the only copy of what a blocked job lacks.
         let is_patient = self.state().jobs.values().any(|entry| entry.live.blocked.is_some());
-        let inventory =
-            self.present_hosts().fill(job, |host| is_patient || needed.contains(host), fences).await;
+        let wants_names = job.is_some() || !self.state().has_confirmed_every_job();
+        let is_needed = |host: &HostId| is_patient || needed.contains(host);
+        let inventory = self.present_hosts().fill(job, is_needed, fences, wants_names).await;
         self.handle(Event::Inventoried(&inventory, job));
         inventory
     }
