@@ -643,11 +643,11 @@ mod tests {
         });
         let mut inventory = Inventory::of_hosts(Inventory::for_test("a", &[]).hosts, client);
         if has_answered {
-            inventory = inventory.fill(None, |_| false, false).await;
+            inventory = inventory.fill(None, |_| false, false, false).await;
             assert_eq!(inventory.hosts.len(), 1);
         }
         *disk.1.lock() = Duration::from_secs(10);
-        inventory.fill(None, |_| false, false).await.unanswered.is_empty()
+        inventory.fill(None, |_| false, false, false).await.unanswered.is_empty()
     }
 
     #[tokio::test(start_paused = true)]
