@@ -13,8 +13,7 @@ No data was lost: `verify` was sound once the disks had recovered.
 **Fix.** Until every job is confirmed, an inventory of all jobs asks slow hosts to name their submissions and manifests. A holder that has done so will do, if the record has the newest commit that the witnesses know and no name proves a later one.
 While a store is being rebuilt, a named submission is read if the register lists its version. Hosts that miss such an inventory are left out until they list their files, so that each job does not wait 8 s for them again.
 
-A host that only names its files is still no witness and no voter, since a name does not show whether its disk has gone back. So the leader still waits, as for absent hosts, if most of the pool is this slow,
-or if a job's only fast witness has restarted too.
+A host that only names its files is still no witness and no voter, since a name does not show whether its disk has gone back. [N922](bug-n922-witnesses-whose-syncs-take-ten-seconds.md) is about the leader that needs it as one.
 
 **Tests.** `a_new_leader_starts_a_job_whose_manifest_is_only_on_hosts_whose_syncs_take_ten_seconds` in `chaos/tests/liveness.rs` was expected to fail, and passes unchanged.
 `a_store_is_rebuilt_from_files_that_are_only_on_hosts_whose_syncs_take_ten_seconds` covers old and empty stores, and fails without the fix.

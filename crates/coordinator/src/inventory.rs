@@ -14,7 +14,7 @@ use blake3::Hash;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::files::{
     Continuity, DiskLimit, File, FileClient, FileError, FileId, Kind, Peer, Source, disk_reserve,
@@ -28,6 +28,9 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
 const TIMEOUT_IN_BACKOFF: Duration = Duration::from_secs(2);
 /// A host that has not listed a job's files after this long is also asked just to name them.
 const NAMES_ASKED_AFTER: Duration = Duration::from_secs(1);
+/// The timeout for a host in backoff that has named its files, while jobs are unconfirmed. Names make it neither a voter nor a
+/// witness. After 18 s it would give up the sync, and list its files as damaged.
+const TIMEOUT_TO_CONFIRM: Duration = Duration::from_secs(17);
 /// A host that has been asked removes the files whether or not the answer is awaited.
 const REMOVAL_TIMEOUT_IN_BACKOFF: Duration = Duration::from_millis(500);
 
@@ -129,25 +132,27 @@ impl Inventory {
         let answers = join_all(asked.iter().map(async |host| {
             let limit = if is_hurried(host) { TIMEOUT_IN_BACKOFF } else { TIMEOUT };
             let listing = inventory.client.listing(&host.peer, job, fences || host.is_unlisted);
-            let mut names = None;
-            let ask_for_names = async {
+            let (mut names, began) = (None, Instant::now());
+            let time_is_up = async {
                 if wants_names {
                     sleep(NAMES_ASKED_AFTER).await;
-                    names = inventory.client.names(&host.peer, job).await.ok();
+                    let named = timeout_at(began + limit, inventory.client.names(&host.peer, job)).await;
+                    names = named.ok().and_then(Result::ok);
                 }
-                std::future::pending().await
+                let may_confirm = job.is_none() && host.in_backoff && names.is_some();
+                sleep_until(began + if may_confirm { TIMEOUT_TO_CONFIRM } else { limit }).await;
             };
             let answer = tokio::select! {
                 biased;
-                answer = host.gone.run_until_cancelled(timeout(limit, listing)) => answer,
-                never = ask_for_names => never,
+                answer = host.gone.run_until_cancelled(listing) => answer,
+                () = time_is_up => None,
             };
             (answer, names)
         }))
         .await;
 
         for (mut host, (answer, names)) in asked.into_iter().zip(answers) {
-            let Some(Ok(Ok(listing))) = answer else {
+            let Some(Ok(listing)) = answer else {
                 if !host.gone.is_cancelled() {
                     inventory.named_by.extend(names.is_some().then(|| host.peer.id.clone()));
                     for file in names.into_iter().flatten() {
