@@ -260,9 +260,14 @@ impl Register {
             .filter(|doubt| doubt.step > record.saved_step() && !record.is_done())
     }
 
+    /// Whether some generation of the job may be running, in this term or another.
+    pub fn lists_a_run(&self, id: &JobId) -> bool {
+        self.runs.contains_key(id)
+    }
+
     /// Whether the revisions leave it open that this job has committed a step beyond `record`.
     pub fn allows_a_later_step(&self, id: &JobId, record: &JobRecord) -> bool {
-        self.runs.contains_key(id) || self.lost_step(id, record).is_some()
+        self.lists_a_run(id) || self.lost_step(id, record).is_some()
     }
 
     /// The manifest that `record` must go back to, or `Some(None)` for the job's start, if a store that went back has a step
@@ -367,6 +372,8 @@ impl Register {
 
     /// The next revision, without its lists of hosts, and still under the number of the head.
     fn draft(&self, term_id: u128, records: &JobRecords<'_>) -> Revision {
+        // The files of a job that has a record are no leftovers, even if that and its submissions are lost before the next pass.
+        let imports = self.imports.iter().filter(|id| !records.contains_key(id)).cloned().collect();
         let records = &records
             .iter()
             .map(|(id, record)| (*id, *record))
@@ -391,7 +398,7 @@ impl Register {
             checkpoint: checkpoint.map(|it| it.file.id().clone()),
             accounts: self.accounts.clone(),
             quarantine: self.quarantine.clone(),
-            imports: self.imports.clone(),
+            imports,
             ..Revision::default()
         }
     }
