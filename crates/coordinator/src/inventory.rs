@@ -7,6 +7,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    sync::Arc,
     time::Duration,
 };
 
@@ -14,7 +15,7 @@ use blake3::Hash;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::files::{
     Continuity, DiskLimit, File, FileClient, FileError, FileId, Kind, Peer, Source, disk_reserve,
@@ -26,11 +27,26 @@ use trimtab_checkpoint::{HostId, JobId};
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
 /// The timeout for a host that is already in backoff, which must not delay every recovery.
 const TIMEOUT_IN_BACKOFF: Duration = Duration::from_secs(2);
+/// A host reads its whole folder for any listing, so it gets one more second for each so many files that it has.
+const FILES_PER_EXTRA_SECOND: u64 = 20_000;
 /// A host that has not listed a job's files after this long is also asked just to name them.
 const NAMES_ASKED_AFTER: Duration = Duration::from_secs(1);
 /// A host that has been asked removes the files whether or not the answer is awaited.
 const REMOVAL_TIMEOUT_IN_BACKOFF: Duration = Duration::from_millis(500);
+/// A copy that takes this long to fail is worth avoiding.
+const SLOW_FAILURE: Duration = Duration::from_secs(1);
+/// A failed route is avoided for ten times as long as the attempt took, within these bounds.
+const ROUTE_AVOIDED_MIN: Duration = Duration::from_secs(5);
+const ROUTE_AVOIDED_MAX: Duration = Duration::from_secs(60);
 
+pub(crate) fn extra_time(file_count: u64) -> Duration {
+    Duration::from_secs(file_count / FILES_PER_EXTRA_SECOND)
+}
+
+/// The sources and the target of copies that have failed, and until when other targets are preferred.
+pub(crate) type FailedRoutes = Arc<Mutex<BTreeMap<(Vec<HostId>, HostId), Instant>>>;
+
+#[derive(Clone)]
 pub(crate) struct HostInventory {
     pub peer: Peer,
     pub domain: String,
@@ -40,6 +56,8 @@ pub(crate) struct HostInventory {
     pub free_bytes: u64,
     /// The size of the files of all jobs. What forks share counts once.
     pub listed_bytes: u64,
+    /// How many files it had at the last listing of all jobs that it answered.
+    pub file_count: u64,
     pub continuity: Continuity,
     pub fencing_token: u64,
     /// Whether its session is new or it missed the last inventory, so that an earlier leader's removal may be on its way.
@@ -85,6 +103,8 @@ pub(crate) struct Inventory {
     pub logs: BTreeMap<FileId, Holders>,
     /// How many hosts may hold files, present or not.
     pub pool_size: usize,
+    /// The repairer passes these from one inventory to the next.
+    pub failed_routes: FailedRoutes,
     /// What [`Inventory::write`] has added to each host since, or is adding.
     added_bytes: Mutex<BTreeMap<HostId, u64>>,
     client: FileClient,
@@ -105,8 +125,24 @@ impl Inventory {
             unsynced: BTreeMap::new(),
             logs,
             pool_size: usize::MAX,
+            failed_routes: FailedRoutes::default(),
             added_bytes,
             client,
+        }
+    }
+
+    /// The part of an inventory of all jobs that is about one.
+    pub fn of_job(&self, job: &JobId) -> Self {
+        let part = |all: &BTreeMap<JobId, BTreeMap<FileId, Holders>>| {
+            BTreeMap::from_iter(all.get(job).map(|files| (job.clone(), files.clone())))
+        };
+        Self {
+            unanswered: self.unanswered.clone(),
+            overdue: self.overdue.clone(),
+            jobs: part(&self.jobs),
+            commits: part(&self.commits),
+            pool_size: self.pool_size,
+            ..Self::of_hosts(self.hosts.clone(), self.client.clone())
         }
     }
 
@@ -119,6 +155,7 @@ impl Inventory {
         let is_hurried = |host: &HostInventory| host.in_backoff && !is_needed(&host.peer.id);
         let answers = join_all(asked.iter().map(async |host| {
             let limit = if is_hurried(host) { TIMEOUT_IN_BACKOFF } else { TIMEOUT };
+            let limit = limit + extra_time(host.file_count);
             let listing = inventory.client.listing(&host.peer, job, fences || host.is_unlisted);
             let mut names = Vec::new();
             let ask_for_names = async {
@@ -150,6 +187,9 @@ impl Inventory {
             };
             host.free_bytes = listing.free_bytes;
             host.listed_bytes = listing.stored_bytes;
+            if job.is_none() {
+                host.file_count = listing.files.len() as u64;
+            }
             (host.continuity, host.fencing_token) = (listing.continuity, listing.fencing_token);
             host.is_sealed = listing.is_sealed;
             for held in listing.files {
@@ -298,20 +338,33 @@ impl Inventory {
         }
         let sites: Vec<&str> = self.hosts.iter().map(|host| host.domain.as_str()).collect();
         let mut tried = Vec::new();
-        let mut targets: Vec<usize> =
-            damaged.into_iter().filter(|&host| !self.hosts[host].draining).collect();
+        let sources = if content.is_none() { &intact[..] } else { &[] };
+        let has_failed = |target: usize| self.has_failed(sources, target);
+        let mut targets = damaged.clone();
+        targets.retain(|&host| !self.hosts[host].draining && !has_failed(host));
         loop {
             for target in targets {
                 tried.push(target);
-                let host = &self.hosts[target];
+                let (host, began) = (&self.hosts[target], Instant::now());
                 if self.link(host, twin_on(target), file).await || self.write(host, file, content).await {
                     holders.push(target);
+                } else if began.elapsed() >= SLOW_FAILURE || damaged.contains(&target) {
+                    self.note_failure(sources, target, began);
                 }
             }
+            let failed = Vec::from_iter((0..sites.len()).filter(|&host| has_failed(host)));
+            // A whole rack may be out of reach, and a missing copy must not wait until each of its hosts has been tried.
+            let is_cut_off = |host: usize| {
+                holders.len() < copies
+                    && failed.iter().filter(|&&other| sites[other] == sites[host]).count() > 1
+            };
             let open = |host: usize| !self.hosts[host].draining && !tried.contains(&host);
-            let trusted = |host: usize| open(host) && !self.hosts[host].in_backoff;
-            targets =
-                repair_targets(&sites, &holders, |host| trusted(host) && twin_on(host).is_some(), copies);
+            let trusted = |host: usize| {
+                open(host) && !self.hosts[host].in_backoff && !failed.contains(&host) && !is_cut_off(host)
+            };
+            let can_link =
+                |host: usize| open(host) && !self.hosts[host].in_backoff && twin_on(host).is_some();
+            targets = repair_targets(&sites, &holders, can_link, copies);
             if targets.is_empty() {
                 let has_room = |host: usize| trusted(host) && self.room_bytes(host) >= file.bytes;
                 targets = repair_targets(&sites, &holders, has_room, copies);
@@ -328,6 +381,44 @@ impl Inventory {
                 return holders;
             }
         }
+    }
+
+    fn route(&self, sources: &[usize], target: usize) -> (Vec<HostId>, HostId) {
+        let id_of = |host: usize| self.hosts[host].peer.id.clone();
+        (sources.iter().copied().map(id_of).collect(), id_of(target))
+    }
+
+    fn note_failure(&self, sources: &[usize], target: usize, began: Instant) {
+        let avoided = (10 * began.elapsed()).clamp(ROUTE_AVOIDED_MIN, ROUTE_AVOIDED_MAX);
+        self.failed_routes.lock().insert(self.route(sources, target), Instant::now() + avoided);
+    }
+
+    fn has_failed(&self, sources: &[usize], target: usize) -> bool {
+        self.failed_routes
+            .lock()
+            .get(&self.route(sources, target))
+            .is_some_and(|until| Instant::now() < *until)
+    }
+
+    /// To how many hosts a copy from the holders of `file` has just failed.
+    pub fn failed_targets(&self, file: &FileId) -> usize {
+        let sources =
+            Vec::from_iter(self.holders(file).intact.into_iter().map(|host| &self.hosts[host].peer.id));
+        self.failed_routes
+            .lock()
+            .keys()
+            .filter(|(failed, _)| failed.iter().eq(sources.iter().copied()))
+            .count()
+    }
+
+    /// Like [`Self::check`], but a host on which that has just timed out is not asked again.
+    pub async fn check_unless_hung(&self, host: usize, file: &FileId) -> bool {
+        let began = Instant::now();
+        let is_intact = !self.has_failed(&[host], host) && self.check(&self.hosts[host], file).await;
+        if !is_intact && began.elapsed() >= SLOW_FAILURE {
+            self.note_failure(&[host], host, began);
+        }
+        is_intact
     }
 
     /// What a host's disk has free beyond its reserve.
@@ -423,6 +514,7 @@ impl Inventory {
             in_backoff: false,
             free_bytes: 0,
             listed_bytes: 0,
+            file_count: 0,
             continuity: Continuity::default(),
             fencing_token: 0,
             is_unlisted: false,
@@ -448,5 +540,102 @@ impl Inventory {
             }
         }
         inventory
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{io, sync::Arc};
+
+    use async_trait::async_trait;
+    use trimtab_checkpoint::files::{BlobStore, BlobStoreError, Disk, DiskEntry, Replay, serve};
+    use trimtab_net::{Endpoint, InMemory, Platform, Secret};
+
+    use super::*;
+
+    /// A disk that takes so long to list these files.
+    struct Crowded(Vec<DiskEntry>, Mutex<Duration>);
+
+    #[async_trait]
+    impl Disk for Crowded {
+        async fn write(&self, _: &str, _: Bytes) -> io::Result<()> {
+            unreachable!()
+        }
+
+        async fn sync(&self, _: &str) -> io::Result<()> {
+            unreachable!()
+        }
+
+        async fn rename(&self, _: &str, _: &str) -> io::Result<()> {
+            unreachable!()
+        }
+
+        async fn sync_folder(&self) -> io::Result<()> {
+            Ok(())
+        }
+
+        async fn read(&self, _: &str, _: Range<u64>) -> io::Result<Bytes> {
+            unreachable!()
+        }
+
+        async fn remove(&self, _: &str) -> io::Result<()> {
+            unreachable!()
+        }
+
+        async fn list(&self) -> io::Result<Vec<DiskEntry>> {
+            let delay = *self.1.lock();
+            sleep(delay).await;
+            Ok(self.0.clone())
+        }
+
+        async fn free_bytes(&self) -> io::Result<u64> {
+            Ok(1 << 40)
+        }
+    }
+
+    #[async_trait]
+    impl Replay for Crowded {
+        async fn replay(&self, _: Bytes, _: Vec<Source>) -> Result<Bytes, BlobStoreError> {
+            unreachable!()
+        }
+    }
+
+    /// Whether a host whose listings take 10 s is in an inventory, if it has answered an earlier one or not.
+    async fn is_waited_for(files: u64, has_answered: bool) -> bool {
+        let job: JobId = "j".parse().unwrap();
+        let name = |step| File::new(job.clone(), step, 1, Kind::Shard, Bytes::new()).id().to_string();
+        let entries = (1..=files).map(|step| DiskEntry { name: name(step), bytes: 0, is_synced: true });
+        let disk = Arc::new(Crowded(entries.collect(), Mutex::default()));
+        let endpoint = Endpoint::new(Arc::new(InMemory::default()), Secret::from_bytes([0; 32]), false);
+        let (mut acceptor, client) = (endpoint.listen("").await.unwrap(), FileClient::new(endpoint, None));
+        let blob_store = BlobStore::new("a".parse().unwrap(), disk.clone())
+            .on(Platform { compute_thread: false, ..Platform::REAL });
+        let (own_client, replay) = (client.clone(), disk.clone());
+        tokio::spawn(async move {
+            loop {
+                let (_, connection) = acceptor.next().await;
+                tokio::spawn(serve(connection, blob_store.clone(), own_client.clone(), replay.clone()));
+            }
+        });
+        let mut inventory = Inventory::of_hosts(Inventory::for_test("a", &[]).hosts, client);
+        if has_answered {
+            inventory = inventory.fill(None, |_| false, false).await;
+            assert_eq!(inventory.hosts.len(), 1);
+        }
+        *disk.1.lock() = Duration::from_secs(10);
+        inventory.fill(None, |_| false, false).await.unanswered.is_empty()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_host_with_many_files_gets_more_time_to_list_them() {
+        assert!(is_waited_for(100_000, true).await);
+        assert!(!is_waited_for(100, true).await);
+    }
+
+    /// Known issue N955.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the host is left out")]
+    async fn a_new_leader_gives_a_host_with_many_files_more_time_to_list_them() {
+        assert!(is_waited_for(100_000, false).await, "the host is left out");
     }
 }

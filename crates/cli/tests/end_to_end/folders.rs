@@ -120,6 +120,7 @@ fn disks_outside_the_folder_outlast_its_layout_and_are_not_shared_with_a_copy() 
     let refused = workspace.try_run(&up("copy"));
     assert!(refused.status == Some(2) && refused.stderr.contains("is a copy of"), "{refused:?}");
     fs::remove_dir_all(workspace.path("pool")).unwrap();
+    fs::remove_file(workspace.path("copy/control/inode")).unwrap();
     assert_eq!(digests(&workspace.run("steps small --dir copy")), expected);
 
     for file in ["layout.json", "identity.json"] {
@@ -472,6 +473,22 @@ fn a_start_that_forgets_the_disks_outside_the_folder_is_refused_when_the_layout_
     assert_eq!(digests(&workspace.run("steps small --dir pool")), expected);
 }
 
+#[test]
+fn a_start_that_names_other_disks_is_refused_when_the_layout_is_lost() {
+    for (flag, remedy) in [("--host-disks disks", "that it had, which was"), ("", "leave --host-disks out")] {
+        let workspace = Workspace::new();
+        let up = format!("cluster up --dir pool --hosts 2 {flag}");
+        workspace.run(&up);
+        let expected = digests(&workspace.run("submit job.toml --dir pool"));
+        workspace.run("cluster down --dir pool");
+        fs::remove_file(workspace.path("pool/control/layout.json")).unwrap();
+        let refused = workspace.try_run("cluster up --dir pool --hosts 2 --host-disks disk");
+        assert!(refused.status == Some(2) && refused.stderr.contains(remedy), "{refused:?}");
+        workspace.run(&up);
+        assert_eq!(digests(&workspace.run("steps small --dir pool")), expected);
+    }
+}
+
 /// The folder is sealed and no server asks for a listing, so only the watch can make the host open the file, as it must to sync it.
 #[test]
 fn a_host_syncs_a_restored_file_without_being_asked() {
@@ -559,4 +576,24 @@ fn a_copy_whose_links_lead_to_its_originals_disks_does_not_start() {
     let ended = workspace.try_run("delete small --dir copy");
     assert!(ended.status == Some(2) && ended.stderr.contains("through a link"), "{ended:?}");
     assert_eq!(workspace.run("steps small --dir pool"), records);
+}
+
+#[test]
+fn a_copy_does_not_take_the_disks_of_an_original_that_was_moved() {
+    for flags in ["", "--host-disks disks"] {
+        let workspace = Workspace::new();
+        if flags.is_empty() {
+            fs::create_dir(workspace.path("pool")).unwrap();
+            fs::create_dir(workspace.path("drive")).unwrap();
+            std::os::unix::fs::symlink(workspace.path("drive"), workspace.path("pool/hosts")).unwrap();
+        }
+        workspace.run(&format!("cluster up --dir pool --hosts 2 {flags}"));
+        let records = workspace.run("submit job.toml --dir pool");
+        workspace.run("cluster down --dir pool");
+        copy(&workspace, "pool", "copy");
+        fs::rename(workspace.path("pool"), workspace.path("moved")).unwrap();
+        let ended = workspace.try_run("delete small --dir copy");
+        assert!(ended.status == Some(2) && ended.stderr.contains("only moved"), "{ended:?}");
+        assert_eq!(workspace.run("steps small --dir moved"), records);
+    }
 }

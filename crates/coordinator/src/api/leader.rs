@@ -10,10 +10,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
 
-use crate::api::losses;
+use crate::api::losses::{self, FormerOwner};
 use crate::api::reading::OpenedSteps;
 use crate::api::segment_cache::SegmentCache;
 use crate::api::sequencer::{Attempt, Sequence, Sequencer, Subject};
@@ -62,6 +64,9 @@ pub(crate) fn no_such_job(id: &JobId) -> LeaderError {
     LeaderError::NotFound(format!("there is no job {id}; `trimtab queue` lists them"))
 }
 
+/// When a call of [`Leader::confirm`] began, and how it ended.
+type Confirmation = (Instant, Result<(), LeaderError>);
+
 /// The leading server, for one term. Cheap to clone.
 #[derive(Clone)]
 pub struct Leader {
@@ -72,6 +77,7 @@ pub struct Leader {
     pub(super) forkers: Arc<super::fork::Forkers>,
     pub(super) reserved_ids: super::import::ReservedIds,
     sequence: Arc<Mutex<Sequence>>,
+    last_confirmation: Arc<tokio::sync::Mutex<Option<Confirmation>>>,
     attempt: Option<Attempt>,
     shows_deleted_jobs: bool,
 }
@@ -88,6 +94,7 @@ impl Leader {
             forkers,
             reserved_ids,
             sequence,
+            last_confirmation: Arc::default(),
             attempt: None,
             shows_deleted_jobs: false,
         }
@@ -171,6 +178,24 @@ impl Leader {
         let leads =
             self.term.holds_lease().await && !self.term.has_lapsed() && !self.term.over.is_cancelled();
         if leads { Ok(()) } else { Err(LeaderError::Deposed) }
+    }
+
+    /// [`Leader::confirm`], for any number of callers at once. One confirmation serves all who asked before it began, so a
+    /// commit waits for the store behind one read at most.
+    pub async fn confirm_together(&self) -> Result<(), LeaderError> {
+        let (leader, asked_at) = (self.clone(), Instant::now());
+        // In a task of its own it gives up its turn at the store promptly, however busy the caller's thread is.
+        let confirming = tokio::spawn(async move {
+            let mut last = leader.last_confirmation.lock().await;
+            match &*last {
+                Some((began_at, outcome)) if *began_at > asked_at => outcome.clone(),
+                _ => {
+                    let began_at = Instant::now();
+                    last.insert((began_at, leader.confirm().await)).1.clone()
+                }
+            }
+        });
+        AbortOnDropHandle::new(confirming).await.unwrap_or(Err(LeaderError::Deposed))
     }
 
     /// Fires whenever a view may have changed.
@@ -320,7 +345,7 @@ impl Leader {
     }
 
     /// Who owned the job with this id, if the pool has lost its record. Whoever submits it again gets the steps that are left.
-    pub fn owner_of_lost_job(&self, id: &JobId) -> Result<Option<String>, LeaderError> {
+    pub fn owner_of_lost_job(&self, id: &JobId) -> Result<Option<FormerOwner>, LeaderError> {
         self.check_may_change(id)?;
         Ok(losses::owner_of_lost_job(&self.term.state(), id))
     }
@@ -376,7 +401,11 @@ impl Leader {
                 }
                 self.check_no_import(id)?;
                 let submitted_at = (self.term.config.platform.unix_time_s)();
-                return Ok(Some(JobRecord::new(Submission { initial_step, ..Submission::new(user, job, submitted_at) })));
+                // Until a later manifest says so, only the lost submission knew whether a fork keeps its first step.
+                let kept_step = (job.spec.fork.as_ref().map(|point| point.step))
+                    .filter(|&step| initial_step.as_ref().is_some_and(|it| it.manifest.step == step));
+                let submission = Submission::new(user, job, submitted_at);
+                return Ok(Some(JobRecord::new(Submission { initial_step, kept_step, ..submission })));
             };
             let submission = &record.submission;
             if submission.user == user && submission.job.spec.model.digest != job.spec.model.digest && job.runs_code() {
