@@ -373,7 +373,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N780](bug-n780-a-disk-with-more-to-do.md) | A disk that had more to do was left out while all syncs took seconds. |
 | [N781](bug-n781-hosts-stay-with-a-deposed-leader.md) | Hosts stayed for seconds with a leader that had lost its lease. |
 | [N782 and N783](bug-n782-n783-a-slow-host-hides-dead-links.md) | A slow host made dead links cost further restarts. |
-| [N803, N804](bug-n803-n804-syncs-of-ten-seconds-by-two-more-routes.md) | A job still waits for two hosts whose syncs take 10 s. |
+| [N803, N804](bug-n803-n804-syncs-of-ten-seconds-by-two-more-routes.md) | A job still waited for two hosts whose syncs take 10 s. |
 | [N805, N806](bug-n805-n806-the-leader-and-a-jobs-files.md) | The choice of a leader ignored where a job's files are. |
 | [N810](bug-n810-a-new-host-takes-anothers-room.md) | A new host took the room of a host that is bound to its machine. |
 | [N811](bug-n811-kept-steps-behind-a-lost-one.md) | Whole kept steps could not be read once the job's newest step was lost. |
@@ -418,6 +418,47 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N891](bug-n891-a-forget-that-gives-the-quorum.md) | The `forget` that gave a leader its quorum could get 503. |
 | [N900](bug-n900-a-long-task-that-keeps-failing.md) | `delete` never ended while the archive's server was down. |
 | [N901](bug-n901-disks-that-fill-up-one-after-another.md) | A job had no status after a restart if the disks had filled up one after another. |
+| [N920](bug-n920-a-model-that-starves-its-own-host.md) | A healthy host was left out because the model that it loaded had many threads. |
+| [N921](bug-n921-a-finished-job-with-too-many-copies.md) | A finished job that asked for more copies than the pool had hosts kept all of them from being drained. |
+| [N922](bug-n922-witnesses-whose-syncs-take-ten-seconds.md) | A new leader never heard a witness whose syncs took 10 s. |
+| [N940, N941](bug-n940-n941-an-archive-writer-that-stops-for-long.md) | An archive's writer that stopped for ten minutes could take another pool's data. |
+| [N942](bug-n942-a-lost-job-whose-owner-is-not-known.md) | Any user could take a lost job whose owner was not listed, and `fork` did not ask. |
+| [N943, N955](bug-n943-listings-that-pile-up.md) | With very many files, listings piled up and forks never ended. |
+| [N944, N954](bug-n944-n954-a-fork-that-is-lost-at-once.md) | A fork that lost its submission early lost its first step. |
+| [N945](bug-n945-a-copy-whose-original-was-moved.md) | A copy of a cluster took the disks of an original that had been moved. |
+| [N946, N947](bug-n946-n947-lines-that-a-log-lacked.md) | A job's log lacked who had submitted it, and its copies stayed behind. |
+| [N949](bug-n949-a-restore-in-a-smaller-pool.md) | A job could not be restored in a pool with fewer hosts than its copies. |
+| [N950](bug-n950-an-archived-file-that-gives-errors.md) | An archived file that gave read errors was never replaced. |
+| [N951, N953](bug-n951-n953-one-damaged-file-in-an-archive.md) | One damaged file put a whole archived job out of reach. |
+| [N952](bug-n952-an-archive-behind-a-slow-link.md) | Over a slow link to S3 a job was never archived. |
+| [N960](bug-n960-dropout-that-was-off.md) | Dropout within TorchScript was off in training. |
+| [N961 and N962](bug-n961-n962-torchscript-and-call-impl.md) | The guard saw no change within TorchScript, or to `_call_impl`. |
+| [N963](bug-n963-a-model-that-reads-its-bias.md) | A model that logged its routers' bias got zeros. |
+| [N964](bug-n964-rows-that-rounding-ruins.md) | The exchange ruined rows that carry an id or a position. |
+| [N965](bug-n965-tables-in-model-args.md) | `model()` got other tables than the user gave. |
+| [N966](bug-n966-a-cached-value-that-changes.md) | A cached property's value was never judged. |
+| [N967](bug-n967-a-lost-job-of-an-earlier-version.md) | A lost job of an earlier version could not be submitted again. |
+| [N968](bug-n968-three-false-causes.md) | Three sound models were refused with a false cause. |
+| [N969](bug-n969-arguments-of-stacked-experts.md) | Stacked experts kept the arguments of their first call. |
+| [N970](bug-n970-a-ranking-for-a-metric.md) | A router's occasional `max` was taken for its choice. |
+| [N971](bug-n971-long-numbers-and-other-classes.md) | `data prepare` differed from transformers in long numbers, and for four more classes. |
+| [N972](bug-n972-a-switch-that-is-put-back.md) | A switch on the experts that a pass put back was not stopped. |
+| [N973](bug-n973-an-optimizer-that-reads-a-pass.md) | An optimizer read what the forward pass had left. |
+| [N974](bug-n974-the-step-in-a-hook-of-stacked-experts.md) | `current_step()` was 0 in a hook on stacked experts. |
+| [N975](bug-n975-megatrons-cached-indices.md) | `data prepare` took Megatron's cached indices for tokens. |
+| [N976](bug-n976-gates-of-another-expert.md) | Gates that did not follow the choices. |
+| [N977](bug-n977-a-view-of-a-weight.md) | A tensor that shared a weight's memory kept its first values. |
+| [N978](bug-n978-a-cache-from-the-build.md) | A cache kept what the pass that built the model had put there. |
+| [N979](bug-n979-rarer-classes-of-tokenizer.md) | Rarer classes of tokenizer may still split text otherwise. |
+| [N990](bug-n990-other-disks-after-a-lost-layout.md) | With the layout lost, a wrong `--host-disks` bound the pool to empty disks. |
+| [N991, N992](bug-n991-n992-a-run-in-a-pools-folder.md) | `trimtab run` in a pool's folder dropped its data roots, and did not archive its last step. |
+| [N993, N994](bug-n993-n994-the-last-disk-with-room.md) | When only one disk had room, a job lost its status, and versions of its log filled that disk. |
+| [N995, N996, N998](bug-n995-n996-n998-repair-that-cannot-succeed.md) | Repairs that could not succeed kept the repairer from making missing copies. |
+| [N997](bug-n997-a-rebuild-in-quadratic-time.md) | The rebuild of a lost store took quadratic time in the number of jobs. |
+| [N999](bug-n999-hung-reads-hold-up-a-pass.md) | A host whose reads hung held the repairer in one pass for minutes. |
+| [N1000](bug-n1000-a-flood-of-reads-stopped-training.md) | A flood of reads stopped everyone's training. |
+| [N1001](bug-n1001-a-renewed-certificate-was-never-read.md) | A certificate that was renewed in place was never read. |
+| [N1002](bug-n1002-a-renewed-certificate-for-etcd-was-never-read.md) | A renewed certificate for etcd was never read. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
 | [S3, A3](bug-s3-a3-drain-forgotten.md) | A confirmed drain was undone when the store was lost. |

@@ -587,6 +587,7 @@ Nobody but its author has checked this change yet.
 | Change | Why it is as strict |
 |---|---|
 | `disks_outside_the_folder_outlast_its_layout_and_are_not_shared_with_a_copy` deletes the copy's `control/inode` along with the original. | That a copy started by itself once its original was out of sight was N945. The copy must still be refused before, and give the same digests afterwards. |
+
 ## The audit of b61307b
 
 No existing check changed. Six new scenarios of `audit/scenarios/other_halves.py` were corrected after their first run, and nobody but their author has checked that yet.
@@ -607,3 +608,8 @@ Three cases of the review of `4fcd48e` fail as they are written. The auditor jud
 | X3 | Its jobs insist on 50 hosts, which is now refused for so small a step. | They insist on 16. Over 400 must be accepted, the next must get 409, and a new leader must list them all. |
 | X12 | A stray shard no longer makes a job unconfirmed. | The scene goes on without that, and no other user may see the traceback. That is weaker, so `test_an_unconfirmed_job_shows_no_other_user_its_traceback` was run too, and passed. |
 | Y19 | It compares the norms of random draws, which differ in a large model, as documented. | The values are not random, and all must be equal. That fails on `4fcd48e`, with twice the norm. |
+
+## A race in the backup of an etcd member
+
+`a_member_keeps_its_id_only_if_its_disk_is_beyond_doubt` failed once in its own `cp`. It froze etcd but not its wrapper, which was still removing the member's previous data after the case before.
+The test now waits for that removal before it takes the backup. Its fault and its assertions are the same.

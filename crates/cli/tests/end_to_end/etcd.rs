@@ -568,6 +568,7 @@ fn a_member_keeps_its_id_only_if_its_disk_is_beyond_doubt() {
     }));
     // A backup is put back in place, as by rsync: files that have not changed since are left alone.
     let (member, backup) = (workspace.process("pool", "e2"), workspace.path("backup"));
+    wait_until("the old data to be discarded", || !member.dir.join("previous").exists());
     signal(member.pid, Signal::STOP);
     copy(&member.dir, &backup);
     signal(member.pid, Signal::CONT);
