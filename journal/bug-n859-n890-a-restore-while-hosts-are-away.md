@@ -10,7 +10,7 @@
 
 **Fix.** An import leaves the generation alone, and the register's list keeps the lost job's number beside the new job's. A job that is restored, forked or submitted in the place of a lost one
 has a `sought_step` in its submission: the step at which the lost job had come to rest, or no bound if it was running. Since that is on the hosts' disks, it outlasts the leader and the store.
-Until the record reaches that step, or one inventory of every host shows nothing more to adopt, the job has no status, does not run, and takes no order but a deletion. The error names the hosts that it waits for.
+Until the record reaches that step, or one inventory of every host shows nothing more to adopt, the job has no status, does not run, and takes no order but `delete --force`. The error names the hosts that it waits for.
 Only then are the lost job's generations fenced, so that a store from before the loss gives way. A step that returns even later is still adopted while the job is at rest.
 
 **Tests.** In `chaos/tests/forgotten/steps.rs`: `a_restored_job_takes_up_its_next_step_after_a_second_loss_of_the_store`, `a_restore_is_not_undone_by_a_store_from_before_the_loss`,

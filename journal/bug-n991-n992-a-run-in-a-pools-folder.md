@@ -7,8 +7,8 @@
 
 **Cause.** `run` kept only the archive of the folder's settings (N991). It stopped the cluster before the server's next pass over the archive (N992).
 
-**Fix.** `run` keeps the roots too. Once its job has ended, it archives that job, as does a `fork` that trains in such a folder. If that fails, so does the command.
+**Fix.** `run` keeps the roots too, but for any that is gone. A third tester found that the first version of this fix refused to run in that case. Once its job has ended, it archives that job, as does a `fork` that trains in such a folder. If that fails, so does the command.
 
-**Tests.** `a_run_in_a_pools_folder_keeps_its_data_roots` and `a_run_in_a_pools_folder_archives_its_last_step`.
+**Tests.** `a_run_in_a_pools_folder_keeps_its_data_roots`, `a_run_in_a_pools_folder_does_without_a_data_root_that_is_gone` and `a_run_in_a_pools_folder_archives_its_last_step`.
 
-**Cost.** In such a folder, the run's own data must be under the roots, and the command lasts until the archive has its job.
+**Cost.** In such a folder, the run's own data must be under the roots, also when it is resumed; `cluster up` can name others. The command lasts until the archive has its job.

@@ -9,7 +9,7 @@
 **Cause.** Only a file with too few copies counted as a failed repair. One that had got its second copy in the same rack, or that still had a damaged copy besides, kept its place at the front of the queue.
 Those were tried in every pass, and used up its time. Besides, a failure was remembered for one pass only, and each file waited anew for a target that had just timed out.
 
-**Fix.** Files that lack a copy come first. Within each kind, those of holders that have just failed to reach the most hosts come last, and otherwise the file that was tried longest ago is next. A target that has timed out for some sources, or failed to replace its damaged copy, is a last resort for those sources
+**Fix.** The files of holders that have just failed to give one its copies come last. Of the others, those that lack a copy come first, and among equals the file that was tried longest ago. A target that has timed out for some sources, or failed to replace its damaged copy, is a last resort for those sources
 for ten times as long as the attempt took, and between 5 and 60 s. So is a rack with two such targets, while a file lacks a copy.
 
 **Tests.** `missing_copies_are_made_within_a_rack_that_cannot_reach_the_other`, `attempts_to_mend_a_disk_that_cannot_sync_hold_up_no_missing_copy` and `files_that_cannot_be_sent_hold_up_no_other_jobs_copies`.

@@ -300,3 +300,30 @@ fn a_host_whose_reads_hang_does_not_hold_up_the_next_pass() {
         assert_eq!(state, Some(HostState::Drained));
     });
 }
+
+/// N1072. Rack 1 is away while both jobs are trained.
+#[test]
+fn files_that_cannot_be_sent_keep_no_other_job_from_a_second_rack() {
+    let mut scenario = Scenario { hosts_wanted: 2, ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count: 8, racks: 2, copies: 2, ..scenario.layout };
+    SIMULATOR.run_script(0, &scenario, &["eval.every=0", "save.keep_every=1"], |cluster| {
+        let layout = cluster.layout();
+        let away = Vec::from_iter(layout.hosts().filter(|&host| layout.rack(host) == 1));
+        cluster.disrupt(&away, Disruption::Kill);
+        cluster.submit("other", "ada", &["eval.every=0", "save.keep_every=0", "seed=5"]);
+        cluster.wait_until("both have saved", |it| it.job("other").unwrap().saved_step > 0);
+        save_more(cluster, 30);
+        let hosts = cluster.job("job").unwrap().hosts;
+        let [mute, dead] = [0, 1].map(|index| hosts[index].as_str()[1..].parse::<Node>().unwrap());
+        assert!(cluster.order(Order::Pause, 30_000));
+        let pause = async |leader: Leader| {
+            leader.set_desired_state(&"other".parse().unwrap(), DesiredState::Pause).await
+        };
+        assert!(cluster.ask(30_000, pause).is_some());
+        cluster.cut(&Vec::from_iter(layout.hosts().flat_map(|host| [(mute, host), (host, mute)])));
+        cluster.disrupt(&[dead], Disruption::Kill);
+        away.into_iter().for_each(|host| cluster.revive(host));
+        cluster.wait(120_000);
+        assert_eq!(cluster.job("other").unwrap().copies.unwrap().fewest_domains, 2);
+    });
+}

@@ -46,7 +46,8 @@ pub(crate) fn extra_time(file_count: u64) -> Duration {
     Duration::from_secs(file_count / FILES_PER_EXTRA_SECOND)
 }
 
-/// The sources and the target of copies that have failed, and until when other targets are preferred.
+/// The sources and the target of copies that have failed, and until when other targets are preferred. If the target is the
+/// first of the sources, they themselves have failed.
 pub(crate) type FailedRoutes = Arc<Mutex<BTreeMap<(Vec<HostId>, HostId), Instant>>>;
 
 #[derive(Clone)]
@@ -366,7 +367,7 @@ impl Inventory {
             return holders;
         }
         let sites: Vec<&str> = self.hosts.iter().map(|host| host.domain.as_str()).collect();
-        let mut tried = Vec::new();
+        let (mut tried, first_began) = (Vec::new(), Instant::now());
         let sources = if content.is_none() { &intact[..] } else { &[] };
         let has_failed = |target: usize| self.has_failed(sources, target);
         let mut targets = damaged.clone();
@@ -381,7 +382,8 @@ impl Inventory {
                     self.note_failure(sources, target, began);
                 }
             }
-            let failed = Vec::from_iter((0..sites.len()).filter(|&host| has_failed(host)));
+            let failed =
+                Vec::from_iter((0..sites.len()).filter(|host| !sources.contains(host) && has_failed(*host)));
             // A whole rack may be out of reach, and a missing copy must not wait until each of its hosts has been tried.
             let is_cut_off = |host: usize| {
                 holders.len() < copies
@@ -407,6 +409,10 @@ impl Inventory {
             }
             // The attempts are limited, because if the sources are at fault then every target would fail.
             if targets.is_empty() || tried.len() > 2 * copies + 2 {
+                let is_stuck = holders.len() < copies && first_began.elapsed() >= SLOW_FAILURE;
+                if let Some(&first) = sources.first().filter(|_| is_stuck) {
+                    self.note_failure(sources, first, first_began);
+                }
                 return holders;
             }
         }
@@ -429,15 +435,10 @@ impl Inventory {
             .is_some_and(|until| Instant::now() < *until)
     }
 
-    /// To how many hosts a copy from the holders of `file` has just failed.
-    pub fn failed_targets(&self, file: &FileId) -> usize {
-        let sources =
-            Vec::from_iter(self.holders(file).intact.into_iter().map(|host| &self.hosts[host].peer.id));
-        self.failed_routes
-            .lock()
-            .keys()
-            .filter(|(failed, _)| failed.iter().eq(sources.iter().copied()))
-            .count()
+    /// Whether the holders of `file` have just been slow to fail at giving one its copies.
+    pub fn is_stuck(&self, file: &FileId) -> bool {
+        let sources = self.holders(file).intact;
+        sources.first().is_some_and(|&first| self.has_failed(&sources, first))
     }
 
     /// Like [`Self::check`], but a host on which that has just timed out is not asked again.

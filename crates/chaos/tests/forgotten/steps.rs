@@ -1416,3 +1416,31 @@ fn a_lost_store_is_rebuilt_without_a_listing_for_each_job_that_has_ended() {
         assert_eq!(shown.map(|job| job.saved_step), Some(last));
     });
 }
+
+/// N1070. The holders of its manifest lose their parts of it, one after the other.
+#[test]
+fn the_next_step_of_a_restored_job_keeps_its_copies_while_the_job_waits() {
+    run_on(8, 7, &[], |cluster| {
+        let view = pause(cluster);
+        let away = restore_while_a_shard_is_away(cluster, &view);
+        for host in manifest_holders(cluster, view.saved_step) {
+            unwrite(cluster, host, |file| file.job == id("job") && file.step == view.saved_step);
+            cluster.wait(WATCH_MS);
+        }
+        away.into_iter().for_each(|host| cluster.revive(host));
+        cluster.wait(WATCH_MS);
+        assert_eq!(status(cluster, "job").unwrap().unwrap().digest, view.digest);
+    });
+}
+
+/// N1071.
+#[test]
+fn a_restored_job_that_waits_can_be_deleted() {
+    run_on(8, 7, &[], |cluster| {
+        let view = pause(cluster);
+        restore_while_a_shard_is_away(cluster, &view);
+        let delete =
+            |leader: Leader| async move { leader.delete_ended(&id("job"), DesiredState::Delete, None).await };
+        assert!(cluster.ask(LIMIT_MS, delete).is_some());
+    });
+}

@@ -119,7 +119,16 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         check_same_job(&folder, &job)?;
         // This command has no flags for these, so it does not turn the folder's off.
         let last = Layout::read(&folder)?;
-        let Settings { archive, data_roots, .. } = last.settings.clone();
+        let Settings { archive, mut data_roots, .. } = last.settings.clone();
+        // Without any root, every folder could be read.
+        let is_gone =
+            |root: &PathBuf| !root.starts_with("s3://") && root.try_exists().is_ok_and(|exists| !exists);
+        if !data_roots.is_empty() && data_roots.iter().all(is_gone) {
+            return Err(Failure::bad_input(
+                "every --data-root of this folder's pool is gone; name others with `trimtab cluster up`, or give another --dir",
+            ));
+        }
+        data_roots.retain(|root| !is_gone(root));
         let settings = Settings { archive, data_roots, ..settings.clone() };
         last.next(&folder, settings, Lifetime::Run)
     };

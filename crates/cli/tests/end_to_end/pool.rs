@@ -312,6 +312,16 @@ fn a_run_in_a_pools_folder_keeps_its_data_roots() {
 }
 
 #[test]
+fn a_run_in_a_pools_folder_does_without_a_data_root_that_is_gone() {
+    let workspace = Workspace::new();
+    fs::create_dir(workspace.path("root")).unwrap();
+    workspace.run("cluster up --dir pool --hosts 2 --data-root root --data-root /");
+    workspace.run("cluster down --dir pool");
+    fs::remove_dir(workspace.path("root")).unwrap();
+    workspace.run("run job.toml --dir pool --hosts 2");
+}
+
+#[test]
 fn submitting_twice_queues_once_and_what_cannot_fit_is_refused() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 2");

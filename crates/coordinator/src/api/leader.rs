@@ -283,6 +283,15 @@ impl Leader {
         self.term.state().jobs.get(id).is_some_and(JobEntry::has_lost_its_step)
     }
 
+    /// Whether the job can be deleted without having ended, since it can neither go on nor be cancelled.
+    pub fn may_be_given_up(&self, id: &JobId) -> bool {
+        self.term
+            .state()
+            .jobs
+            .get(id)
+            .is_some_and(|it| it.has_lost_its_step() || it.record.seeks_lost_steps())
+    }
+
     /// Fails until enough hosts have reported. Before that, an empty or old store could go unnoticed.
     pub(super) fn check_quorum(&self) -> Result<(), LeaderError> {
         if self.term.state().register.has_quorum() {
@@ -461,7 +470,7 @@ impl Leader {
         archived: Option<u64>,
     ) -> Result<(), LeaderError> {
         self.set_desired_state_if(id, deletion, |record| match record.submission.desired_state {
-            DesiredState::Run | DesiredState::Pause if !record.is_done() && !self.has_lost_its_step(id) => {
+            DesiredState::Run | DesiredState::Pause if !record.is_done() && !self.may_be_given_up(id) => {
                 Err(LeaderError::Conflict(format!(
                     "job {id} has been resumed; run `trimtab cancel id:{id}` first"
                 )))

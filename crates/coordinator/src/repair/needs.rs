@@ -84,7 +84,7 @@ impl<'a> Needs<'a> {
         match self.record.saved_step() {
             _ if self.named.contains(file) || file.kind == Kind::Submission => false,
             _ if self.record.submission.desired_state == DesiredState::Delete => false,
-            saved_step if file.step > saved_step => known_step > saved_step,
+            saved_step if file.step > saved_step => known_step > saved_step || self.record.seeks_lost_steps(),
             _ => self.unread_may_name(file),
         }
     }

@@ -1,9 +1,9 @@
 //! The order in which missing copies are made.
 //!
 //! Invariants:
-//! - A file that lacks a copy comes before any that only lacks a failure domain or has a damaged copy besides.
-//! - Within each of those kinds, the files of holders that have just failed to reach the most hosts come last, and files that have been
-//!   tried take turns behind the others. So no repair that cannot succeed takes every pass's time.
+//! - The files of holders that have just failed to give one its copies come last. Of the others, one that lacks a copy comes
+//!   before any that only lacks a failure domain or has a damaged copy besides. Files that have been tried take turns behind
+//!   their like. So no repair that cannot succeed takes every pass's time.
 //! - Otherwise every job's state comes before any history, and a small job's before a large one's.
 //! - Content that forks share travels once. Its other names become links.
 //! - Files that have all their copies take none of that time, however many they are.
@@ -78,8 +78,8 @@ impl RepairQueue {
             let file = jobs[job].needs.wanted[index].file;
             let has_its_copies = jobs[job].holders[index].len() >= jobs[job].files.copies();
             (
+                inventory.is_stuck(file),
                 has_its_copies,
-                inventory.failed_targets(file),
                 self.tried_at.get(file).copied(),
                 is_history(file),
                 state_bytes[job],

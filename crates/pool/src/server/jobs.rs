@@ -253,7 +253,7 @@ pub(super) async fn delete(
     let view = find_own(&leader, &caller, &job)?;
     check_unambiguous(&leader, &caller, &job, &view)?;
     let (id, state) = (view.id.clone(), view.state);
-    let is_given_up = query.force && leader.has_lost_its_step(&id);
+    let is_given_up = query.force && leader.may_be_given_up(&id);
     if !state.has_ended() && !is_given_up {
         leader.check_current(&view)?;
         let job = by_id(id.as_str());
