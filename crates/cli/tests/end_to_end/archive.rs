@@ -1030,9 +1030,7 @@ fn the_whole_steps_of_a_damaged_archive_can_be_restored() {
     assert_eq!(digests(&workspace.run("fork some --step 6 --id again --dir pool")), digests(&records));
 }
 
-/// Known issue N953.
 #[test]
-#[should_panic(expected = "the kept steps are out of reach")]
 fn the_kept_steps_of_an_archive_whose_newest_manifest_is_damaged_can_be_restored() {
     let workspace = Workspace::new();
     archive_kept_steps(&workspace);
@@ -1041,4 +1039,74 @@ fn the_kept_steps_of_an_archive_whose_newest_manifest_is_damaged_can_be_restored
     let ended = workspace.try_run("restore done --id again --skip-damaged --dir pool");
     assert_eq!(ended.status, Some(0), "the kept steps are out of reach: {ended:?}");
     assert_eq!(workspace.ask("export again kept --step 6")["step"], 6);
+}
+
+#[test]
+fn a_job_that_is_restored_from_an_earlier_manifest_trains_on_to_the_same_weights() {
+    let workspace = Workspace::new();
+    let records = archive_kept_steps(&workspace);
+    workspace.ask("delete done");
+    flip_a_bit(&archived_file(&workspace, 12, "manifest"));
+    assert_refused(&workspace, "restore done --id again --dir pool", "--skip-damaged");
+    for (id, step) in [("again", 11), ("kept", 9)] {
+        assert_eq!(workspace.ask(&format!("restore done --id {id} --skip-damaged"))["saved_step"], step);
+        let log = workspace.run(&format!("logs {id} --dir pool"));
+        let says_so = |line: &Value| line["message"].as_str().unwrap().contains("manifest of step 12");
+        assert!(log.iter().any(says_so), "{log:?}");
+        workspace.ask(&format!("resume {id}"));
+        let last = workspace.run(&format!("steps {id} --from 12 --follow --dir pool"));
+        assert_eq!(digests(&last), digests(&records[11..]));
+        assert_eq!(workspace.ask(&format!("export {id} {id}-weights --step 9"))["step"], 9);
+        fs::remove_file(archived_file(&workspace, step, "manifest")).unwrap();
+    }
+}
+
+#[test]
+fn an_archive_whose_index_is_damaged_or_gone_can_be_restored() {
+    let workspace = Workspace::new();
+    let records = archive_kept_steps(&workspace);
+    workspace.ask("delete done");
+    let index = workspace.path("archive/done/000000012.json");
+    let assert_restored = |id: &str| {
+        workspace.ask(&format!("restore done --id {id} --skip-damaged"));
+        assert_eq!(workspace.run(&format!("steps {id} --dir pool")), records);
+        assert_eq!(workspace.ask(&format!("export {id} {id}-weights --step 6"))["step"], 6);
+    };
+    flip_a_bit(&index);
+    assert_restored("damaged");
+    assert_refused(&workspace, "restore done --id plain --dir pool", "--skip-damaged");
+    fs::remove_file(&index).unwrap();
+    assert_restored("gone");
+}
+
+#[test]
+fn a_spare_index_of_an_earlier_step_gives_the_newest() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.ask(&format!("submit job.toml --id long --no-wait {ENDLESS}"));
+    let first = pause_after(&workspace, "long", 2);
+    workspace.ask("archive long");
+    let early = fs::read(workspace.path(&format!("archive/long/{first:09}.json"))).unwrap();
+    let later = pause_after(&workspace, "long", first + 3);
+    workspace.ask("archive long");
+    workspace.run("cluster down --dir pool");
+    fs::write(workspace.path("archive/long/spare-index"), early).unwrap();
+    flip_a_bit(&workspace.path(&format!("archive/long/{later:09}.json")));
+
+    workspace.run("cluster up --dir new --hosts 2 --archive archive");
+    assert_eq!(workspace.run("restore long --skip-damaged --dir new")[0]["saved_step"], later);
+    assert_eq!(workspace.run("verify long --dir new")[0]["problems"], json!([]));
+}
+
+/// Known issue N1040.
+#[test]
+#[should_panic(expected = "the kept steps are out of reach")]
+fn an_earlier_releases_archive_whose_index_is_damaged_can_be_restored() {
+    let workspace = Workspace::new();
+    archive_kept_steps(&workspace);
+    workspace.ask("delete done");
+    fs::remove_file(workspace.path("archive/done/spare-index")).unwrap();
+    flip_a_bit(&workspace.path("archive/done/000000012.json"));
+    let ended = workspace.try_run("restore done --id again --skip-damaged --dir pool");
+    assert_eq!(ended.status, Some(0), "the kept steps are out of reach: {ended:?}");
 }

@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 
 use object_store::ObjectStoreExt;
+use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use trimtab_checkpoint::JobId;
@@ -16,7 +17,7 @@ use trimtab_checkpoint::saved::Manifest;
 use trimtab_coordinator::{JobView, Leader, Submission};
 
 use super::retire::fresh_notice;
-use super::{Archive, ArchiveError, another_writer, has_computed, index_path};
+use super::{Archive, ArchiveError, another_writer, has_computed, index_path, spare_index_path};
 
 const CHECKSUM_KEY: &str = "checksum";
 
@@ -102,9 +103,42 @@ impl Archive {
     }
 
     pub(super) async fn index(&self, id: &JobId, step: u64) -> Result<Index, ArchiveError> {
-        let path = index_path(id, step);
-        let index = Index::decode(&self.objects.get(&path).await?.bytes().await?);
+        self.index_at(&index_path(id, step)).await
+    }
+
+    async fn index_at(&self, path: &Path) -> Result<Index, ArchiveError> {
+        let index = Index::decode(&self.objects.get(path).await?.bytes().await?);
         index.map_err(|why| ArchiveError::Damaged(format!("{path} ({why})")))
+    }
+
+    /// The newest index, or if that or its manifest has no good copy, one that leads to the newest manifest which has.
+    /// It comes with the step that was archived. Nothing is changed in the archive.
+    pub(super) async fn salvaged_index(&self, id: &JobId) -> Result<Option<(Index, u64)>, ArchiveError> {
+        let (mut index, listed) = match self.newest_index(id).await {
+            Ok(Some(index)) => (index, None),
+            failed => match self.index_at(&spare_index_path(id)).await {
+                Ok(spare) => (spare, self.steps(id).await?.pop_last()),
+                Err(error) if error.is_missing_or_damaged() => return failed.map(|_| None),
+                Err(error) => return Err(error),
+            },
+        };
+        let named = index.manifest_id()?;
+        // The spare is behind if its writer was stopped, or if an earlier version has archived the job since.
+        let step = named.step.max(listed.unwrap_or(0));
+        let mut names = Vec::from_iter(self.readable_files(id).await?);
+        names.retain(|name| name.kind == Kind::Manifest && name.step <= step);
+        names.sort_by_key(|name| (name.step, *name == named));
+        for name in names.into_iter().rev() {
+            let manifest = match self.read(&name).await {
+                Err(error) if self.is_fault_of(&name, &error).await => continue,
+                file => Manifest::from_file(&file?)?,
+            };
+            if name == named || manifest.fingerprint == index.submission.job.fingerprint() {
+                index.manifest = name.to_string();
+                break;
+            }
+        }
+        Ok(Some((index, step)))
     }
 
     /// Writes the newest index again from the pool's record of `job` and the archived manifest, or removes it if

@@ -3,6 +3,7 @@
 //! ```text
 //! JOB/files/NAME    shards, manifests and history, under the names that they have on the hosts
 //! JOB/STEP.json     an index: the job's submission, and the manifest of that step
+//! JOB/spare-index   a second copy of the index that was written last, since no other file has the job file
 //! JOB/claim         which job has the id, for the time before its first index
 //! JOB/removals/X    the files that a writer is removing just now, or the index that it is writing
 //! JOB/drafts/X      that index, until it is renamed
@@ -519,6 +520,10 @@ fn file_path(file: &FileId) -> Path {
 
 fn spare_path(file: &FileId) -> Path {
     Path::from(format!("{}/{SPARES}/{file}", file.job))
+}
+
+fn spare_index_path(id: &JobId) -> Path {
+    Path::from(format!("{id}/spare-index"))
 }
 
 fn index_path(id: &JobId, step: u64) -> Path {

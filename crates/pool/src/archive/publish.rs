@@ -18,7 +18,7 @@ use trimtab_coordinator::{JobView, Leader, LeaderError, SavedStep, Submission};
 
 use super::index::Index;
 use super::retire::fresh_notice;
-use super::{Archive, ArchiveError, Files, another_writer, index_path, keeps};
+use super::{Archive, ArchiveError, Files, another_writer, index_path, keeps, spare_index_path};
 
 const OVERWRITES: &str = "overwrites";
 
@@ -85,9 +85,11 @@ impl Archive {
             self.objects.put(&notice, format!("{OVERWRITES} {manifest}\n").into()).await?;
             let verdict = judge.await?;
             match self.objects.rename(&draft, &index_path(id, manifest.step)).await {
-                Err(object_store::Error::NotFound { .. }) => Err(another_writer(id)),
-                renamed => Ok(renamed.map(|()| verdict)?),
+                Err(object_store::Error::NotFound { .. }) => return Err(another_writer(id)),
+                renamed => renamed?,
             }
+            self.objects.put(&spare_index_path(id), index.encode().into()).await?;
+            Ok(verdict)
         };
         let outcome = writing.await;
         let withdrawal = self.withdraw_index(id, &notice).await;

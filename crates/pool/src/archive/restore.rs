@@ -30,8 +30,9 @@ impl Archive {
         admit: impl Fn(&mut Job),
     ) -> Result<JobView, ArchiveError> {
         let _reading = self.lock(archived).read_owned().await;
-        let index = self.newest_index(archived).await?;
-        let mut index = index
+        let newest = || self.index_to_restore(archived, skips_damaged);
+        let (mut index, mut archived_step) = newest()
+            .await?
             .ok_or_else(|| LeaderError::NotFound(format!("the archive has no job with the id {archived}")))?;
         if !leader.is_unused(id) {
             // An earlier attempt may have succeeded.
@@ -64,11 +65,13 @@ impl Archive {
             match importer.copy_job(&index).await {
                 Ok((name, manifest, lost)) => {
                     // A file that has only been replaced by a newer step's is not given up.
+                    // It never goes back, since the files that have been imported would prove a later step.
                     if skips_damaged
-                        && let Some(newest) = self.newest_index(archived).await?
-                        && newest.manifest_id()? != index.manifest_id()?
+                        && let Some(newest) = newest().await?
+                        && newest.0.manifest_id()? != index.manifest_id()?
+                        && newest.0.manifest_id()?.step >= name.step
                     {
-                        index = newest;
+                        (index, archived_step) = newest;
                         continue;
                     }
                     let job =
@@ -76,16 +79,35 @@ impl Archive {
                     for file in lost.iter().filter(|_| skips_damaged) {
                         tracing::warn!(job = %id, "restored without {file}");
                     }
+                    if name.step < archived_step {
+                        tracing::warn!(job = %id, "restored at step {}, since the manifest of step {archived_step} is damaged or gone", name.step);
+                    }
                     return Ok(job);
                 }
                 Err(error @ ArchiveError::Store(object_store::Error::NotFound { .. })) => {
                     let name = index.manifest_id()?;
-                    let is_another = |newest: &Index| newest.manifest_id().is_ok_and(|it| it != name);
-                    index = self.newest_index(archived).await?.filter(is_another).ok_or(error)?;
+                    let is_another = |(newest, _): &(Index, u64)| {
+                        newest.manifest_id().is_ok_and(|it| it != name && it.step >= name.step)
+                    };
+                    (index, archived_step) = newest().await?.filter(is_another).ok_or(error)?;
                 }
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// It comes with the step that was archived, which may be later than its own if the restore `skips_damaged` files.
+    async fn index_to_restore(
+        &self,
+        id: &JobId,
+        skips_damaged: bool,
+    ) -> Result<Option<(Index, u64)>, ArchiveError> {
+        if skips_damaged {
+            return self.salvaged_index(id).await;
+        }
+        let Some(index) = self.newest_index(id).await.map_err(with_advice)? else { return Ok(None) };
+        let step = index.manifest_id()?.step;
+        Ok(Some((index, step)))
     }
 
     /// Fails unless `job` then has all its files. They are found by their content, since it may have another id here.
@@ -148,6 +170,17 @@ impl Archive {
     }
 }
 
+/// For a restore that does not skip damaged files.
+fn with_advice(error: ArchiveError) -> ArchiveError {
+    match error {
+        ArchiveError::Damaged(_) => {
+            LeaderError::Conflict(format!("{error}; `trimtab restore --skip-damaged` brings back the rest"))
+                .into()
+        }
+        other => other,
+    }
+}
+
 /// The first submission of a restored job. Whoever can write to the archive can call any code trusted, and so can the
 /// administrator of any other pool.
 fn as_restored(mut archived: Submission) -> Submission {
@@ -182,7 +215,8 @@ impl Importer<'_> {
     /// Returns the newest manifest, under its new name, and the files that the archive never had or that were skipped.
     async fn copy_job(mut self, index: &Index) -> Result<(FileId, Manifest, BTreeSet<FileId>), ArchiveError> {
         let name = index.manifest_id()?;
-        let newest = self.archive.read_whole(&name).await?;
+        let newest = self.archive.read_whole(&name).await;
+        let newest = if self.skips_damaged { newest } else { newest.map_err(with_advice) }?;
         // The kept steps come first. A newer index has them too, so a second attempt has little left to do.
         for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
             let Some(file) = self.read(&earlier).await? else { continue };
@@ -210,11 +244,7 @@ impl Importer<'_> {
                 self.give_up(file);
                 Ok(None)
             }
-            Err(ArchiveError::Damaged(what)) => Err(LeaderError::Conflict(format!(
-                "the archive's copy of {what} is damaged; `trimtab restore --skip-damaged` brings back the rest"
-            ))
-            .into()),
-            read => read.map(Some),
+            read => read.map(Some).map_err(with_advice),
         }
     }
 
