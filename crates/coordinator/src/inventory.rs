@@ -7,7 +7,10 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -15,7 +18,7 @@ use blake3::Hash;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::files::{
     Continuity, DiskLimit, File, FileClient, FileError, FileId, Kind, Peer, Source, disk_reserve,
@@ -42,8 +45,16 @@ const SLOW_FAILURE: Duration = Duration::from_secs(1);
 const ROUTE_AVOIDED_MIN: Duration = Duration::from_secs(5);
 const ROUTE_AVOIDED_MAX: Duration = Duration::from_secs(60);
 
-pub(crate) fn extra_time(file_count: u64) -> Duration {
+fn extra_time(file_count: u64) -> Duration {
     Duration::from_secs(file_count / FILES_PER_EXTRA_SECOND)
+}
+
+/// Sleeps until `deadline`, and for the extra time of a host whose `file_count` may rise meanwhile.
+pub(crate) async fn wait_out_listing(deadline: Instant, file_count: &AtomicU64) {
+    let extended = || deadline + extra_time(file_count.load(Relaxed));
+    while Instant::now() < extended() {
+        sleep_until(extended()).await;
+    }
 }
 
 /// The sources and the target of copies that have failed, and until when other targets are preferred.
@@ -169,17 +180,24 @@ impl Inventory {
         let is_hurried = |host: &HostInventory| host.in_backoff && !is_needed(&host.peer.id);
         let answers = join_all(asked.iter().map(async |host| {
             let limit = if is_hurried(host) { TIMEOUT_IN_BACKOFF } else { TIMEOUT };
-            let limit = limit + extra_time(host.file_count);
-            let listing = inventory.client.listing(&host.peer, job, fences || host.is_unlisted);
+            let file_count = AtomicU64::new(host.file_count);
+            let listing =
+                inventory.client.counted_listing(&host.peer, job, fences || host.is_unlisted, &file_count);
             let (mut names, began) = (None, Instant::now());
             let time_is_up = async {
                 if wants_names {
                     sleep(NAMES_ASKED_AFTER).await;
-                    let named = timeout_at(began + limit, inventory.client.names(&host.peer, job)).await;
-                    names = named.ok().and_then(Result::ok);
+                    names = tokio::select! {
+                        biased;
+                        named = inventory.client.names(&host.peer, job) => named.ok(),
+                        () = wait_out_listing(began + limit, &file_count) => None,
+                    };
                 }
                 let may_confirm = job.is_none() && host.in_backoff && names.is_some();
-                sleep_until(began + if may_confirm { limit.max(TIMEOUT_TO_CONFIRM) } else { limit }).await;
+                if may_confirm {
+                    sleep_until(began + TIMEOUT_TO_CONFIRM).await;
+                }
+                wait_out_listing(began + limit, &file_count).await;
             };
             let answer = tokio::select! {
                 biased;
@@ -617,6 +635,10 @@ mod tests {
             Ok(self.0.clone())
         }
 
+        fn file_count(&self) -> u64 {
+            self.0.len() as u64
+        }
+
         async fn free_bytes(&self) -> io::Result<u64> {
             Ok(1 << 40)
         }
@@ -661,10 +683,9 @@ mod tests {
         assert!(!is_waited_for(100, true).await);
     }
 
-    /// Known issue N955.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the host is left out")]
     async fn a_new_leader_gives_a_host_with_many_files_more_time_to_list_them() {
         assert!(is_waited_for(100_000, false).await, "the host is left out");
+        assert!(!is_waited_for(100, false).await);
     }
 }

@@ -183,6 +183,10 @@ impl Disk for MeteredDisk {
         self.disk.list().await
     }
 
+    fn file_count(&self) -> u64 {
+        self.disk.file_count()
+    }
+
     async fn free_bytes(&self) -> io::Result<u64> {
         self.disk.free_bytes().await
     }

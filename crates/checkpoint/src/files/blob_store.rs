@@ -206,6 +206,10 @@ impl BlobStore {
         JobWrites(claim)
     }
 
+    pub(super) fn file_count(&self) -> u64 {
+        self.0.disk.file_count()
+    }
+
     /// The host that this blob store belongs to.
     pub fn host(&self) -> &HostId {
         &self.0.host

@@ -2,6 +2,7 @@
 //!
 //! Invariant: it returns only bytes that match the hash that the caller asked for.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use blake3::Hash;
@@ -171,7 +172,18 @@ impl FileClient {
         job: Option<&JobId>,
         fences: bool,
     ) -> Result<DiskListing, FileError> {
-        match self.call(peer, Request::List(job.cloned(), fences), Bytes::new()).await? {
+        self.counted_listing(peer, job, fences, &AtomicU64::default()).await
+    }
+
+    /// The same. While `peer` is at work, this raises `file_count` to the number of files that it says it has.
+    pub async fn counted_listing(
+        &self,
+        peer: &Peer,
+        job: Option<&JobId>,
+        fences: bool,
+        file_count: &AtomicU64,
+    ) -> Result<DiskListing, FileError> {
+        match self.counted_call(peer, Request::List(job.cloned(), fences), Bytes::new(), file_count).await? {
             (Reply::Listed(listing), _) => Ok(listing),
             _ => Err(FileError::Unreachable(peer.id.clone(), "it answered out of turn".into())),
         }
@@ -225,6 +237,16 @@ impl FileClient {
     }
 
     async fn call(&self, peer: &Peer, request: Request, payload: Bytes) -> Result<(Reply, Bytes), FileError> {
+        self.counted_call(peer, request, payload, &AtomicU64::default()).await
+    }
+
+    async fn counted_call(
+        &self,
+        peer: &Peer,
+        request: Request,
+        payload: Bytes,
+        file_count: &AtomicU64,
+    ) -> Result<(Reply, Bytes), FileError> {
         let unreachable = |why: String| FileError::Unreachable(peer.id.clone(), why);
         let message = (peer.id.clone(), self.limit, request);
         loop {
@@ -235,7 +257,7 @@ impl FileClient {
                 None => self.dial(peer).await.map_err(unreachable)?,
             };
             let asked_at = Instant::now();
-            match round_trip(&mut link, &message, payload.clone()).await {
+            match round_trip(&mut link, &message, payload.clone(), file_count).await {
                 Ok((Reply::WrongHost, _)) => return Err(unreachable("another host has its address".into())),
                 Ok((reply, bytes)) => {
                     self.keep_idle(peer, link);
@@ -288,12 +310,18 @@ fn refused_by(peer: &Peer) -> impl Fn(BlobStoreError) -> FileError {
     |error| FileError::Refused(peer.id.clone(), error)
 }
 
-async fn round_trip(link: &mut Link, message: &Envelope, payload: Bytes) -> Result<(Reply, Bytes), String> {
+async fn round_trip(
+    link: &mut Link,
+    message: &Envelope,
+    payload: Bytes,
+    file_count: &AtomicU64,
+) -> Result<(Reply, Bytes), String> {
     link.sender.send(message, payload).await.map_err(|error| error.to_string())?;
     // The peer bounds its own waits for the disk, so its keepalives cannot go on for ever.
     loop {
         match link.receiver.receive(FILE_BYTES_MAX).await.map_err(|error| error.to_string())? {
             (Reply::Working, _) => {}
+            (Reply::WorkingAmong(count), _) => _ = file_count.fetch_max(count, Relaxed),
             answer => return Ok(answer),
         }
     }

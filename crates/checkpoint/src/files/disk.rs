@@ -77,6 +77,10 @@ pub trait Disk: Send + Sync {
     async fn remove(&self, name: &str) -> io::Result<()>;
     /// Every file.
     async fn list(&self) -> io::Result<Vec<DiskEntry>>;
+    /// About how many files it has, as far as its listings have found so far. This never waits.
+    fn file_count(&self) -> u64 {
+        0
+    }
     /// The space left.
     async fn free_bytes(&self) -> io::Result<u64>;
     /// Whether nothing shows that the folder is new, or a restored copy, since it was last sealed.
@@ -312,6 +316,10 @@ impl Disk for LocalDisk {
             Ok(entries)
         })
         .await
+    }
+
+    fn file_count(&self) -> u64 {
+        self.synced.file_count()
     }
 
     async fn free_bytes(&self) -> io::Result<u64> {

@@ -53,4 +53,6 @@ pub(super) enum Reply {
     /// Another host now has this address. Storing the file here would break the planned placement of copies.
     WrongHost,
     Named(Vec<FileId>),
+    /// Like `Working`, from a host that has so many files.
+    WorkingAmong(u64),
 }

@@ -35,9 +35,12 @@ pub async fn serve(
         let mut work = std::pin::pin!(work);
         loop {
             let finished = tokio::time::timeout(WORKING_NOTICE, &mut work).await;
-            let (reply, payload) = finished.unwrap_or((Reply::Working, Bytes::new()));
-            let (is_last, is_listing) =
-                (!matches!(reply, Reply::Working), matches!(reply, Reply::Listed(_) | Reply::Named(_)));
+            let is_last = finished.is_ok();
+            let (reply, payload) = finished.unwrap_or_else(|_| match blob_store.file_count() {
+                0 => (Reply::Working, Bytes::new()),
+                count => (Reply::WorkingAmong(count), Bytes::new()),
+            });
+            let is_listing = matches!(reply, Reply::Listed(_) | Reply::Named(_));
             let send = async move { Ok(sender.send(&reply, payload).await.map(|()| sender)) };
             // Encoding a listing takes long too.
             let sent = if is_listing { blob_store.compute(send).await } else { send.await };

@@ -9,7 +9,10 @@ use std::{
     io,
     os::unix::fs::MetadataExt,
     path::Path,
-    sync::{Arc, OnceLock, Weak},
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::SystemTime,
 };
 
@@ -40,6 +43,8 @@ pub(super) struct Synced {
     /// The folder whose own name is durable.
     folder: Mutex<Option<FolderIdentity>>,
     scans: Scans,
+    /// What the last scan found, or the running one if that is more.
+    file_count: AtomicU64,
 }
 
 type Scanned = Result<Vec<DiskEntry>, Arc<io::Error>>;
@@ -139,6 +144,10 @@ impl Synced {
         self.scans.share(|| self.scan(folder))
     }
 
+    pub fn file_count(&self) -> u64 {
+        self.file_count.load(Relaxed)
+    }
+
     fn scan(&self, folder: &Path) -> io::Result<Vec<DiskEntry>> {
         let mut gone = self.files.lock().clone();
         let (mut found, mut synced) = (Vec::new(), BTreeSet::new());
@@ -149,8 +158,10 @@ impl Synced {
                 let version = FileVersion::from(&metadata);
                 synced.extend(gone.remove(&name).filter(|known| *known == version));
                 found.push((name, version));
+                self.file_count.fetch_max(found.len() as u64, Relaxed);
             }
         }
+        self.file_count.store(found.len() as u64, Relaxed);
         self.files.lock().retain(|name, _| !gone.contains_key(name));
         // A sync under one name holds for the file's others.
         let entry = |(name, version): (String, FileVersion)| DiskEntry {
@@ -186,6 +197,16 @@ mod tests {
             assert_eq!(first.unwrap()[0].bytes, 1);
             later.into_iter().for_each(|listing| assert_eq!(listing.join().unwrap().unwrap()[0].bytes, 2));
         });
+    }
+
+    #[test]
+    fn the_count_of_files_follows_the_scans() {
+        let (folder, synced) = (tempfile::tempdir().unwrap(), Synced::default());
+        let count = || synced.list(folder.path()).map(|_| synced.file_count()).unwrap();
+        ["a", "b"].into_iter().for_each(|name| fs::write(folder.path().join(name), "").unwrap());
+        assert_eq!(count(), 2);
+        fs::remove_file(folder.path().join("a")).unwrap();
+        assert_eq!(count(), 1);
     }
 
     #[test]

@@ -9,12 +9,15 @@
 //!   hosts in backoff cannot keep one there.
 //! - One job's listing never takes a host from another job.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::{HostId, JobId};
 
-use crate::inventory::{TIMEOUT, extra_time};
+use crate::inventory::{TIMEOUT, wait_out_listing};
 use crate::term::{Event, Order, State, Task, Term};
 
 const PAUSE: Duration = Duration::from_secs(1);
@@ -22,9 +25,18 @@ const PAUSE: Duration = Duration::from_secs(1);
 pub(crate) async fn probe(term: &Arc<Term>, job: &JobId, host: &HostId) {
     let session = term.state().session(host).map(|it| (it.info.peer.clone(), it.gone.clone()));
     if let Some((peer, gone)) = session {
-        let limit = TIMEOUT + extra_time(term.state().hosts.get(host).map_or(0, |it| it.file_count));
+        let file_count = AtomicU64::new(term.state().hosts.get(host).map_or(0, |it| it.file_count));
         let until_listed = async {
-            while !matches!(timeout(limit, term.files.listing(&peer, Some(job), false)).await, Ok(Ok(_))) {
+            loop {
+                let deadline = Instant::now() + TIMEOUT;
+                let has_listed = tokio::select! {
+                    biased;
+                    listing = term.files.counted_listing(&peer, Some(job), false, &file_count) => listing.is_ok(),
+                    () = wait_out_listing(deadline, &file_count) => false,
+                };
+                if has_listed {
+                    break;
+                }
                 sleep(PAUSE).await;
             }
         };
