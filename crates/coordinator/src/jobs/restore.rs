@@ -17,7 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use tokio::time::timeout;
-use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_checkpoint::files::{BlobStoreError, File, FileError, FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, Shard, adoptable, drop_log, history, proven_step};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
@@ -36,6 +36,7 @@ use crate::term::{Event, JobEntry, State, Term};
 
 const NAMED_CHUNKS_MAX: usize = 12;
 const NAMED_HOSTS_MAX: usize = 8;
+const FRUITLESS_REMOVALS_MAX: usize = 8;
 const TURN_POLL: Duration = Duration::from_millis(100);
 
 /// A job whose saved step can be loaded.
@@ -413,7 +414,7 @@ pub(crate) async fn give_up_lost_step(term: &Arc<Term>, id: &JobId) -> Result<()
     if inventory.hosts.len() >= inventory.pool_size && !may_have_a_later_step(id, job, step, &inventory).await
     {
         let later = inventory.files(id).filter(|file| file.kind != Kind::Submission && file.step > step);
-        term.unless_lapsed(inventory.remove(later.collect())).await;
+        remove_surely(term, id, later.cloned().collect(), inventory).await?;
         term.handle(Event::StepGivenUp(id));
     }
     Ok(())
@@ -434,6 +435,29 @@ pub(crate) fn readable_submissions<'a>(
     let named =
         inventory.named_files(id).filter(|file| file.kind == Kind::Submission && Some(file.step) == lacked);
     BTreeSet::from_iter(inventory.submissions_after(id, age).chain(named)).into_iter().rev().collect()
+}
+
+/// Any repair pass fences a removal off, and no sweep would take these `files` afterwards.
+async fn remove_surely(
+    term: &Arc<Term>,
+    id: &JobId,
+    mut files: Vec<FileId>,
+    mut inventory: Inventory,
+) -> Result<(), String> {
+    let mut fruitless = 0;
+    while let Some(file) = files.first() {
+        if fruitless == FRUITLESS_REMOVALS_MAX {
+            return Err(format!(
+                "job {id} is not resumed, since the hosts have not removed {file}; try again"
+            ));
+        }
+        let count = files.len();
+        term.unless_lapsed(inventory.remove(files.iter().collect())).await;
+        inventory = term.inventory(Some(id)).await;
+        files.retain(|file| !inventory.sources(file).is_empty());
+        fruitless += usize::from(files.len() == count);
+    }
+    Ok(())
 }
 
 /// Creates or updates the job's record from a newer submission on the disks, if there is one.
@@ -537,7 +561,7 @@ pub(crate) async fn fingerprint_of_lost_job(term: &Arc<Term>, id: &JobId) -> Opt
 }
 
 /// Fails if the disks hold the steps of a job that has lost its record, and `job` would not go on from them, or if only a
-/// host that is away could tell.
+/// host that is away, or that cannot read a manifest now, could tell.
 pub(crate) async fn check_replaces_nothing(
     term: &Arc<Term>,
     id: &JobId,
@@ -547,12 +571,21 @@ pub(crate) async fn check_replaces_nothing(
         return Ok(());
     }
     let inventory = term.inventory(Some(id)).await;
+    let mut unread = None;
     for name in Vec::from_iter(inventory.files(id).rev().filter(|file| file.kind == Kind::Manifest)) {
-        match read_manifest(&inventory, name).await {
-            Ok(manifest) if manifest.fingerprint == job.fingerprint() => return Ok(()),
-            Ok(_) => return Err(LeaderError::Conflict(id_of_another_job(id))),
-            Err(_) => {}
+        for holder in inventory.readable_from(name) {
+            match term.files.fetch(name, &[holder]).await.map(|file| Manifest::from_file(&file)) {
+                Ok(Ok(manifest)) if manifest.fingerprint == job.fingerprint() => return Ok(()),
+                Ok(_) => return Err(LeaderError::Conflict(id_of_another_job(id))),
+                Err(FileError::Refused(_, BlobStoreError::Damaged)) => {}
+                Err(error) => unread = Some(error),
+            }
         }
+    }
+    if let Some(error) = unread {
+        return Err(LeaderError::Unavailable(format!(
+            "a job that had the id {id} was lost, and no manifest of its steps can be read now: {error}; or choose another id"
+        )));
     }
     let away = term.state().hosts.keys().find(|host| !inventory.still_has(host)).cloned();
     away.map_or(Ok(()), |host| {
