@@ -16,5 +16,12 @@ Naming a job's files has left the thread of the heartbeats too.
 **The case again.** With over 510,000 files, and the pool on two cores of a machine that had nearly three runnable threads for each, two forks at once ended after 238 and 286 s.
 With shared scans alone they had failed there, though nothing piled up. Before the pool was confined, a new leader needed 42 s to answer.
 
-**Still open (N955).** A new leader does not know how many files a host has, so it gives the first listing 8 s, and asks again until one is that fast. Shared scans alone were tried, and did not bring a listing under 8 s on the overloaded machine.
-The host would have to tell its count when it joins, which changes the protocol. The expected failure is `a_new_leader_gives_a_host_with_many_files_more_time_to_list_them`.
+## A new leader's first listing (N955)
+
+**Cause.** A new leader did not know how many files a host has, so it gave the first listing 8 s, and asked again until one was that fast.
+
+**Fix.** The keepalive that a host sends each second during a request now says how many files its last scan found, or the running one if that is more. The leader extends the time of a listing, or of a probe, by that count.
+
+**Tests.** `a_new_leader_gives_a_host_with_many_files_more_time_to_list_them` and `the_count_of_files_follows_the_scans`. The case with 510,000 files was not run again.
+
+**Cost.** One more reply in protocol 12. A new leader waits for a hung disk with many files as long as the old one did.

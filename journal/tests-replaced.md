@@ -613,3 +613,8 @@ Three cases of the review of `4fcd48e` fail as they are written. The auditor jud
 
 `a_member_keeps_its_id_only_if_its_disk_is_beyond_doubt` failed once in its own `cp`. It froze etcd but not its wrapper, which was still removing the member's previous data after the case before.
 The test now waits for that removal before it takes the backup. Its fault and its assertions are the same.
+
+## The disk of the tests of N943 and N955
+
+The stand-in `Crowded` in `crates/coordinator/src/inventory.rs` now gives its number of files through the new `Disk::file_count`, as a real disk does from its scans.
+The files, the delays and the limits are the same. The test of N955 also asserts now that a new leader does not wait longer for a host with few files.

@@ -13,12 +13,15 @@ use std::{
         Arc, OnceLock, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use parking_lot::Mutex;
 
 use super::DiskEntry;
+
+/// A scan that finds no file for this long may never return, so the next one begins without it.
+const SCAN_STALL_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct FileVersion {
@@ -53,7 +56,10 @@ type Scanned = Result<Vec<DiskEntry>, Arc<io::Error>>;
 /// pile up, and slow each other down until none ends in time.
 #[derive(Default)]
 struct Scans {
-    running: Mutex<()>,
+    /// The lock that the running scan holds. One that has stalled is left behind with its lock.
+    running: Mutex<Arc<Mutex<()>>>,
+    /// Rises with each file that a scan finds.
+    progress: AtomicU64,
     /// The result of the scan that has not begun yet.
     next: Mutex<Weak<OnceLock<Scanned>>>,
 }
@@ -68,7 +74,16 @@ impl Scans {
             shared
         };
         shared.get_or_init(|| {
-            let _running = self.running.lock();
+            // Only one thread waits here at a time, since the others share its scan.
+            let (mut running, mut seen) = (self.running.lock().clone(), self.progress.load(Relaxed));
+            while running.try_lock_for(SCAN_STALL_MAX).is_none() {
+                let progress = self.progress.load(Relaxed);
+                if std::mem::replace(&mut seen, progress) == progress {
+                    running = Arc::default();
+                    *self.running.lock() = running.clone();
+                }
+            }
+            let _running = running.lock();
             *self.next.lock() = Weak::new();
             scan().map_err(Arc::new)
         });
@@ -153,6 +168,7 @@ impl Synced {
         let (mut found, mut synced) = (Vec::new(), BTreeSet::new());
         for entry in fs::read_dir(folder)? {
             let entry = entry?;
+            self.scans.progress.fetch_add(1, Relaxed);
             // Garbage collection may remove a file between the listing and this call.
             if let (Ok(name), Ok(metadata)) = (entry.file_name().into_string(), entry.metadata()) {
                 let version = FileVersion::from(&metadata);
@@ -197,6 +213,18 @@ mod tests {
             assert_eq!(first.unwrap()[0].bytes, 1);
             later.into_iter().for_each(|listing| assert_eq!(listing.join().unwrap().unwrap()[0].bytes, 2));
         });
+    }
+
+    #[test]
+    fn a_scan_that_hangs_does_not_hold_up_all_later_ones() {
+        let (scans, (sender, ended)) = (Arc::new(Scans::default()), std::sync::mpsc::channel());
+        let hung = scans.share(|| {
+            let scans = scans.clone();
+            std::thread::spawn(move || sender.send([(); 2].map(|()| scans.share(|| Ok(Vec::new())).is_ok())));
+            assert_eq!(ended.recv_timeout(Duration::from_secs(60)), Ok([true; 2]));
+            Ok(Vec::new())
+        });
+        hung.unwrap();
     }
 
     #[test]

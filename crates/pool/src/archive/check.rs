@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::files::{File, FileId};
 
 use super::{Archive, ArchiveError, FILES_AT_ONCE, file_path};
 
@@ -50,9 +50,45 @@ impl Archive {
         }
     }
 
+    /// Gives `None` if `file` is damaged or gone, or if a folder twice gives an error for it alone. Any other error of S3
+    /// may be the network's.
+    pub(super) async fn read_unless_lost(&self, file: &FileId) -> Result<Option<File>, ArchiveError> {
+        let outcome = match self.read(file).await {
+            Err(error) if !error.is_missing_or_damaged() => self.read(file).await,
+            outcome => outcome,
+        };
+        match outcome {
+            Err(error) if error.is_missing_or_damaged() => Ok(None),
+            Err(error) if self.folder.is_some() && self.is_fault_of(file, &error).await => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+
     /// Whether the `error` of a read is about `file` alone, as that of a bad sector is, while the archive still answers. That
     /// is reason enough to write the file again, but not to remove anything.
-    pub(super) async fn is_fault_of(&self, file: &FileId, error: &ArchiveError) -> bool {
+    async fn is_fault_of(&self, file: &FileId, error: &ArchiveError) -> bool {
         error.is_missing_or_damaged() || self.objects.head(&file_path(file)).await.is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use trimtab_checkpoint::files::Kind;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_file_whose_connection_goes_silent_is_not_given_up() {
+        let mut archive = Archive::on(InMemory::new());
+        let file = File::new("j".parse().unwrap(), 1, 1, Kind::Shard, "weights".into());
+        assert!(archive.read_unless_lost(file.id()).await.unwrap().is_none());
+        archive.write_at(&file_path(file.id()), file.id(), file.bytes().clone()).await.unwrap();
+        let silent = ThrottleConfig { wait_get_per_call: Duration::from_secs(3600), ..Default::default() };
+        archive.unhurried = Arc::new(ThrottledStore::new(archive.objects.clone(), silent));
+        assert!(archive.read_unless_lost(file.id()).await.is_err(), "an intact file is given up");
     }
 }

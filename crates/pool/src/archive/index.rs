@@ -137,10 +137,8 @@ impl Archive {
         names.retain(|name| name.kind == Kind::Manifest && name.step <= step);
         names.sort_by_key(|name| (name.step, *name == named));
         for name in names.into_iter().rev() {
-            let manifest = match self.read(&name).await {
-                Err(error) if self.is_fault_of(&name, &error).await => continue,
-                file => Manifest::from_file(&file?)?,
-            };
+            let Some(file) = self.read_unless_lost(&name).await? else { continue };
+            let manifest = Manifest::from_file(&file)?;
             if name == named || manifest.fingerprint == index.submission.job.fingerprint() {
                 index.manifest = name.to_string();
                 break;

@@ -241,13 +241,14 @@ impl Importer<'_> {
 
     /// Gives `None` for a file that is skipped.
     async fn read(&self, file: &FileId) -> Result<Option<File>, ArchiveError> {
-        match self.archive.read(file).await {
-            Err(error) if self.skips_damaged && self.archive.is_fault_of(file, &error).await => {
-                self.give_up(file);
-                Ok(None)
-            }
-            read => read.map(Some).map_err(with_advice),
+        if !self.skips_damaged {
+            return self.archive.read(file).await.map(Some).map_err(with_advice);
         }
+        let read = self.archive.read_unless_lost(file).await?;
+        if read.is_none() {
+            self.give_up(file);
+        }
+        Ok(read)
     }
 
     async fn copy_in(&self, index: &Index, files: Vec<&FileId>) -> Result<(), ArchiveError> {
