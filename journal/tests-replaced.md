@@ -618,3 +618,8 @@ The test now waits for that removal before it takes the backup. Its fault and it
 
 The stand-in `Crowded` in `crates/coordinator/src/inventory.rs` now gives its number of files through the new `Disk::file_count`, as a real disk does from its scans.
 The files, the delays and the limits are the same. The test of N955 also asserts now that a new leader does not wait longer for a host with few files.
+
+## A race in the test of a writer that stops before a removal
+
+`a_writer_that_stops_for_an_hour_before_a_removal_does_not_take_another_pools_files` relied on the one update that follows a server's first check of the archive. On a busy machine that came at step 11 of 12 and was refused, so no removal ever began.
+In that case the test now asks for the update. Its fault and its assertions are the same.

@@ -937,6 +937,11 @@ fn a_writer_that_stops_for_an_hour_before_a_removal_does_not_take_another_pools_
     workspace.ask("archive twin");
     fs::write(workspace.path("hold"), "").unwrap();
     workspace.run("submit job.toml --id twin --dir slow");
+    // It updates the archive unasked only once, and on a busy machine its job is still behind by then.
+    let is_held = || workspace.path("held").exists();
+    let log = || fs::read_to_string(workspace.path("slow/logs/s0.log")).unwrap();
+    wait_until("its first update", || is_held() || log().contains("has only step"));
+    let _asked = (!is_held()).then(|| workspace.start("archive twin --dir slow"));
     let_an_hour_pass(&workspace);
 
     assert_eq!(workspace.ask("delete twin")["deleted"], true);
