@@ -623,3 +623,5 @@ The files, the delays and the limits are the same. The test of N955 also asserts
 
 `a_writer_that_stops_for_an_hour_before_a_removal_does_not_take_another_pools_files` relied on the one update that follows a server's first check of the archive. On a busy machine that came at step 11 of 12 and was refused, so no removal ever began.
 In that case the test now asks for the update. Its fault and its assertions are the same.
+
+The same update once archived the later step of `lose_a_job_in_part`, which was then not lost. That step is now trained while the pool has no archive.

@@ -520,6 +520,9 @@ fn lose_a_job_in_part(workspace: &Workspace) -> u64 {
     workspace.ask(&format!("submit job.toml --id lost --no-wait {ENDLESS}"));
     let archived = pause_after(workspace, "lost", 1);
     workspace.ask("archive lost");
+    // The update that follows the server's first check of the archive must not take a later step there.
+    workspace.run("cluster down --dir pool");
+    workspace.run("cluster up --dir pool --hosts 2");
     pause_after(workspace, "lost", archived + 3);
     let store = workspace.process("pool", "s0").dir;
     workspace.run("cluster down --dir pool");
