@@ -613,3 +613,19 @@ Three cases of the review of `4fcd48e` fail as they are written. The auditor jud
 
 `a_member_keeps_its_id_only_if_its_disk_is_beyond_doubt` failed once in its own `cp`. It froze etcd but not its wrapper, which was still removing the member's previous data after the case before.
 The test now waits for that removal before it takes the backup. Its fault and its assertions are the same.
+
+## The audit of 85df4a7
+
+The auditor replaced three checks that were themselves wrong. Nobody else has checked these changes yet.
+
+**A near tie in `class_table.py`.** The third loss of a tiny BailingHybrid was 2.9e-4 from that of plain PyTorch, where 1e-4 is allowed. That is not a wrong answer.
+In step 3 two scores of one token are 9.1e-6 apart. The job's `demand` differs from the plain loop's by that one assignment, and by nothing else in three steps. If the plain loop takes the other expert there, the losses are 4e-6 apart.
+Plain PyTorch also fails the check against itself, in six of eight runs in which only the last bits of the initial weights differ. Other weights are no cure, since the one other scale that was tried as a job met another tie, of 2.9e-6.
+
+The plain loop may now settle one tie the other way, if its scores are less than 1e-5 apart. The job must then match that whole loop. The seed, the model, the data and both tolerances are unchanged, and BailingHybrid passes.
+The new check caught all five errors that were planted in a stand-in for the job: a token sent to another expert, the reversal of the next closest pair (1.4e-4 apart), a rate that is 1% too high, another second beta, and a router without a gradient.
+
+| Other check | Its mistake | What it demands now |
+|---|---|---|
+| `next_step`, in `audit/scenarios/newest_step.py` | It asked a server to wait 20 s for a step, but the documented limit is 10 s. It then took the empty page for a step, and crashed on a loaded machine. | It asks twice for 10 s. The faults and the assertions are the same. |
+| Case L1 of the review of `4fcd48e` | It renames a host's folder and then writes a file in its place. The host made a new folder in between, and the case crashed. | One call exchanges the folder and the file. The rest is the same. |

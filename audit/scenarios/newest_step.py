@@ -17,10 +17,12 @@ SLOW = (*LOGGED, "tokens_per_step=136000")
 
 
 def next_step(cluster):
-    """Returns the job's records as soon as one more is shown."""
+    """Returns the job's records as soon as one more is shown, or none after 20 s. A server waits only 10 s at a time."""
     token = cluster.layout["token"]
     saved = cluster.ask(token, "jobs/job")[1]["saved_step"]
-    return cluster.ask(token, f"jobs/job/steps?after={saved}&wait_ms=20000", timeout=25)[1]["steps"]
+    path = f"jobs/job/steps?after={saved}&wait_ms=10000"
+    wait = lambda: cluster.ask(token, path, timeout=15)[1]["steps"]
+    return wait() or wait()
 
 
 def one_step_after_a_copy_of(cluster, name):

@@ -7,9 +7,11 @@ With families, it replaces only their rows. test_classes.py runs a sample.
 
 import argparse
 import concurrent.futures
+import copy
 import multiprocessing
 import tempfile
 import warnings
+from contextlib import suppress
 from pathlib import Path
 
 import torch
@@ -28,6 +30,8 @@ from trimtab.torch._model import Model, import_code
 
 ROOT = Path(__file__).parents[2]
 STEPS = 3
+# Rounding alone can reverse the order of two scores that are closer than this.
+TIE = 1e-5
 STOCK, STEERED, LOADER = "the stock class", "the stock class with `steer`", "`trimtab.torch.from_pretrained`"
 PAGE = """# Classes of transformers
 
@@ -36,6 +40,7 @@ MoE causal language model in a [tiny configuration](../python/tests/tiny_classes
 models where that differs. **{passed} of {tried} pass all three tests:**
 
 1. Three steps of a job, from the folder that the class saved, give the losses and the weights of a plain PyTorch loop.
+   That loop may settle one near tie of a router the other way.
 2. Three steered steps give the same digests on one host and on three.
 3. Their export gives the job's held-out loss, and the same logits in the stock class, after `steer` if that has no bias of its own.
 
@@ -54,6 +59,29 @@ def losses_of(model, sequences):
     return torch.nn.functional.cross_entropy(logits.mT, tokens[:, 1:]), logits
 
 
+class NearTies(torch.overrides.TorchFunctionMode):
+    """Counts the near ties for the last place of a top-k, and gives that place to the runner-up in the one that has this number."""
+
+    def __init__(self, reversed_tie=None):
+        self.reversed_tie, self.count = reversed_tie, 0
+
+    def __torch_function__(self, function, types, args=(), kwargs=None):
+        found = function(*args, **kwargs or {})
+        if function not in (torch.topk, torch.Tensor.topk):
+            return found
+        scores, k = args[0] if args else kwargs["input"], found.indices.shape[-1]
+        if k == scores.shape[-1]:
+            return found
+        best, places = scores.detach().topk(k + 1)
+        for row in map(tuple, (best[..., -2] - best[..., -1] < TIE).nonzero().tolist()):
+            if self.count == self.reversed_tie:
+                chosen = found.indices.clone()
+                chosen[row][chosen[row] == places[row][-2]] = places[row][-1]
+                found = type(found)((scores.gather(-1, chosen), chosen))
+            self.count += 1
+        return found
+
+
 def check_against_plain_loop(keys, folder):
     """Returns whether the folder had to be in the class's own order."""
     torch.manual_seed(0)
@@ -67,9 +95,26 @@ def check_against_plain_loop(keys, folder):
     )
     model.save_pretrained(folder / "start", save_original_format=not is_rearranged)
     records = run(keys | {"init.path": folder / "start"}, folder / "trained", 1)
+    compare = lambda ties: compare_with_plain_loop(
+        copy.deepcopy(model), ties, keys, records, folder, is_rearranged
+    )
+    try:
+        compare(ties := NearTies())
+    except AssertionError:
+        for tie in range(ties.count):
+            with suppress(AssertionError):
+                compare(NearTies(tie))
+                break
+        else:
+            raise
+    return is_rearranged
+
+
+def compare_with_plain_loop(model, ties, keys, records, folder, is_rearranged):
     optimizer, losses = torch.optim.AdamW(model.parameters(), RATE, (0.9, 0.95), EPS, 0), []
     for step in range(1, STEPS + 1):
-        loss, _ = losses_of(model, trimtab.Batches(keys).train(step))
+        with ties:
+            loss, _ = losses_of(model, trimtab.Batches(keys).train(step))
         loss.backward()
         optimizer.step()
         optimizer.zero_grad()
@@ -84,7 +129,6 @@ def check_against_plain_loop(keys, folder):
         assert error <= WEIGHT_TOLERANCE * moved + 1e-5, (
             f"{name} moved by {moved:.1e}, and is off by {error:.1e}"
         )
-    return is_rearranged
 
 
 def run(keys, folder, hosts):
