@@ -144,6 +144,32 @@ fn a_drain_moves_the_steps_of_a_job_that_waits_to_be_submitted_again() {
     assert_goes_on_from(&workspace, &before);
 }
 
+/// N1025. A record in etcd that an earlier version wrote has no checksum.
+#[test]
+fn an_export_of_a_job_whose_record_is_damaged_has_the_weights_and_no_config() {
+    use trimtab_coordinator::metastore::{Embedded, MetaStore};
+
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("submit job.toml --id done --dir pool");
+    workspace.ask("export done before");
+    let folder = workspace.process("pool", "s0").dir;
+    workspace.run("cluster down --dir pool");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let store = Embedded::open(&folder).unwrap();
+        let sound = String::from_utf8(store.get("jobs/done").await.unwrap().unwrap()).unwrap();
+        let damaged = sound.replace("top_k = 2", "top_k = 3");
+        assert_ne!(sound, damaged);
+        assert!(store.swap("jobs/done", Some(sound.as_bytes()), Some(damaged.as_bytes())).await.unwrap());
+    });
+
+    let ended = workspace.try_run("export done after --dir pool");
+    assert!(!workspace.path("after/config.json").exists(), "{ended:?}");
+    assert!(ended.status == Some(1) && ended.stderr.contains("record is damaged"), "{ended:?}");
+    let weights = |folder| fs::read(workspace.path(folder).join("model.safetensors")).unwrap();
+    assert!(weights("before") == weights("after"));
+}
+
 #[test]
 fn a_fork_that_has_lost_its_submission_goes_on_once_it_is_submitted_again() {
     let workspace = Workspace::new();
