@@ -17,7 +17,7 @@ SLOW = (*LOGGED, "tokens_per_step=136000")
 
 
 def next_step(cluster):
-    """Returns the job's records as soon as one more is shown, or none after 20 s. A server waits only 10 s at a time."""
+    """Returns the job's new records as soon as one is shown, within 20 s. A server waits 10 s at most."""
     token = cluster.layout["token"]
     saved = cluster.ask(token, "jobs/job")[1]["saved_step"]
     path = f"jobs/job/steps?after={saved}&wait_ms=10000"

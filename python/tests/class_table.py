@@ -60,7 +60,7 @@ def losses_of(model, sequences):
 
 
 class NearTies(torch.overrides.TorchFunctionMode):
-    """Counts the near ties for the last place of a top-k, and gives that place to the runner-up in the one that has this number."""
+    """Numbers the near ties for the last place of a top-k, and lets the runner-up win one of them."""
 
     def __init__(self, reversed_tie=None):
         self.reversed_tie, self.count = reversed_tie, 0
