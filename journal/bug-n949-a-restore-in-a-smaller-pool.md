@@ -4,7 +4,7 @@
 
 **Cause.** A restore only ever raised `save.copies`, and the index took the raised value.
 
-**Fix.** A restored job has no more copies than the pool has hosts that are not draining. Until it has saved a step of its own, its index keeps the number that it has, as it keeps its paths.
+**Fix.** A restored job has no more copies than the pool has hosts that are not draining. Until it has saved a step of its own, its index keeps the number that it has, as it keeps its paths. This caused [N1060](bug-n1060-a-restore-in-a-pool-of-one-host.md) and [N1061](bug-n1061-an-index-that-nothing-could-read.md).
 
 **Test.** `a_job_is_restored_in_a_pool_with_fewer_hosts_than_it_had_copies`.
 

@@ -965,6 +965,46 @@ fn a_job_is_restored_in_a_pool_with_fewer_hosts_than_it_had_copies() {
     assert!(status["job_file"].as_str().unwrap().contains("copies = 3"), "{status}");
 }
 
+/// N1060.
+#[test]
+fn a_job_that_is_restored_in_a_pool_of_one_host_outlives_a_restart_and_trains() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir other --hosts 3 --archive archive");
+    workspace.run(&format!("submit job.toml --id long --no-wait --dir other --hosts 3 {ENDLESS}"));
+    wait_until("a step", || workspace.run("status long --dir other")[0]["saved_step"].as_u64() > Some(0));
+    workspace.run("pause long --dir other");
+    workspace.run("archive long --dir other");
+
+    workspace.run("cluster up --dir pool --hosts 1 --archive archive");
+    let restored = workspace.ask("restore long --id here")["saved_step"].as_u64().unwrap();
+    workspace.run("cluster down --dir pool");
+    workspace.run("cluster up --dir pool --hosts 1 --archive archive");
+    assert_eq!(workspace.saved_step("here"), restored);
+    let later = pause_after(&workspace, "here", restored);
+    workspace.ask("archive here");
+    assert_eq!(workspace.run("restore here --dir other")[0]["saved_step"], later);
+}
+
+/// N1061.
+#[test]
+fn a_restored_job_of_one_copy_that_is_given_more_hosts_keeps_a_readable_index() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir other --hosts 1 --archive archive");
+    workspace.run(&format!(
+        "submit job.toml --id long --no-wait --dir other --hosts 1 --set save.copies=1 {ENDLESS}"
+    ));
+    wait_until("a step", || workspace.run("status long --dir other")[0]["saved_step"].as_u64() > Some(0));
+    workspace.run("pause long --dir other");
+    let archived = workspace.run("archive long --dir other").remove(0);
+    workspace.run("cluster down --dir other");
+
+    workspace.run("cluster up --dir pool --hosts 3 --archive archive");
+    workspace.ask("restore long");
+    workspace.ask(&format!("submit job.toml --id long --no-wait --hosts 3 {ENDLESS}"));
+    workspace.ask("archive long");
+    assert_eq!(workspace.ask("restore long --id again")["saved_step"], archived["step"]);
+}
+
 /// Archives the finished job `done`, which keeps every third step.
 fn archive_kept_steps(workspace: &Workspace) -> Vec<Value> {
     workspace.run("cluster up --dir pool --hosts 2 --archive archive");

@@ -274,6 +274,30 @@ fn a_copy_that_is_made_of_hard_links_commands_nothing_of_its_original() {
     assert_eq!(workspace.run("queue --dir pool").len(), 1);
 }
 
+/// N1062.
+#[test]
+fn a_copy_that_is_made_of_hard_links_is_refused_after_its_original_was_moved() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("submit job.toml --set steps=1 --dir pool");
+    workspace.run("cluster down --dir pool");
+    copy(&workspace, "-l pool", "copy");
+    let rename = |from, to| fs::rename(workspace.path(from), workspace.path(to)).unwrap();
+    let assert_refused = |folder: &str| {
+        let ended = workspace.try_run(&format!("delete small --dir {folder}"));
+        assert!(ended.status == Some(2) && ended.stderr.contains("hard links"), "{ended:?}");
+    };
+    rename("pool", "moved");
+    assert_refused("copy");
+    rename("copy", "pool");
+    assert_refused("pool");
+    rename("pool", "copy");
+    // As b61307be left it.
+    fs::remove_file(workspace.path("copy/control/inode")).unwrap();
+    assert_refused("copy");
+    assert_eq!(workspace.run("export small out --dir moved")[0]["step"], 1);
+}
+
 #[test]
 fn a_damaged_event_file_is_kept() {
     let workspace = Workspace::new();

@@ -47,6 +47,12 @@ pub(super) fn announced_manifest(line: &str) -> Option<FileId> {
     FileId::parse(line.split_once(' ')?.1)
 }
 
+/// A job is validated whenever it is decoded, so an invalid one must not be stored anywhere.
+pub(super) fn check_is_readable(submission: &Submission) -> Result<(), LeaderError> {
+    let refusal = |error| LeaderError::Conflict(format!("the job could not be read again: {error}"));
+    submission.job.spec.validate().map_err(refusal)
+}
+
 fn draft_of(id: &JobId, notice: &Path) -> Path {
     Path::from(format!("{id}/drafts/{}", notice.filename().unwrap_or_default()))
 }
@@ -103,6 +109,7 @@ impl Archive {
         index: &Index,
         judge: impl Future<Output = Result<T, ArchiveError>>,
     ) -> Result<T, ArchiveError> {
+        check_is_readable(&index.submission)?;
         let manifest = index.manifest_id()?;
         let (id, notice) = (&manifest.job, fresh_notice(&manifest.job));
         let writing = async {
@@ -126,7 +133,7 @@ impl Archive {
         self.remove(notice).await
     }
 
-    /// A restore may have fitted the job's paths and copies to this pool. The archived ones stay until it has trained here.
+    /// A restore may have fitted the job's paths, hosts and copies to this pool. The archived ones stay until it has trained here.
     async fn submission_to_archive(
         &self,
         job: &JobView,
@@ -140,9 +147,13 @@ impl Archive {
             Err(error) if error.is_missing_or_damaged() => return Ok(ours),
             index => index?.submission.job,
         };
-        Arc::make_mut(&mut ours.job).spec.save.copies = archived.spec.save.copies;
-        let paths = Arc::make_mut(&mut ours.job).spec.paths_mut();
-        for ((_, path), (_, archived)) in paths.zip(Arc::make_mut(&mut archived).spec.paths_mut()) {
+        let spec = &mut Arc::make_mut(&mut ours.job).spec;
+        if spec.save.copies != archived.spec.save.copies {
+            // Whether a number of copies is valid depends on the hosts.
+            (spec.hosts, spec.save.copies) = (archived.spec.hosts, archived.spec.save.copies);
+        }
+        for ((_, path), (_, archived)) in spec.paths_mut().zip(Arc::make_mut(&mut archived).spec.paths_mut())
+        {
             path.clone_from(archived);
         }
         Ok(ours)

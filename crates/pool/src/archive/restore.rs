@@ -57,6 +57,7 @@ impl Archive {
         let imported = Mutex::default();
         loop {
             admit(Arc::make_mut(&mut index.submission.job));
+            super::publish::check_is_readable(&index.submission)?;
             let copies = index.submission.job.spec.save.copies;
             let (imported, names, lost) = (&imported, BTreeMap::new(), Mutex::default());
             let importer =

@@ -111,6 +111,10 @@ pub(super) fn admit_restored(roots: &DataRoots, leader: &Leader, job: &mut Job) 
     let copies_max = Some(hosts.iter().filter(is_lasting).count()).filter(|&count| count > 0);
     let copies = &mut job.spec.save.copies;
     *copies = (*copies).min(copies_max.unwrap_or(usize::MAX)).max(copies_min(leader));
+    // Only a job of one host is valid with one copy.
+    if *copies == 1 {
+        job.spec.hosts = Some(1);
+    }
     // A job may always read the folders that it is bound to. Its digests tell whether the one of that name is the same.
     for (_, path) in job.spec.paths_mut().filter(|(_, path)| !roots.allow(path)) {
         if let Some(root) = roots.iter().min_by_key(|root| is_s3(root)) {

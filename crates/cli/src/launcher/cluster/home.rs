@@ -81,8 +81,7 @@ impl Home {
     /// An original that is no longer in its place may have been moved, and only its user can tell.
     fn check_has_no_moved_original(&self, folder: &Folder, layout: &Layout) -> Outcome {
         let Some(path) = self.path.as_deref().filter(|path| !folder.is_at(path)) else { return Ok(()) };
-        let is_copy = fs::read_to_string(folder.inode()).is_ok_and(|it| Some(it) != inode_of_control(folder));
-        if !is_copy || self.original(folder, &layout.name).is_some() {
+        if is_copy(folder) != Some(true) || self.original(folder, &layout.name).is_some() {
             return Ok(());
         }
         let inside = folder.path().canonicalize()?;
@@ -101,13 +100,16 @@ impl Home {
 
     /// Fails if the folder is a copy that was made of hard links, as by `cp -al`. Its locks and its store are its original's.
     pub fn check_has_own_files(&self, folder: &Folder) -> Outcome {
-        let Some(path) = self.path.as_deref().filter(|path| !folder.is_at(path)) else { return Ok(()) };
-        let inode = |folder: &Folder| fs::metadata(folder.door()).ok().map(|it| (it.dev(), it.ino()));
-        if inode(folder)
-            .is_some_and(|own| Folder::at(path).is_ok_and(|original| inode(&original) == Some(own)))
-        {
+        let (Some(path), Ok(door)) = (&self.path, fs::metadata(folder.door())) else { return Ok(()) };
+        let is_elsewhere = !folder.is_at(path);
+        let is_ours = |it: fs::Metadata| (it.dev(), it.ino()) == (door.dev(), door.ino());
+        let shares_with_old_place =
+            is_elsewhere && Folder::at(path).is_ok_and(|it| fs::metadata(it.door()).is_ok_and(is_ours));
+        // The original may have been moved anywhere, and the copy may have taken its place.
+        if shares_with_old_place || (door.nlink() > 1 && is_copy(folder).unwrap_or(is_elsewhere)) {
             return Err(Failure::bad_input(format!(
-                "{} is a copy of {} that shares its files through hard links; copy it with `cp -a`",
+                "{} shares its files with another folder through hard links, and may be a copy of the cluster that ran in \
+                 {}; use the original, or copy it with `cp -a`",
                 folder.path().display(),
                 path.display()
             )));
@@ -181,6 +183,11 @@ fn disks_of(folder: &Path) -> BTreeSet<PathBuf> {
     let roles = ["hosts", "servers", "etcd"].into_iter().flat_map(|role| fs::read_dir(folder.join(role)));
     let disks = roles.flatten().flatten().flat_map(|disk| [disk.path(), disk.path().join("data")]);
     disks.filter_map(|disk| disk.canonicalize().ok()).filter(|disk| disk.is_dir()).collect()
+}
+
+/// Whether `folder` is another one than its cluster last ran in, wherever it is now. Earlier versions did not record that.
+fn is_copy(folder: &Folder) -> Option<bool> {
+    fs::read_to_string(folder.inode()).ok().map(|it| Some(it) != inode_of_control(folder))
 }
 
 fn inode_of_control(folder: &Folder) -> Option<String> {
