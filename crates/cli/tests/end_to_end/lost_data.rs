@@ -144,6 +144,46 @@ fn a_drain_moves_the_steps_of_a_job_that_waits_to_be_submitted_again() {
     assert_goes_on_from(&workspace, &before);
 }
 
+/// N1024.
+#[test]
+fn the_id_of_a_lost_job_is_not_given_away_while_its_manifests_give_errors() {
+    const SOURCE: &str = r#"
+        #define _GNU_SOURCE
+        #include <errno.h>
+        #include <stdio.h>
+        #include <stdlib.h>
+        #include <string.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        static int is_bad(int fd) {
+            char link[64], path[4096] = "";
+            snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+            return !access(getenv("BAD"), F_OK) && readlink(link, path, sizeof path - 1) > 0
+                && strstr(path, "/dear.") && strstr(path, ".manifest");
+        }
+        ssize_t read(int fd, void *to, size_t n) {
+            return is_bad(fd) ? errno = EIO, -1 : syscall(SYS_read, fd, to, n);
+        }
+        ssize_t pread64(int fd, void *to, size_t n, off64_t at) {
+            return is_bad(fd) ? errno = EIO, -1 : syscall(SYS_pread64, fd, to, n, at);
+        }
+    "#;
+    let mut workspace = Workspace::new();
+    fs::write(workspace.path("bad.c"), SOURCE).unwrap();
+    assert!(workspace.command("cc", "-shared -fPIC -o bad.so bad.c").status().unwrap().success());
+    for (name, file) in [("LD_PRELOAD", "bad.so"), ("BAD", "bad")] {
+        workspace.environment.insert(name, workspace.path(file).display().to_string());
+    }
+    workspace.run("cluster up --dir pool --hosts 4");
+    workspace.ask("submit job.toml --id dear --no-wait --hosts 2 --set steps=1000000");
+    let before = lose_its_submission(&workspace);
+    fs::write(workspace.path("bad"), "").unwrap();
+    let other = workspace.try_run("submit again.toml --id dear --no-wait --dir pool --set optimizer.lr=1");
+    assert!(other.stderr.contains("no manifest of its steps can be read"), "{other:?}");
+    fs::remove_file(workspace.path("bad")).unwrap();
+    assert_goes_on_from(&workspace, &before);
+}
+
 /// N1025. A record in etcd that an earlier version wrote has no checksum.
 #[test]
 fn an_export_of_a_job_whose_record_is_damaged_has_the_weights_and_no_config() {

@@ -17,7 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use tokio::time::timeout;
-use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_checkpoint::files::{BlobStoreError, File, FileError, FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, Shard, adoptable, drop_log, history, proven_step};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
@@ -561,7 +561,7 @@ pub(crate) async fn fingerprint_of_lost_job(term: &Arc<Term>, id: &JobId) -> Opt
 }
 
 /// Fails if the disks hold the steps of a job that has lost its record, and `job` would not go on from them, or if only a
-/// host that is away could tell.
+/// host that is away, or that cannot read a manifest now, could tell.
 pub(crate) async fn check_replaces_nothing(
     term: &Arc<Term>,
     id: &JobId,
@@ -571,12 +571,21 @@ pub(crate) async fn check_replaces_nothing(
         return Ok(());
     }
     let inventory = term.inventory(Some(id)).await;
+    let mut unread = None;
     for name in Vec::from_iter(inventory.files(id).rev().filter(|file| file.kind == Kind::Manifest)) {
-        match read_manifest(&inventory, name).await {
-            Ok(manifest) if manifest.fingerprint == job.fingerprint() => return Ok(()),
-            Ok(_) => return Err(LeaderError::Conflict(id_of_another_job(id))),
-            Err(_) => {}
+        for holder in inventory.readable_from(name) {
+            match term.files.fetch(name, &[holder]).await.map(|file| Manifest::from_file(&file)) {
+                Ok(Ok(manifest)) if manifest.fingerprint == job.fingerprint() => return Ok(()),
+                Ok(_) => return Err(LeaderError::Conflict(id_of_another_job(id))),
+                Err(FileError::Refused(_, BlobStoreError::Damaged)) => {}
+                Err(error) => unread = Some(error),
+            }
         }
+    }
+    if let Some(error) = unread {
+        return Err(LeaderError::Unavailable(format!(
+            "a job that had the id {id} was lost, and no manifest of its steps can be read now: {error}; or choose another id"
+        )));
     }
     let away = term.state().hosts.keys().find(|host| !inventory.still_has(host)).cloned();
     away.map_or(Ok(()), |host| {
