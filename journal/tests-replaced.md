@@ -538,7 +538,12 @@ on a machine that gave a thread less than half a core, where the other hosts may
 A reviewer accepted that test on one condition: it must not skip after it has failed, since a reverted fix then passes on a busy machine. **The skip is now gone,** with the same job, throttle and 40 s.
 The runtime leaves a host out only if its best result is over four times the median host's worst, so load on the other hosts rightly keeps the slow one in, and a sample of the machine before or after says little about that.
 So the test reads the leader's own results from its log. A job that still waits fails it, unless the leader has measured the host as over four times too slow, and the others as at least a quarter as slow in every one of its tests.
-A runtime that does not test, does not see the throttle or does not act on its results therefore fails at any load. The new `a_starved_host_is_left_out_if_it_is_still_loading_and_the_job_can_do_without_it` checks the step from those results to the verdict without any clock.
+The new `a_starved_host_is_left_out_if_it_is_still_loading_and_the_job_can_do_without_it` checks the step from those results to the verdict without any clock.
+
+A second reviewer, by reading, agreed that the skip was wrong and that a reverted fix now fails at any load, and **accepted the new test on one condition.** A test of the processors that fails on every host gives infinite results,
+with which a job that still waited passed. The result that shows the host to be slow must now have a finite value for the others, as that reviewer asked.
+To be wholly as strict, the test would also have to fail, as the old one did, whenever the job still waits and a thread then gets half a core. That assertion is left out, because it would fail a correct runtime whenever the load falls
+just after the leader's tests. **The excuse for waiting therefore rests on the runtime's own measurement,** and a fault that inflates the others' results to a finite value would pass.
 
 ## A step that was lost before the store went back
 
@@ -557,7 +562,8 @@ and now go to the server that has the lease, so the script no longer reached its
 
 ## The audit of d4b8eae
 
-The auditor made these changes, and nobody else has checked them yet.
+The auditor made these changes. A reviewer who did not write them has **accepted** all four, by reading. `unreadable` is wider in one way, which is the injected fault, and narrower in two.
+`torch_weights_flip_in_memory` is accepted together with the next section's change.
 
 | Change | Why it is as strict |
 |---|---|
@@ -569,11 +575,11 @@ The auditor made these changes, and nobody else has checked them yet.
 ## The reason for which `torch_weights_flip_in_memory` may fail
 
 A reviewer found that, once two hosts had been flipped, the scenario accepted any state and any reason. The job must now be running, or have failed as not reproducible because of a checksum
-on one of the flipped hosts. Whatever passes now passed before. Nobody but its author has checked this change yet.
+on one of the flipped hosts. Whatever passes now passed before. A reviewer who did not write this change has **accepted** it, by reading: the new condition implies the old one.
 
 ## The fixes of N736 and N741
 
-Nobody but their author has checked these changes yet.
+A reviewer who did not write these changes has **accepted** both, by reading. The copy of `phimoe` that was saved again is no longer tried, which loses no verdict on the bug.
 
 | Change | Why it is as strict |
 |---|---|
@@ -590,7 +596,9 @@ Nobody but its author has checked this change yet.
 
 ## The audit of b61307b
 
-No existing check changed. Six new scenarios of `audit/scenarios/other_halves.py` were corrected after their first run, and nobody but their author has checked that yet.
+No existing check changed. Six new scenarios of `audit/scenarios/other_halves.py` were corrected after their first run. Their first forms were never committed, so a reviewer who did not write them judged them by reading, from this account, and **accepted five.**
+`every_command_reports_alike` was **not as described.** Its old expectation was wrong, but its replacement compared a stranger's `status` with the very route that `status` calls, and so could not detect a leak.
+As the reviewer asked, it now takes the line from the stranger's `GET /v1/jobs`, and compares values as well as keys.
 
 | Scenario | Its mistake | What it demands now |
 |---|---|---|
@@ -609,7 +617,9 @@ Three cases of the review of `4fcd48e` fail as they are written. The auditor jud
 | X12 | A stray shard no longer makes a job unconfirmed. | The scene goes on without that, and no other user may see the traceback. That is weaker, so `test_an_unconfirmed_job_shows_no_other_user_its_traceback` was run too, and passed. |
 | Y19 | It compares the norms of random draws, which differ in a large model, as documented. | The values are not random, and all must be equal. That fails on `4fcd48e`, with twice the norm. |
 
+The same reviewer found the reasons for X3 and Y19 sound, and their forms as strict as they are described. X12 is weaker, and the Python test makes up for that. The corrected forms are not in the repository, so only these descriptions were checked.
+
 ## A race in the backup of an etcd member
 
 `a_member_keeps_its_id_only_if_its_disk_is_beyond_doubt` failed once in its own `cp`. It froze etcd but not its wrapper, which was still removing the member's previous data after the case before.
-The test now waits for that removal before it takes the backup. Its fault and its assertions are the same.
+The test now waits for that removal before it takes the backup. Its fault and its assertions are the same. A reviewer who did not write this change has **accepted** it, by reading.

@@ -474,8 +474,9 @@ def every_command_reports_alike(cluster):
         allowed = {"status": 0} if token == eve else {}
         yield other == allowed, f"for {who} {len(commands)} commands exit with {wanted}, but for {other}"
     shown = json.loads(as_user(cluster, eve, "status", "job").stdout)
-    line = cluster.ask(eve, "jobs/job")[1]
-    yield shown.keys() <= line.keys(), f"a stranger's `status` has only that line: {sorted(shown)}"
+    # `status` itself asks for `jobs/job`, so a leak there would be on both sides.
+    [line] = [it for it in cluster.ask(eve, "jobs")[1] if it["id"] == "job"]
+    yield shown.items() <= line.items(), f"a stranger's `status` has only that line: {shown} within {line}"
     other = {name: code for name, code in codes(ada, "id:job").items() if code}
     yield (
         set(other) <= {"fork", "pause", "resume", "cancel"} and set(other.values()) <= {2},

@@ -1,6 +1,7 @@
 """A local cluster in which one host is slow."""
 
 import json
+import math
 import os
 import re
 import signal
@@ -86,5 +87,8 @@ def test_a_job_does_not_wait_for_a_slow_host_to_load_its_model(tmp_path, pool):
     if status["saved_step"] == 0 and hosts[0] in status["hosts"]:
         # Waiting is right only if the leader has found the host slow, and the others nearly as slow each time.
         waits = f"after 40 s it still waits for {hosts[0]}"
-        assert any(best > 4 for best, _ in tests), f"{waits}, and has not found it slow: {tests}"
+        # A test that fails on every host gives infinite results, which show nothing.
+        assert any(best > 4 and math.isfinite(usual) for best, usual in tests), (
+            f"{waits}, and has not found it slow: {tests}"
+        )
         assert all(best <= 4 * usual for best, usual in tests), f"{waits}, although the others are fast: {tests}"

@@ -331,6 +331,32 @@ impl Inventory {
         self.client.fetch_part(file, range, hash, &self.readable_from(file)).await
     }
 
+    /// Has the hosts reread the files of `job` of which every copy is marked as damaged, since a mark outlives a read error
+    /// that has passed. Returns whether one was whole, in which case this inventory is out of date.
+    pub async fn reread_marked(&self, job: &JobId) -> bool {
+        let mut marked = BTreeMap::<usize, Vec<&FileId>>::new();
+        let files = self.jobs.get(job).into_iter().flatten().rev();
+        for (file, holders) in files.filter(|(_, holders)| !holders.have_its_content()) {
+            holders.damaged.iter().for_each(|&host| marked.entry(host).or_default().push(file));
+        }
+        let rereads = marked.into_iter().map(async |(host, files)| {
+            let (mut is_any_whole, mut wasted) = (false, Duration::ZERO);
+            for file in files {
+                let began = Instant::now();
+                match self.check(&self.hosts[host], file).await {
+                    true => is_any_whole = true,
+                    false => wasted += began.elapsed(),
+                }
+                // A disk that hangs must not hold the job up once for each file.
+                if wasted >= TIMEOUT {
+                    break;
+                }
+            }
+            is_any_whole
+        });
+        join_all(rereads).await.contains(&true)
+    }
+
     /// The hosts that have an intact copy of `file` and are not draining.
     pub fn lasting_holders(&self, file: &FileId) -> Vec<usize> {
         self.holders(file).intact.into_iter().filter(|&host| !self.hosts[host].draining).collect()

@@ -184,6 +184,48 @@ fn the_id_of_a_lost_job_is_not_given_away_while_its_manifests_give_errors() {
     assert_goes_on_from(&workspace, &before);
 }
 
+/// N1027. A host marks a file alike after a read error and after a wrong byte.
+#[test]
+fn a_lost_job_goes_on_from_a_step_whose_files_are_whole_and_still_marked_as_damaged() {
+    use std::os::unix::fs::FileExt;
+
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 4");
+    workspace.ask("submit job.toml --id dear --no-wait --hosts 2 --set steps=1000000");
+    let before = lose_its_submission(&workspace);
+    let saved = before["saved_step"].as_u64().unwrap();
+    let mut copies = Vec::new();
+    for host in workspace.listing("pool").processes.iter().filter(|process| process.role == "host") {
+        for file in fs::read_dir(&host.dir).unwrap().flatten() {
+            let name = file.file_name().into_string().unwrap();
+            let step =
+                name.strip_prefix("dear.").and_then(|rest| rest.split('.').next()?.parse::<u64>().ok());
+            if step > Some(saved) {
+                // The pause may have left parts of the next step, which would prove the saved one.
+                let _ = fs::remove_file(file.path());
+            } else if step == Some(saved) && name.ends_with(".manifest") {
+                copies.push((workspace.path(&format!("pool/logs/{}.log", host.id)), name, file.path()));
+            }
+        }
+    }
+    assert!(!copies.is_empty());
+    let flip = || {
+        for (.., path) in &copies {
+            let file = fs::OpenOptions::new().write(true).open(path).unwrap();
+            file.write_all_at(&[!fs::read(path).unwrap()[0]], 0).unwrap();
+        }
+    };
+    flip();
+    wait_until("every copy to be marked", || {
+        copies.iter().all(|(log, name, _)| {
+            let log = fs::read_to_string(log).unwrap();
+            log.lines().any(|line| line.contains("damaged file") && line.contains(name))
+        })
+    });
+    flip();
+    assert_goes_on_from(&workspace, &before);
+}
+
 /// N1025. A record in etcd that an earlier version wrote has no checksum.
 #[test]
 fn an_export_of_a_job_whose_record_is_damaged_has_the_weights_and_no_config() {

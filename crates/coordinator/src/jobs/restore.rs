@@ -53,12 +53,12 @@ pub(crate) struct Restored {
 /// is blocked, which it is only after every host has had the full time to list its files.
 pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Restored>, Deposed> {
     let needed = hung_disks::worth_waiting_for(&term.state(), id);
-    let inventory = term.inventory_that_needs(id, &needed).await;
+    let inventory = inventory_to_restore(term, id, &needed).await;
     let (unanswered, was_hurried) = (inventory.unanswered.clone(), inventory.unanswered != inventory.overdue);
     let mut away = lacked::away(&term.state(), &inventory);
     let mut restored = restore_from(term, id, inventory).await?;
     if restored.is_err() && was_hurried {
-        let inventory = term.inventory_that_needs(id, &[needed, unanswered].concat()).await;
+        let inventory = inventory_to_restore(term, id, &[needed, unanswered].concat()).await;
         away = lacked::away(&term.state(), &inventory);
         restored = restore_from(term, id, inventory).await?;
     }
@@ -73,7 +73,7 @@ pub(crate) async fn restore_in_pass(term: &Arc<Term>, id: &JobId, all: &Inventor
         let State { jobs, register, .. } = &*term.state();
         !jobs[id].live.is_current && !jobs[id].live.was_current && !register.lists_a_run(id)
     };
-    if is_untouched {
+    if is_untouched && !all.reread_marked(id).await {
         let blocked = restore_from(term, id, all.of_job(id)).await?.err();
         if blocked.is_none() || all.unanswered.is_empty() {
             let away = lacked::away(&term.state(), all);
@@ -82,6 +82,19 @@ pub(crate) async fn restore_in_pass(term: &Arc<Term>, id: &JobId, all: &Inventor
         }
     }
     restore(term, id).await.map(drop)
+}
+
+/// While the record may be behind the disks, an old mark of damage must not make a confirmed step look incomplete.
+async fn inventory_to_restore(term: &Arc<Term>, id: &JobId, needed: &[HostId]) -> Inventory {
+    let inventory = term.inventory_that_needs(id, needed).await;
+    let may_be_behind = {
+        let JobEntry { record, live } = &term.state().jobs[id];
+        !live.is_current || record.seeks_lost_steps()
+    };
+    if may_be_behind && inventory.reread_marked(id).await {
+        return term.inventory_that_needs(id, needed).await;
+    }
+    inventory
 }
 
 /// The inner error says why the saved step cannot be loaded.
