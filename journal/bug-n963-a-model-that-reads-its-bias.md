@@ -9,4 +9,4 @@ Any other difference from plain PyTorch is tried in the same way before another 
 
 **Tests.** `test_a_model_that_reads_its_steered_bias_is_refused` and the two after it, in `python/tests/test_what_a_job_gives.py`.
 
-**Cost.** The trial has up to six more short passes. A job that was admitted earlier goes on with its zeros, and cannot be submitted again. A metric that only other steps report is not seen.
+**Cost.** The trial has up to six more short passes. A job that was admitted earlier goes on with its zeros, and can be submitted again only under its id ([N985](bug-n985-a-job-of-b61307be-is-submitted-again.md)). A metric that only other steps report is not seen.

@@ -9,4 +9,4 @@ and by twice as much as under a coarser rounding that treats each column by itse
 
 **Tests.** `test_rows_that_the_exchange_would_ruin_are_refused_until_it_rounds_nothing` and the one after it, in `python/tests/test_what_a_job_gives.py`.
 
-**Cost.** The trial runs the experts forward once more in up to four steps. A job that was admitted earlier goes on as it was, and cannot be submitted again. Rows that get such a column only by training are not seen.
+**Cost.** The trial runs the experts forward once more in up to four steps. A job that was admitted earlier goes on as it was, and can be submitted again only under its id ([N985](bug-n985-a-job-of-b61307be-is-submitted-again.md)). Rows that get such a column only by training are not seen.

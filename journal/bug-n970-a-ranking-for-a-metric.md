@@ -8,4 +8,4 @@
 
 **Tests.** `test_a_router_may_rank_its_scores_for_a_metric_in_only_some_passes` and the one after it, in `python/tests/test_what_a_job_gives.py`.
 
-**Cost.** None was measured. An occasional call that could itself be the choice, such as the same `topk` before the real one, is still taken for it. If the job then has other choices, it fails, and the message now names this cause too.
+**Cost.** None was measured. An occasional call that could itself be the choice, such as the same `topk` before the real one, is still taken for it ([N988](bug-n988-an-occasional-call-like-the-choice.md)). If the job then has other choices, it fails, and the message now names this cause too.

@@ -8,4 +8,4 @@
 
 **Tests.** `test_what_experts_updates_and_views_would_miss_is_stopped_if_it_matters` in `python/tests/test_what_a_job_gives.py`, in the case `hook_with_a_schedule`.
 
-**Cost.** A job that was admitted earlier goes on as it was, and cannot be submitted again.
+**Cost.** A job that was admitted earlier goes on as it was, and can be submitted again only under its id ([N985](bug-n985-a-job-of-b61307be-is-submitted-again.md)).

@@ -8,4 +8,4 @@
 
 **Tests.** `test_gates_that_do_not_follow_the_choices_are_refused_only_if_the_job_may_choose_otherwise` in `python/tests/test_what_a_job_gives.py`.
 
-**Cost.** A job that was admitted earlier goes on as it was, and cannot be submitted again. A gate that is any other function of the best scores is taken for one that is meant not to depend on the choice.
+**Cost.** A job that was admitted earlier goes on as it was, and can be submitted again only under its id ([N985](bug-n985-a-job-of-b61307be-is-submitted-again.md)). A gate that is any other function of the best scores is taken for one that is meant not to depend on the choice.

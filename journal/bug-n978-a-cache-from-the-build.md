@@ -8,4 +8,4 @@
 
 **Tests.** `test_a_cache_of_the_first_tokens_is_refused` and the one after it, in `python/tests/test_what_a_job_gives.py`.
 
-**Cost.** Such a trial has six more passes. A job that was admitted earlier goes on as it was, and cannot be submitted again. A cache within `functools.cache` is not seen.
+**Cost.** Such a trial has six more passes. A job that was admitted earlier goes on as it was, and can be submitted again only under its id ([N985](bug-n985-a-job-of-b61307be-is-submitted-again.md)). A cache within `functools.cache` is not seen.

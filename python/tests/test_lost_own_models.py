@@ -63,3 +63,53 @@ def test_a_lost_job_of_an_earlier_version_goes_on_once_it_is_submitted_again(ver
         with pytest.raises(trimtab.BadInput, match="steps of another job"):
             pool.submit(keys | {"seed": 99}, id="old")
         assert list(pool.submit(keys, id="old").wait().steps().digest) == digests
+
+
+EMPTY_TABLE = {"model.args.table": {}}
+# Its trial is refused only if the job's bias moves, as `balance` says.
+LOGS_BIAS = """
+class MyMoe(Moe):
+    def forward(self, rows):
+        log_metric("bias", self.experts.selection_bias.std())
+        return super().forward(rows)
+
+def model(vocab, table=None):
+    return fill(MyNet(vocab))
+"""
+
+
+@pytest.mark.parametrize("name", ["refused_now", "empty_table"])
+def test_a_job_of_b61307be_can_be_submitted_again_whether_or_not_it_is_lost(name, tmp_path):
+    prepare_data(tmp_path)
+    (tmp_path / "code").mkdir()
+    (tmp_path / "code" / "model.py").write_text(COMMON + LOGS_BIAS)
+    keys = KEYS | {"steps": 2, "data.path": tmp_path / "data", "model.code": tmp_path / "code"}
+    with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as pool:
+        if name == "empty_table":
+            # That version's package left it out.
+            old, keys = pool.submit(keys, id="old"), keys | EMPTY_TABLE
+        else:
+            unsteered, keys = pool.submit(keys).wait(), keys | {"balance.controller": "steer"}
+            with pytest.raises(trimtab.BadInput, match="selection bias"):
+                pool.submit(keys, id="old")
+            bound = json.loads(call(pool, f"jobs/{unsteered.id}/report"))["job_file"]
+            sections = (it for it in re.split(r"(?m)^(?=\[)", bound) if not re.match(r"\[+torch\.probe", it))
+            text = re.sub(r"(?m)^digest = .*", "", "".join(sections)).replace('controller = "none"', 'controller = "steer"')
+            body = {"id": "old", "job_file": text, "probe": tomllib.loads(bound)["torch"]["probe"]}
+            call(pool, "jobs", json.dumps(body | {"code": call(pool, f"jobs/{unsteered.id}/export/code")}).encode())
+            old = pool.job("old")
+        digests = list(old.wait().steps().digest)
+        assert pool.submit(keys, id="old").id == "old"
+    shutil.rmtree(tmp_path / "pool" / "servers")
+    for card in (tmp_path / "pool" / "hosts").glob("*/old.*.card"):
+        card.unlink()
+    with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as pool:
+        for _ in range(600):
+            with pytest.raises(trimtab.TrimtabError) as loss:
+                pool.job("old")
+            if "data was lost" in str(loss.value):
+                break
+            time.sleep(0.1)
+        with pytest.raises(trimtab.BadInput, match="steps of another job"):
+            pool.submit(keys | {"seed": 99}, id="old")
+        assert list(pool.submit(keys, id="old").wait().steps().digest) == digests

@@ -8,10 +8,11 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import transformers
 from test_data import llama_2_style_tokenizer, write_jsonl
 from tokenizers import Regex, Tokenizer, decoders, models, pre_tokenizers, trainers
 from transformers import AutoTokenizer, PreTrainedTokenizerFast
-from transformers.models.auto.tokenization_auto import TOKENIZER_MAPPING_NAMES
+from transformers.models.auto.tokenization_auto import MODELS_WITH_INCORRECT_HUB_TOKENIZER_CLASS, TOKENIZER_MAPPING_NAMES
 
 import trimtab
 
@@ -155,6 +156,22 @@ def test_a_file_that_splits_text_otherwise_than_its_class_gives_the_tokens_of_tr
     (llama_2_style_tokenizer if model_type == "gemma" else counting_tokenizer)(folder := tmp_path / "tokenizer")
     name_class(folder, name, "tokenizer_config.json", model_type, {})
     text = "the class" if model_type == "gemma" else "the wo\u0308rld 12345"
+    assert_text_has_the_tokens_of_transformers(text, folder, tmp_path, records=99)
+
+
+OVERRULED = sorted(it for it in MODELS_WITH_INCORRECT_HUB_TOKENIZER_CLASS if TOKENIZER_MAPPING_NAMES[it] != "TokenizersBackend")
+
+
+@pytest.mark.parametrize("model_type", [it for it in OVERRULED if it != "siglip2"])
+def test_the_class_of_a_type_whose_folders_name_a_wrong_one_splits_the_text(model_type, tmp_path):
+    own, text = TOKENIZER_MAPPING_NAMES[model_type], "नमस्ते दुनिया, the year 2027 (it's)\n\n"
+    model = Tokenizer.from_str(getattr(transformers, own)().backend_tokenizer.to_str())
+    alphabet = pre_tokenizers.ByteLevel.alphabet()
+    trainer = trainers.BpeTrainer(special_tokens=["</s>"], initial_alphabet=alphabet, show_progress=False)
+    model.train_from_iterator([text], trainer)
+    (folder := tmp_path / "tokenizer").mkdir()
+    model.save(str(folder / "tokenizer.json"))
+    name_class(folder, "GPT2Tokenizer" if own == "Qwen2Tokenizer" else "Qwen2Tokenizer", "tokenizer_config.json", model_type, {})
     assert_text_has_the_tokens_of_transformers(text, folder, tmp_path, records=99)
 
 

@@ -13,22 +13,27 @@ JobFile = Path | Mapping[str, Any]
 """The path of a job file, or its keys as nested or dotted dictionaries."""
 
 
-def file_and_overrides(job: JobFile, overrides: Mapping[str, Any] | None) -> tuple[Path, list[str]]:
-    """A file and `KEY=VALUE` settings that together say what `job` and `overrides` do."""
-    later = list(settings(overrides or {}))
+def file_and_overrides(
+    job: JobFile, overrides: Mapping[str, Any] | None, keeps_tables: bool = True
+) -> tuple[Path, list[str]]:
+    """A file and `KEY=VALUE` settings that together say what `job` and `overrides` do.
+
+    Without `keeps_tables` they are those of b61307be, which left out an empty table and split a key at its dots.
+    """
+    later = list(settings(overrides or {}, "", keeps_tables))
     if isinstance(job, Mapping):
-        return os.devnull, [*settings(job), *later]
+        return os.devnull, [*settings(job, "", keeps_tables), *later]
     return job, later
 
 
-def settings(keys: Mapping[str, Any], prefix: str = "") -> Iterator[str]:
+def settings(keys: Mapping[str, Any], prefix: str = "", keeps_tables: bool = True) -> Iterator[str]:
     """One `KEY=VALUE` for each leaf, so that setting part of a section keeps the rest."""
     for key, value in keys.items():
         if isinstance(value, Mapping):
-            leaves = list(settings(value, f"{prefix}{key}."))
+            leaves = list(settings(value, f"{prefix}{key}.", keeps_tables))
             # A table for model() must arrive as it is, and no setting can name an empty one or such a key in it.
             is_whole = not value or not all(re.fullmatch(r"[^.=\s]([^.=]*[^.=\s])?", str(it)) for it in value)
-            if is_whole and f"{prefix}{key}".startswith("model.args."):
+            if keeps_tables and is_whole and f"{prefix}{key}".startswith("model.args."):
                 leaves = [f"{prefix}{key}={_toml(value)}"]
             yield from leaves
         elif value is not None:

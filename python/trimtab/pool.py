@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 from collections.abc import Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Self
 
 from ._job_file import JobFile, file_and_overrides, has_other_keys
-from ._program import Path, TrimtabWarning, options, run, stream
+from ._program import BadInput, Path, TrimtabError, TrimtabWarning, options, run, stream
 from .job import Job, table
 
 if TYPE_CHECKING:
@@ -42,9 +43,28 @@ class Pool:
     ) -> Job:
         """Queues a job and returns at once. With an `id`, submitting twice queues one job."""
         path, overrides = file_and_overrides(job, set)
-        flags = [*options(hosts=hosts, id=id), *(f"--set={override}" for override in overrides)]
-        flags += ["--other-keys"] * has_other_keys([job, set])
-        return Job(self, self._run("submit", path, "--no-wait", *flags)[0]["id"])
+        flags = [*options(hosts=hosts, id=id), *["--other-keys"] * has_other_keys([job, set])]
+
+        def submit(overrides: list[str]) -> Job:
+            sets = (f"--set={override}" for override in overrides)
+            return Job(self, self._run("submit", path, "--no-wait", *flags, *sets)[0]["id"])
+
+        try:
+            return submit(overrides)
+        except BadInput:
+            # An earlier version may have begun the job. The pool accepts no other under its id.
+            earlier = file_and_overrides(job, set, keeps_tables=False)[1]
+            if id and earlier != overrides and self._has_admitted(id):
+                with contextlib.suppress(BadInput):
+                    return submit(earlier)
+            raise
+
+    def _has_admitted(self, id: str) -> bool:
+        """As `is_admitted` in crates/cli/src/commands/client/submit.rs."""
+        try:
+            return bool(self._run("status", f"id:{id}"))
+        except TrimtabError as error:
+            return "The disks still have steps" in str(error)
 
     def job(self, id_or_name: str) -> Job:
         """A job that is already in the pool."""

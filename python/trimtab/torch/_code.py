@@ -167,7 +167,8 @@ class Members(MutableMapping[str, object]):
         return self.copy()[key]
 
     def __setitem__(self, key: str, value: object) -> None:
-        setattr(self.owner, key, value)
+        # A frozen dataclass refuses a plain assignment.
+        (setattr if isinstance(self.owner, type) else object.__setattr__)(self.owner, key, value)
 
     def __delitem__(self, key: str) -> None:
         delattr(self.owner, key)

@@ -220,6 +220,7 @@ class StackedLayer(Layer):
         mlp: The experts as two plain projections, which is faster, if the class says that they are that.
         call: The arguments with which an expert is run, which are those of the pass that built the layer.
         given: Those of its last call with any besides the rows, the choices and the gates. Names stand for these three.
+        given_choices: The choices of that call.
     """
 
     def __init__(
@@ -228,6 +229,7 @@ class StackedLayer(Layer):
         super().__init__(path, model.get_submodule(path), autocast)
         self._router, self._top_k, self.call = model.get_submodule(top_k.router), top_k, call
         self.given: tuple[Any, Any] | None = None
+        self.given_choices = torch.zeros(0)
         self._is_given_more = len(call[0]) + len(call[1]) > len(_ROUTED)
         self.named = dict(self.module.named_parameters(path))
         self.count = next(len(it) for it in self.named.values() if it.ndim == 3)
@@ -314,6 +316,7 @@ class StackedLayer(Layer):
                     return _ROUTED[0] if it is rows else _ROUTED[1] if it is chosen else _ROUTED[2] if it is gates else it
 
                 self.given = tuple([named(it) for it in args]), {key: named(it) for key, it in kwargs.items()}
+                self.given_choices = chosen
             rows_TD = rows.reshape(-1, rows.shape[-1])
             chosen_TK, gates_TK = chosen.reshape(len(rows_TD), -1), gates.reshape(len(rows_TD), -1)
             output_TD = runtime.combine(number, rows_TD.float(), chosen_TK, gates_TK.float())

@@ -88,7 +88,14 @@ impl Pretrained {
 fn as_its_class_splits_text(file: Vec<u8>, config: &Value, path: &Path) -> Vec<u8> {
     // The file may be another program's, and transformers could then not load the folder at all.
     let model = read_json(&path.with_file_name("config.json")).unwrap_or_default();
-    let class = config["tokenizer_class"].as_str().or(model["tokenizer_class"].as_str()).unwrap_or_default();
+    // The published folders of these types name a wrong class, so `AutoTokenizer` takes that of the type.
+    let class = match model["model_type"].as_str().unwrap_or_default() {
+        "qwen2" => "Qwen2Tokenizer",
+        "qwen3_5" | "qwen3_5_moe" | "qwen3_5_moe_text" | "qwen4_exp" => "Qwen3_5Tokenizer",
+        "hyperclovax_vision_v2" => "GPT2Tokenizer",
+        "siglip2" => "Siglip2Tokenizer",
+        _ => config["tokenizer_class"].as_str().or(model["tokenizer_class"].as_str()).unwrap_or_default(),
+    };
     if TYPES_WITHOUT_A_CLASS.split(' ').any(|it| model["model_type"] == it) {
         return file;
     }

@@ -53,6 +53,8 @@ pub struct Asked {
     pub has_other_keys: bool,
     /// Whether an id was given, under which an earlier version may have begun the job.
     pub has_id: bool,
+    /// Whether the pool has steps or a record under that id. It then accepts only the job that it has admitted before.
+    pub is_admitted: bool,
 }
 
 impl TorchJob {

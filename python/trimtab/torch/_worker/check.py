@@ -100,13 +100,13 @@ def check(worker: Worker, costs: dict[str, int]) -> list[str]:
         plain = build(job | {"trial_seq_len": seq_len}, lambda it: unused.append(Attributes((), _containers_of(it))))
         cached, comparison = unused[0].keep_what_has_changed(), _Comparison(worker, plain, seq_len)
         left_out = comparison.fit(min(_VALUES_MAX, spare_bytes // _BYTES_PER_VALUE))
-        if cached:
+        if cached and comparison.is_new:
             comparison.refuse_caches(unused[0], cached, "asked" in job and "init" in written_keys(job["asked"]))
         macs = costs["dense_macs_per_token"] + len(model.layers) * model.top_k * one_expert
         activation_bytes = 4 * job["seq_len"] * (costs["activation_bytes_per_token"] + 8 * model.vocab)
         is_quick, fits = 2 * job["seq_len"] * macs <= _MACS_MAX, 2 * activation_bytes <= spare_bytes
         changing = comparison.run(job["seq_len"] if is_quick and fits else seq_len)
-        if 4 * dense <= spare_bytes and "asked" in job:
+        if 4 * dense <= spare_bytes and "asked" in job and comparison.is_new:
             comparison.refuse_other_arguments(as_written(job["args"], job["asked"]), is_whole=not left_out)
     with reporting_to(Report(job["steps"])):
         for refuse_coupling in checks_of_last_update:
@@ -143,6 +143,8 @@ def _containers_of(model: Model) -> list[Any]:
 class _Comparison:
     def __init__(self, worker: Worker, plain: Model, seq_len: int) -> None:
         self.worker, self.model, self.plain, self.seq_len = worker, worker.model, plain, seq_len
+        # A job that b61307be has admitted is spared the later checks, since it may have to be submitted again.
+        self.is_new = not worker.job.get("asked", {}).get("is_admitted")
         self.halves = Halves()
         self.reference = Reference(plain, self.halves)
         # The untouched model's tensor for each of the other's.
@@ -218,7 +220,8 @@ class _Comparison:
         self.worker.take_gradient = lambda weight, first, gradient: self._add_gradient(
             weight, None if gradient.shape == weight.shape else slice(first, first + len(gradient)), gradient
         )
-        self._refuse_aliases()
+        if self.is_new:
+            self._refuse_aliases()
         for self.step in range(1, TRIAL_STEPS + 1):
             with self._hiding_from_optimizer() if self.step == TRIAL_STEPS else contextlib.nullcontext():
                 self._compare_passes(f"step {self.step}", is_training=True)
@@ -237,7 +240,7 @@ class _Comparison:
         if self.worker.job["overrides_choices"]:
             self._refuse_masked_experts()
         if self.worker.job.get("moves_bias") or any(it.any() for it in self.model.initial_biases_E):
-            for step in sorted({1, self.step}):
+            for step in sorted({1, self.step}) if self.is_new else ():
                 self._refuse_reading_bias(step, metrics_alone=True)
         changing = self._what_passes_change()
         self.worker.guard.mixes_masks = hasattr(self.plain.code, "loss") and self._mixes_masks()
@@ -248,13 +251,14 @@ class _Comparison:
         if not (names := [name for name, it in written.items() if repr(it) != repr(self.plain.args[name])]):
             return
         try:
-            other = build(self.worker.job | {"args": written, "trial_seq_len": self.seq_len})
+            other = build(job := self.worker.job | {"args": written, "trial_seq_len": self.seq_len})
         except Exception:
             # It is written for the arguments as a job gives them.
             return
         ours, theirs = (it.named | it.dense for it in (self.plain, other))
         is_same = {name: it.shape for name, it in ours.items()} == {name: it.shape for name, it in theirs.items()}
         if is_same and is_whole:
+            self._share_random_tensors(other, job)
             for name, it in theirs.items():
                 it.data = ours[name].detach()
             for layer, bias_E in zip(other.layers, self.biases_E):
@@ -273,6 +277,23 @@ class _Comparison:
                 f"it, which is {self.plain.args[names[0]]!r:.200}. A job sorts the keys of a table and makes them strings; "
                 "pass a list of pairs instead"
             )
+
+    def _share_random_tensors(self, other: Model, job: dict[str, Any]) -> None:
+        """Gives `other` our values of those that are no weights. One that follows from the arguments alone must count."""
+        ours, theirs = _other_tensors(self.plain), _other_tensors(other)
+        names = [
+            name
+            for name, it in theirs.items()
+            if name in ours and ours[name].shape == it.shape and not torch.equal(ours[name], it)
+        ]
+        with contextlib.suppress(Exception):
+            if names:
+                # The seed changes Python's and NumPy's draws, and the mode those after the model's own `manual_seed`.
+                with WithoutRandomness(Halves()):
+                    again = _other_tensors(build(job | {"seed": job["seed"] ^ 1}))
+                names = [it for it in names if not torch.equal(again[it], theirs[it])]
+        for name in names:
+            theirs[name].data = ours[name].detach()
 
     def refuse_caches(self, unused: Attributes, keys: list[object], loads_weights: bool) -> None:
         """Building a model runs passes on random tokens, before `init.path` is read, and their items stay in its containers.
@@ -322,11 +343,12 @@ class _Comparison:
                 continue
             if not (weight := trained.get(storage(alias))) or not alias.is_floating_point():
                 continue
-            batch, data = self._batch(), alias.data
-            for step in (1, self.worker.job["steps"]):
-                wanted = self.reference.run(step, *batch, True, 1).losses_BS
-                alias.data = data + torch.arange(data.numel()).sin().view(data.shape)
-                found = self.reference.run(step, *batch, True, 1).losses_BS
+            is_shared = _overlap(alias, [it for _, it in sharing[storage(alias)] if it.requires_grad])
+            batch, data, last = self._batch(), alias.data, self.worker.job["steps"]
+            for step, is_training in ((1, True), (last, True), (last, False)):
+                wanted = self.reference.run(step, *batch, is_training, 1).losses_BS
+                alias.data = data + is_shared * torch.arange(1, data.numel() + 1).sin().view(data.shape).to(data.dtype)
+                found = self.reference.run(step, *batch, is_training, 1).losses_BS
                 alias.data = data
                 if not torch.allclose(found, wanted, equal_nan=True):
                     raise UnsupportedModel(
@@ -337,7 +359,7 @@ class _Comparison:
     @contextlib.contextmanager
     def _hiding_from_optimizer(self) -> Iterator[None]:
         """Fails if an update depends on a number that the passes within it have left behind, however large that must be."""
-        if not self.optimizer or self.optimizer.is_stock():
+        if not self.is_new or not self.optimizer or self.optimizer.is_stock():
             yield
             return
         marker = Marker(self.model)
@@ -364,23 +386,44 @@ class _Comparison:
         ]
         as_left = Attributes((), tables())
 
-        def updated(chunk: Chunk, factor: float) -> Tensor:
+        def update(chunk: Chunk) -> Tensor:
             weights, saved = torch.linspace(-1, 1, chunk.parameters), torch.zeros(chunk.optimizer_values)
+            with seeded(UNIT), reporting_to(Report(self.step)), contextlib.suppress(Exception):
+                chunk.update(weights, saved, 0.01 * weights.cos(), Rate(1e-3, 1.0), is_first=True)
+            return weights.nan_to_num()
+
+        def not_recomputed(chunk: Chunk) -> list[tuple[Any, Any, Any]]:
+            """An update that misses a memoised value, and computes the same itself, does not depend on the passes."""
             try:
-                for table, key, it in left:
-                    table[key] = (it.detach() if isinstance(it, Tensor) else it) * factor
-                with seeded(UNIT), reporting_to(Report(self.step)), contextlib.suppress(Exception):
-                    chunk.update(weights, saved, 0.01 * weights.cos(), Rate(1e-3, 1.0), is_first=True)
+                for table, key, _ in left:
+                    if isinstance(table, dict):
+                        table.pop(key, None)
+                update(chunk)
+                return [
+                    (table, key, it)
+                    for table, key, it in left
+                    if not isinstance(table, dict)
+                    or type(table.get(key)) is not type(it)
+                    or not torch.equal(torch.as_tensor(table[key]), torch.as_tensor(it))
+                ]
             finally:
                 as_left.restore()
-            return weights.nan_to_num()
+
+        def updated(chunk: Chunk, factor: float) -> Tensor:
+            try:
+                for table, key, it in scaled:
+                    table[key] = (it.detach() if isinstance(it, Tensor) else it) * factor
+                return update(chunk)
+            finally:
+                as_left.restore()
 
         chunks = self.worker.chunks
         for chunk in (*chunks.dense, *(it[0] for it in chunks.experts)) if left else ():
+            scaled = not_recomputed(chunk)
             wanted = updated(chunk, 1.0)
             if not all(torch.equal(updated(chunk, it), wanted) for it in (1e6, 1e-6)):
                 if torch.equal(updated(chunk, 1.0), wanted):
-                    names = ", ".join(dict.fromkeys(f"`{key}`" for _, key, _ in left))
+                    names = ", ".join(dict.fromkeys(f"`{key}`" for _, key, _ in scaled))
                     raise UnsupportedModel(
                         f"the optimizer depends on a value that the forward pass leaves on a parameter or in a variable "
                         f"({names:.200}). An update runs in any process, which has seen only some token chunks or none. "
@@ -447,7 +490,7 @@ class _Comparison:
         for layer, (as_written, best_TK, gates_TK), (steered, worst_TK, steered_TK) in zip(
             self.model.layers, self._gates(batch, takes_worst=False), self._gates(batch, True)
         ):
-            has_choice = not torch.equal(best_TK.sort().values, worst_TK.sort().values)
+            has_choice = self.is_new and not torch.equal(best_TK.sort().values, worst_TK.sort().values)
             if has_choice and torch.equal(gates_TK, steered_TK) and _are_gates_of(gates_TK, best_TK):
                 raise UnsupportedModel(
                     f"the gates of {layer.path} are its router's best scores, whichever experts are chosen. A bias or "
@@ -593,7 +636,7 @@ class _Comparison:
                     self._compare_choices(layer, torch.cat([it.tensors[0] for it in stops]), expected)
                     answers = [(it,) for it in chosen]
                 elif kind == "rows":
-                    if self.model.layers[layer] in passes[0].calls:
+                    if self.is_new and self.model.layers[layer] in passes[0].calls:
                         refuse_other_calls(self.worker, passes[0])
                     routed[layer] = [
                         (it.tensors[0].detach().clone(), it.tensors[1].detach().clone(), its)
@@ -609,7 +652,7 @@ class _Comparison:
                         )
                     except _Differs as difference:
                         raise _ExpertsDiffer(difference) from None
-                    if is_training and self.step >= TRIAL_STEPS:
+                    if self.is_new and is_training and self.step >= TRIAL_STEPS:
                         self._compare_rounded(layer, outputs_TD, *map(torch.cat, zip(*routed[layer])))
                 else:
                     pairs = zip(routed[layer], stops)
@@ -736,7 +779,7 @@ class _Comparison:
                     gates_TK[tokens, choices],
                     d_outputs_TD[tokens],
                 )
-            if of_hooks.asked_for_step:
+            if self.is_new and of_hooks.asked_for_step:
                 raise UnsupportedModel(
                     f"a hook on a weight of {self.model.layers[layer].path} uses current_step(). It runs with the experts, "
                     "which are not told the step; apply that schedule in your own optimizer"
@@ -816,7 +859,7 @@ class _Comparison:
                 f"{name} changes from one forward pass to the next, but every pass of a job begins with the model as "
                 f"it was built, and each host runs other passes. {_SCHEDULE}"
             )
-        counts = changing + changed(*scripted)
+        counts = changing + (changed(*scripted) if self.is_new else [])
         if counts and self._depends_on_global_counts(batch[0][:1], batch[1][:1]):
             raise UnsupportedModel(
                 f"{counts[0]} counts passes, and the loss depends on that later. Each of a job's processes would count "
@@ -845,6 +888,30 @@ class _Comparison:
             raise UnsupportedModel(f"{name} is not finite, in plain PyTorch too")
         if not error <= _TOLERANCES[kind][self.halves.round] * max(size, floor):
             raise _Differs(f"{name} is off by {error / max(size, floor, 1e-30):.2%}")
+
+
+def _overlap(tensor: Tensor, others: list[Tensor]) -> Tensor:
+    """Whether each of its values lies within one of the others, which have the same storage."""
+    is_taken = torch.zeros(tensor.untyped_storage().nbytes(), dtype=torch.bool)
+
+    def bytes_of(it: Tensor) -> Tensor:
+        size = it.element_size()
+        strides = [size * stride for stride in it.stride()]
+        return is_taken.as_strided((*it.shape, size), (*strides, 1), size * it.storage_offset())
+
+    for it in others:
+        bytes_of(it).fill_(True)
+    return bytes_of(tensor).any(-1)
+
+
+def _other_tensors(model: Model) -> dict[str, Tensor]:
+    """Its modules' buffers and plain attributes."""
+    return {
+        f"{path}.{name}": it
+        for path, module in model.module.named_modules()
+        for name, it in (*module.named_buffers(recurse=False), *vars(module).items())
+        if type(it) is Tensor and it.layout == torch.strided
+    }
 
 
 def _refuse_overlap(named: list[tuple[str, Tensor]]) -> None:

@@ -24,7 +24,7 @@ from torch import Tensor
 from torch.utils import _pytree as pytree
 
 from .._experts import UnsupportedModel
-from .._layers import ListedLayer, StackedLayer
+from .._layers import Layer, ListedLayer, StackedLayer
 from .._seeds import all_seeded, seeded
 from .._trace import Attributes
 from . import experts
@@ -122,8 +122,17 @@ def refuse_other_calls(worker: Worker, ended: Suspended) -> None:
         finally:
             for layer, call in as_built.items():
                 layer.call = call
+    idle = {
+        _name_of(layer, number)
+        for layer in calls
+        for number in set(range(layer.count)).difference(ended.choices_of_calls[layer].flatten().tolist())
+    }
     for name, it in outcomes[1].items():
         if any(_compare(name, *pair, "forward", False) for pair in zip(outcomes[0][name], it)):
+            if name in idle:
+                # The arguments may say to skip it. They are tried again with a pass that makes other choices.
+                key = hash((key, name))
+                continue
             raise UnsupportedModel(
                 f"{name} depends on an argument besides its rows, choices and gates, which is another in "
                 f"{'' if is_training else 'the evaluation after '}step {step} than when the model was built. Experts run "
@@ -172,8 +181,12 @@ def _run_experts(worker: Worker, step: int, is_training: bool, count: int) -> di
                 finally:
                     for weight, data in weights:
                         weight.data = data
-                outcome[f"the expert {layer.path}.{number}"] = values
+                outcome[_name_of(layer, number)] = values
     return outcome
+
+
+def _name_of(layer: Layer, number: int) -> str:
+    return f"the expert {layer.path}.{number}"
 
 
 def _sample(gradient: Tensor) -> Tensor:

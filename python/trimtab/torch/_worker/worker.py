@@ -84,6 +84,7 @@ class Suspended:
     weights: int = 0
     modes_set: int = 0
     calls: dict[StackedLayer, Any] = dataclasses.field(default_factory=dict)
+    choices_of_calls: dict[StackedLayer, Tensor] = dataclasses.field(default_factory=dict)
 
 
 class Worker:
@@ -217,6 +218,7 @@ class Worker:
         for layer in self.model.layers:
             if isinstance(layer, StackedLayer) and layer.given:
                 suspended.calls[layer], layer.given = layer.given, None
+                suspended.choices_of_calls.setdefault(layer, layer.given_choices.clone())
         if suspended.is_guarded and stop.kind == "rows" and stop.layer is not None and not self.job["is_trial"]:
             self._try_switches(suspended, stop.layer)
         if suspended.is_guarded and stop.layer is None:

@@ -10,7 +10,7 @@ use trimtab_model::torch::{Asked, Code, TorchJob};
 use trimtab_pool::api::{Estimate, JobStatus, SpeedsQuery, Submission};
 
 use super::follow::until_done;
-use super::{Pool, note_if_stopped};
+use super::{ClientError, ID_PREFIX, Pool, note_if_stopped};
 use crate::launcher::cluster::{NamedPython, Session};
 use crate::launcher::failure::{BadInput, Failure, Outcome};
 use crate::launcher::process::memory;
@@ -37,27 +37,34 @@ impl JobFile {
     /// Also returns the code that `model.code` names. Its model is built with the one of `pythons` that the job names,
     /// or else with `python3`.
     pub fn read(&self, pythons: &[NamedPython]) -> Outcome<(JobSpec, Option<Code>)> {
-        self.read_with(false, pythons)
+        let (mut spec, code, asked) = self.read_unprobed(false)?;
+        if let Some(code) = &code {
+            probe_own_model(&mut spec, code, pythons, asked)?;
+        }
+        Ok((spec, code))
     }
 
-    fn read_with(&self, has_id: bool, pythons: &[NamedPython]) -> Outcome<(JobSpec, Option<Code>)> {
+    fn read_unprobed(&self, has_id: bool) -> Outcome<(JobSpec, Option<Code>, Asked)> {
         let read = if has_id { JobSpec::read_resubmitted } else { JobSpec::read };
         let hosts = self.hosts.map(|hosts| format!("hosts={hosts}"));
         let sets: Vec<String> = self.sets.iter().cloned().chain(hosts).collect();
         let mut spec = read(&self.path, &sets).bad_input()?;
         let code = spec.pack_code().bad_input()?;
-        if let Some(code) = &code {
-            // A pipe cannot be read twice.
-            let text = self.path.is_file().then(|| std::fs::read_to_string(&self.path).ok()).flatten();
-            let texts = text.into_iter().chain(sets).collect();
-            probe_own_model(
-                &mut spec,
-                code,
-                pythons,
-                Asked { texts, has_other_keys: self.other_keys, has_id },
-            )?;
-        }
-        Ok((spec, code))
+        // A pipe cannot be read twice.
+        let text = self.path.is_file().then(|| std::fs::read_to_string(&self.path).ok()).flatten();
+        let texts = text.into_iter().chain(sets).collect();
+        Ok((spec, code, Asked { texts, has_other_keys: self.other_keys, has_id, is_admitted: false }))
+    }
+}
+
+/// Whether the pool has the job `id`, or steps of it that only submitting it again brings back.
+async fn is_admitted(pool: &Pool, id: Option<&str>) -> bool {
+    let Some(id) = id else { return false };
+    let Ok(session) = pool.connect().await else { return false };
+    match session.client.status(&format!("{ID_PREFIX}{id}")).await {
+        Ok(_) => true,
+        Err(ClientError::Refused { status: 410, message }) => message.contains("The disks still have steps"),
+        Err(_) => false,
     }
 }
 
@@ -122,7 +129,19 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
-    let (mut spec, code) = args.job.read_with(args.id.is_some(), &[])?;
+    let (mut spec, code, asked) = args.job.read_unprobed(args.id.is_some())?;
+    if let Some(code) = &code {
+        let unprobed = spec.clone();
+        if let Err(refusal) = probe_own_model(&mut spec, code, &[], asked.clone()) {
+            // An earlier version, whose trial refused less, may have begun the job.
+            spec = unprobed;
+            if !is_admitted(&args.pool, args.id.as_deref()).await
+                || probe_own_model(&mut spec, code, &[], Asked { is_admitted: true, ..asked }).is_err()
+            {
+                return Err(refusal);
+            }
+        }
+    }
     for (key, path) in spec.paths_mut() {
         // A folder that is not on this machine is left for the server to find under its data roots.
         if path.exists() {

@@ -1,0 +1,156 @@
+"""Sound models that resemble those which test_what_a_job_gives.py stops, and unsound ones that resemble these."""
+
+import pytest
+from research_models import Case
+from test_research_models import assert_matches_or_is_stopped, pool, root  # noqa: F401
+from test_what_a_job_gives import ALIAS, OTHER_ARGUMENT, STACKED, keys_of
+
+import trimtab
+
+SKIPS_IDLE_EXPERTS = STACKED.replace(
+    "tokens, choices = torch.where", "if not note[number]: continue\n                tokens, choices = torch.where"
+)
+# Each expert is chosen at some position, also in the pass that builds the model, except for the first in step 5.
+IDLE_IN_STEP_5 = (
+    "scores = scores + F.one_hot(torch.arange(x.shape[1]).repeat(len(x)) % 4, 4);"
+    "scores = scores * torch.tensor([current_step() != 5, 1, 1, 1])"
+)
+COUNTS = "note=torch.bincount(chosen.flatten(), minlength=4).tolist()"
+OWN_OPTIMIZER = """
+    import dataclasses
+
+    KEPT = {{}}
+
+    @dataclasses.dataclass(frozen=True, slots=True)
+    class Statistics:
+        mean: float
+
+    def ramp():
+        return KEPT.setdefault(current_step(), min(1.0, current_step() / 6))
+
+    class MyNet(Net):
+        def forward(self, tokens):
+            logits = super().forward(tokens)
+            {}
+            return logits
+
+    class Scaled(torch.optim.SGD):
+        def step(self):
+            for it in self.param_groups[0]["params"]:
+                it.grad *= {}
+            super().step()
+
+    def optimizer(named):
+        return Scaled([it for _, it in named], 0.1)
+"""
+KEEPS_STATISTICS = "KEPT['last'] = Statistics(logits.std().item())"
+CASES = {
+    "counts_with_an_idle_expert": Case(SKIPS_IDLE_EXPERTS.format(before=IDLE_IN_STEP_5, more=COUNTS)),
+    "skipping_a_chosen_expert": Case(
+        SKIPS_IDLE_EXPERTS.format(before="pass", more="note=[current_step() != 5, 1, 1, 1]"), OTHER_ARGUMENT + "step 5"
+    ),
+    "buffer_beside_a_weight": Case(
+        ALIAS.format("self.head.weight.data, it = torch.ones(2, vocab, 32); self.register_buffer('table', it)", 0.01)
+    ),
+    "buffer_partly_within_a_weight": Case(
+        ALIAS.format(
+            "it = torch.ones(vocab + 8, 32); self.head.weight.data = it[8:]; self.register_buffer('table', it[:-8])", 0.01
+        ),
+        "table shares the memory of head.weight",
+    ),
+    "alias_that_only_an_evaluation_reads": Case(
+        ALIAS.format("self.table = self.head.weight.detach()", "0.01 * (not self.training)"),
+        "table shares the memory of head.weight",
+    ),
+    "frozen_statistics": Case(OWN_OPTIMIZER.format(KEEPS_STATISTICS, 1)),
+    "frozen_statistics_that_an_update_reads": Case(
+        OWN_OPTIMIZER.format(KEEPS_STATISTICS, "min(1, 1000 / KEPT.get('last', Statistics(1.0)).mean)"),
+        "optimizer depends on.*`mean`",
+    ),
+    "memoised_schedule": Case(OWN_OPTIMIZER.format("logits = logits * ramp()", "ramp()")),
+}
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_a_model_is_stopped_only_if_a_job_would_compute_otherwise(name, tmp_path, root, pool):
+    assert_matches_or_is_stopped(CASES[name], tmp_path, root, pool)
+
+
+PARTS_OF_A_TABLE = """
+    class Hashed(nn.Embedding):
+        def __init__(self, size, place):
+            super().__init__(size, 256)
+            self.register_buffer("factor", {})
+            self.shift = torch.randn(256)
+
+        def forward(self, tokens):
+            return super().forward(tokens * self.factor % self.num_embeddings) + self.shift
+
+    class MyNet(Net):
+        def forward(self, tokens):
+            return super().forward(tokens) + self.parts["small"](tokens) + self.parts["large"](tokens)
+
+    def model(vocab, table):
+        torch.manual_seed(7)
+        net = MyNet(vocab)
+        net.parts = nn.ModuleDict({{name: Hashed(size, place) for place, (name, size) in enumerate(table.items())}})
+        return net
+"""
+TABLE = {"model.args.table": {"small": 31, "large": 101}}
+
+
+def test_the_order_of_a_table_may_decide_which_part_gets_which_random_buffer(tmp_path, root, pool):
+    pool.submit(keys_of(PARTS_OF_A_TABLE.format("torch.randint(1, 10**6, ())"), tmp_path, root) | TABLE).wait()
+
+
+def test_a_buffer_that_follows_from_the_order_of_a_table_is_refused(tmp_path, root, pool):
+    with pytest.raises(trimtab.BadInput, match="another model from model.args.table as you wrote it"):
+        pool.submit(keys_of(PARTS_OF_A_TABLE.format("torch.tensor(place + 2)"), tmp_path, root) | TABLE)
+
+
+@pytest.mark.xfail(strict=True, raises=trimtab.BadInput, reason="N986 in the README's known issues")
+def test_a_cache_of_a_constant_that_is_loaded_unchanged_is_accepted(tmp_path, root, pool):
+    code = """
+        class MyNet(Net):
+            def __init__(self, vocab):
+                super().__init__(vocab)
+                self.frequencies, self.cache = nn.Parameter(torch.arange(vocab) / vocab, requires_grad=False), {}
+
+            def forward(self, tokens):
+                if "table" not in self.cache:
+                    self.cache["table"] = self.frequencies.sin()
+                return super().forward(tokens) + self.cache["table"]
+    """
+    pool.submit(keys := keys_of(code, tmp_path, root)).wait().export(start := root / "constant")
+    pool.submit(keys | {"init.path": start}).wait()
+
+
+@pytest.mark.xfail(strict=True, raises=trimtab.BadInput, reason="N987 in the README's known issues")
+def test_a_hook_on_stacked_experts_may_ask_for_the_step_to_print_it(tmp_path, root, pool):
+    code = """
+    def model(vocab):
+        net = fill(MyNet(vocab))
+        net.blocks[0].moe.experts.up.register_hook(lambda it: print(current_step(), it.norm()))
+        return net
+    """
+    pool.submit(keys_of(STACKED.format(before="pass", more="") + code, tmp_path, root)).wait()
+
+
+BEFORE_THE_CHOICE = {
+    "in_one_step": "if current_step() == 5: log_metric('best', scores.topk(2).values)",
+    "in_evaluation": "log_metric('best', (scores.max(-1) if self.training else scores.topk(2)).values)",
+}
+
+
+@pytest.mark.xfail(strict=True, raises=(trimtab.BadInput, trimtab.JobFailed), reason="N988 in the README's known issues")
+@pytest.mark.parametrize("name", BEFORE_THE_CHOICE)
+def test_a_router_may_make_the_same_call_as_its_choice_in_only_some_passes(name, tmp_path, root, pool):
+    keys = keys_of(STACKED.format(before=BEFORE_THE_CHOICE[name], more=""), tmp_path, root)
+    pool.submit(keys | {"balance": {}, "steps": 8}).wait()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N989 in the README's known issues")
+def test_a_view_of_a_weight_within_a_numpy_array_is_refused(tmp_path, root, pool):
+    code = ALIAS.format("self.array = self.head.weight.detach().numpy()", 0.01)
+    code = code.replace("self.table", "torch.from_numpy(self.array)")
+    assert_matches_or_is_stopped(Case(code, "shares the memory of head.weight"), tmp_path, root, pool)
