@@ -450,6 +450,16 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N977](bug-n977-a-view-of-a-weight.md) | A tensor that shared a weight's memory kept its first values. |
 | [N978](bug-n978-a-cache-from-the-build.md) | A cache kept what the pass that built the model had put there. |
 | [N979](bug-n979-rarer-classes-of-tokenizer.md) | Rarer classes of tokenizer may still split text otherwise. |
+| [N980](bug-n980-types-whose-folders-name-a-wrong-class.md) | A Qwen3.5 folder got Qwen2's rules for splitting text. |
+| [N981](bug-n981-stacked-experts-that-skip-idle-ones.md) | A job failed once an expert was idle, if its experts were told their counts. |
+| [N982](bug-n982-which-views-of-a-weight-count.md) | A buffer beside a weight was refused, and a view that only evaluation reads was not. |
+| [N983](bug-n983-random-buffers-in-the-parts-of-a-table.md) | A model was refused if the parts that it built from a table held random buffers. |
+| [N984](bug-n984-frozen-statistics-and-memoised-schedules.md) | The trial of an optimizer crashed on a frozen dataclass, and refused a memoised schedule. |
+| [N985](bug-n985-a-job-of-b61307be-is-submitted-again.md) | Some jobs of `b61307be` could not be submitted again, so a lost one's steps were out of reach. |
+| [N986](bug-n986-a-cache-of-a-loaded-constant.md) | A cache of a constant parameter is refused with `init.path`. |
+| [N987](bug-n987-a-hook-that-prints-the-step.md) | A hook on stacked experts is refused even if it only prints the step. |
+| [N988](bug-n988-an-occasional-call-like-the-choice.md) | An occasional `topk` before a router's choice is taken for it. |
+| [N989](bug-n989-a-view-within-a-numpy-array.md) | A view of a weight within a NumPy array or a `functools.partial` is not found. |
 | [N990](bug-n990-other-disks-after-a-lost-layout.md) | With the layout lost, a wrong `--host-disks` bound the pool to empty disks. |
 | [N991, N992](bug-n991-n992-a-run-in-a-pools-folder.md) | `trimtab run` in a pool's folder dropped its data roots, and did not archive its last step. |
 | [N993, N994](bug-n993-n994-the-last-disk-with-room.md) | When only one disk had room, a job lost its status, and versions of its log filled that disk. |
@@ -459,6 +469,20 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1000](bug-n1000-a-flood-of-reads-stopped-training.md) | A flood of reads stopped everyone's training. |
 | [N1001](bug-n1001-a-renewed-certificate-was-never-read.md) | A certificate that was renewed in place was never read. |
 | [N1002](bug-n1002-a-renewed-certificate-for-etcd-was-never-read.md) | A renewed certificate for etcd was never read. |
+| [N1020, N1021](bug-n1020-n1021-a-lost-kept-step-ends-the-archiving.md) | One lost kept step ended a job's archiving, and a deletion then put its last step out of reach. |
+| [N1022](bug-n1022-another-pools-step-is-taken-for-ones-own.md) | Kept steps were not archived if another pool had archived the job's last step. |
+| [N1023](bug-n1023-a-server-that-regains-the-lead.md) | A server that regained the lead did not check the archive. |
+| [N1024](bug-n1024-the-id-of-a-lost-job-whose-manifests-give-errors.md) | Another job took the id of a lost job while its manifests gave read errors. |
+| [N1025](bug-n1025-an-export-of-a-damaged-record.md) | An export took its `config.json` from a damaged record. |
+| [N1026](bug-n1026-a-resume-that-removed-nothing.md) | `resume` succeeded, and the job stayed stalled on the parts of its lost step. |
+| [N1027](bug-n1027-old-marks-of-damage-give-up-a-step.md) | A whole step was given up because its files had once given read errors. |
+| [N1041](bug-n1041-a-scan-that-hangs.md) | One hung scan kept a host from ever listing its files. |
+| [N1042](bug-n1042-a-silent-connection-is-taken-for-damage.md) | `restore --skip-damaged` left out an intact file. |
+| [N1060](bug-n1060-a-restore-in-a-pool-of-one-host.md) | A job that was restored in a pool of one host was lost at the next restart. |
+| [N1061](bug-n1061-an-index-that-nothing-could-read.md) | A pool replaced a good index with one that nothing could read. |
+| [N1062](bug-n1062-hard-links-to-a-moved-original.md) | A copy of hard links started once its original had been moved. |
+| [N1070, N1071](bug-n1070-n1071-a-restored-job-that-waits.md) | A job that waited in the place of a lost one did not protect its next step, and could not be deleted. |
+| [N1072](bug-n1072-missing-copies-starve-a-second-rack.md) | Missing copies that could not be made kept other jobs from a second rack. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
 | [S3, A3](bug-s3-a3-drain-forgotten.md) | A confirmed drain was undone when the store was lost. |
