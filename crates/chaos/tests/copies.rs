@@ -301,14 +301,14 @@ fn a_host_whose_reads_hang_does_not_hold_up_the_next_pass() {
     });
 }
 
-/// N1072. Rack 1 is away while both jobs are trained.
+/// N1072. One rack is away while both jobs are trained.
 #[test]
 fn files_that_cannot_be_sent_keep_no_other_job_from_a_second_rack() {
     let mut scenario = Scenario { hosts_wanted: 2, ..Scenario::clean(0) };
     scenario.layout = Layout { host_count: 8, racks: 2, copies: 2, ..scenario.layout };
     SIMULATOR.run_script(0, &scenario, &["eval.every=0", "save.keep_every=1"], |cluster| {
         let layout = cluster.layout();
-        let away = Vec::from_iter(layout.hosts().filter(|&host| layout.rack(host) == 1));
+        let away = Vec::from_iter(layout.hosts().filter(|&host| layout.rack(host) != layout.rack(0)));
         cluster.disrupt(&away, Disruption::Kill);
         cluster.submit("other", "ada", &["eval.every=0", "save.keep_every=0", "seed=5"]);
         cluster.wait_until("both have saved", |it| it.job("other").unwrap().saved_step > 0);
