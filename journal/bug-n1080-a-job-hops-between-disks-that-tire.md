@@ -13,4 +13,4 @@ Nothing remembers that the last move gained nothing: `in_vain` counts only tests
 
 **Fix.** None has been tried yet, since it was found too late for this release. The tester's reading suggests one: remember a move that gained nothing, and do not forget it when syncs are fast for a moment.
 
-**Test.** The case `N1080` in `audit/known_issues/slow_disks.py` is the tester's, and is expected to fail. It is `racy`, since the number of moves varies.
+**Test.** The case `N1080` in `audit/known_issues/slow_disks.py` has the tester's scene, and is expected to fail. It is `racy`, since the number of moves varies.

@@ -11,4 +11,5 @@ With one step more in the page, which gives it a budget, the median was 0.04 s. 
 
 **Fix.** None has been tried yet, since it was found too late for this release. The tester's idea is to take the budget whenever `recent` misses, or to bound the requests that each caller has begun.
 
-**Test.** The case `N1081` in `audit/known_issues/floods.py` is expected to fail. It is the tester's scene, but runs on one core at the lowest priority, so that it leaves other tests alone. It is `racy`, since it measures time.
+**Test.** The case `N1081` in `audit/known_issues/floods.py` is expected to fail. To leave other tests alone, the server and the flood share one core at a low priority, and only the other user's `status` is timed.
+That took a median of 7.25 s, against 0.01 s under a flood of a page that has a budget. The case is `racy`, since it measures time. Drafts that sent the budgeted flood first did not show the bug, nor did one with four cores at the usual priority.

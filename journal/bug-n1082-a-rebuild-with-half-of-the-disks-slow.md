@@ -12,4 +12,4 @@ The job went on after 31 s if the store was intact, after 13 s with two slow hos
 
 **Fix.** None has been tried yet, since it was found too late for this release. The tester proposed no fix, but gave a lead: the 17 s that N922 allows do not help while a store is being rebuilt, since the listing is what is missing.
 
-**Test.** The case `N1082` in `audit/known_issues/slow_disks.py` is the tester's, with an old store, and is expected to fail. It is `racy`, since a busy machine may not set its scene.
+**Test.** The case `N1082` in `audit/known_issues/slow_disks.py` has the tester's scene, with an old store, and is expected to fail. It is `racy`, since a busy machine may not set its scene.
