@@ -4,7 +4,6 @@ import asyncio
 import os
 import re
 import resource
-import statistics
 import tempfile
 import time
 from contextlib import closing, suppress
@@ -70,18 +69,18 @@ def N1081(work):
     pool.start_server()
     need(until(are_done, 60), "the server did not return")
 
-    def median_wait():
+    def longest_wait():
         waits, end = [], time.time() + SECONDS
         while (began := time.time()) < end:
             pool.ask("jobs/adas", token=ada, seconds=SECONDS)
             waits.append(time.time() - began)
             time.sleep(0.2)
-        return statistics.median(waits)
+        return max(waits)
 
     # With one step more the page has a budget, so the second flood shows what load alone does.
     # It must come second, since the bug did not show after it.
-    wait, usual = (during_flood(f"jobs/id:eves/steps?after={after}", eve, median_wait) for after in (5, 4))
-    seen = f"Ada's status took a median of {wait:.2f} s, and {usual:.2f} s if the page had a budget"
+    wait, usual = (during_flood(f"jobs/id:eves/steps?after={after}", eve, longest_wait) for after in (5, 4))
+    seen = f"Ada's status took up to {wait:.2f} s, and {usual:.2f} s if the page had a budget"
     return wait > max(1, 5 * usual) and seen
 
 

@@ -7,7 +7,10 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -15,7 +18,7 @@ use blake3::Hash;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::files::{
     Continuity, DiskLimit, File, FileClient, FileError, FileId, Kind, Peer, Source, disk_reserve,
@@ -42,11 +45,20 @@ const SLOW_FAILURE: Duration = Duration::from_secs(1);
 const ROUTE_AVOIDED_MIN: Duration = Duration::from_secs(5);
 const ROUTE_AVOIDED_MAX: Duration = Duration::from_secs(60);
 
-pub(crate) fn extra_time(file_count: u64) -> Duration {
+fn extra_time(file_count: u64) -> Duration {
     Duration::from_secs(file_count / FILES_PER_EXTRA_SECOND)
 }
 
-/// The sources and the target of copies that have failed, and until when other targets are preferred.
+/// Sleeps until `deadline`, and for the extra time of a host whose `file_count` may rise meanwhile.
+pub(crate) async fn wait_out_listing(deadline: Instant, file_count: &AtomicU64) {
+    let extended = || deadline + extra_time(file_count.load(Relaxed));
+    while Instant::now() < extended() {
+        sleep_until(extended()).await;
+    }
+}
+
+/// The sources and the target of copies that have failed, and until when other targets are preferred. If the target is the
+/// first of the sources, they themselves have failed.
 pub(crate) type FailedRoutes = Arc<Mutex<BTreeMap<(Vec<HostId>, HostId), Instant>>>;
 
 #[derive(Clone)]
@@ -169,17 +181,24 @@ impl Inventory {
         let is_hurried = |host: &HostInventory| host.in_backoff && !is_needed(&host.peer.id);
         let answers = join_all(asked.iter().map(async |host| {
             let limit = if is_hurried(host) { TIMEOUT_IN_BACKOFF } else { TIMEOUT };
-            let limit = limit + extra_time(host.file_count);
-            let listing = inventory.client.listing(&host.peer, job, fences || host.is_unlisted);
+            let file_count = AtomicU64::new(host.file_count);
+            let listing =
+                inventory.client.counted_listing(&host.peer, job, fences || host.is_unlisted, &file_count);
             let (mut names, began) = (None, Instant::now());
             let time_is_up = async {
                 if wants_names {
                     sleep(NAMES_ASKED_AFTER).await;
-                    let named = timeout_at(began + limit, inventory.client.names(&host.peer, job)).await;
-                    names = named.ok().and_then(Result::ok);
+                    names = tokio::select! {
+                        biased;
+                        named = inventory.client.names(&host.peer, job) => named.ok(),
+                        () = wait_out_listing(began + limit, &file_count) => None,
+                    };
                 }
                 let may_confirm = job.is_none() && host.in_backoff && names.is_some();
-                sleep_until(began + if may_confirm { limit.max(TIMEOUT_TO_CONFIRM) } else { limit }).await;
+                if may_confirm {
+                    sleep_until(began + TIMEOUT_TO_CONFIRM).await;
+                }
+                wait_out_listing(began + limit, &file_count).await;
             };
             let answer = tokio::select! {
                 biased;
@@ -331,6 +350,32 @@ impl Inventory {
         self.client.fetch_part(file, range, hash, &self.readable_from(file)).await
     }
 
+    /// Has the hosts reread the files of `job` of which every copy is marked as damaged, since a mark outlives a read error
+    /// that has passed. Returns whether one was whole, in which case this inventory is out of date.
+    pub async fn reread_marked(&self, job: &JobId) -> bool {
+        let mut marked = BTreeMap::<usize, Vec<&FileId>>::new();
+        let files = self.jobs.get(job).into_iter().flatten().rev();
+        for (file, holders) in files.filter(|(_, holders)| !holders.have_its_content()) {
+            holders.damaged.iter().for_each(|&host| marked.entry(host).or_default().push(file));
+        }
+        let rereads = marked.into_iter().map(async |(host, files)| {
+            let (mut is_any_whole, mut wasted) = (false, Duration::ZERO);
+            for file in files {
+                let began = Instant::now();
+                match self.check(&self.hosts[host], file).await {
+                    true => is_any_whole = true,
+                    false => wasted += began.elapsed(),
+                }
+                // A disk that hangs must not hold the job up once for each file.
+                if wasted >= TIMEOUT {
+                    break;
+                }
+            }
+            is_any_whole
+        });
+        join_all(rereads).await.contains(&true)
+    }
+
     /// The hosts that have an intact copy of `file` and are not draining.
     pub fn lasting_holders(&self, file: &FileId) -> Vec<usize> {
         self.holders(file).intact.into_iter().filter(|&host| !self.hosts[host].draining).collect()
@@ -366,7 +411,7 @@ impl Inventory {
             return holders;
         }
         let sites: Vec<&str> = self.hosts.iter().map(|host| host.domain.as_str()).collect();
-        let mut tried = Vec::new();
+        let (mut tried, first_began) = (Vec::new(), Instant::now());
         let sources = if content.is_none() { &intact[..] } else { &[] };
         let has_failed = |target: usize| self.has_failed(sources, target);
         let mut targets = damaged.clone();
@@ -381,7 +426,8 @@ impl Inventory {
                     self.note_failure(sources, target, began);
                 }
             }
-            let failed = Vec::from_iter((0..sites.len()).filter(|&host| has_failed(host)));
+            let failed =
+                Vec::from_iter((0..sites.len()).filter(|host| !sources.contains(host) && has_failed(*host)));
             // A whole rack may be out of reach, and a missing copy must not wait until each of its hosts has been tried.
             let is_cut_off = |host: usize| {
                 holders.len() < copies
@@ -407,6 +453,10 @@ impl Inventory {
             }
             // The attempts are limited, because if the sources are at fault then every target would fail.
             if targets.is_empty() || tried.len() > 2 * copies + 2 {
+                let is_stuck = holders.len() < copies && first_began.elapsed() >= SLOW_FAILURE;
+                if let Some(&first) = sources.first().filter(|_| is_stuck) {
+                    self.note_failure(sources, first, first_began);
+                }
                 return holders;
             }
         }
@@ -429,15 +479,10 @@ impl Inventory {
             .is_some_and(|until| Instant::now() < *until)
     }
 
-    /// To how many hosts a copy from the holders of `file` has just failed.
-    pub fn failed_targets(&self, file: &FileId) -> usize {
-        let sources =
-            Vec::from_iter(self.holders(file).intact.into_iter().map(|host| &self.hosts[host].peer.id));
-        self.failed_routes
-            .lock()
-            .keys()
-            .filter(|(failed, _)| failed.iter().eq(sources.iter().copied()))
-            .count()
+    /// Whether the holders of `file` have just been slow to fail at giving one its copies.
+    pub fn is_stuck(&self, file: &FileId) -> bool {
+        let sources = self.holders(file).intact;
+        sources.first().is_some_and(|&first| self.has_failed(&sources, first))
     }
 
     /// Like [`Self::check`], but a host on which that has just timed out is not asked again.
@@ -617,6 +662,10 @@ mod tests {
             Ok(self.0.clone())
         }
 
+        fn file_count(&self) -> u64 {
+            self.0.len() as u64
+        }
+
         async fn free_bytes(&self) -> io::Result<u64> {
             Ok(1 << 40)
         }
@@ -661,10 +710,9 @@ mod tests {
         assert!(!is_waited_for(100, true).await);
     }
 
-    /// Known issue N955.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the host is left out")]
     async fn a_new_leader_gives_a_host_with_many_files_more_time_to_list_them() {
         assert!(is_waited_for(100_000, false).await, "the host is left out");
+        assert!(!is_waited_for(100, false).await);
     }
 }

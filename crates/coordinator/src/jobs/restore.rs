@@ -17,7 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use tokio::time::timeout;
-use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_checkpoint::files::{BlobStoreError, File, FileError, FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, Shard, adoptable, drop_log, history, proven_step};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
@@ -53,12 +53,12 @@ pub(crate) struct Restored {
 /// is blocked, which it is only after every host has had the full time to list its files.
 pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Restored>, Deposed> {
     let needed = hung_disks::worth_waiting_for(&term.state(), id);
-    let inventory = term.inventory_that_needs(id, &needed).await;
+    let inventory = inventory_to_restore(term, id, &needed).await;
     let (unanswered, was_hurried) = (inventory.unanswered.clone(), inventory.unanswered != inventory.overdue);
     let mut away = lacked::away(&term.state(), &inventory);
     let mut restored = restore_from(term, id, inventory).await?;
     if restored.is_err() && was_hurried {
-        let inventory = term.inventory_that_needs(id, &[needed, unanswered].concat()).await;
+        let inventory = inventory_to_restore(term, id, &[needed, unanswered].concat()).await;
         away = lacked::away(&term.state(), &inventory);
         restored = restore_from(term, id, inventory).await?;
     }
@@ -73,7 +73,7 @@ pub(crate) async fn restore_in_pass(term: &Arc<Term>, id: &JobId, all: &Inventor
         let State { jobs, register, .. } = &*term.state();
         !jobs[id].live.is_current && !jobs[id].live.was_current && !register.lists_a_run(id)
     };
-    if is_untouched {
+    if is_untouched && !all.reread_marked(id).await {
         let blocked = restore_from(term, id, all.of_job(id)).await?.err();
         if blocked.is_none() || all.unanswered.is_empty() {
             let away = lacked::away(&term.state(), all);
@@ -82,6 +82,19 @@ pub(crate) async fn restore_in_pass(term: &Arc<Term>, id: &JobId, all: &Inventor
         }
     }
     restore(term, id).await.map(drop)
+}
+
+/// While the record may be behind the disks, an old mark of damage must not make a confirmed step look incomplete.
+async fn inventory_to_restore(term: &Arc<Term>, id: &JobId, needed: &[HostId]) -> Inventory {
+    let inventory = term.inventory_that_needs(id, needed).await;
+    let may_be_behind = {
+        let JobEntry { record, live } = &term.state().jobs[id];
+        !live.is_current || record.seeks_lost_steps()
+    };
+    if may_be_behind && inventory.reread_marked(id).await {
+        return term.inventory_that_needs(id, needed).await;
+    }
+    inventory
 }
 
 /// The inner error says why the saved step cannot be loaded.
@@ -561,7 +574,7 @@ pub(crate) async fn fingerprint_of_lost_job(term: &Arc<Term>, id: &JobId) -> Opt
 }
 
 /// Fails if the disks hold the steps of a job that has lost its record, and `job` would not go on from them, or if only a
-/// host that is away could tell.
+/// host that is away, or that cannot read a manifest now, could tell.
 pub(crate) async fn check_replaces_nothing(
     term: &Arc<Term>,
     id: &JobId,
@@ -571,12 +584,21 @@ pub(crate) async fn check_replaces_nothing(
         return Ok(());
     }
     let inventory = term.inventory(Some(id)).await;
+    let mut unread = None;
     for name in Vec::from_iter(inventory.files(id).rev().filter(|file| file.kind == Kind::Manifest)) {
-        match read_manifest(&inventory, name).await {
-            Ok(manifest) if manifest.fingerprint == job.fingerprint() => return Ok(()),
-            Ok(_) => return Err(LeaderError::Conflict(id_of_another_job(id))),
-            Err(_) => {}
+        for holder in inventory.readable_from(name) {
+            match term.files.fetch(name, &[holder]).await.map(|file| Manifest::from_file(&file)) {
+                Ok(Ok(manifest)) if manifest.fingerprint == job.fingerprint() => return Ok(()),
+                Ok(_) => return Err(LeaderError::Conflict(id_of_another_job(id))),
+                Err(FileError::Refused(_, BlobStoreError::Damaged)) => {}
+                Err(error) => unread = Some(error),
+            }
         }
+    }
+    if let Some(error) = unread {
+        return Err(LeaderError::Unavailable(format!(
+            "a job that had the id {id} was lost, and no manifest of its steps can be read now: {error}; or choose another id"
+        )));
     }
     let away = term.state().hosts.keys().find(|host| !inventory.still_has(host)).cloned();
     away.map_or(Ok(()), |host| {

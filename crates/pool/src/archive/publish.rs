@@ -18,7 +18,7 @@ use trimtab_coordinator::{JobView, Leader, LeaderError, SavedStep, Submission};
 
 use super::index::Index;
 use super::retire::fresh_notice;
-use super::{Archive, ArchiveError, Files, another_writer, index_path, keeps};
+use super::{Archive, ArchiveError, Files, another_writer, index_path, keeps, spare_index_path};
 
 const OVERWRITES: &str = "overwrites";
 
@@ -45,6 +45,12 @@ impl Published {
 /// The manifest of the index that this `line` of a notice announces, if it is no removal.
 pub(super) fn announced_manifest(line: &str) -> Option<FileId> {
     FileId::parse(line.split_once(' ')?.1)
+}
+
+/// A job is validated whenever it is decoded, so an invalid one must not be stored anywhere.
+pub(super) fn check_is_readable(submission: &Submission) -> Result<(), LeaderError> {
+    let refusal = |error| LeaderError::Conflict(format!("the job could not be read again: {error}"));
+    submission.job.spec.validate().map_err(refusal)
 }
 
 fn draft_of(id: &JobId, notice: &Path) -> Path {
@@ -103,6 +109,7 @@ impl Archive {
         index: &Index,
         judge: impl Future<Output = Result<T, ArchiveError>>,
     ) -> Result<T, ArchiveError> {
+        check_is_readable(&index.submission)?;
         let manifest = index.manifest_id()?;
         let (id, notice) = (&manifest.job, fresh_notice(&manifest.job));
         let writing = async {
@@ -111,9 +118,11 @@ impl Archive {
             self.objects.put(&notice, format!("{OVERWRITES} {manifest}\n").into()).await?;
             let verdict = judge.await?;
             match self.objects.rename(&draft, &index_path(id, manifest.step)).await {
-                Err(object_store::Error::NotFound { .. }) => Err(another_writer(id)),
-                renamed => Ok(renamed.map(|()| verdict)?),
+                Err(object_store::Error::NotFound { .. }) => return Err(another_writer(id)),
+                renamed => renamed?,
             }
+            self.objects.put(&spare_index_path(id), index.encode().into()).await?;
+            Ok(verdict)
         };
         let outcome = writing.await;
         let withdrawal = self.withdraw_index(id, &notice).await;
@@ -126,7 +135,7 @@ impl Archive {
         self.remove(notice).await
     }
 
-    /// A restore may have fitted the job's paths and copies to this pool. The archived ones stay until it has trained here.
+    /// A restore may have fitted the job's paths, hosts and copies to this pool. The archived ones stay until it has trained here.
     async fn submission_to_archive(
         &self,
         job: &JobView,
@@ -140,9 +149,13 @@ impl Archive {
             Err(error) if error.is_missing_or_damaged() => return Ok(ours),
             index => index?.submission.job,
         };
-        Arc::make_mut(&mut ours.job).spec.save.copies = archived.spec.save.copies;
-        let paths = Arc::make_mut(&mut ours.job).spec.paths_mut();
-        for ((_, path), (_, archived)) in paths.zip(Arc::make_mut(&mut archived).spec.paths_mut()) {
+        let spec = &mut Arc::make_mut(&mut ours.job).spec;
+        if spec.save.copies != archived.spec.save.copies {
+            // Whether a number of copies is valid depends on the hosts.
+            (spec.hosts, spec.save.copies) = (archived.spec.hosts, archived.spec.save.copies);
+        }
+        for ((_, path), (_, archived)) in spec.paths_mut().zip(Arc::make_mut(&mut archived).spec.paths_mut())
+        {
             path.clone_from(archived);
         }
         Ok(ours)
