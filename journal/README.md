@@ -483,6 +483,8 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1062](bug-n1062-hard-links-to-a-moved-original.md) | A copy of hard links started once its original had been moved. |
 | [N1070, N1071](bug-n1070-n1071-a-restored-job-that-waits.md) | A job that waited in the place of a lost one did not protect its next step, and could not be deleted. |
 | [N1072](bug-n1072-missing-copies-starve-a-second-rack.md) | Missing copies that could not be made kept other jobs from a second rack. |
+| [N1073, N1074](bug-n1073-n1074-a-kept-step-that-is-only-away.md) | A kept step that was only away was left out of the archive for good. |
+| [N1075](bug-n1075-an-empty-table-changes-a-job.md) | Submitting a job again with an added empty table changed its arguments. |
 | [N1080](bug-n1080-a-job-hops-between-disks-that-tire.md) | A job hops between disks that are slow only under load. |
 | [N1081](bug-n1081-a-flood-of-reads-of-a-finished-job.md) | A flood of reads of a finished job's last steps delays other users. |
 | [N1082](bug-n1082-a-rebuild-with-half-of-the-disks-slow.md) | A store is not rebuilt while half of the hosts have syncs of 10 s. |

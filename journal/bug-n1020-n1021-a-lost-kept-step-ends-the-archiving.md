@@ -7,7 +7,7 @@ The last step stayed whole on two disks, and no command could read it.
 `delete --force`, although the archive may refuse it for good, or its newest step may be lost (N1021).
 
 **Fix.** A manifest that the pool cannot read is taken from the archive. A file of an earlier step that neither has, once every host has answered, is listed in the index as lost, as history already was, and a restored job lacks it too.
-The newest step must be whole. Such an index is refused if it would hide that step as another pool has archived it, and `delete` is refused while a disk has a damaged copy of such a file, since that may yet be mended.
+The newest step must be whole. Such an index is refused if it would hide that step as another pool has archived it, and `delete` then [needs `--force`](bug-n1073-n1074-a-kept-step-that-is-only-away.md).
 
 `export` and `fork` take a deleted job that waits to be archived if it is named by `id:ID` with `--step`, and the server's log says so. The job does not return to the queue, because its deletion was confirmed.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** It was a lead against [N482](bug-n482-a-slow-host-while-a-model-loads.md)'s rule, which the author confirmed on real processes. Five hosts had a core each and no sandbox, and a model kept 40 threads busy for 25 s while it loaded.
 Its host was left out after 9 s, because "its processor ran at 19% of the others' speed", and the load began again on the next, where the same rule applies.
-It did not show with a sandbox on a kernel that shares the processor between sessions first.
+It did not show with a sandbox on a kernel that shares the processor between login sessions first.
 
 **Cause.** The test of a host's processor is one thread, which competes with all of the job's. The idle host that it is compared with has no such rivals.
 

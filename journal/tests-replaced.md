@@ -648,7 +648,8 @@ The same update once archived the later step of `lose_a_job_in_part`, which was 
 
 ## The audit of 85df4a7
 
-The auditor replaced three checks that were themselves wrong. Nobody else has checked these changes yet.
+The auditor replaced three checks that were themselves wrong. An independent tester read all three, and accepted them. The allowance for a near tie is the narrowest that removes the false alarm, but it is not literally as strict:
+it lets one wrong choice pass among scores that are less than 1e-5 apart. The same tester accepted the changes of the two sections above, and found both conditions of the review before met.
 
 **A near tie in `class_table.py`.** The third loss of a tiny BailingHybrid was 2.9e-4 from that of plain PyTorch, where 1e-4 is allowed. That is not a wrong answer.
 In step 3 two scores of one token are 9.1e-6 apart. The job's `demand` differs from the plain loop's by that one assignment, and by nothing else in three steps. If the plain loop takes the other expert there, the losses are 4e-6 apart.
@@ -666,3 +667,7 @@ The test now waits for that removal before it takes the backup. Its fault and it
 ## The tests of a restore after a loss
 
 The tests of N858, N859, N890 and N901 in `chaos/tests/forgotten/steps.rs` now share their steps. An independent tester read them, and found each at least as strict as before.
+
+## The fix of N1073
+
+`a_job_that_has_lost_kept_steps_is_archived_and_restored_without_them` demanded that a plain `delete` gives up a kept step, which was N1073. It now demands a refusal, and then deletes with `--force`. Every other assertion is the same.

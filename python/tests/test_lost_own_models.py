@@ -99,7 +99,10 @@ def test_a_job_of_b61307be_can_be_submitted_again_whether_or_not_it_is_lost(name
             call(pool, "jobs", json.dumps(body | {"code": call(pool, f"jobs/{unsteered.id}/export/code")}).encode())
             old = pool.job("old")
         digests = list(old.wait().steps().digest)
+        begun = json.loads(call(pool, "jobs/old/report"))["job_file"]
         assert pool.submit(keys, id="old").id == "old"
+        now = json.loads(call(pool, "jobs/old/report"))["job_file"]
+        assert tomllib.loads(now)["model"] == tomllib.loads(begun)["model"]
     shutil.rmtree(tmp_path / "pool" / "servers")
     for card in (tmp_path / "pool" / "hosts").glob("*/old.*.card"):
         card.unlink()

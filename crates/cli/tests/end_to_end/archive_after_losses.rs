@@ -69,7 +69,8 @@ fn a_job_that_has_lost_kept_steps_is_archived_and_restored_without_them() {
     lose(&workspace, 9, ".shard");
     workspace.run(UP);
     assert!(workspace.ask("archive j")["lost_files"].as_u64() > Some(1));
-    workspace.ask("delete j");
+    assert_refused(&workspace, "delete j", "not all of step");
+    workspace.ask("delete j --force");
     assert_eq!(workspace.ask("restore j --id again")["digest"], records[11]["digest"]);
     workspace.ask("export again last");
     assert_eq!(digests(&workspace.run("fork again --step 6 --id fork --dir pool")), digests(&records));
@@ -98,6 +99,30 @@ fn a_job_whose_newest_step_is_lost_is_not_archived_without_it() {
     workspace.run(UP);
     assert_refused(&workspace, "delete j", "data was lost");
     assert!(!workspace.path("archive/j/000000012.json").exists());
+}
+
+/// N1074.
+#[test]
+fn a_kept_step_that_returns_is_archived_after_all() {
+    let workspace = Workspace::new();
+    train(&workspace);
+    let shards = files(&workspace, "pool/hosts", 9, ".shard");
+    let contents = Vec::from_iter(shards.iter().map(|it| fs::read(it).unwrap()));
+    lose(&workspace, 9, ".shard");
+    workspace.run(UP);
+    let has_gaps = || {
+        let index = fs::read_to_string(workspace.path("archive/j/000000012.json"));
+        index.ok().map(|index| index.contains("\"lost\""))
+    };
+    wait_until("an index without that step", || has_gaps() == Some(true));
+    // The leader's first check of the archive brings one more update.
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    for (path, content) in shards.iter().zip(contents) {
+        let staged = workspace.path("shard");
+        fs::write(&staged, content).unwrap();
+        fs::rename(&staged, path).unwrap();
+    }
+    wait_until("an index with that step", || has_gaps() == Some(false));
 }
 
 /// N1021.

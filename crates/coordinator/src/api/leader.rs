@@ -424,8 +424,11 @@ impl Leader {
                      under a new id"
                 )));
             }
+            // The fingerprint does not cover an empty table.
+            let args_of = |job: &Job| serde_json::to_value(&job.spec.model.args).ok();
             if submission.user != user
                 || submission.desired_state.is_deleted()
+                || args_of(&submission.job) != args_of(&job)
                 || submission.job.fingerprint() != job.fingerprint()
             {
                 return Err(LeaderError::Conflict(format!(

@@ -104,11 +104,6 @@ impl SavedStep {
         is_lost && self.whole_shards(&self.id, &self.manifest).iter().all(|(own, _)| own != file)
     }
 
-    /// Whether some present host has a copy of `file`, even a damaged one.
-    pub fn is_on_a_disk(&self, file: &FileId) -> bool {
-        !self.inventory.sources(file).is_empty()
-    }
-
     /// Fails if the job's record is damaged, so that [`Self::job`] is not what the step was computed from.
     pub fn check_job_file(&self) -> Result<(), LeaderError> {
         check_computed_from(self.job(), self.newest.as_ref().unwrap_or(&self.manifest))

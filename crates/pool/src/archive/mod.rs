@@ -170,20 +170,21 @@ impl Archive {
         self.update(leader, id, &damaged, Duration::ZERO).await
     }
 
-    /// Likewise, but fails if the disks have something that the archive lacks. What they cannot read now may yet be mended.
+    /// Likewise, but fails if the archive then lacks part of a step.
     pub(crate) async fn store_to_delete(&self, leader: &Leader, id: &JobId) -> Result<(), ArchiveError> {
-        if self.store(leader, id).await?.lost_files == 0 {
+        self.check_has_every_step(id, &self.store(leader, id).await?).await
+    }
+
+    /// Fails if an update has left out part of an earlier step. A disk may yet return with that, or read it again.
+    async fn check_has_every_step(&self, id: &JobId, archived: &Archived) -> Result<(), ArchiveError> {
+        if archived.lost_files == 0 {
             return Ok(());
         }
-        let (saved, index) = (leader.open(id, None).await?, self.newest_index(id).await?);
-        let Some(file) = index.iter().flat_map(Index::lost_state).find(|file| saved.is_on_a_disk(file))
-        else {
-            return Ok(());
-        };
+        let index = self.newest_index(id).await?;
+        let Some(file) = index.iter().flat_map(Index::lost_state).next() else { return Ok(()) };
         Err(LeaderError::Conflict(format!(
-            "step {} is archived, but not all of step {}, since the disks have only damaged copies of {file}",
-            saved.manifest().step,
-            file.step
+            "step {} is archived, but not all of step {}, since no present disk has a good copy of {file}",
+            archived.step, file.step
         ))
         .into())
     }

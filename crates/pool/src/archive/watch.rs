@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::FileId;
-use trimtab_coordinator::{DesiredState, JobView, Leader, Role};
+use trimtab_coordinator::{DesiredState, JobState, JobView, Leader, Role};
 
 use super::retire::LEFTOVERS_STAY;
 use super::{Archive, ArchiveError, ReadRate, keeps};
@@ -115,7 +115,13 @@ impl Archive {
                     tracing::warn!(job = %job.id, "not archived: {ahead}")
                 }
                 outcome => {
-                    *archived = outcome?.step;
+                    let outcome = outcome?;
+                    // No later step would bring another attempt. Until one succeeds, the job counts as not archived at all.
+                    if job.state != JobState::Running {
+                        *archived = 0;
+                        self.check_has_every_step(&job.id, &outcome).await?;
+                    }
+                    *archived = outcome.step;
                     tracing::info!(job = %job.id, "archived step {archived}");
                 }
             }
@@ -131,6 +137,9 @@ impl Archive {
         due: u64,
     ) -> Result<bool, ArchiveError> {
         let Some(index) = self.newest_index(&job.id).await? else { return Ok(false) };
+        if index.lost_state().next().is_some() {
+            return Ok(false);
+        }
         let Some(theirs) = self.manifest_if_intact(&index.manifest_id()?).await? else { return Ok(false) };
         let saved = leader.open(&job.id, None).await?;
         let kept = saved.manifest().kept.iter().map(|kept| kept.step).filter(|&step| step < due);

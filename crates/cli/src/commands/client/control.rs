@@ -34,10 +34,10 @@ pub struct DeleteArgs {
 
 pub async fn delete(DeleteArgs { target, force }: DeleteArgs, output: Output) -> Outcome {
     let session = target.connect().await?;
-    let id = match (session.client.status(&target.job).await, target.job.strip_prefix(ID_PREFIX)) {
-        // It may be deleted already, and wait to be archived. Or it has lost its step, and has no status.
-        (Err(ClientError::Refused { status: 404 | 410, .. }), Some(id)) if force => id.to_owned(),
-        (status, _) => status?.id,
+    let id = match target.job.strip_prefix(ID_PREFIX) {
+        // It may have no status, if it waits to be archived, has lost its step, or waits in the place of a lost job.
+        Some(id) if force => id.to_owned(),
+        _ => session.client.status(&target.job).await?.id,
     };
     // A cluster that runs only for this command would stop before it has removed anything.
     let query = DeleteQuery { force, wait: session.stopped, ticket: None };
