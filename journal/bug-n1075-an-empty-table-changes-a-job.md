@@ -11,4 +11,5 @@
 
 **Cost.** None.
 
-**What is left.** By reading, a job that has lost its record has nothing to compare with, and can still be submitted again with such a table added. That has not been shown on a real pool, and no fix has been tried.
+A job that has lost its record was never at risk. The trial's description of the checkpoint has the arguments as they are, and counts in the fingerprint. Only a job with a record is given its earlier description.
+The same test now compares the model after such a loss too.

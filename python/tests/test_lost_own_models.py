@@ -26,6 +26,28 @@ def call(pool, path, body=None):
         return response.read().decode()
 
 
+def model_of(pool):
+    return tomllib.loads(json.loads(call(pool, "jobs/old/report"))["job_file"])["model"]
+
+
+def lose_and_submit_again(tmp_path, keys, digests):
+    """Destroys the record of the job "old", which must then go on to the same `digests`. Returns its `[model]`."""
+    shutil.rmtree(tmp_path / "pool" / "servers")
+    for card in (tmp_path / "pool" / "hosts").glob("*/old.*.card"):
+        card.unlink()
+    with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as pool:
+        for _ in range(600):
+            with pytest.raises(trimtab.TrimtabError) as loss:
+                pool.job("old")
+            if "data was lost" in str(loss.value):
+                break
+            time.sleep(0.1)
+        with pytest.raises(trimtab.BadInput, match="steps of another job"):
+            pool.submit(keys | {"seed": 99}, id="old")
+        assert list(pool.submit(keys, id="old").wait().steps().digest) == digests
+        return model_of(pool)
+
+
 @pytest.mark.parametrize("version", ["4fcd48e", "27ee6b40"])
 def test_a_lost_job_of_an_earlier_version_goes_on_once_it_is_submitted_again(version, tmp_path, monkeypatch):
     prepare_data(tmp_path)
@@ -50,19 +72,7 @@ def test_a_lost_job_of_an_earlier_version_goes_on_once_it_is_submitted_again(ver
         body = {"id": "old", "job_file": re.sub(r"(?m)^digest = .*", "", "".join(sections)), "probe": probe}
         call(pool, "jobs", json.dumps(body | {"code": call(pool, f"jobs/{unaligned.id}/export/code")}).encode())
         digests = list(pool.job("old").wait().steps().digest)
-    shutil.rmtree(tmp_path / "pool" / "servers")
-    for card in (tmp_path / "pool" / "hosts").glob("*/old.*.card"):
-        card.unlink()
-    with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as pool:
-        for _ in range(600):
-            with pytest.raises(trimtab.TrimtabError) as loss:
-                pool.job("old")
-            if "data was lost" in str(loss.value):
-                break
-            time.sleep(0.1)
-        with pytest.raises(trimtab.BadInput, match="steps of another job"):
-            pool.submit(keys | {"seed": 99}, id="old")
-        assert list(pool.submit(keys, id="old").wait().steps().digest) == digests
+    lose_and_submit_again(tmp_path, keys, digests)
 
 
 EMPTY_TABLE = {"model.args.table": {}}
@@ -99,20 +109,7 @@ def test_a_job_of_b61307be_can_be_submitted_again_whether_or_not_it_is_lost(name
             call(pool, "jobs", json.dumps(body | {"code": call(pool, f"jobs/{unsteered.id}/export/code")}).encode())
             old = pool.job("old")
         digests = list(old.wait().steps().digest)
-        begun = json.loads(call(pool, "jobs/old/report"))["job_file"]
+        begun = model_of(pool)
         assert pool.submit(keys, id="old").id == "old"
-        now = json.loads(call(pool, "jobs/old/report"))["job_file"]
-        assert tomllib.loads(now)["model"] == tomllib.loads(begun)["model"]
-    shutil.rmtree(tmp_path / "pool" / "servers")
-    for card in (tmp_path / "pool" / "hosts").glob("*/old.*.card"):
-        card.unlink()
-    with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as pool:
-        for _ in range(600):
-            with pytest.raises(trimtab.TrimtabError) as loss:
-                pool.job("old")
-            if "data was lost" in str(loss.value):
-                break
-            time.sleep(0.1)
-        with pytest.raises(trimtab.BadInput, match="steps of another job"):
-            pool.submit(keys | {"seed": 99}, id="old")
-        assert list(pool.submit(keys, id="old").wait().steps().digest) == digests
+        assert model_of(pool) == begun
+    assert lose_and_submit_again(tmp_path, keys, digests) == begun

@@ -327,3 +327,34 @@ fn files_that_cannot_be_sent_keep_no_other_job_from_a_second_rack() {
         assert_eq!(cluster.job("other").unwrap().copies.unwrap().fewest_domains, 2);
     });
 }
+
+/// N1181. That host has the emptiest disk, so the other job's history is to move there.
+#[test]
+fn moves_to_a_host_that_reaches_no_other_keep_no_surplus_copy_from_going() {
+    let mut scenario = Scenario { hosts_wanted: 2, ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count: 6, racks: 6, copies: 2, ..scenario.layout };
+    SIMULATOR.run_script(0, &scenario, &["eval.every=0", "save.keep_every=5"], |cluster| {
+        let mute = 5;
+        save_more(cluster, 3);
+        cluster.disrupt(&[mute], Disruption::Kill);
+        save_more(cluster, 10);
+        let holder: Node = cluster.job("job").unwrap().hosts[0].as_str()[1..].parse().unwrap();
+        assert!(cluster.order(Order::Pause, 30_000));
+        cluster.submit("longer", "ada", &["eval.every=0", "save.keep_every=0"]);
+        cluster.wait_until("it has a long history", |it| it.job("longer").unwrap().saved_step > 400);
+        let pause = async |leader: Leader| {
+            leader.set_desired_state(&"longer".parse().unwrap(), DesiredState::Pause).await
+        };
+        assert!(cluster.ask(30_000, pause).is_some());
+        cluster.disrupt(&[holder], Disruption::Kill);
+        cluster.wait(60_000);
+        cluster.cut(&Vec::from_iter((0..6).flat_map(|host| [(mute, host), (host, mute)])));
+        [mute, holder].into_iter().for_each(|host| cluster.revive(host));
+        cluster.wait(180_000);
+        let mut held = copies(cluster);
+        held.retain(|(file, _)| file.kind.is_state());
+        held.sort();
+        let surplus = held.chunk_by(|one, other| one.0 == other.0).filter(|copies| copies.len() > 2);
+        assert_eq!(surplus.count(), 0, "files have a surplus copy");
+    });
+}

@@ -537,12 +537,21 @@ impl Inventory {
 
     /// Copies `file` to `target` unless that would take any of its reserve, and says whether that worked. Jobs have gone
     /// on writing since this inventory was taken.
-    pub async fn copy_if_room(&self, target: &HostInventory, file: &FileId) -> bool {
+    pub async fn copy_if_room(&self, target: usize, file: &FileId) -> bool {
         let (client, sources) = (self.client.within(DiskLimit { estimate_bytes: 0 }), self.sources(file));
-        matches!(
-            target.gone.run_until_cancelled(client.copy(&target.peer, file, &sources)).await,
-            Some(Ok(()))
-        )
+        let (host, began) = (&self.hosts[target], Instant::now());
+        let outcome = host.gone.run_until_cancelled(client.copy(&host.peer, file, &sources)).await;
+        let is_copied = matches!(outcome, Some(Ok(())));
+        if !is_copied && began.elapsed() >= SLOW_FAILURE {
+            self.note_failure(&self.holders(file).intact, target, began);
+        }
+        is_copied
+    }
+
+    /// The hosts to which some copy has just failed.
+    pub fn failed_targets(&self) -> BTreeSet<HostId> {
+        let (routes, now) = (self.failed_routes.lock(), Instant::now());
+        routes.iter().filter(|(_, until)| now < **until).map(|((_, target), _)| target.clone()).collect()
     }
 
     /// Removes `files` from every host that has not fenced this inventory off. A failure is ignored, because the next repair pass tries again.

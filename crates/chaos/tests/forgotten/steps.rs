@@ -1300,6 +1300,27 @@ fn a_lost_job_that_is_restored_takes_up_its_next_step() {
     });
 }
 
+/// N1180. The first of the job's files is left on a host that reaches no other.
+#[test]
+fn files_of_a_lost_job_that_cannot_be_sent_hold_up_none_of_its_others() {
+    run_on(8, 6, &[], |cluster| {
+        let step = pause(cluster).saved_step;
+        lose_the_record(cluster, step);
+        let names =
+            (0..8).flat_map(|host| cluster.files(host).into_keys()).filter_map(|it| FileId::parse(&it));
+        let files = std::collections::BTreeSet::from_iter(names.filter(|file| file.job == id("job")));
+        let held = Vec::from_iter(files.iter().map(|name| (name, holders(cluster, |file| file == name))));
+        let first = held.iter().find(|(_, hosts)| hosts.len() == 2).unwrap().1.clone();
+        let (last, others) =
+            held.iter().rfind(|(_, hosts)| hosts.iter().all(|it| !first.contains(it))).unwrap();
+        cluster.cut(&Vec::from_iter((0..8).flat_map(|host| [(first[0], host), (host, first[0])])));
+        cluster.disrupt(&[first[1], others[0]], Disruption::Kill);
+        cluster.wait(120_000);
+        let left = holders(cluster, |file| file == *last).into_iter().filter(|&host| host != others[0]);
+        assert_eq!(left.count(), 2);
+    });
+}
+
 /// The job of `view` is lost, and is restored while the holders of one shard of its newest step are down. Returns those.
 fn restore_while_a_shard_is_away(cluster: &mut Scripted<'_>, view: &JobView) -> Vec<Node> {
     lose_the_record(cluster, view.saved_step);

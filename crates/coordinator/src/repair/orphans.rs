@@ -30,14 +30,17 @@ pub(super) fn find<'a>(term: &Term, inventory: &'a Inventory) -> Vec<(&'a FileId
 
 /// Returns the `files` that still lack a copy on hosts that are not draining, and whether there was time to try them all.
 pub(super) async fn repair<'a>(
-    files: Vec<(&'a FileId, usize)>,
+    mut files: Vec<(&'a FileId, usize)>,
     inventory: &Inventory,
 ) -> (Vec<&'a FileId>, bool) {
     let is_short = |&(file, copies): &(&FileId, usize)| {
         inventory.lasting_holders(file).len() < copies && inventory.holders(file).have_its_content()
     };
+    files.retain(is_short);
+    // Or they would take the time of every pass.
+    files.sort_by_cached_key(|(file, _)| inventory.is_stuck(file));
     let (deadline, mut short, mut has_tried_all) = (Instant::now() + COPYING_TIME_MAX, Vec::new(), true);
-    for (file, copies) in files.into_iter().filter(is_short) {
+    for (file, copies) in files {
         has_tried_all &= Instant::now() < deadline;
         if !has_tried_all || inventory.replicate(file, None, copies).await.len() < copies {
             short.push(file);

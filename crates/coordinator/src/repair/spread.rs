@@ -49,9 +49,11 @@ impl Spread {
         if !term.config.trains || !term.state().register.is_settled() {
             return spread;
         }
+        // Their disks stay the emptiest, and moves there would take the time of every pass.
+        let failed = inventory.failed_targets();
         let mut sites = Vec::from_iter(inventory.hosts.iter().enumerate().map(|(index, host)| Site {
             domain: &host.domain,
-            is_open: !host.draining && !host.in_backoff,
+            is_open: !host.draining && !host.in_backoff && !failed.contains(&host.peer.id),
             history_bytes: 0,
             room_bytes: inventory.room_bytes(index),
         }));
@@ -134,8 +136,8 @@ impl Spread {
             return false;
         }
         for (index, name) in names.iter().enumerate().filter(|_| !planted(Bug::MovesWithoutCopying)) {
-            if let Some(target) = to.map(|to| &inventory.hosts[to]) {
-                let is_linked = inventory.link(target, names[..index].first(), name).await;
+            if let Some(target) = to {
+                let is_linked = inventory.link(&inventory.hosts[target], names[..index].first(), name).await;
                 if !is_linked && !inventory.copy_if_room(target, name).await {
                     return false;
                 }
