@@ -490,6 +490,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1082](bug-n1082-a-rebuild-with-half-of-the-disks-slow.md) | A store is not rebuilt while half of the hosts have syncs of 10 s. |
 | [N1180, N1181](bug-n1180-n1181-two-more-queues-that-starve.md) | Copies that could not succeed held up those of a lost job, and the removal of surplus copies. |
 | [N1182](bug-n1182-two-stores-at-once.md) | A server that is cut off together with its store goes on answering after that store has been replaced. |
+| [N1183, N1184](bug-n1183-n1184-a-fork-while-history-is-away.md) | A fork that was made while some history was only away lacked it for good. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
 | [S3, A3](bug-s3-a3-drain-forgotten.md) | A confirmed drain was undone when the store was lost. |

@@ -3,10 +3,12 @@
 use std::sync::LazyLock;
 
 use rayon::prelude::*;
-use trimtab_chaos::nemesis::{Disruption, Files, Layout, Node, Testbed};
+use trimtab_chaos::nemesis::{Disruption, Files, Layout, Node, Order, Testbed};
 use trimtab_chaos::rng::Rng;
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
+use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::sabotage::{Bug, plant};
+use trimtab_coordinator::{DesiredState, Leader};
 use trimtab_job::placement::{HostShape, Parallelism};
 
 const SEEDS: u64 = 24;
@@ -213,4 +215,59 @@ fn assert_forks_endure(is_in_groups: bool) {
         (outcomes.into_iter().flatten().sum::<usize>(), FORKS_PER_SEED * seeds as usize);
     println!("{interrupted} of {forks} forks were interrupted");
     assert!(4 * interrupted >= forks, "the faults miss the forks");
+}
+
+/// The job is forked at `step` while its first records are on no disk. They return, after the parent is deleted if `is_deleted`.
+fn assert_history_returns_to_a_fork(step: Option<u64>, is_deleted: bool) {
+    let mut scenario = Scenario { hosts_wanted: 2, ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count: 4, copies: 2, ..scenario.layout };
+    SIMULATOR.run_script(0, &scenario, &["eval.every=0", "save.keep_every=5"], |cluster| {
+        cluster.wait_until("some records are sealed", |it| it.committed_step() > Some(100));
+        assert!(cluster.order(Order::Pause, 30_000));
+        cluster.wait(30_000);
+        let hosts = Vec::from_iter(cluster.layout().hosts());
+        let names = hosts.iter().flat_map(|&host| cluster.files(host).into_keys());
+        let records = names.filter_map(|it| FileId::parse(&it)).filter(|file| file.kind == Kind::Records);
+        let name = records.min_by_key(|file| file.step).unwrap().to_string();
+        let edit = |cluster: &mut Scripted<'_>, change: &mut dyn FnMut(Node, &mut Files)| {
+            cluster.disrupt(&hosts, Disruption::Kill);
+            for &host in &hosts {
+                let mut files = cluster.files(host);
+                change(host, &mut files);
+                cluster.replace_files(host, files);
+                cluster.revive(host);
+            }
+            cluster.wait(30_000);
+        };
+        let mut away = Vec::new();
+        edit(cluster, &mut |_, files| away.push(files.remove_entry(&name)));
+        let steps = format!("steps={}", step.or(cluster.committed_step()).unwrap() + 2);
+        cluster.fork(("job", step), "fork", &[&steps], |_| ());
+        if is_deleted {
+            let delete = async |leader: Leader| {
+                leader.set_desired_state(&"job".parse().unwrap(), DesiredState::Delete).await
+            };
+            assert!(cluster.ask(30_000, delete).is_some());
+        }
+        cluster.wait(30_000);
+        let lost = |cluster: &Scripted<'_>| cluster.job("fork").unwrap().copies.unwrap().lost;
+        assert!(lost(cluster).is_some());
+        edit(cluster, &mut |host, files| files.extend(away[host].clone()));
+        assert_eq!(lost(cluster), None, "the fork lacks history");
+        assert_eq!(files_of(cluster, "job") <= hosts.len(), is_deleted);
+        cluster.verify("fork");
+    });
+}
+
+/// N1183.
+#[test]
+fn history_that_was_away_when_a_job_was_forked_returns_to_the_fork() {
+    [false, true].into_iter().for_each(|is_deleted| assert_history_returns_to_a_fork(None, is_deleted));
+}
+
+/// N1184. The fork needs only the first part of that file.
+#[test]
+#[should_panic(expected = "the fork lacks history")]
+fn history_that_was_away_returns_to_a_fork_of_a_step_within_it() {
+    assert_history_returns_to_a_fork(Some(5), false);
 }

@@ -5,7 +5,8 @@
 //! - The fork's record is created only once each of its files has its copies. Until then the files are those of an
 //!   import, and are swept away if it is interrupted.
 //! - A request may be repeated, even after the parent has saved more steps, and makes one fork.
-//! - History that the parent has lost is lost to the fork too. Its manifest names a file that no host has.
+//! - History that the parent has lost is lost to the fork too. Its manifest names a file that no host has, which the
+//!   repairer links if the parent's returns.
 //!
 //! The hosts that hold the parent's files link them under the fork's id, or replay its gradient log, so no
 //! state passes through the server.

@@ -13,6 +13,7 @@ mod job;
 mod needs;
 mod orphans;
 mod queue;
+mod returned;
 mod spread;
 mod spread_plan;
 mod sweep;
@@ -245,12 +246,14 @@ impl Repairer {
         // A job that has just saved a step in too few racks may have saved the next there too.
         all_safe &= !jobs.iter().any(|job| job.saves_too_close(&inventory));
         jobs.iter().for_each(|job| job.publish_if_short(&term, &inventory));
+        let linked = returned::link(&jobs, &inventory).await;
         // First, since the copies may need the space, and a job that has lost a host is writing new steps beside the old.
         // A step that was adopted since the snapshot may come from a lost history, and name files that the snapshot's does not.
         let garbage = jobs
             .iter()
             .filter(|job| !job.is_outdated(&term))
             .flat_map(|job| job.garbage(&inventory))
+            .filter(|file| !linked.contains(file))
             .chain(logs.garbage);
         inventory.remove(garbage.chain(witness::spent_commits(&term, &inventory)).collect()).await;
         let is_finished = self.queue.run(&mut jobs, &inventory).await;
