@@ -271,3 +271,25 @@ fn history_that_was_away_when_a_job_was_forked_returns_to_the_fork() {
 fn history_that_was_away_returns_to_a_fork_of_a_step_within_it() {
     assert_history_returns_to_a_fork(Some(5), false);
 }
+
+/// N1185. The hosts that have the snapshots cannot store what they replay.
+#[test]
+fn a_job_with_a_gradient_log_is_forked_while_its_own_disks_are_full() {
+    let mut scenario = Scenario { hosts_wanted: 2, snapshot_every: Some(8), ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count: 4, copies: 2, ..scenario.layout };
+    SIMULATOR.run_script(0, &scenario, &SETTINGS, |cluster| {
+        cluster.poll_until("step 11 is saved", 1, |it| it.committed_step() >= Some(11));
+        for host in cluster.job("job").unwrap().hosts {
+            cluster.set_full(host.as_str()[1..].parse().unwrap(), true);
+        }
+        let fork = async |leader: Leader| {
+            let fork = leader.begin_fork(&"job".parse().unwrap(), None, &"fork".parse().unwrap()).await?;
+            let mut job = (*fork.parent).clone();
+            job.spec.fork = Some(fork.point.clone());
+            Ok(fork.finish("ada", job).await.map(|view| view.saved_step).map_err(|error| error.to_string()))
+        };
+        let forked_at = cluster.ask(30_000, fork).unwrap().unwrap();
+        (0..4).for_each(|host| cluster.set_full(host, false));
+        assert_follows_the_parent(cluster, "fork", forked_at + 3);
+    });
+}

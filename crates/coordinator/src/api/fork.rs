@@ -9,7 +9,7 @@
 //!   repairer links if the parent's returns.
 //!
 //! The hosts that hold the parent's files link them under the fork's id, or replay its gradient log, so no
-//! state passes through the server.
+//! state passes through the server unless they cannot store it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -199,7 +199,7 @@ impl Copier<'_> {
             let new = self.names.rename(file);
             links.push((std::mem::replace(file, new.clone()), new));
         };
-        self.replay_logs().await;
+        self.replay_logs().await?;
         manifest.shards.iter_mut().for_each(|shard| rename(&mut shard.file));
         let files: Vec<&mut FileId> = manifest.history_files_mut().collect();
         for (file, share) in files.into_iter().zip(shares) {
@@ -227,16 +227,29 @@ impl Copier<'_> {
     }
 
     /// Has the hosts write the whole form of each chunk that has none yet, under the fork's name for it.
-    async fn replay_logs(&self) {
+    async fn replay_logs(&self) -> Result<(), LeaderError> {
         let (saved, encoded_job) = (self.saved, &encode_job(self.saved.job()));
-        let mut replays = Vec::new();
-        for (file, source) in saved.whole_shards(saved.manifest_id(), saved.manifest()) {
-            replays.extend(source.map(|source| async move {
-                let (term, name) = (&saved.leader.term, self.names.rename(&file));
-                replay_on_holders(term, &saved.inventory, encoded_job, &source, &name, self.copies).await;
-            }));
+        let (term, shards) = (&saved.leader.term, saved.whole_shards(saved.manifest_id(), saved.manifest()));
+        let logged =
+            shards.into_iter().filter_map(|(file, source)| Some((self.names.rename(&file), source?)));
+        let mut logged = Vec::from_iter(logged);
+        if logged.is_empty() {
+            return Ok(());
         }
-        stream::iter(replays).buffered(FILES_AT_ONCE).count().await;
+        let replays = logged.iter().map(|(name, source)| {
+            replay_on_holders(term, &saved.inventory, encoded_job, source, name, self.copies)
+        });
+        stream::iter(Vec::from_iter(replays)).buffered(FILES_AT_ONCE).count().await;
+
+        // A holder whose disk is full can still replay a chunk, and only a chunk that none can replay may be lost.
+        let after = term.inventory(Some(self.names.job)).await;
+        logged.retain(|(name, _)| after.holders(name).intact.is_empty());
+        for (name, source) in &logged {
+            let file = File::checked(name, saved.read(source, self.names.step).await?);
+            let file = file.ok_or_else(|| too_few(0, self.copies, name))?;
+            saved.leader.import_file(&file, self.copies).await?;
+        }
+        Ok(())
     }
 
     /// The fork's `share` of a file of its parent.
