@@ -31,7 +31,11 @@ pub(super) fn divide(claims: &[Claim], hosts: &[Host], history: &History) -> Sha
 
     // Hosts in backoff are counted apart, or jobs would deserve hosts that they cannot use.
     let mut left_in_backoff = hosts.iter().filter(|host| host.is_in_backoff).count();
-    let mut left = hosts.len() - left_in_backoff;
+    // Those that suit no job, such as one with a full disk, are not counted at all.
+    let is_of_use = |(index, host): &(usize, &Host)| {
+        !host.is_in_backoff && shares.queues.iter().flatten().any(|&job| claims[job].suits(*index, host))
+    };
+    let mut left = hosts.iter().enumerate().filter(is_of_use).count();
     let mut take = |job: usize, count: usize| {
         let in_backoff = claims[job].last_resorts.len();
         let are_left = in_backoff <= left_in_backoff && count - in_backoff <= left;
