@@ -491,6 +491,10 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1180, N1181](bug-n1180-n1181-two-more-queues-that-starve.md) | Copies that could not succeed held up those of a lost job, and the removal of surplus copies. |
 | [N1182](bug-n1182-two-stores-at-once.md) | A server that is cut off together with its store goes on answering after that store has been replaced. |
 | [N1183, N1184](bug-n1183-n1184-a-fork-while-history-is-away.md) | A fork that was made while some history was only away lacked it for good. |
+| [N1185](bug-n1185-a-fork-while-disks-are-full.md) | `fork` said that data was lost when it could only not be stored. |
+| [N1186](bug-n1186-a-full-disk-in-the-shares.md) | One full disk starved a job, while another user's job took all the good hosts. |
+| [N1187, N1188](bug-n1187-n1188-quarantines-of-another-pool.md) | A restored job's marks confused the hosts of two pools. |
+| [N1189](bug-n1189-a-new-leader-forgets-slow-hosts.md) | A new leader forgets which hosts were set aside as slow. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
 | [S3, A3](bug-s3-a3-drain-forgotten.md) | A confirmed drain was undone when the store was lost. |

@@ -63,6 +63,28 @@ def N1082(work):
     return f"fewer than three steps in 110 s, and {states.count('unconfirmed')} hosts of six are unconfirmed"
 
 
+@racy
+def N1189(work):
+    """A host is set aside because its syncs take 2 s, and then the server restarts."""
+    library, pool = build_slow_disk(work), SmallPool(work, hosts=4)
+    pool.start_server()
+    (work / "disk").mkdir()
+    pool.start_host("h0", LD_PRELOAD=str(library), SLOW_DISK=str(work / "disk"))
+    for host in pool.hosts[1:]:
+        pool.start_host(host)
+    pool.submit("job", JOB.replace("hosts = 2", "hosts = 4"))
+    pool.await_step("job", 6)
+    (work / "disk/sync_ms").write_text("2000")
+
+    def is_in_state(state):
+        return any((host["id"], host["state"]) == ("h0", state) for host in pool.ask("hosts"))
+
+    need(until(lambda: is_in_state("set_aside"), 60), "the slow host was not set aside")
+    pool.kill_server()
+    pool.start_server()
+    return until(lambda: is_in_state("busy"), 30) and "the next leader gives the job its slow host again"
+
+
 def run(case):
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
         return case(Path(folder))

@@ -56,7 +56,9 @@ impl ManifestWriter {
         let mut writer = Self::new(job, generation, head.as_ref(), copyset, files, machine).await;
         for (member, &times_quarantined) in assignment.members.iter().zip(&assignment.times_quarantined) {
             let joined = Contribution { after_step: writer.manifest.step, times_quarantined };
-            writer.manifest.contributors.entry(member.id.clone()).or_insert(joined);
+            let first = writer.manifest.contributors.entry(member.id.clone()).or_insert(joined);
+            // A higher count is that of another pool's host of this name, and would hide a finding against this one.
+            first.times_quarantined = first.times_quarantined.min(times_quarantined);
         }
         let parse = |json: &Bytes| Some((serde_json::from_slice(json).ok()?, json.clone()));
         writer.shown = assignment.shown_records.iter().filter_map(parse).collect();

@@ -217,6 +217,81 @@ fn a_host_that_spoils_one_unit_in_ten_is_quarantined_and_its_jobs_are_marked() {
     assert_marked();
 }
 
+/// Starts a pool with the archive, in the place of the one before if there was one.
+fn start_next_pool(workspace: &Workspace) {
+    if workspace.path("pool").exists() {
+        workspace.run("cluster down --dir pool");
+        for folder in ["pool", FAULTY] {
+            fs::rename(workspace.path(folder), workspace.path(&format!("earlier-{folder}"))).unwrap();
+        }
+    }
+    workspace.run("cluster up --dir pool --hosts 3 --data-root . --archive archive");
+}
+
+/// Lets a faulty host join the running job `id` until it is quarantined, and pauses that job.
+fn catch_a_faulty_host_in(workspace: &Workspace, id: &str) {
+    let _host = start_faulty_host(workspace, |site, bytes| {
+        if is_one_in_ten(site) {
+            flip_signs(bytes);
+        }
+    });
+    wait_until("a quarantine", || faulty_host(workspace)["state"] == "quarantined");
+    workspace.run(&format!("pause {id} --dir pool"));
+}
+
+/// Has a host with the faulty one's name, but sound, compute some steps of the running job `id`, and pauses that job.
+fn let_a_sound_host_join(workspace: &Workspace, id: &str) {
+    let _host = start_faulty_host(workspace, NO_TAMPERING);
+    let steps = || workspace.run(&format!("steps {id} --dir pool"));
+    wait_until("the host to take part", || steps().last().is_some_and(is_in));
+    workspace.run(&format!("pause {id} --dir pool"));
+}
+
+const LONG_JOB: &str = "submit job.toml --dir pool --hosts 4 --set steps=100000 --no-wait --id";
+
+/// N1187. In the first pool, a host of that name had been quarantined and readmitted before it joined the job.
+#[test]
+fn a_restored_job_is_marked_when_a_host_of_its_new_pool_is_caught() {
+    let workspace = Workspace::new();
+    start_next_pool(&workspace);
+    workspace.run(&format!("{LONG_JOB} earlier"));
+    catch_a_faulty_host_in(&workspace, "earlier");
+    workspace.run("readmit faulty --dir pool");
+    workspace.run(&format!("{LONG_JOB} moved"));
+    let_a_sound_host_join(&workspace, "moved");
+    workspace.run("archive moved --dir pool");
+
+    start_next_pool(&workspace);
+    workspace.run("restore moved --dir pool");
+    let host = start_faulty_host(&workspace, NO_TAMPERING);
+    let saved_step = || workspace.run("status moved --dir pool")[0]["saved_step"].as_u64().unwrap();
+    let restored_at = saved_step() as usize;
+    workspace.run("resume moved --dir pool");
+    wait_until("the host to take part", || {
+        workspace.run("steps moved --dir pool")[restored_at..].iter().any(is_in)
+    });
+    drop(host);
+    catch_a_faulty_host_in(&workspace, "moved");
+    assert_eq!(workspace.run("status moved --dir pool")[0]["suspect"][0]["host"], FAULTY);
+}
+
+/// Known issue N1188.
+#[test]
+#[should_panic(expected = "a sound job is marked")]
+fn a_restored_job_is_not_marked_for_a_host_that_only_has_the_name_of_one_of_its_own() {
+    let workspace = Workspace::new();
+    start_next_pool(&workspace);
+    workspace.run(&format!("{LONG_JOB} moved"));
+    let_a_sound_host_join(&workspace, "moved");
+    workspace.run("archive moved --dir pool");
+
+    start_next_pool(&workspace);
+    workspace.run(&format!("{LONG_JOB} other"));
+    catch_a_faulty_host_in(&workspace, "other");
+    workspace.run("restore moved --dir pool");
+    assert_eq!(workspace.run("status moved --dir pool")[0]["suspect"], json!([]), "a sound job is marked");
+}
+
 /// `TRIMTAB_DATA=data/reference cargo test -p trimtab-cli -- --ignored --nocapture on_tide_8`
 #[test]
 #[ignore = "a measurement, which needs the reference corpus and eight cores"]
