@@ -57,12 +57,13 @@ impl Index {
         !self.lost.is_empty() && self.lost.contains(&file.to_string())
     }
 
+    pub fn lost_files(&self) -> impl Iterator<Item = FileId> {
+        self.lost.iter().filter_map(|name| FileId::parse(name))
+    }
+
     /// What it lacks of the state of earlier steps.
     pub fn lost_state(&self) -> impl Iterator<Item = FileId> {
-        self.lost
-            .iter()
-            .filter_map(|name| FileId::parse(name))
-            .filter(|it| matches!(it.kind, Kind::Manifest | Kind::Shard))
+        self.lost_files().filter(|it| matches!(it.kind, Kind::Manifest | Kind::Shard))
     }
 
     pub fn has_gaps(&self) -> bool {

@@ -42,6 +42,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::sync::RwLock;
+use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind, Source};
 use trimtab_checkpoint::saved::{Manifest, ManifestError};
@@ -95,6 +96,8 @@ pub(crate) struct Archive {
     /// Unless it is on S3.
     folder: Option<Arc<std::path::Path>>,
     locks: Arc<Mutex<BTreeMap<JobId, Weak<RwLock<()>>>>>,
+    /// The jobs whose last update by this server left files out, and when that was.
+    gaps: Arc<Mutex<BTreeMap<JobId, Instant>>>,
 }
 
 impl Archive {
@@ -130,7 +133,13 @@ impl Archive {
 
     fn on(objects: impl ObjectStore) -> Self {
         let objects = Arc::new(objects);
-        Self { unhurried: objects.clone(), objects, folder: None, locks: Arc::default() }
+        Self {
+            unhurried: objects.clone(),
+            objects,
+            folder: None,
+            locks: Arc::default(),
+            gaps: Arc::default(),
+        }
     }
 
     /// Gives up on S3 if `work`, which reads or writes `file`, is slower than any link that is of use.
@@ -170,21 +179,22 @@ impl Archive {
         self.update(leader, id, &damaged, Duration::ZERO).await
     }
 
-    /// Likewise, but fails if the archive then lacks part of a step.
+    /// Likewise, but fails if the archive then lacks any file. A disk may yet return with that, or read it again.
     pub(crate) async fn store_to_delete(&self, leader: &Leader, id: &JobId) -> Result<(), ArchiveError> {
-        self.check_has_every_step(id, &self.store(leader, id).await?).await
-    }
-
-    /// Fails if an update has left out part of an earlier step. A disk may yet return with that, or read it again.
-    async fn check_has_every_step(&self, id: &JobId, archived: &Archived) -> Result<(), ArchiveError> {
+        let archived = self.store(leader, id).await?;
         if archived.lost_files == 0 {
             return Ok(());
         }
         let index = self.newest_index(id).await?;
-        let Some(file) = index.iter().flat_map(Index::lost_state).next() else { return Ok(()) };
+        let Some(index) = index else { return Err(another_writer(id)) };
+        let (what, file) = match (index.lost_state().next(), index.lost_files().next()) {
+            (Some(file), _) => (format!("step {}", file.step), file),
+            (None, Some(file)) => ("its history".into(), file),
+            (None, None) => return Ok(()),
+        };
         Err(LeaderError::Conflict(format!(
-            "step {} is archived, but not all of step {}, since no present disk has a good copy of {file}",
-            archived.step, file.step
+            "step {} is archived, but not all of {what}, since no present disk has a good copy of {file}",
+            archived.step
         ))
         .into())
     }
@@ -203,6 +213,10 @@ impl Archive {
             for _ in 0..STORE_ATTEMPTS {
                 let (archived, published) = self.copy_job(leader, id, damaged, leftovers_stay).await?;
                 if self.still_gives(&published).await? {
+                    match archived.lost_files {
+                        0 => self.gaps.lock().remove(id),
+                        _ => self.gaps.lock().insert(id.clone(), Instant::now()),
+                    };
                     return Ok(archived);
                 }
             }

@@ -107,21 +107,19 @@ impl Archive {
                 *archived = due;
             }
         }
-        if *archived < due || damaged.is_some() {
+        // A disk may return with what was left out. A running job's next kept step brings another attempt anyway.
+        let retries_a_gap = job.state != JobState::Running
+            && self.gaps.lock().get(&job.id).is_some_and(|at| at.elapsed() >= PAUSE_AFTER_FAILURE);
+        if *archived < due || damaged.is_some() || retries_a_gap {
             match self.update(leader, &job.id, damaged.unwrap_or(&BTreeSet::new()), LEFTOVERS_STAY).await {
                 // Trying again is of no use until the job has caught up, and then a step is due anyway.
                 Err(ahead @ ArchiveError::Ahead { .. }) => {
                     *archived = due;
+                    self.gaps.lock().remove(&job.id);
                     tracing::warn!(job = %job.id, "not archived: {ahead}")
                 }
                 outcome => {
-                    let outcome = outcome?;
-                    // No later step would bring another attempt. Until one succeeds, the job counts as not archived at all.
-                    if job.state != JobState::Running {
-                        *archived = 0;
-                        self.check_has_every_step(&job.id, &outcome).await?;
-                    }
-                    *archived = outcome.step;
+                    *archived = outcome?.step;
                     tracing::info!(job = %job.id, "archived step {archived}");
                 }
             }
@@ -137,7 +135,7 @@ impl Archive {
         due: u64,
     ) -> Result<bool, ArchiveError> {
         let Some(index) = self.newest_index(&job.id).await? else { return Ok(false) };
-        if index.lost_state().next().is_some() {
+        if index.has_gaps() {
             return Ok(false);
         }
         let Some(theirs) = self.manifest_if_intact(&index.manifest_id()?).await? else { return Ok(false) };
