@@ -7,8 +7,8 @@
 
 use std::collections::BTreeSet;
 
-use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use trimtab_checkpoint::JobId;
@@ -118,6 +118,37 @@ impl Archive {
     async fn index_at(&self, path: &Path) -> Result<Index, ArchiveError> {
         let index = Index::decode(&self.objects.get(path).await?.bytes().await?);
         index.map_err(|why| ArchiveError::Damaged(format!("{path} ({why})")))
+    }
+
+    /// Gives each job in the archive the second copy of its index, which earlier versions did not write. No pool need have the job.
+    pub(super) async fn add_spare_indices(&self) -> Result<(), ArchiveError> {
+        let folders = self.objects.list_with_delimiter(None).await?.common_prefixes;
+        let mut first_failure = None;
+        for id in Vec::from_iter(folders.iter().filter_map(|it| it.filename()?.parse::<JobId>().ok())) {
+            // The folder may be another account's, and the other jobs do not depend on it.
+            if let Err(error) = self.add_spare_index(&id).await {
+                first_failure.get_or_insert((id, error));
+            }
+        }
+        if let Some((id, error)) = first_failure {
+            tracing::warn!("some archived jobs may have only one copy of their index, such as {id}: {error}");
+        }
+        Ok(())
+    }
+
+    async fn add_spare_index(&self, id: &JobId) -> Result<(), ArchiveError> {
+        let path = spare_index_path(id);
+        match self.objects.head(&path).await {
+            Err(object_store::Error::NotFound { .. }) => {}
+            found => return Ok(found.map(drop)?),
+        }
+        let Some(index) = self.newest_index(id).await? else { return Ok(()) };
+        // The spare of a writer that has come between is the newer one.
+        match self.objects.put_opts(&path, index.encode().into(), PutMode::Create.into()).await {
+            Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+            // Some file systems have no hard links, and some S3 servers no conditional writes.
+            Err(_) => Ok(self.objects.put(&path, index.encode().into()).await.map(drop)?),
+        }
     }
 
     /// The newest index, or if that or its manifest has no good copy, one that leads to the newest manifest which has.

@@ -32,8 +32,20 @@ impl Archive {
         tokio::join!(
             self.keep_updating(&role, &findings),
             self.keep_checking(&role, &findings),
-            self.keep_deleting(&role)
+            self.keep_deleting(&role),
+            self.keep_adding_spare_indices(&role)
         );
+    }
+
+    async fn keep_adding_spare_indices(&self, role: &watch::Receiver<Role>) {
+        loop {
+            while !matches!(*role.borrow(), Role::Leading(_)) {
+                tokio::time::sleep(PASS_EVERY).await;
+            }
+            let outcome = self.add_spare_indices().await;
+            let outcome = outcome.inspect_err(|error| tracing::warn!("archive not checked: {error}"));
+            tokio::time::sleep(outcome.map_or(CHECK_AGAIN_AFTER_FAILURE, |()| CHECK_EVERY)).await;
+        }
     }
 
     async fn keep_deleting(&self, role: &watch::Receiver<Role>) {
