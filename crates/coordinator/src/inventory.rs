@@ -149,6 +149,11 @@ impl Inventory {
         }
     }
 
+    /// The same, but a disk refuses what would take any of its reserve.
+    pub fn sparing_reserves(self) -> Self {
+        Self { client: self.client.within(DiskLimit { estimate_bytes: 0 }), ..self }
+    }
+
     /// The part of an inventory of all jobs that is about one.
     pub fn of_job(&self, job: &JobId) -> Self {
         let part = |all: &BTreeMap<JobId, BTreeMap<FileId, Holders>>| {

@@ -14,15 +14,18 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::OwnedRwLockReadGuard;
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::{File, FileId};
+use trimtab_checkpoint::files::{File, FileId, disk_reserve};
 use trimtab_checkpoint::saved::{Manifest, proven_step};
 use trimtab_job::Job;
 
 use crate::api::leader::{Leader, LeaderError};
 use crate::api::sequencer::Subject;
 use crate::api::view::JobView;
+use crate::inventory::Inventory;
 use crate::jobs::records;
-use crate::jobs::restore::{check_replaces_nothing, may_have_a_later_step, read_manifest};
+use crate::jobs::restore::{
+    NAMED_HOSTS_MAX, check_replaces_nothing, may_have_a_later_step, name_some, read_manifest,
+};
 use crate::record::{JobRecord, Saved, Submission};
 use crate::register::{self, Change};
 use crate::term::Event;
@@ -113,9 +116,73 @@ impl Leader {
         )))
     }
 
+    /// Fails, with the cause, if the hosts cannot take `copies` of so many `bytes` under `id`.
+    pub async fn check_can_import(&self, id: &JobId, bytes: u64, copies: usize) -> Result<(), LeaderError> {
+        let inventory = self.term.inventory(Some(id)).await;
+        // An earlier attempt may have left some of the files.
+        let mut available_bytes = Vec::from_iter(inventory.hosts.iter().map(|host| host.free_bytes));
+        for file in inventory.files(id) {
+            for host in inventory.holders(file).intact {
+                available_bytes[host] = available_bytes[host].saturating_add(file.bytes);
+            }
+        }
+        let lasting = inventory.hosts.iter().zip(available_bytes).filter(|(host, _)| !host.draining);
+        // No host takes two copies of a file.
+        let rooms = Vec::from_iter(lasting.map(|(_, it)| (it - disk_reserve(it)).min(bytes)));
+        let room_bytes: u64 = rooms.iter().sum();
+        let mut why = if rooms.len() < copies {
+            format!("the job needs {copies} hosts for its copies, and only {} can take files", rooms.len())
+        } else if room_bytes < bytes.saturating_mul(copies as u64) {
+            format!(
+                "the job does not fit: its {copies} copies need {} MiB, and the hosts' disks have room for {} MiB of those",
+                bytes.saturating_mul(copies as u64).div_ceil(1 << 20),
+                room_bytes >> 20
+            )
+        } else {
+            return Ok(());
+        };
+        let state = self.term.state();
+        let unusable = state.hosts.iter().filter_map(|(id, host)| match inventory.host(id) {
+            _ if host.draining => Some(format!("host {id} is draining")),
+            None => Some(format!("host {id} does not answer")),
+            Some(_) => None,
+        });
+        let unusable = Vec::from_iter(unusable);
+        if !unusable.is_empty() {
+            why += &format!(" ({})", name_some(unusable.into_iter(), NAMED_HOSTS_MAX));
+        }
+        why += if rooms.len() < copies {
+            "; add a host, or return one to service"
+        } else {
+            "; delete a job, or add a host"
+        };
+        let draining = state.hosts.values().filter(|host| host.draining).count();
+        let may_change = state.hosts.is_empty() || rooms.len() + draining < inventory.pool_size;
+        Err(if may_change { LeaderError::Unavailable(why) } else { LeaderError::Conflict(why) })
+    }
+
     /// Stores one file of a job that [`Leader::import`] is about to add.
     pub async fn import_file(&self, file: &File, copies: usize) -> Result<(), LeaderError> {
-        let mut inventory = self.term.present_hosts();
+        Self::spread_copies(self.term.present_hosts(), file, copies).await
+    }
+
+    /// Likewise for a job that is safe elsewhere, and so takes nothing of a disk's reserve.
+    pub async fn import_file_if_room(&self, file: &File, copies: usize) -> Result<(), LeaderError> {
+        let mut inventory = self.term.present_hosts().sparing_reserves();
+        // Only a few hosts are tried, so those that are known to be full must come last.
+        for host in &mut inventory.hosts {
+            if let Some(known) = self.term.state().hosts.get(&host.peer.id) {
+                (host.free_bytes, host.listed_bytes) =
+                    (known.free_bytes.unwrap_or(u64::MAX), known.stored_bytes);
+            }
+        }
+        let stored = Self::spread_copies(inventory, file, copies).await;
+        stored.map_err(|error| {
+            LeaderError::Unavailable(format!("{error}; the others lack the room, or did not answer"))
+        })
+    }
+
+    async fn spread_copies(mut inventory: Inventory, file: &File, copies: usize) -> Result<(), LeaderError> {
         // Copies go to the first suitable hosts, so the list is rotated for each file to spread the load.
         let first =
             u16::from_le_bytes(*file.id().hash().as_bytes().first_chunk().expect("a hash has 32 bytes"));

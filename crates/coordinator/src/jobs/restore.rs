@@ -35,7 +35,7 @@ use crate::register::{Change, witness};
 use crate::term::{Event, JobEntry, State, Term};
 
 const NAMED_CHUNKS_MAX: usize = 12;
-const NAMED_HOSTS_MAX: usize = 8;
+pub(crate) const NAMED_HOSTS_MAX: usize = 8;
 const FRUITLESS_REMOVALS_MAX: usize = 8;
 const TURN_POLL: Duration = Duration::from_millis(100);
 

@@ -218,6 +218,7 @@ impl Importer<'_> {
         let name = index.manifest_id()?;
         let newest = self.archive.read_whole(&name).await;
         let newest = if self.skips_damaged { newest } else { newest.map_err(with_advice) }?;
+        self.leader.check_can_import(self.id, self.bytes_of(&name, &newest).await?, self.copies).await?;
         // The kept steps come first. A newer index has them too, so a second attempt has little left to do.
         for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
             if index.lacks(&earlier) {
@@ -232,6 +233,17 @@ impl Importer<'_> {
         self.copy_in(index, newest.files().collect()).await?;
         let (name, manifest) = self.add_manifest(&name, newest).await?;
         Ok((name, manifest, self.lost.into_inner()))
+    }
+
+    /// The size of what the archive has of the job. A file that cannot be read is dealt with when it is copied.
+    async fn bytes_of(&self, name: &FileId, newest: &Manifest) -> Result<u64, ArchiveError> {
+        let mut files = BTreeSet::from_iter(newest.files().chain(newest.earlier()).chain([name]).cloned());
+        for earlier in Vec::from_iter(newest.earlier()) {
+            if let Ok(manifest) = self.archive.read_whole(earlier).await {
+                files.extend(manifest.shard_files().cloned());
+            }
+        }
+        Ok(files.intersection(&self.archive.readable_files(&name.job).await?).map(|file| file.bytes).sum())
     }
 
     fn give_up(&self, file: &FileId) {
@@ -264,7 +276,7 @@ impl Importer<'_> {
         let Some(bytes) = self.read(old).await?.map(|file| file.bytes().clone()) else { return Ok(()) };
         let file = File::new(self.id.clone(), old.step, old.generation, old.kind, bytes)
             .after(old.previous_saved_step());
-        self.leader.import_file(&file, self.copies).await?;
+        self.leader.import_file_if_room(&file, self.copies).await?;
         self.imported.lock().insert(old.clone());
         Ok(())
     }
@@ -282,7 +294,7 @@ impl Importer<'_> {
         manifest.history_files_mut().for_each(rename);
         manifest.previous.iter_mut().chain(&mut manifest.kept).for_each(rename);
         let file = manifest.to_file(self.id.clone(), old.generation);
-        self.leader.import_file(&file, self.copies).await?;
+        self.leader.import_file_if_room(&file, self.copies).await?;
         self.names.insert(old.clone(), file.id().clone());
         Ok((file.id().clone(), manifest))
     }
