@@ -119,12 +119,13 @@ pub(crate) struct Repairer {
     seen: BTreeMap<JobId, (u64, Instant)>,
     queue: RepairQueue,
     failed_routes: FailedRoutes,
+    next_whole_form: Option<whole_forms::Position>,
 }
 
 impl Repairer {
     pub fn new(term: Arc<Term>) -> Self {
-        let (manifests, seen, queue, failed_routes) = Default::default();
-        Self { term, manifests, seen, queue, failed_routes }
+        let (manifests, seen, queue, failed_routes, next_whole_form) = Default::default();
+        Self { term, manifests, seen, queue, failed_routes, next_whole_form }
     }
 
     /// Moves the store forward to whatever the disks prove.
@@ -271,8 +272,9 @@ impl Repairer {
         }
         let spread = is_finished.then(|| Spread::plan(&term, &jobs, &inventory));
         drop(jobs);
-        for job in files.iter().filter(|_| is_finished) {
-            whole_forms::store(&term, &inventory, job).await;
+        if is_finished {
+            self.next_whole_form =
+                whole_forms::store(&term, &inventory, &files, self.next_whole_form.take()).await;
         }
         drop(files);
         term.handle(Event::Repaired(&drained));
@@ -280,6 +282,9 @@ impl Repairer {
             term.state().hosts.values().all(|host| host.drained == host.draining || host.session.is_none());
         let Some(spread) = spread else { return Ok(Outlook::Unfinished) };
         let has_moved = spread.carry_out(&term, &inventory).await;
+        if self.next_whole_form.is_some() {
+            return Ok(Outlook::Unfinished);
+        }
         let awaits_room = |entry: &JobEntry| {
             entry.record.wants_hosts()
                 && entry.live.grant.is_empty()

@@ -22,7 +22,7 @@ use crate::jobs::restore::salvage;
 
 const REPAIRS_AT_ONCE: usize = 8;
 /// No copy is begun after this long. The next pass goes on at once, and puts first whatever has been lost meanwhile.
-const COPYING_TIME: Duration = Duration::from_millis(1500);
+pub(super) const COPYING_TIME: Duration = Duration::from_millis(1500);
 /// Smaller files are copied as soon as they are linked, and thousands of jobs may have the same one by chance.
 const LINKED_BYTES_MIN: u64 = 4 << 10;
 
