@@ -213,13 +213,17 @@ async fn end_search(
 
 /// Why a job that [seeks lost steps](JobRecord::seeks_lost_steps) waits.
 pub(crate) fn describe_search(state: &State) -> String {
-    let away = state.hosts.iter().filter(|(_, host)| host.session.is_none());
-    let away = Vec::from_iter(away.map(|(id, _)| format!("host {id}")));
+    let away = Vec::from_iter(state.hosts.iter().filter_map(|(id, host)| match host.session {
+        None => Some(format!("host {id}")),
+        Some(_) => {
+            (!host.is_listed).then(|| format!("host {id} (which is up, but has not listed its files)"))
+        }
+    }));
     if away.is_empty() {
         return "it takes the place of a lost job, and waits for every host to say if it has a later step of that".into();
     }
     format!(
-        "it takes the place of a lost job, of which {} may have a later step; start those hosts, or forget those that are \
+        "it takes the place of a lost job, of which {} may have a later step; start or repair those hosts, or forget those that are \
          gone for good",
         name_some(away.into_iter(), NAMED_HOSTS_MAX)
     )
