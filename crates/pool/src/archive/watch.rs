@@ -110,8 +110,7 @@ impl Archive {
         archived: &mut u64,
         damaged: Option<&BTreeSet<FileId>>,
     ) -> Result<(), ArchiveError> {
-        let last_kept = job.submission.last_kept(job.saved_step).unwrap_or(0);
-        let due = if job.state.has_ended() { job.saved_step } else { last_kept };
+        let due = due_step(job);
         if *archived < due {
             // Another server may have archived it.
             if self.newest_step(leader, job).await? >= due && self.gives_steps_up_to(leader, job, due).await?
@@ -177,7 +176,7 @@ impl Archive {
                 tokio::time::sleep(PASS_EVERY).await;
                 continue;
             };
-            let outcome = self.check(&job.id, findings).await;
+            let outcome = self.check(&job, findings).await;
             let outcome =
                 outcome.inspect_err(|error| tracing::warn!(job = %job.id, "archive not checked: {error}"));
             due_at
@@ -185,11 +184,18 @@ impl Archive {
         }
     }
 
-    async fn check(&self, id: &JobId, findings: &Findings) -> Result<(), ArchiveError> {
-        if !self.steps(id).await?.is_empty() || !self.files(id).await?.is_empty() {
+    async fn check(&self, job: &JobView, findings: &Findings) -> Result<(), ArchiveError> {
+        let id = &job.id;
+        // The job's whole folder may be gone.
+        if due_step(job) > 0 || !self.steps(id).await?.is_empty() || !self.files(id).await?.is_empty() {
             let damaged = self.damaged_files(id, ReadRate::Limited).await?;
             findings.lock().insert(id.clone(), damaged);
         }
         Ok(())
     }
+}
+
+/// The step that the archive should have at least, or 0 if it need have none yet.
+fn due_step(job: &JobView) -> u64 {
+    if job.state.has_ended() { job.saved_step } else { job.submission.last_kept(job.saved_step).unwrap_or(0) }
 }
