@@ -213,12 +213,14 @@ impl Archive {
             }
             _ => {
                 let (path, notice) = (index_path(&job.id, step), fresh_notice(&job.id));
+                let mut unconfirmed = Vec::new();
                 let removal = async {
                     self.objects.put(&notice, format!("{path}\n").into()).await?;
                     is_still_damaged.await?;
-                    self.remove(&path).await
+                    self.remove_announced(&path, &mut unconfirmed).await
                 };
-                removal.await.and(self.remove(&notice).await)?;
+                let outcome = removal.await;
+                outcome.and(self.end_removals(&notice, &unconfirmed).await)?;
             }
         }
         tracing::warn!(job = %job.id, "the archive's index of step {step} was damaged, and is replaced");

@@ -39,7 +39,7 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
 use parking_lot::Mutex;
 use tokio::sync::RwLock;
 use tokio::time::Instant;
@@ -93,6 +93,8 @@ pub(crate) struct Archive {
     objects: Arc<dyn ObjectStore>,
     /// The same, with no limit on the time of a request. It carries the files, whose limits follow from their sizes.
     unhurried: Arc<dyn ObjectStore>,
+    /// The same on S3, for requests that are sent only once. A retry would hide that an attempt may still be on its way.
+    without_retries: Option<Arc<dyn ObjectStore>>,
     /// Unless it is on S3.
     folder: Option<Arc<std::path::Path>>,
     locks: Arc<Mutex<BTreeMap<JobId, Weak<RwLock<()>>>>>,
@@ -116,7 +118,9 @@ impl Archive {
             let prefix = Path::parse(prefix)?;
             let unhurried =
                 builder.clone().with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "7d");
+            let once = builder.clone().with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
             return Ok(Self {
+                without_retries: Some(Arc::new(PrefixStore::new(once.build()?, prefix.clone()))),
                 unhurried: Arc::new(PrefixStore::new(unhurried.build()?, prefix.clone())),
                 ..Self::on(PrefixStore::new(builder.build()?, prefix))
             });
@@ -136,6 +140,7 @@ impl Archive {
         Self {
             unhurried: objects.clone(),
             objects,
+            without_retries: None,
             folder: None,
             locks: Arc::default(),
             gaps: Arc::default(),

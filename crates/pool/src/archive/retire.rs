@@ -7,6 +7,7 @@
 //!   it has written its own index, waits for those that name its files, and then copies what is missing. So one of the two
 //!   always sees the other.
 //! - A removal cannot be revoked, so only its writer takes such a notice down. Whoever has given up waiting for it keeps spares.
+//!   A removal that S3 has not confirmed at the first attempt may still arrive, so its notice stays for good.
 //! - A file that no index leads to may be part of another pool's copy in progress, so it stays for a day unless a
 //!   client has asked for the update. Such a writer finds it missing before it writes its index, and copies it again.
 
@@ -30,6 +31,8 @@ pub(super) const LEFTOVERS_STAY: Duration = Duration::from_secs(24 * 3600);
 const NOTICE_LASTS: Duration = Duration::from_secs(600);
 const NOTICE_RENEWAL: Duration = Duration::from_secs(60);
 const NOTICE_POLL: Duration = Duration::from_millis(500);
+/// The last line of a notice whose writer is done, and whose removals may be on their way. Nobody waits for it.
+const UNCONFIRMED: &str = "unconfirmed";
 
 impl Archive {
     /// What may be removed once `saved`, whose files are `named` and lack those that are `lost`, has its index. The
@@ -99,26 +102,49 @@ impl Archive {
         if replaced.is_empty() {
             return Ok(());
         }
-        let notice = fresh_notice(&manifest.job);
+        let (notice, mut unconfirmed) = (fresh_notice(&manifest.job), Vec::new());
         let removal = async {
             let mut posted_at = SystemTime::UNIX_EPOCH;
             for (done, path) in replaced.iter().enumerate() {
                 if !posted_at.elapsed().is_ok_and(|age| age < NOTICE_RENEWAL) {
                     posted_at = SystemTime::now();
-                    let lines: String =
-                        replaced[done..].iter().flat_map(|path| [path.as_ref(), "\n"]).collect();
+                    let lines = lines_of(unconfirmed.iter().chain(&replaced[done..]));
                     self.objects.put(&notice, lines.into()).await?;
                     let newest = self.newest_index(&manifest.job).await?;
                     if newest.map(|index| index.manifest_id()).transpose()?.as_ref() != Some(manifest) {
                         break;
                     }
                 }
-                self.remove(path).await?;
+                self.remove_announced(path, &mut unconfirmed).await?;
             }
             Ok(())
         };
         let outcome: Result<(), ArchiveError> = removal.await;
-        outcome.and(self.remove(&notice).await)
+        outcome.and(self.end_removals(&notice, &unconfirmed).await)
+    }
+
+    /// Removes a `path` that a notice names, and adds it to the `unconfirmed` if an attempt may yet arrive.
+    pub(super) async fn remove_announced(
+        &self,
+        path: &Path,
+        unconfirmed: &mut Vec<Path>,
+    ) -> Result<(), ArchiveError> {
+        if let Some(objects) = &self.without_retries {
+            match objects.delete(path).await {
+                Ok(()) | Err(object_store::Error::NotFound { .. }) => return Ok(()),
+                Err(_) => unconfirmed.push(path.clone()),
+            }
+        }
+        self.remove(path).await
+    }
+
+    /// Takes a `notice` down, except for the removals that are `unconfirmed`.
+    pub(super) async fn end_removals(&self, notice: &Path, unconfirmed: &[Path]) -> Result<(), ArchiveError> {
+        if unconfirmed.is_empty() {
+            return self.remove(notice).await;
+        }
+        let text = format!("{}{UNCONFIRMED}\n", lines_of(unconfirmed));
+        Ok(self.objects.put(notice, text.into()).await.map(drop)?)
     }
 
     /// Waits for the writers that are about to remove any of the files that are `named`. Returns those that may still go.
@@ -157,7 +183,7 @@ impl Archive {
                 let lines = Vec::from_iter(text.lines().filter(|line| matters(line)));
                 if is_old && announced_manifest(text.trim_end()).is_some() {
                     self.withdraw_index(id, &notice).await?;
-                } else if is_old {
+                } else if is_old || text.lines().last() == Some(UNCONFIRMED) {
                     pending.extend(lines.into_iter().map(|line| (notice.clone(), line.to_owned())));
                 } else if !lines.is_empty() {
                     tokio::time::sleep(NOTICE_POLL).await;
@@ -175,6 +201,10 @@ impl Archive {
             outcome => Ok(outcome?),
         }
     }
+}
+
+fn lines_of<'a>(paths: impl IntoIterator<Item = &'a Path>) -> String {
+    paths.into_iter().flat_map(|path| [path.as_ref(), "\n"]).collect()
 }
 
 pub(super) fn fresh_notice(id: &JobId) -> Path {
