@@ -488,6 +488,12 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1080](bug-n1080-a-job-hops-between-disks-that-tire.md) | A job hops between disks that are slow only under load. |
 | [N1081](bug-n1081-a-flood-of-reads-of-a-finished-job.md) | A flood of reads of a finished job's last steps delays other users. |
 | [N1082](bug-n1082-a-rebuild-with-half-of-the-disks-slow.md) | A store is not rebuilt while half of the hosts have syncs of 10 s. |
+| [N1140, N1141](bug-n1140-n1141-history-that-is-only-away.md) | `delete` gave up history that was only away, and some gaps in the archive were never retried. |
+| [N1142, N1143](bug-n1142-n1143-a-restore-that-the-hosts-cannot-take.md) | A restore that the hosts could not take gave no cause, and filled their disks. |
+| [N1144](bug-n1144-whole-forms-hold-up-repair.md) | Storing the whole forms of a paused job held up all repair. |
+| [N1145](bug-n1145-a-hung-listing-is-not-named.md) | A job that waited for a host whose listing hung did not name that host. |
+| [N1146](bug-n1146-an-archived-folder-that-is-gone.md) | A job whose whole folder was gone from the archive was not archived again. |
+| [N1147](bug-n1147-a-removal-that-arrives-late.md) | A removal from S3 that arrived after its retry took another pool's kept step. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
 | [S3, A3](bug-s3-a3-drain-forgotten.md) | A confirmed drain was undone when the store was lost. |

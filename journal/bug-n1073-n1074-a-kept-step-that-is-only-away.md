@@ -11,4 +11,4 @@
 
 **Tests.** `a_job_that_has_lost_kept_steps_is_archived_and_restored_without_them` and `a_kept_step_that_returns_is_archived_after_all`.
 
-**Cost.** While the pool has such a job, its passes over the archive are 30 s apart, as they were in `b61307b`.
+**Cost.** While the pool has such a job, its passes over the archive are 30 s apart, as they were in `b61307b`. The fix of [N1140 and N1141](bug-n1140-n1141-history-that-is-only-away.md) has ended that.

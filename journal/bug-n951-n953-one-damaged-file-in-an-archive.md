@@ -23,5 +23,17 @@ It begins from the newest intact manifest of that job file, up to the archived s
 
 **Cost.** One more small file for each job, and one more write for each update. Earlier versions ignore it. An earlier manifest names history files that have since been merged, so a job that begins from one lacks those records.
 
-**Still open (N1040).** An earlier release wrote no spare. If it has deleted the job and the index is damaged, no intact file has the job file, and a manifest has only its hash.
-Believing an index that fails its checksum could train another job than the archived one. The expected failure is `an_earlier_releases_archive_whose_index_is_damaged_can_be_restored`.
+## The archives of earlier releases (N1040)
+
+**Cause.** `b61307b` and earlier releases wrote no spare, and nothing touched the archive of a job that had been deleted.
+
+**Fix.** When a server first leads, and then weekly, it gives a spare to every job in the archive that has none, whether or not its pool has that job.
+
+**Tests.** `any_pool_gives_an_earlier_releases_archive_a_second_index`, and `an_archive_whose_only_index_is_damaged_is_mended_from_its_job_file` for the remedy below.
+
+**Cost.** One listing of the archive and one request for each of its jobs, at each start of a server that leads and each week. A pool that may only read the archive logs one warning.
+
+**Still open.** The index may be damaged before any such server has seen it. No fix is possible then, since nothing else has the job file. A manifest and a claim have only its hash, and the record of a deleted job keeps only its name, steps and copies.
+An index without code is about the size of one block of a disk, so a bad block takes all of it, and believing a part that fails its checksum could give the job another owner or other settings.
+Whoever still has the job file can submit it under the same id in a pool that has not used that id. After one step, that pool's next update writes the index again, since the manifest's hash proves the job file. That does not work for a fork.
+The expected failure is `an_earlier_releases_archive_whose_index_is_damaged_can_be_restored`.

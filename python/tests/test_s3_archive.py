@@ -1,6 +1,8 @@
 """The archive against a server that speaks S3."""
 
 import contextlib
+import http.client
+import http.server
 import socket
 import threading
 import time
@@ -105,3 +107,85 @@ def test_a_file_that_takes_over_30_s_to_send_is_archived(tmp_path, s3_env):
         assert sum(sent) < sum(sizes) + largest / 2, "a file was sent again"
     finally:
         run("cluster", "down", folder)
+
+
+@contextlib.contextmanager
+def gateway(endpoint, holds_up):
+    """Gives the address of a proxy that answers 504 if it `holds_up` a request, whose sending is left to that function."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def relay(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            request = self.command, self.path, body, dict(self.headers)
+
+            def send():
+                with contextlib.closing(http.client.HTTPConnection(endpoint.removeprefix("http://"))) as store:
+                    store.request(*request)
+                    answer = store.getresponse()
+                    return answer.status, answer.getheaders(), answer.read()
+
+            is_removal = self.command == "DELETE" or "?delete" in self.path
+            is_held = is_removal and holds_up(self.path + body.decode(), send)
+            status, headers, content = (504, [], b"") if is_held else send()
+            self.send_response_only(status)
+            for name, value in headers:
+                if name.lower() != "transfer-encoding":
+                    self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(content)
+
+        do_GET = do_PUT = do_POST = do_DELETE = do_HEAD = relay
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+def test_a_removal_that_arrives_after_its_second_attempt_takes_no_kept_step_of_another_pool(tmp_path, s3_env):
+    """N1147."""
+    held, step = [], 0
+
+    def holds_up(text, send):
+        if held or f"files/a.{step:09}" not in text or ".shard" not in text:
+            return False
+        held.append(send)
+        return True
+
+    def pause_after(earlier, folder):
+        while run("status", "a", folder)[0]["saved_step"] <= earlier:
+            time.sleep(0.05)
+        return run("pause", "a", folder)[0]["saved_step"]
+
+    run("data", "prepare", tmp_path / "data", f"--source=code={REPOSITORY / 'crates'}", "--vocab=256")
+    keys = [f"--set={key}" for key in ("steps=1000000", "save.keep_every=0", f"data.path={tmp_path / 'data'}")]
+    submit = ["submit", REPOSITORY / "fuzz/seeds/job_file/small.toml", "--id=a", "--no-wait", *keys]
+    first, second = (f"--dir={tmp_path / name}" for name in ("first", "second"))
+    with gateway(s3_env["AWS_ENDPOINT"], holds_up) as endpoint, contextlib.ExitStack() as pools:
+        for folder in (first, second):
+            env = s3_env | {"AWS_ENDPOINT": endpoint}
+            run("cluster", "up", folder, "--hosts=2", "--threads=1", "--archive=s3://bucket/lab", env=env)
+            pools.callback(run, "cluster", "down", folder)
+        run(*submit, first)
+        step = pause_after(0, first)
+        run("archive", "a", first, timeout=240)
+        run("restore", "a", second, timeout=240)
+        run("export", "a", tmp_path / "before", second)
+        run("resume", "a", first)
+        later = pause_after(step + 1, first)
+        run("archive", "a", first, timeout=240)
+        run("cancel", "a", first)
+        run("delete", "a", first, timeout=240)
+
+        # The second pool keeps the step whose removal is still on its way.
+        run(*submit, f"--set=save.keep_every={step}", second)
+        run(*submit, second)
+        run("resume", "a", second)
+        pause_after(later, second)
+        run("cancel", "a", second)
+        run("delete", "a", second, timeout=240)
+        held[0]()
+        run("restore", "a", "--id=again", second, timeout=240)
+        run("export", "again", tmp_path / "after", f"--step={step}", second)
+    before, after = ((tmp_path / name / "model.safetensors").read_bytes() for name in ("before", "after"))
+    assert before == after

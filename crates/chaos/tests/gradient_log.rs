@@ -5,7 +5,7 @@
 
 use std::sync::LazyLock;
 
-use trimtab_chaos::nemesis::{Disruption, Files, Layout, Testbed};
+use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Layout, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::files::{Extent, File, FileId, Kind, Source};
 use trimtab_checkpoint::sabotage::{Bug, plant};
@@ -202,5 +202,32 @@ fn a_chunk_gets_a_snapshot_instead_of_an_entry_that_is_longer() {
             }
         }
         cluster.verify("job");
+    });
+}
+
+/// N1144. One slow disk takes two minutes to store its whole forms of the paused job.
+#[test]
+fn whole_forms_that_are_slow_to_store_keep_no_lost_copy_waiting() {
+    run_with(&["model.layers=4"], HOSTS, 2, LONG_LOG, |cluster| {
+        assert!(cluster.order(Order::Pause, 30_000));
+        let name = format!("job.{:09}", cluster.committed_step().unwrap());
+        let is_manifest = |it: &String| it.starts_with(&name) && it.ends_with(".manifest");
+        let holders = |cluster: &Scripted<'_>| {
+            Vec::from_iter((0..HOSTS).filter(|&host| cluster.files(host).keys().any(is_manifest)))
+        };
+        let first = holders(cluster);
+        let slow = (0..HOSTS).rfind(|host| !first.contains(host)).unwrap();
+        cluster.set_ailing(slow, Ailment::SlowDisk { sync_ms: 4000 }, true);
+        cluster.wait(15_000);
+        spoil(cluster, first[0], ".manifest", |_| None);
+        cluster.wait(30_000);
+        assert_eq!(holders(cluster).len(), 2, "the lost copy still waits");
+
+        cluster.wait(600_000);
+        let files = Vec::from_iter((0..HOSTS).flat_map(|host| intact_files(&cluster.files(host))));
+        let manifest = files.iter().find(|file| is_manifest(&file.id().to_string())).unwrap();
+        for shard in Manifest::from_file(manifest).unwrap().whole_forms(manifest.id()) {
+            assert!(files.iter().filter(|file| *file.id() == shard.file).count() >= 2, "{}", shard.file);
+        }
     });
 }

@@ -1394,6 +1394,20 @@ fn a_restored_job_waits_for_no_host_that_is_forgotten() {
     });
 }
 
+/// N1145.
+#[test]
+fn a_restored_job_names_the_host_whose_listing_it_waits_for() {
+    run_on(8, 7, &[], |cluster| {
+        let view = pause(cluster);
+        let away = restore_while_a_shard_is_away(cluster, &view);
+        let hung = (0..8).find(|host| !away.contains(host)).unwrap();
+        cluster.hang_disk(hung, 10 * WATCH_MS);
+        cluster.wait(WATCH_MS);
+        let reason = cluster.job("job").unwrap().reason.unwrap_or_default();
+        assert!(reason.contains(&format!("host {}", host_id(hung))), "no host is named: {reason}");
+    });
+}
+
 /// N997. Each listing waits for a distant host that has no files.
 #[test]
 fn a_lost_store_is_rebuilt_without_a_listing_for_each_job_that_has_ended() {

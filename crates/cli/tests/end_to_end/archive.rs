@@ -1167,6 +1167,92 @@ fn a_spare_index_of_an_earlier_step_gives_the_newest() {
     assert_eq!(workspace.run("verify long --dir new")[0]["problems"], json!([]));
 }
 
+/// Leaves the deleted job `done` in the archive as `b61307b` did, with no second copy of its index.
+fn archive_without_a_spare(workspace: &Workspace) -> Vec<Value> {
+    let records = archive_kept_steps(workspace);
+    workspace.ask("delete done");
+    workspace.run("cluster down --dir pool");
+    fs::remove_file(workspace.path("archive/done/spare-index")).unwrap();
+    records
+}
+
+/// N1040.
+#[test]
+fn any_pool_gives_an_earlier_releases_archive_a_second_index() {
+    let workspace = Workspace::new();
+    let records = archive_without_a_spare(&workspace);
+    workspace.run("cluster up --dir new --hosts 2 --archive archive");
+    wait_until("a second index", || workspace.path("archive/done/spare-index").exists());
+    fs::write(workspace.path("archive/done/000000012.json"), [0; 4096]).unwrap();
+    workspace.run("restore done --skip-damaged --dir new");
+    assert_eq!(workspace.run("steps done --dir new"), records);
+}
+
+/// N1040.
+#[test]
+fn an_archive_whose_only_index_is_damaged_is_mended_from_its_job_file() {
+    let workspace = Workspace::new();
+    let records = archive_without_a_spare(&workspace);
+    let index = workspace.path("archive/done/000000012.json");
+    fs::write(&index, [0; 4096]).unwrap();
+    workspace.run("cluster up --dir new --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id done --dir new --set save.keep_every=3");
+    workspace.run("archive done --dir new");
+    workspace.run("restore done --id again --dir new");
+    assert_eq!(digests(&workspace.run("steps again --dir new")), digests(&records));
+}
+
+/// N1142.
+#[test]
+fn a_restore_that_a_draining_host_prevents_says_so() {
+    let workspace = Workspace::new();
+    archive_kept_steps(&workspace);
+    workspace.run("cluster up --dir new --hosts 2 --archive archive");
+    let (_drain, _) = workspace.start("drain h1 --dir new");
+    let is_draining = |host: &Value| host["state"] == "draining" || host["state"] == "drained";
+    wait_until("the drain", || workspace.run("hosts --dir new").iter().any(is_draining));
+    assert_refused(&workspace, "restore done --dir new", "host h1 is draining");
+    workspace.run("cluster up --dir new --hosts 3 --archive archive");
+    assert_eq!(workspace.run("restore done --dir new")[0]["saved_step"], 12);
+}
+
+/// N1143.
+#[test]
+fn a_restore_that_does_not_fit_is_refused_before_it_fills_a_disk() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir old --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id done --dir old --set save.keep_every=1 --set model.expert_width=128");
+    workspace.run("delete done --dir old");
+    workspace.run("cluster down --dir old");
+    let bytes: u64 = files(&workspace, "archive").iter().map(|it| it.metadata().unwrap().len()).sum();
+    assert!((6 << 20..20 << 20).contains(&bytes), "{bytes}");
+
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive --no-restart");
+    let restart = |id: &str, disk_mib: &str| {
+        let mut host = workspace.process("pool", id);
+        host.argv.extend(["--disk-mib", disk_mib].map(String::from));
+        let states =
+            || Vec::from_iter(workspace.run("hosts --dir pool").into_iter().filter(|it| it["id"] == id));
+        host.kill();
+        wait_until("the host to be gone", || states()[0]["state"] == "down");
+        let host = host.start_by_hand(&workspace);
+        wait_until("the host to be back", || states()[0]["state"] == "idle");
+        host
+    };
+    let _small = restart("h1", "4");
+    assert_refused(&workspace, "restore done --dir pool", "does not fit");
+    assert_eq!(on_hosts(&workspace, "done.", ""), Vec::<PathBuf>::new());
+
+    // With a third host it fits, and the small one keeps its reserve.
+    workspace.run("cluster up --dir pool --hosts 3 --archive archive --no-restart");
+    assert_eq!(workspace.ask("restore done")["saved_step"], 12);
+    let sizes =
+        on_hosts(&workspace, "done.", "").into_iter().filter(|it| it.parent().unwrap().ends_with("h1"));
+    let bytes: u64 = sizes.filter_map(|it| Some(it.metadata().ok()?.len())).sum();
+    assert!(bytes < 7 << 19, "{bytes}");
+    assert_sound(&workspace, "done");
+}
+
 /// Known issue N1040.
 #[test]
 #[should_panic(expected = "the kept steps are out of reach")]

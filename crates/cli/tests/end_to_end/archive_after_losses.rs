@@ -125,6 +125,70 @@ fn a_kept_step_that_returns_is_archived_after_all() {
     wait_until("an index with that step", || has_gaps() == Some(false));
 }
 
+/// Takes every copy of a file off the hosts' disks. The result brings them back.
+fn take_away(workspace: &Workspace, step: u64, kind: &str) -> impl FnOnce() + use<> {
+    let paths = files(workspace, "pool/hosts", step, kind);
+    let contents = Vec::from_iter(paths.iter().map(|it| fs::read(it).unwrap()));
+    lose(workspace, step, kind);
+    let staged = workspace.path("staged");
+    move || {
+        for (path, content) in paths.iter().zip(contents) {
+            fs::write(&staged, content).unwrap();
+            fs::rename(&staged, path).unwrap();
+        }
+    }
+}
+
+/// Whether the index that was written last lists lost files.
+fn has_gaps(workspace: &Workspace) -> Option<bool> {
+    fs::read_to_string(workspace.path("archive/j/spare-index")).ok().map(|index| index.contains("\"lost\""))
+}
+
+/// N1140.
+#[test]
+fn a_job_whose_history_is_away_is_deleted_only_once_that_is_archived() {
+    let workspace = Workspace::new();
+    let records = train(&workspace);
+    let bring_back = take_away(&workspace, 8, ".records");
+    workspace.run(UP);
+    assert_refused(&workspace, "delete j", "not all of its history");
+    // The leader's first check of the archive brings one more update.
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    bring_back();
+    wait_until("an index with that history", || has_gaps(&workspace) == Some(false));
+    workspace.ask("delete j");
+    workspace.ask("restore j --id again");
+    assert_eq!(workspace.run("steps again --dir pool"), records);
+}
+
+/// N1141.
+#[test]
+fn a_kept_step_that_was_away_while_its_job_ran_is_archived_once_that_is_paused() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let submit = "submit job.toml --id j --no-wait --set steps=40000";
+    workspace.ask(&format!("{submit} --set save.keep_every=3"));
+    wait_until("some steps", || workspace.saved_step("j") > 7);
+    workspace.ask(&format!("{submit} --set save.keep_every=0"));
+    workspace.ask("pause j");
+    workspace.run("cluster down --dir pool");
+    let bring_back = take_away(&workspace, 3, ".shard");
+    workspace.run(UP);
+    workspace.ask("resume j");
+    let log = || fs::read_to_string(workspace.path("pool/logs/s0.log")).unwrap();
+    // A running job's update is due after a kept step, and after the leader's first check.
+    let updates = || log().matches("archived step").count();
+    wait_until("an update while it runs", || {
+        updates() > 0 && workspace.ask("status j")["state"] == "running"
+    });
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    workspace.ask("archive j");
+    assert_eq!(has_gaps(&workspace), Some(true));
+    workspace.ask("pause j");
+    bring_back();
+    wait_until("an index with that step", || has_gaps(&workspace) == Some(false));
+}
+
 /// N1021.
 #[test]
 fn the_steps_of_a_deleted_job_that_cannot_be_archived_are_exported_and_forked() {
@@ -198,6 +262,31 @@ fn a_server_checks_the_archive_again_when_it_regains_the_lead() {
         workspace.run("status j");
         wait_until("the shard to be mended", || fs::read(&shard).unwrap() == sound);
         // A server that is frozen while it writes an index would hold the other up.
+        workspace.run("archive j");
+        signal(frozen.pid, Signal::CONT);
+    }
+}
+
+/// N1146.
+#[test]
+fn a_job_whose_whole_folder_is_gone_from_the_archive_is_archived_again_at_the_next_check() {
+    let mut workspace = Workspace::new();
+    workspace.run(&format!("{UP} --store etcd"));
+    workspace.run("submit job.toml --id j --dir pool");
+    workspace.environment.insert("TRIMTAB_TOKEN", workspace.listing("pool").token);
+    let servers = ["s0", "s1"].map(|id| workspace.process("pool", id));
+    // After two rounds both have led, and take the job for archived.
+    for round in 0..3 {
+        let (frozen, other) = (&servers[round % 2], &servers[1 - round % 2]);
+        signal(frozen.pid, Signal::STOP);
+        if round == 2 {
+            fs::rename(workspace.path("archive/j"), workspace.path("gone")).unwrap();
+        }
+        workspace.environment.insert("TRIMTAB_URL", format!("http://{}", other.address));
+        workspace.run("status j");
+        wait_until("an index", || workspace.path("archive/j/000000012.json").exists());
+        // The leader's first check brings one more update, and one that is frozen in it would hold the other up.
+        std::thread::sleep(std::time::Duration::from_secs(if round < 2 { 8 } else { 0 }));
         workspace.run("archive j");
         signal(frozen.pid, Signal::CONT);
     }
