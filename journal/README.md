@@ -449,7 +449,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N976](bug-n976-gates-of-another-expert.md) | Gates that did not follow the choices. |
 | [N977](bug-n977-a-view-of-a-weight.md) | A tensor that shared a weight's memory kept its first values. |
 | [N978](bug-n978-a-cache-from-the-build.md) | A cache kept what the pass that built the model had put there. |
-| [N979](bug-n979-rarer-classes-of-tokenizer.md) | Rarer classes of tokenizer may still split text otherwise. |
+| [N979](bug-n979-rarer-classes-of-tokenizer.md) | Rarer classes of tokenizer split text otherwise than `data prepare` did. |
 | [N980](bug-n980-types-whose-folders-name-a-wrong-class.md) | A Qwen3.5 folder got Qwen2's rules for splitting text. |
 | [N981](bug-n981-stacked-experts-that-skip-idle-ones.md) | A job failed once an expert was idle, if its experts were told their counts. |
 | [N982](bug-n982-which-views-of-a-weight-count.md) | A buffer beside a weight was refused, and a view that only evaluation reads was not. |

@@ -8,4 +8,4 @@
 
 **Tests.** `test_a_long_number_has_the_tokens_of_transformers` and the two after it, in `python/tests/test_tokenizer_folders.py`.
 
-**Cost.** Such data sets get another digest, so `docs/data.md` lists them among those to prepare again. A number of over 32 KiB is tokenized several times. For any other class the file is still taken as it is ([N979](bug-n979-rarer-classes-of-tokenizer.md)).
+**Cost.** Such data sets get another digest, so `docs/data.md` lists them among those to prepare again. A number of over 32 KiB is tokenized several times. For any other class the file was still taken as it was ([N979](bug-n979-rarer-classes-of-tokenizer.md)).

@@ -671,3 +671,7 @@ The tests of N858, N859, N890 and N901 in `chaos/tests/forgotten/steps.rs` now s
 ## The fix of N1073
 
 `a_job_that_has_lost_kept_steps_is_archived_and_restored_without_them` demanded that a plain `delete` gives up a kept step, which was N1073. It now demands a refusal, and then deletes with `--force`. Every other assertion is the same.
+
+## The fix of N979
+
+`test_the_types_of_model_without_a_class_of_tokenizer_are_those_of_transformers` compared a list in the source with transformers. That list is now part of a table, and `test_the_table_of_classes_is_that_of_transformers` compares all of it.

@@ -2,15 +2,14 @@
 
 import json
 import random
-import re
 import warnings
-from pathlib import Path
 
 import numpy as np
 import pytest
+import tokenizer_classes
 import transformers
 from test_data import llama_2_style_tokenizer, write_jsonl
-from tokenizers import Regex, Tokenizer, decoders, models, pre_tokenizers, trainers
+from tokenizers import Regex, Tokenizer, decoders, models, normalizers, pre_tokenizers, trainers
 from transformers import AutoTokenizer, PreTrainedTokenizerFast
 from transformers.models.auto.tokenization_auto import MODELS_WITH_INCORRECT_HUB_TOKENIZER_CLASS, TOKENIZER_MAPPING_NAMES
 
@@ -103,11 +102,8 @@ def name_class(folder, name, file, model_type, keys):
         (folder / file).write_text(json.dumps(content))
 
 
-def test_the_types_of_model_without_a_class_of_tokenizer_are_those_of_transformers():
-    source = (Path(__file__).parents[2] / "crates/data/src/prepare/pretrained.rs").read_text()
-    ours = set(re.findall(r'TYPES_WITHOUT_A_CLASS: &str = "(.*?)"', source, re.DOTALL)[0].split())
-    generic = "TokenizersBackend", "PythonBackend", "PreTrainedTokenizerFast", "MistralCommonBackend"
-    assert ours - {"\\"} == {kind for kind, name in TOKENIZER_MAPPING_NAMES.items() if name in generic}
+def test_the_table_of_classes_is_that_of_transformers():
+    assert json.loads(tokenizer_classes.TABLE.read_text()) == tokenizer_classes.table()
 
 
 @pytest.mark.parametrize("stops", [["，", "。", "。\n"], ["，", "。"], [" of ", " the "]], ids=repr)
@@ -175,11 +171,126 @@ def test_the_class_of_a_type_whose_folders_name_a_wrong_one_splits_the_text(mode
     assert_text_has_the_tokens_of_transformers(text, folder, tmp_path, records=99)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N979 in the README's known issues")
 def test_a_file_that_splits_text_otherwise_than_a_rarer_class_gives_the_tokens_of_transformers(tmp_path):
     counting_tokenizer(folder := tmp_path / "tokenizer")
     name_class(folder, "CohereTokenizer", "tokenizer_config.json", "cohere", {})
     assert_text_has_the_tokens_of_transformers("the wo\u0308rld 12345", folder, tmp_path, records=99)
+
+
+CLASSES = json.loads(tokenizer_classes.TABLE.read_text())["classes"]
+MIXED = "The wo\u0308rld's  ``ﬁrst'' year,\tनमस्ते 12345 (中文)\n\nThe end. <s> ⁂ The"
+
+
+def tokenizer_of_the_kind(name, folder, has_charsmap=False):
+    """It has the model of that class with other options, and rules that no class has. It lacks one character of `MIXED`."""
+    kind = CLASSES[name]["model"]["type"]
+    usual = "</s> <unk> <pad> [UNK] [CLS] [SEP] <s> <mask> <|endoftext|> <|startoftext|> en_XX".split()
+    model = Tokenizer(models.BPE(ignore_merges=True) if kind == "BPE" else getattr(models, kind)())
+    options = {"special_tokens": usual, "show_progress": False} | ({"unk_token": "<unk>"} if kind == "Unigram" else {})
+    if "ByteLevel" in json.dumps(CLASSES[name]):
+        model.pre_tokenizer = pre_tokenizers.ByteLevel(use_regex=False)
+        options["initial_alphabet"] = pre_tokenizers.ByteLevel.alphabet()
+    else:
+        model.pre_tokenizer = pre_tokenizers.Metaspace()
+    if suffix := CLASSES[name]["model"].get("end_of_word_suffix"):
+        options["end_of_word_suffix"] = suffix
+    texts = [form(MIXED.replace("⁂", "")) for form in (str, str.lower, normalizers.NFKC().normalize_str)]
+    model.train_from_iterator(texts * 3, getattr(trainers, f"{kind.replace('BPE', 'Bpe')}Trainer")(**options))
+    charsmap = [normalizers.Precompiled(tokenizer_classes.EMPTY_CHARSMAP)] * has_charsmap
+    model.normalizer = normalizers.Sequence([*charsmap, normalizers.Replace("e", "a")])
+    folder.mkdir()
+    model.save(str(folder / "tokenizer.json"))
+
+
+def assert_mixed_text_has_the_tokens_of_transformers(folder, tmp_path):
+    sources = {"text": write_jsonl(tmp_path / "text.jsonl", [{"text": MIXED}] * 99)}
+    vocab = trimtab.prepare(tmp_path / "data", sources, tokenizer=folder)["vocab"]
+    # Some classes take only words with their places on a page.
+    (theirs := AutoTokenizer.from_pretrained(folder).backend_tokenizer).no_padding()
+    wanted = theirs.encode(MIXED, add_special_tokens=False).ids
+    tokens = np.fromfile(tmp_path / "data/text.tokens", "u1" if vocab <= 256 else "<u2")
+    assert tokens[: len(wanted) + 1].tolist() == [*wanted, 0]
+
+
+@pytest.mark.parametrize("keys", [{}, {"add_prefix_space": True, "do_lower_case": False}], ids=["plain", "with_keys"])
+@pytest.mark.parametrize("name", [name for name, entry in CLASSES.items() if entry])
+def test_every_class_that_is_followed_gives_the_tokens_of_transformers(name, keys, tmp_path):
+    tokenizer_of_the_kind(name, folder := tmp_path / "tokenizer", has_charsmap=bool(keys))
+    if name.startswith(("Cohere", "Qwen")):
+        # The library refuses a space before each of several pieces.
+        keys = keys | {"add_prefix_space": False}
+    name_class(folder, name, "tokenizer_config.json", "", keys | ({"tags_dict": {}} if "Markup" in name else {}))
+    assert_mixed_text_has_the_tokens_of_transformers(folder, tmp_path)
+
+
+OWN_CODE = {"auto_map": {"AutoTokenizer": [None, "own.Own"]}}
+
+
+@pytest.mark.parametrize(
+    "name, model_type, keys",
+    [
+        (None, "qwen3_moe", {}),
+        (None, "nllb", {}),
+        ("Qwen2Tokenizer", "qwen3_5_moe", {}),
+        ("Qwen2Tokenizer", "qwen3_5_moe", OWN_CODE),
+        ("Qwen2Tokenizer", "qwen2", OWN_CODE),
+        ("Qwen2Tokenizer", "qwen2_moe", {"auto_map": {"AutoProcessor": "own.Own"}}),
+        ("GPT2Tokenizer", "granitemoe", OWN_CODE),
+        ("PreTrainedTokenizerFast", "qwen2", OWN_CODE),
+        ("LlamaTokenizerFast", "qwen2", {}),
+    ],
+)
+def test_the_class_is_chosen_as_in_transformers(name, model_type, keys, tmp_path):
+    tokenizer_of_the_kind("Qwen2Tokenizer", folder := tmp_path / "tokenizer")
+    name_class(folder, name, "tokenizer_config.json", model_type, keys)
+    assert_mixed_text_has_the_tokens_of_transformers(folder, tmp_path)
+
+
+@pytest.mark.parametrize("name", ["ByT5Tokenizer", "T5Tokenizer", "GemmaTokenizer"])
+def test_a_file_with_which_its_class_does_not_tokenize_is_refused(name, tmp_path):
+    counting_tokenizer(folder := tmp_path / "tokenizer")
+    name_class(folder, name, "tokenizer_config.json", "", {})
+    with pytest.raises(trimtab.BadInput, match=f"transformers takes {name}"):
+        assert_mixed_text_has_the_tokens_of_transformers(folder, tmp_path)
+    name_class(folder, "TokenizersBackend", "tokenizer_config.json", "", {})
+    assert_mixed_text_has_the_tokens_of_transformers(folder, tmp_path)
+
+
+def test_a_vocabulary_that_its_class_numbers_anew_is_refused(tmp_path):
+    tokenizer_of_the_kind("MBart50Tokenizer", folder := tmp_path / "tokenizer")
+    (folder / "tokenizer.json").write_text((folder / "tokenizer.json").read_text().replace("en_XX", "<other>"))
+    name_class(folder, "MBart50Tokenizer", "tokenizer_config.json", "", {})
+    with pytest.raises(trimtab.BadInput, match="transformers takes MBart50Tokenizer"):
+        assert_mixed_text_has_the_tokens_of_transformers(folder, tmp_path)
+
+
+def test_a_class_follows_merges_that_the_file_would_ignore(tmp_path):
+    counting_tokenizer(folder := tmp_path / "tokenizer")
+    file = json.loads((folder / "tokenizer.json").read_text())
+    file["model"] |= {"ignore_merges": True, "vocab": file["model"]["vocab"] | {"the": len(file["model"]["vocab"])}}
+    (folder / "tokenizer.json").write_text(json.dumps(file))
+    name_class(folder, "GPT2Tokenizer", "tokenizer_config.json", "dbrx", {})
+    assert_text_has_the_tokens_of_transformers("the class", folder, tmp_path, records=99)
+
+
+def test_a_default_token_of_the_class_is_kept_whole(tmp_path):
+    llama_2_style_tokenizer(folder := tmp_path / "tokenizer")
+    file = json.loads((folder / "tokenizer.json").read_text())
+    (folder / "tokenizer.json").write_text(json.dumps(file | {"added_tokens": []}))
+    name_class(folder, "LlamaTokenizer", "tokenizer_config.json", "llama", {})
+    assert_text_has_the_tokens_of_transformers("the <s> class", folder, tmp_path, records=99)
+
+
+def test_a_folder_that_asks_for_mistrals_mended_pattern_gets_it(tmp_path):
+    counting_tokenizer(folder := tmp_path / "tokenizer")
+    file = json.loads((folder / "tokenizer.json").read_text())
+    file["model"]["vocab"] |= {f"<{it}>": it for it in range(len(file["model"]["vocab"]), 100_001)}
+    (folder / "tokenizer.json").write_text(json.dumps(file))
+    name_class(folder, "PreTrainedTokenizerFast", "tokenizer_config.json", "mistral", {"fix_mistral_regex": True})
+    sources = {"text": write_jsonl(tmp_path / "text.jsonl", [{"text": "12345"}] * 99)}
+    trimtab.prepare(tmp_path / "data", sources, tokenizer=folder)
+    wanted = AutoTokenizer.from_pretrained(folder)("12345").input_ids
+    assert np.fromfile(tmp_path / "data/text.tokens", "<u4")[: len(wanted)].tolist() == wanted
 
 
 @pytest.mark.parametrize("name", OTHER_CLASSES)

@@ -20,6 +20,8 @@ pub(super) struct Declared<'a> {
     pub encoder: &'a Value,
     /// Special tokens, which come without numbers. Each is a text, or an object with a `content`.
     pub special: Vec<&'a Value>,
+    /// Those that the folder's class has by default. One that the vocabulary lacks is no token of the model, and is left out.
+    pub implied: Vec<&'a Value>,
     /// Whether special tokens in a text are tokenized as their spelling, which a `tokenizer.json` cannot say.
     pub splits_special: bool,
 }
@@ -30,12 +32,7 @@ impl Declared<'_> {
         // Whoever loads a damaged file says what is wrong with it.
         let Ok(described @ Value::Object(_)) = serde_json::from_slice(&file) else { return Ok(file) };
         let before = described["added_tokens"].as_array().cloned().unwrap_or_default();
-        let vocab: BTreeMap<&str, u64> = match &described["model"]["vocab"] {
-            Value::Array(pieces) => {
-                pieces.iter().zip(0..).filter_map(|(piece, id)| Some((piece[0].as_str()?, id))).collect()
-            }
-            ids => entries(ids).filter_map(|(text, id)| Some((text.as_str(), id.as_u64()?))).collect(),
-        };
+        let vocab = vocabulary(&described);
         let ids = before.iter().filter_map(|token| token["id"].as_u64()).chain(vocab.values().copied());
         let mut next_id = ids.max().map_or(0, |last| last.saturating_add(1));
         let mut added = before.clone();
@@ -44,7 +41,9 @@ impl Declared<'_> {
 
         let numbered = self.numbered(&places).into_iter().map(|(id, token)| (Some(id), token));
         // The export of bytes names a letter as its `eos_token`, and says that it is still to be split.
-        let special = self.special.iter().filter(|_| !self.splits_special);
+        let implied =
+            self.implied.iter().filter(|it| text_of(it).is_some_and(|text| vocab.contains_key(text)));
+        let special = self.special.iter().chain(implied).filter(|_| !self.splits_special);
         let special = special.map(|token| (None, described_fully(token, true)));
         for (declared_id, mut token) in numbered.chain(special) {
             let Some(text) = text_of(&token).filter(|text| !text.is_empty()).map(str::to_owned) else {
@@ -107,6 +106,16 @@ impl Declared<'_> {
         let mut numbered = Vec::from_iter(newer.chain(older));
         numbered.sort_by_key(|(id, _)| *id);
         numbered
+    }
+}
+
+/// The numbers of the tokens in the model of a `tokenizer.json`.
+pub(super) fn vocabulary(tokenizer: &Value) -> BTreeMap<&str, u64> {
+    match &tokenizer["model"]["vocab"] {
+        Value::Array(pieces) => {
+            pieces.iter().zip(0..).filter_map(|(piece, id)| Some((piece[0].as_str()?, id))).collect()
+        }
+        ids => entries(ids).filter_map(|(text, id)| Some((text.as_str(), id.as_u64()?))).collect(),
     }
 }
 

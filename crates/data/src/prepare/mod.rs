@@ -6,6 +6,7 @@
 
 mod added_tokens;
 mod chat;
+mod classes;
 mod files;
 mod jinja;
 mod pieces;
