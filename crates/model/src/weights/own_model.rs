@@ -9,7 +9,7 @@ use std::ops::Range;
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
-use crate::weights::same_config::first_difference;
+use crate::weights::same_config::{first_difference, first_differing_argument};
 use crate::weights::{FolderError, ModelFolder, TensorList};
 
 /// In the name of an expert's tensor, stands for its number. Without it, a layer's experts are stacked in one tensor.
@@ -214,7 +214,7 @@ impl OwnModel {
                 theirs.entry(&key).or_insert("its default".into());
                 ours.entry(key).or_insert("its default".into());
             }
-            first_difference(&theirs, &ours, &Map::new(), &Map::new())
+            first_differing_argument(&theirs, &ours)
         };
         differing.map_or(Ok(()), |(key, their, our)| {
             Err(folder.error(format!(

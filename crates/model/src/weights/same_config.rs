@@ -30,7 +30,8 @@ const IGNORED: [&str; 16] = [
 ];
 const ROPE_TABLES: [&str; 2] = ["rope_scaling", "rope_parameters"];
 const EOS: &str = "eos_token_id";
-const IGNORED_PARTS: [&str; 6] = ["_token_id", "dropout", "pdrop", "jitter", "aux_loss", "z_loss"];
+const TOKEN_ID: &str = "_token_id";
+const IGNORED_PARTS: [&str; 6] = [TOKEN_ID, "dropout", "pdrop", "jitter", "aux_loss", "z_loss"];
 
 /// Whether a key is known not to change what the weights compute, in any class.
 pub(crate) fn is_ignored(key: &str) -> bool {
@@ -102,6 +103,21 @@ pub(crate) fn first_difference(
         .chain(undeclared)
         .find(|(key, their, our)| counts(key) && !are_equal(their, our))
         .or(eos)
+}
+
+/// The same for the arguments of a hand-written model. Only its code knows what it does with a token's number, so each counts.
+pub(crate) fn first_differing_argument(folder: &Keys, model: &Keys) -> Option<(String, Value, Value)> {
+    first_difference(folder, model, &Keys::new(), &Keys::new()).or_else(|| other_token(folder, model))
+}
+
+fn other_token(folder: &Keys, model: &Keys) -> Option<(String, Value, Value)> {
+    model.iter().find_map(|(key, our)| match (folder.get(key)?, our) {
+        (their, our) if key.contains(TOKEN_ID) && !are_equal(their, our) => {
+            Some((key.clone(), their.clone(), our.clone()))
+        }
+        (Value::Object(theirs), Value::Object(ours)) => other_token(theirs, ours),
+        _ => None,
+    })
 }
 
 /// Older files have RoPE's keys at the top and in `rope_scaling`.
