@@ -8,4 +8,4 @@
 
 **Tests.** `test_a_job_of_b61307be_can_be_submitted_again_whether_or_not_it_is_lost` in `python/tests/test_lost_own_models.py`.
 
-**Cost.** A refusal under an id takes one request, and a second trial if the pool knows the id. Such a job goes on as it was admitted. `trimtab run` does not ask, so use `trimtab submit --id`. Any later check of the trial must heed `is_new`.
+**Cost.** A refusal under an id takes one request, and a second trial if the pool knows the id. Such a job goes on as it was admitted. `trimtab run` did not ask ([N1121](bug-n1121-run-and-an-earlier-trial.md)). Any later check of the trial must heed `is_new`.

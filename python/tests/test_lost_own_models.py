@@ -14,6 +14,8 @@ from test_research_models import KEYS
 from test_trial import JOB
 
 import trimtab
+from trimtab import _program
+from trimtab._job_file import settings
 from trimtab.torch._worker.probe import describe
 from trimtab.torch._worker.worker import Worker, build
 
@@ -116,3 +118,28 @@ def test_a_job_of_b61307be_can_be_submitted_again_whether_or_not_it_is_lost(name
         with pytest.raises(trimtab.BadInput, match="steps of another job"):
             pool.submit(keys | {"seed": 99}, id="old")
         assert list(pool.submit(keys, id="old").wait().steps().digest) == digests
+
+
+def test_run_goes_on_with_a_folders_job_that_the_trial_now_refuses(tmp_path):
+    prepare_data(tmp_path)
+    (tmp_path / "code").mkdir()
+    (tmp_path / "code" / "model.py").write_text(COMMON + LOGS_BIAS)
+    (tmp_path / "job.toml").touch()
+    keys = KEYS | {"steps": 2, "data.path": tmp_path / "data", "model.code": tmp_path / "code", "hosts": 1}
+
+    def run(folder, changes):
+        sets = (f"--set={it}" for it in settings(keys | changes))
+        return _program.run("run", tmp_path / "job.toml", "--dir", tmp_path / folder, *sets)
+
+    run("unsteered", {})
+    steered = {"balance.controller": "steer"}
+    with pytest.raises(trimtab.BadInput, match="selection bias"):
+        run("old", steered)
+    # As an earlier version has recorded it.
+    recorded = json.loads((tmp_path / "unsteered/control/job.json").read_text())
+    recorded["spec"] = recorded["spec"].replace('controller = "none"', 'controller = "steer"')
+    (tmp_path / "old/control").mkdir(0o700, parents=True)
+    (tmp_path / "old/control/job.json").write_text(json.dumps(recorded))
+    with pytest.raises(trimtab.BadInput, match="selection bias"):
+        run("old", steered | {"seed": 99})
+    assert run("old", steered)[-1]["step"] == 2

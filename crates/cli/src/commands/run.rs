@@ -15,6 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_data::{Dataset, Opener};
 use trimtab_job::{Change, Job, JobSpec, Upload};
+use trimtab_model::torch::Code;
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_pool::api::{JobState, JobStatus, LogsQuery, Submission, by_id};
 use trimtab_pool::{Client, ClientError};
@@ -176,7 +177,23 @@ pub(super) async fn with_cluster(
 }
 
 fn load(file: &JobFile, cluster: &LocalSettings, dir: Option<&Path>) -> Outcome<Job> {
-    let (mut spec, code) = file.read(&cluster.python)?;
+    let refusal = match file.read(&cluster.python, false) {
+        Ok(read) => return bind(read, dir),
+        Err(refusal) => refusal,
+    };
+    // An earlier version, whose trial refused less, may have begun the folder's job.
+    let begun = file.name_of_own_model().and_then(|name| recorded_in(dir, &name).ok()?);
+    let Some(begun) = begun else { return Err(refusal) };
+    let Ok(read) = file.read(&cluster.python, true) else { return Err(refusal) };
+    let job = bind(read, dir)?;
+    if job.fingerprint() == begun.job.fingerprint() { Ok(job) } else { Err(refusal) }
+}
+
+fn recorded_in(dir: Option<&Path>, name: &str) -> Outcome<Option<Recorded>> {
+    Ok(recorded(&Folder::at(dir.unwrap_or(&default_folder(name)))?))
+}
+
+fn bind((mut spec, code): (JobSpec, Option<Code>), dir: Option<&Path>) -> Outcome<Job> {
     let upload = code.map(|code| Upload { code, is_trusted: true });
     let (key, fewest) = match spec.min_hosts {
         Some(min_hosts) if min_hosts > spec.save.copies => ("min_hosts", min_hosts),
@@ -191,7 +208,7 @@ fn load(file: &JobFile, cluster: &LocalSettings, dir: Option<&Path>) -> Outcome<
         }
         _ => {}
     }
-    let earlier = recorded(&Folder::at(dir.unwrap_or(&default_folder(&spec.name)))?);
+    let earlier = recorded_in(dir, &spec.name)?;
     let earlier = earlier.as_ref().map(|earlier| &earlier.job);
     let known = earlier.map(Job::known_data);
     let data = Dataset::open_again(&spec.data.path, Opener::default(), known).map_err(data_failure)?;

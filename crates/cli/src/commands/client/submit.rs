@@ -35,13 +35,19 @@ pub struct JobFile {
 
 impl JobFile {
     /// Also returns the code that `model.code` names. Its model is built with the one of `pythons` that the job names,
-    /// or else with `python3`.
-    pub fn read(&self, pythons: &[NamedPython]) -> Outcome<(JobSpec, Option<Code>)> {
+    /// or else with `python3`. The trial of a job that `is_admitted` leaves out the checks that earlier versions lacked.
+    pub fn read(&self, pythons: &[NamedPython], is_admitted: bool) -> Outcome<(JobSpec, Option<Code>)> {
         let (mut spec, code, asked) = self.read_unprobed(false)?;
         if let Some(code) = &code {
-            probe_own_model(&mut spec, code, pythons, asked)?;
+            probe_own_model(&mut spec, code, pythons, Asked { is_admitted, ..asked })?;
         }
         Ok((spec, code))
+    }
+
+    /// The job's name, if it has a model of its own. A pipe has been read already.
+    pub fn name_of_own_model(&self) -> Option<String> {
+        let (spec, code, _) = self.path.is_file().then(|| self.read_unprobed(false))?.ok()?;
+        code.map(|_| spec.name)
     }
 
     fn read_unprobed(&self, has_id: bool) -> Outcome<(JobSpec, Option<Code>, Asked)> {
