@@ -8,4 +8,4 @@
 
 **Test.** `a_fork_that_wants_more_copies_than_its_parent_has_them_when_it_is_confirmed`.
 
-**Cost.** Such a fork takes as long as copying its state does, and gets 503 while the pool has fewer hosts than it wants copies.
+**Cost.** Such a fork takes as long as copying its state does, and gets 503 while too few hosts are up for its copies. If the pool has too few, it is [refused](bug-n1122-n1123-forks-that-wait-or-share-a-name.md).

@@ -472,6 +472,8 @@ pub struct Credentials {
 
 /// Begins a `{job}` that is an id and never a name. No name has a colon.
 pub const ID_PREFIX: &str = "id:";
+/// Begins the refusal of a fork that wants more copies than there are hosts. Their number follows.
+pub const FORK_NEEDS_HOSTS: &str = "the fork needs ";
 
 /// The word that means the job with this id, whoever asks and whatever other jobs are named.
 pub fn by_id(id: &str) -> String {

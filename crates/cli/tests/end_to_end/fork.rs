@@ -1,5 +1,6 @@
 //! `trimtab fork`. The simulator's tests aim faults at it far more often than these can.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use rustix::process::Signal;
@@ -202,12 +203,38 @@ fn a_fork_keeps_the_kept_step_that_it_starts_from_whatever_else_it_keeps() {
 #[test]
 fn a_fork_that_wants_more_copies_than_its_parent_has_them_when_it_is_confirmed() {
     let workspace = Workspace::new();
-    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
     workspace.run(&format!("submit job.toml --dir pool --id parent {KEPT}"));
-    let request = json!({"id": "fork", "step": 3, "set": ["save.copies=3", "hosts=3"]});
-    assert_eq!(fork_parent_once(&workspace, &request), 503, "no third host can have a copy");
+    let request = |id| json!({"id": id, "step": 3, "set": ["save.copies=3", "hosts=3"]});
+    assert_eq!(fork_parent_once(&workspace, &request("refused")), 400, "there is no third host");
+    workspace.run("cluster up --dir pool --hosts 3 --no-restart");
+    let third = workspace.process("pool", "h2").pid;
+    signal(third, Signal::KILL);
+    wait_until("the third host to end", || !is_alive(third));
+    assert_eq!(fork_parent_once(&workspace, &request("fork")), 503, "no third host can have a copy");
     workspace.run("cluster up --dir pool --hosts 3");
     workspace.run("fork parent --dir pool --id third --step 3 --set save.copies=3 --hosts 3");
+}
+
+#[test]
+fn a_fork_in_a_runs_folder_gets_the_hosts_for_its_copies() {
+    let workspace = Workspace::new();
+    let expected = workspace.solo_digests("--set steps=14 --set optimizer.schedule=constant");
+    workspace.run("run job.toml --dir run --hosts 1 --set optimizer.schedule=constant");
+    for (id, flags) in [("two", "--hosts 2"), ("three", "--hosts 3 --set save.copies=3")] {
+        workspace.run(&format!("fork small --dir run --id {id} --set steps=14 {flags}"));
+        assert_eq!(digests(&workspace.run(&format!("steps {id} --dir run"))), expected);
+    }
+}
+
+#[test]
+fn forks_that_are_made_at_once_get_different_names() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("submit job.toml --dir pool --id parent");
+    let fork = || workspace.run("fork parent --dir pool --no-wait")[0]["name"].as_str().unwrap().to_owned();
+    let names = std::thread::scope(|scope| [(); 6].map(|()| scope.spawn(fork)).map(|it| it.join().unwrap()));
+    assert_eq!(BTreeSet::from_iter(&names).len(), names.len(), "{names:?}");
 }
 
 #[test]

@@ -1,10 +1,14 @@
 //! The route that forks a job. A fork passes the same admission checks as any other job.
 
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::Response;
+use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
-use trimtab_coordinator::{JobView, Leader};
+use trimtab_coordinator::{HostState, JobView, Leader};
 
 use super::Server;
 use super::admission::{check_fits, check_may_submit, open_checked};
@@ -13,11 +17,14 @@ use super::error::{ApiError, Body, Path, Query};
 use super::jobs::{check_may_claim, check_quota};
 use super::lookup::{find_own, for_step};
 use super::users::authenticate;
-use crate::api::{ForkRequest, JobStatus, Role, Ticket, User};
+use crate::api::{FORK_NEEDS_HOSTS, ForkRequest, JobStatus, Role, Ticket, User};
 use crate::client::fresh_job_id;
 
 /// Leaves room for the suffix within the limit on a job's name.
 const NAME_STEM_BYTES_MAX: usize = 52;
+
+/// The default names of the forks that are under way, and so are no jobs yet. Each lasts while a request holds it.
+pub(super) type Names = Mutex<BTreeMap<JobId, Weak<str>>>;
 
 /// Queue a job that goes on from a saved step of this one, with changes to its job file
 #[utoipa::path(
@@ -54,7 +61,8 @@ async fn queue(
     check_quota(&leader, &caller, &id)?;
     check_may_claim(&leader, &caller, &id)?;
     let fork = leader.begin_fork(&parent.id, step, &id).await?;
-    set.insert(0, format!("name=\"{}\"", default_name(&leader, &parent, &id)));
+    let name = default_name(&server.fork_names, &leader, &parent, &id);
+    set.insert(0, format!("name=\"{name}\""));
     let (roots, parent_job, point) = (server.data_roots.clone(), fork.parent.clone(), fork.point.clone());
     let made = leader.job(&id).ok().map(|view| view.submission.job);
     // On another thread, so that a fork whose data hangs can still be abandoned, and let go of its parent.
@@ -68,6 +76,9 @@ async fn queue(
         upload.is_trusted &= caller.role == Role::Admin;
     }
     check_fits(&leader, &job, leader.job(&id).map_or(0, |earlier| earlier.saved_step))?;
+    if leader.job(&id).is_err() && job.spec.save.copies > fork.parent.spec.save.copies {
+        check_has_hosts_for(&leader, job.spec.save.copies)?;
+    }
     // The caller can make the checks take long, and may have been revoked since.
     authenticate(&headers, &server)?;
 
@@ -79,16 +90,40 @@ async fn queue(
     Ok((&view).into())
 }
 
+/// A fork is confirmed only with all its copies. It waits for hosts that are down, but not for ones that may never join.
+fn check_has_hosts_for(leader: &Leader, copies: usize) -> Result<(), ApiError> {
+    let states = leader.hosts().into_iter().map(|host| host.state);
+    let hosts = states.filter(|state| !matches!(state, HostState::Draining | HostState::Drained)).count();
+    if hosts >= copies {
+        return Ok(());
+    }
+    Err(ApiError::invalid(format!(
+        "{FORK_NEEDS_HOSTS}{copies} hosts for its `save.copies`, and the pool has {hosts}; add hosts, or lower that key"
+    )))
+}
+
 /// A name that no other job has, so that the parent can still be found by its own.
-fn default_name(leader: &Leader, parent: &JobView, id: &JobId) -> String {
+fn default_name(under_way: &Names, leader: &Leader, parent: &JobView, id: &JobId) -> Arc<str> {
+    // A fork lets go of its name only once it is a job, so the jobs are read after this.
+    let mut under_way = under_way.lock();
+    under_way.retain(|_, name| name.strong_count() > 0);
+    let held =
+        BTreeMap::from_iter(under_way.iter().filter_map(|(id, name)| Some((id.clone(), name.upgrade()?))));
     let name_of = |view: &JobView| view.submission.job.spec.name.clone();
     if let Ok(made_earlier) = leader.job(id) {
-        return name_of(&made_earlier);
+        return name_of(&made_earlier).into();
     }
-    let (mut stem, taken) = (name_of(parent), Vec::from_iter(leader.jobs().iter().map(name_of)));
+    if let Some(name) = held.get(id) {
+        return name.clone();
+    }
+    let (mut stem, mut taken) = (name_of(parent), Vec::from_iter(leader.jobs().iter().map(name_of)));
+    taken.extend(held.values().map(|name| name.to_string()));
     while stem.len() > NAME_STEM_BYTES_MAX {
         stem.pop();
     }
     let mut names = (1..=taken.len() + 1).map(|number| format!("{stem}-fork{number}"));
-    names.find(|name| !taken.contains(name)).expect("there are more of them than jobs")
+    let name: Arc<str> =
+        names.find(|name| !taken.contains(name)).expect("there are more of them than jobs").into();
+    under_way.insert(id.clone(), Arc::downgrade(&name));
+    name
 }

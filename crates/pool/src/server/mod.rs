@@ -105,6 +105,7 @@ pub(crate) struct Server {
     recent: Arc<recent::RecentCache>,
     losses: Arc<losses::Losses>,
     held_steps: Arc<held_steps::HeldSteps>,
+    fork_names: Arc<fork::Names>,
     logs: Arc<JobLogs>,
 }
 
@@ -159,6 +160,7 @@ pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(),
         recent: Arc::default(),
         losses: Arc::default(),
         held_steps: Arc::default(),
+        fork_names: Arc::default(),
         logs: Arc::new(JobLogs::new(config.store)),
     };
     let (logs, role) = (server.logs.clone(), server.role.clone());

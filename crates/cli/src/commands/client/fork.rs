@@ -3,10 +3,10 @@
 //! In a pool it behaves as `submit` does. In the stopped folder of a `trimtab run` it behaves as `run` does: it starts
 //! the cluster, trains the fork and stops the cluster, and the same command resumes it after an interruption.
 
-use crate::launcher::cluster::{self, ClusterLock, Folder, Layout, Lifetime, Running};
+use crate::launcher::cluster::{self, ClusterLock, Folder, Layout, Lifetime, Role, Running};
 use crate::launcher::failure::Outcome;
-use trimtab_pool::Client;
-use trimtab_pool::api::{ForkRequest, JobState, JobStatus, QueueEntry, by_id};
+use trimtab_pool::api::{FORK_NEEDS_HOSTS, ForkRequest, JobState, JobStatus, QueueEntry, by_id};
+use trimtab_pool::{Client, ClientError};
 
 use super::submit::show_queued;
 use super::{Pool, Target};
@@ -36,7 +36,7 @@ pub struct Args {
 
 pub async fn run(args: Args, output: Output) -> Outcome {
     let pool = Pool { dir: args.parent.dir()? };
-    let session = cluster::connect(pool.dir.as_deref()).await?;
+    let mut session = cluster::connect(pool.dir.as_deref()).await?;
     let parent = args.parent.find_step(&session.client, args.step).await?;
     let folder = pool.dir.as_deref().map(Folder::at).transpose()?;
     let run_folder = folder.filter(|folder| session.stopped && folder.job().exists());
@@ -47,10 +47,12 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     };
     let set =
         Vec::from_iter(args.sets.iter().cloned().chain(args.hosts.map(|hosts| format!("hosts={hosts}"))));
-    let fork_as = async |id| {
-        session.client.fork(&parent.id, ForkRequest { id, step: args.step, set: set.clone() }).await
-    };
-    let fork = if args.id.is_none() && run_folder.is_some() {
+    let make = async |client: &Client| {
+        let fork_as =
+            async |id| client.fork(&parent.id, ForkRequest { id, step: args.step, set: set.clone() }).await;
+        if args.id.is_some() || run_folder.is_none() {
+            return fork_as(args.id.clone()).await;
+        }
         // The parent may have trained on since this command made its fork.
         let unfinished = |entry: &QueueEntry| match entry {
             QueueEntry::Confirmed(job) if !job.state.has_ended() => {
@@ -58,12 +60,19 @@ pub async fn run(args: Args, output: Output) -> Outcome {
             }
             _ => None,
         };
-        let step = args.step.or(session.client.queue().await?.iter().rev().find_map(unfinished));
+        let step = args.step.or(client.queue().await?.iter().rev().find_map(unfinished));
         let first = repeatable_id(step.unwrap_or(parent.step));
-        past_deleted_ids(&session.client, &first, async |id| fork_as(Some(id)).await).await?
-    } else {
-        fork_as(args.id).await?
+        past_deleted_ids(client, &first, async |id| fork_as(Some(id)).await).await
     };
+    let mut answer = make(&session.client).await;
+    if let (Some(folder), Some(hosts)) = (&run_folder, answer.as_ref().err().and_then(hosts_needed))
+        && add_disks(folder, hosts)?
+    {
+        drop(session);
+        session = cluster::connect(pool.dir.as_deref()).await?;
+        answer = make(&session.client).await;
+    }
+    let fork = answer?;
     let Some(folder) = run_folder.filter(|_| !args.no_wait) else {
         return show_queued(session, &pool, &fork, args.no_wait, output).await;
     };
@@ -83,6 +92,24 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         follow(cluster, &fork, output).await
     };
     with_cluster(&folder, lock, layout, output, train).await
+}
+
+fn hosts_needed(refusal: &ClientError) -> Option<usize> {
+    let ClientError::Refused { message, .. } = refusal else { return None };
+    message.strip_prefix(FORK_NEEDS_HOSTS)?.split(' ').next()?.parse().ok()
+}
+
+/// A stopped folder starts a host for each disk that it has. Says whether it now has that many, within itself.
+fn add_disks(folder: &Folder, hosts: usize) -> Outcome<bool> {
+    let _lock = ClusterLock::open(folder)?;
+    let layout = Layout::read(folder)?;
+    if layout.settings.host_disks.is_some() || layout.disks >= hosts {
+        return Ok(false);
+    }
+    for index in layout.disks..hosts {
+        std::fs::create_dir_all(folder.hosts().join(Role::Host.id(index)))?;
+    }
+    Ok(true)
 }
 
 fn copies_of(job_file: &str) -> Option<usize> {
