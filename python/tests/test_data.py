@@ -285,6 +285,24 @@ def test_a_conversation_from_parquet_keeps_the_order_of_its_keys_and_its_bytes(t
     assert text == wanted + "<|im_end|>"
 
 
+TOOL = {"type": "function", "function": {"name": "move"}}
+ENCODED_RECORDS = {
+    "tools": {"messages": [QUESTION, ANSWER], "tools": json.dumps([TOOL])},
+    "each_tool": {"messages": [QUESTION, ANSWER], "tools": [json.dumps(TOOL)]},
+    "messages": {"messages": json.dumps([QUESTION, ANSWER])},
+}
+
+
+@pytest.mark.parametrize("file", ["chat.jsonl", "chat.parquet"])
+@pytest.mark.parametrize("name", ENCODED_RECORDS)
+def test_messages_and_tools_that_are_json_text_are_refused(name, file, tmp_path, chat_tokenizer):
+    write_jsonl(tmp_path / "chat.jsonl", [ENCODED_RECORDS[name]] * 20)
+    pd.DataFrame([ENCODED_RECORDS[name]] * 20).to_parquet(tmp_path / "chat.parquet")
+    template = "{% for it in tools %}{{ it | tojson }}{% endfor %}{% for m in messages %}{{ m.content }}{% endfor %}"
+    with pytest.raises(trimtab.BadInput, match="1 has .*JSON text"):
+        prepared_chat(tmp_path, chat_tokenizer, template, tmp_path / file)
+
+
 LINES = "".join(f"Line {n} says that the class of a thing is what it is made from.\n" for n in range(400))
 
 

@@ -97,7 +97,7 @@ fn parse_line(line: &[u8], field: Option<&str>) -> Result<Option<Record>, String
     let present: Vec<_> = record.as_object().into_iter().flatten().map(|(name, _)| name.as_str()).collect();
     let field = choose_field(field, &present)?;
     match &record[field] {
-        Value::String(text) => Ok(document(text.as_bytes())),
+        Value::String(text) => document(text.as_bytes(), field),
         Value::Null => Ok(None),
         Value::Array(_) => {
             Ok(Some(Record::Conversation(Conversation { json: line.into(), field: field.into() })))
@@ -106,8 +106,13 @@ fn parse_line(line: &[u8], field: Option<&str>) -> Result<Option<Record>, String
     }
 }
 
-fn document(text: &[u8]) -> Option<Record> {
-    (!text.is_empty()).then(|| Record::Document(text.to_vec()))
+/// Data sets often store a conversation as JSON text. Under another name, such text may be a document like any other.
+fn document(text: &[u8], field: &str) -> Result<Option<Record>, String> {
+    let names_conversations = ["messages", "conversation"].iter().any(|name| field.contains(name));
+    if names_conversations && serde_json::from_slice::<Vec<serde_json::Map<String, Value>>>(text).is_ok() {
+        return Err(format!("has JSON text under {field:?}; decode it, so that it is a list of messages"));
+    }
+    Ok((!text.is_empty()).then(|| Record::Document(text.to_vec())))
 }
 
 fn parquet<'a>(
@@ -153,8 +158,8 @@ fn parquet<'a>(
 
 fn parse_row(row: &Row, field: &str) -> Result<Option<Record>, String> {
     match row.get_column_iter().find(|(name, _)| *name == field).map(|(_, value)| value) {
-        Some(Field::Str(text)) => Ok(document(text.as_bytes())),
-        Some(Field::Bytes(text)) => Ok(document(text.data())),
+        Some(Field::Str(text)) => document(text.as_bytes(), field),
+        Some(Field::Bytes(text)) => document(text.data(), field),
         Some(Field::Null) => Ok(None),
         Some(Field::ListInternal(_)) => {
             let json = object_json(row.get_column_iter().map(|(name, value)| Ok((name.clone(), value))))?;

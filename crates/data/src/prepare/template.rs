@@ -63,6 +63,16 @@ impl ChatTemplate {
             );
         }
         let tools = record.field(TOOLS_FIELD).unwrap_or(&Value::None);
+        let are_schemas = match tools {
+            Value::None => true,
+            Value::List(tools) => tools.iter().all(|tool| matches!(tool, Value::Map(_))),
+            // transformers takes this for no tools.
+            Value::Text(text) => text.is_empty(),
+            _ => false,
+        };
+        if !are_schemas {
+            return Err("has tools that are not a list of objects; if they are JSON text, decode it".into());
+        }
         let template =
             self.tool_use.as_ref().filter(|_| !matches!(tools, Value::None)).unwrap_or(&self.usual);
         let render = |messages: &[_], add_generation_prompt: bool| {
