@@ -13,7 +13,9 @@ import torch
 import torch.nn.functional as F
 import transformers
 from families import FAMILIES
+from research_models import COMMON
 from safetensors.torch import load_file, save_file
+from test_research_models import KEYS
 
 import trimtab
 from trimtab._job_file import settings
@@ -160,6 +162,11 @@ def test_a_fork_on_more_hosts_that_saves_less_often_has_its_parents_bits(parent)
         parent.fork(set={"model.args.width": 8})
 
 
+def test_a_fork_cannot_be_given_other_code(parent, root):
+    with pytest.raises(trimtab.BadInput, match="model.code.* a fork cannot change it"):
+        parent.fork(set={"model.code": root / "other-code"})
+
+
 def test_a_job_starts_from_another_jobs_weights_and_bias(pool, lossy, parent, root):
     parent.export(root / "parent")
     start = {"steps": 1, "init.path": root / "parent"}
@@ -214,3 +221,13 @@ def test_a_job_with_an_earlier_versions_probe_and_its_fork_are_submitted_again(p
     for job, priority in (old, 3), (fork, 4):
         now = tomllib.loads(job_file_of(job.id))
         assert (now["priority"], now["torch"]["probe"]) == (priority, probe)
+
+
+def test_weights_are_refused_for_a_hand_written_model_with_another_token_id(pool, root, tmp_path):
+    (tmp_path / "model.py").write_text(COMMON + "def model(vocab, reset_token_id):\n    return fill(Net(vocab))\n")
+    keys = KEYS | {"steps": 1, "data.path": root / "data", "model.code": tmp_path, "model.args.reset_token_id": 10}
+    pool.submit(keys).wait().export(root / "resets")
+    keys |= {"init.path": root / "resets"}
+    with pytest.raises(trimtab.BadInput, match="has reset_token_id = 10 in its config.json"):
+        pool.submit(keys | {"model.args.reset_token_id": 32})
+    pool.submit(keys).wait()

@@ -139,6 +139,11 @@ impl Job {
         if let Some(change) = parent.changes(&spec).into_iter().find(|change| !change.suits_a_fork()) {
             return Err(refusal(change, &point).into());
         }
+        // That path is no part of the result, since the code is sent with a job. A fork has its parent's.
+        if spec.model.code != parent.model.code && made.is_none() {
+            let old = parent.model.code.as_ref().map(|path| path.display().to_string().into());
+            return Err(refusal(Change { key: "model.code".into(), old, new: None }, &point).into());
+        }
         if spec.save.copies == 1 && parent.save.copies == 1 && spec.hosts != Some(1) {
             spec.save.copies = 2;
         }
