@@ -8,8 +8,8 @@
 **Cause.** With a record, the id's files were no longer orphans, and files beyond a record count only if a later step is known (N1070). Only a job that has ended can be deleted (N1071).
 
 **Fix.** While the job waits, every file beyond its step is in doubt, and keeps its copies. `delete id:JOB --force` gives such a job up, as it does one that has lost its step.
-Another tester found that the command still asked for the job's status first, and waited. It no longer asks. The test below covers the leader's part alone.
+Another tester found that the command still asked for the job's status first, and waited. It no longer asks.
 
-**Tests.** `the_next_step_of_a_restored_job_keeps_its_copies_while_the_job_waits` and `a_restored_job_that_waits_can_be_deleted`.
+**Tests.** `the_next_step_of_a_restored_job_keeps_its_copies_while_the_job_waits`, `a_restored_job_that_waits_can_be_deleted` and `a_forced_deletion_by_id_does_not_ask_for_the_jobs_status`.
 
 **Cost.** A host with such files keeps draining until the absent hosts have returned or are forgotten.

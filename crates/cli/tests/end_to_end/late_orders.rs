@@ -380,3 +380,28 @@ fn an_attempt_without_a_sequencer_that_no_server_had_read_undoes_no_later_order(
     deliver(&workspace, String::from_iter(lines).as_bytes());
     assert_eq!(workspace.ask("status a")["state"], "paused", "the pause was undone");
 }
+
+/// N1071: a job that waits in the place of a lost one has no status.
+#[test]
+fn a_forced_deletion_by_id_does_not_ask_for_the_jobs_status() {
+    let mut workspace = Workspace::new();
+    let (pool, (tell, requests)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    let url = format!("http://{}", pool.local_addr().unwrap());
+    workspace.environment.extend([("TRIMTAB_URL", url), ("TRIMTAB_TOKEN", "token".into())]);
+    thread::spawn(move || {
+        for connection in pool.incoming() {
+            let mut client = BufReader::new(connection.unwrap());
+            let request = String::from_utf8(read_request(&mut client)).unwrap();
+            let status = if request.starts_with("DELETE") { "204 No Content" } else { "400 Bad Request" };
+            tell.send(request).unwrap();
+            write!(client.get_mut(), "HTTP/1.1 {status}\r\ncontent-length: 0\r\nconnection: close\r\n\r\n")
+                .unwrap();
+        }
+    });
+    assert_eq!(workspace.run("delete id:waiting --force")[0]["deleted"], true);
+    let request = requests.recv().unwrap();
+    assert!(
+        request.starts_with("DELETE /v1/jobs/id:waiting?") && request.contains("force=true"),
+        "{request}"
+    );
+}
