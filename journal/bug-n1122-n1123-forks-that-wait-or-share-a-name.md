@@ -12,4 +12,4 @@ The server keeps the names of the forks that are under way.
 
 **Tests.** `a_fork_in_a_runs_folder_gets_the_hosts_for_its_copies`, `a_fork_that_wants_more_copies_than_its_parent_has_them_when_it_is_confirmed` and `forks_that_are_made_at_once_get_different_names`.
 
-**Cost.** Such a fork gets 400 in place of 503, also while the missing hosts wait to be started for the first time. A fork that fails can leave a gap in the numbers.
+**Cost.** Such a fork gets 422 in place of 503, also while the missing hosts wait to be started for the first time. A fork that fails can leave a gap in the numbers.

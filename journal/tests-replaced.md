@@ -678,4 +678,4 @@ The tests of N858, N859, N890 and N901 in `chaos/tests/forgotten/steps.rs` now s
 
 ## The fix of N1122
 
-`a_fork_that_wants_more_copies_than_its_parent_has_them_when_it_is_confirmed` demanded 503 from a pool of two hosts for a fork with three copies, which was N1122. It now demands 400 there, and 503 once a third host has joined and died. Its last step is the same.
+`a_fork_that_wants_more_copies_than_its_parent_has_them_when_it_is_confirmed` demanded 503 from a pool of two hosts for a fork with three copies, which was N1122. It now demands 422 there, and 503 once a third host has joined and died. Its last step is the same.

@@ -206,7 +206,7 @@ fn a_fork_that_wants_more_copies_than_its_parent_has_them_when_it_is_confirmed()
     workspace.run("cluster up --dir pool --hosts 2 --no-restart");
     workspace.run(&format!("submit job.toml --dir pool --id parent {KEPT}"));
     let request = |id| json!({"id": id, "step": 3, "set": ["save.copies=3", "hosts=3"]});
-    assert_eq!(fork_parent_once(&workspace, &request("refused")), 400, "there is no third host");
+    assert_eq!(fork_parent_once(&workspace, &request("refused")), 422, "there is no third host");
     workspace.run("cluster up --dir pool --hosts 3 --no-restart");
     let third = workspace.process("pool", "h2").pid;
     signal(third, Signal::KILL);

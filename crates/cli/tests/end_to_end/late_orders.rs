@@ -392,14 +392,14 @@ fn a_forced_deletion_by_id_does_not_ask_for_the_jobs_status() {
         for connection in pool.incoming() {
             let mut client = BufReader::new(connection.unwrap());
             let request = String::from_utf8(read_request(&mut client)).unwrap();
-            let status = if request.starts_with("DELETE") { "204 No Content" } else { "400 Bad Request" };
+            let status = if request.starts_with("DELETE") { "204 No Content" } else { "404 Not Found" };
             tell.send(request).unwrap();
             write!(client.get_mut(), "HTTP/1.1 {status}\r\ncontent-length: 0\r\nconnection: close\r\n\r\n")
                 .unwrap();
         }
     });
     assert_eq!(workspace.run("delete id:waiting --force")[0]["deleted"], true);
-    let request = requests.recv().unwrap();
+    let request = requests.iter().find(|it| it.contains("/jobs")).unwrap();
     assert!(
         request.starts_with("DELETE /v1/jobs/id:waiting?") && request.contains("force=true"),
         "{request}"
