@@ -449,7 +449,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N976](bug-n976-gates-of-another-expert.md) | Gates that did not follow the choices. |
 | [N977](bug-n977-a-view-of-a-weight.md) | A tensor that shared a weight's memory kept its first values. |
 | [N978](bug-n978-a-cache-from-the-build.md) | A cache kept what the pass that built the model had put there. |
-| [N979](bug-n979-rarer-classes-of-tokenizer.md) | Rarer classes of tokenizer may still split text otherwise. |
+| [N979](bug-n979-rarer-classes-of-tokenizer.md) | Rarer classes of tokenizer split text otherwise than `data prepare` did. |
 | [N980](bug-n980-types-whose-folders-name-a-wrong-class.md) | A Qwen3.5 folder got Qwen2's rules for splitting text. |
 | [N981](bug-n981-stacked-experts-that-skip-idle-ones.md) | A job failed once an expert was idle, if its experts were told their counts. |
 | [N982](bug-n982-which-views-of-a-weight-count.md) | A buffer beside a weight was refused, and a view that only evaluation reads was not. |
@@ -501,6 +501,11 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1145](bug-n1145-a-hung-listing-is-not-named.md) | A job that waited for a host whose listing hung did not name that host. |
 | [N1146](bug-n1146-an-archived-folder-that-is-gone.md) | A job whose whole folder was gone from the archive was not archived again. |
 | [N1147](bug-n1147-a-removal-that-arrives-late.md) | A removal from S3 that arrived after its retry took another pool's kept step. |
+| [N1120](bug-n1120-a-token-among-the-arguments.md) | `init.path` took a hand-written model's weights although an argument named another token. |
+| [N1121](bug-n1121-run-and-an-earlier-trial.md) | `trimtab run` did not resume a job that an earlier trial had admitted. |
+| [N1122, N1123](bug-n1122-n1123-forks-that-wait-or-share-a-name.md) | A fork waited for hosts that could not come, and forks that were made at once shared a name. |
+| [N1124](bug-n1124-messages-and-tools-as-json-text.md) | `data prepare` took tools and messages that were JSON text for other things. |
+| [N1125](bug-n1125-a-fork-with-other-code.md) | A fork that named other code trained its parent's. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
 | [S3, A3](bug-s3-a3-drain-forgotten.md) | A confirmed drain was undone when the store was lost. |
