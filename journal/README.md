@@ -486,7 +486,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1073, N1074](bug-n1073-n1074-a-kept-step-that-is-only-away.md) | A kept step that was only away was left out of the archive for good. |
 | [N1075](bug-n1075-an-empty-table-changes-a-job.md) | Submitting a job again with an added empty table changed its arguments. |
 | [N1080](bug-n1080-a-job-hops-between-disks-that-tire.md) | A job hops between disks that are slow only under load. |
-| [N1081](bug-n1081-a-flood-of-reads-of-a-finished-job.md) | A flood of reads of a finished job's last steps delays other users. |
+| [N1081](bug-n1081-a-flood-of-reads-of-a-finished-job.md) | A flood of reads of a finished job's last steps delayed other users. |
 | [N1082](bug-n1082-a-rebuild-with-half-of-the-disks-slow.md) | A store is not rebuilt while half of the hosts have syncs of 10 s. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |

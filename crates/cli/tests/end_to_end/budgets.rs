@@ -4,12 +4,14 @@ use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
+use rustix::process::Signal;
 use serde_json::json;
 
 use crate::job_process::{ENDLESS, hang, write_data};
 use crate::security::{add_user, claim_id, status_of};
-use crate::support::{Background, Workspace, wait_until};
+use crate::support::{Background, Workspace, signal, wait_until};
 
 /// Sends a request, and leaves its answer unread.
 fn post(address: &str, path: &str, token: &str, body: &str) -> TcpStream {
@@ -173,4 +175,35 @@ fn one_users_reads_of_the_queue_hold_up_neither_anothers_steps_nor_her_requests(
     wait_until("the job to go on", || saved_step() > first + 10);
     let waiting = reads.iter().filter(|read| read.peek(&mut [0]).is_err()).count();
     assert!(waiting > 0, "ada had to wait for all of eve's reads");
+}
+
+/// N1081. Each read that has begun holds a connection to each host, for as long as those are frozen.
+#[test]
+fn only_a_few_reads_of_a_jobs_last_steps_begin_at_once_if_the_leader_lacks_them() {
+    const READS: usize = 150;
+    let (workspace, ada) = pool_with_two_finished_jobs();
+    let old = workspace.process("pool", "s0");
+    old.kill();
+    let server = workspace.successor("pool", &old);
+    assert_eq!(workspace.ask("status bos")["state"], "done");
+    let hosts = ["h0", "h1"].map(|id| workspace.process("pool", id).pid);
+    let descriptors = || fs::read_dir(format!("/proc/{}/fd", server.pid)).unwrap().count();
+    let before = descriptors();
+
+    hosts.iter().for_each(|&host| signal(host, Signal::STOP));
+    let read = |page: &&str| {
+        let mut stream = TcpStream::connect(&server.address).unwrap();
+        let headers = format!("Host: pool\r\nAuthorization: Bearer {ada}");
+        write!(stream, "GET /v1/jobs/adas/{page} HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+        stream
+    };
+    let _reads: Vec<_> =
+        ["steps", "fields?names=loss", "report"].iter().cycle().take(READS).map(read).collect();
+    let sample = |_| {
+        std::thread::sleep(Duration::from_millis(50));
+        descriptors()
+    };
+    let most = (0..50).map(sample).max().unwrap();
+    hosts.iter().for_each(|&host| signal(host, Signal::CONT));
+    assert!(most < before + READS + 80, "the server went from {before} descriptors to {most}");
 }

@@ -86,6 +86,11 @@ impl Leader {
             .await
     }
 
+    /// Whether the records from `step` on can be read without asking the hosts.
+    pub fn has_in_memory(&self, id: &JobId, step: u64) -> bool {
+        self.term.state().jobs.get(id).is_some_and(|job| job.live.recent.iter().any(|it| it.step == step))
+    }
+
     /// The last saved step among `limit` from `first` on, and their records if those are in memory.
     fn recent(
         &self,

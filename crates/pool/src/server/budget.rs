@@ -42,6 +42,8 @@ pub(super) enum Work {
     Order,
     /// Reading a job's log, which first writes what is new.
     Log,
+    /// A job's report, which may read its last steps from the hosts. It must not wait behind pages of history.
+    Report,
 }
 
 impl Work {
@@ -55,6 +57,7 @@ impl Work {
             Self::LongTask => (2, "long tasks"),
             Self::Order => (8, "orders"),
             Self::Log => (4, "reads of logs"),
+            Self::Report => (4, "reports"),
         }
     }
 }

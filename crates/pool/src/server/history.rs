@@ -57,11 +57,12 @@ pub(super) async fn read_steps(
 #[utoipa::path(get, path = "/v1/jobs/{job}/report", params(("job" = String, Path)), responses((status = OK, body = JobReport)))]
 pub(super) async fn report(
     State(server): State<Server>,
-    OwnJob { leader, view, .. }: OwnJob,
+    OwnJob { leader, caller, view }: OwnJob,
 ) -> Reply<JobReport> {
     if view.copies.is_none() {
         let _ = timeout(RECENT_TIMEOUT, first_repair_pass(&leader)).await;
     }
+    let _turn = server.budgets.wait_for_turn(&caller, Work::Report).await?;
     let view = leader.status(&view.id)?;
     let (spec, mut warnings) = (&view.submission.job.spec, Vec::new());
     let suspect = suspect_steps(&leader, &view).await;
@@ -148,7 +149,7 @@ pub(super) async fn steps(
 ) -> Reply<StepsPage> {
     let (view, after) = await_steps(&leader, &asked, query).await?;
     let limit = steps_per_page(&view).min(query.limit.map_or(usize::MAX, |limit| limit as usize));
-    let is_old = is_old(&view, after);
+    let is_old = is_old(&leader, &view, after);
     let read = async move {
         let steps = read_steps(&leader, &view, after.saturating_add(1), limit).await?;
         Ok(Json(StepsPage { job: (&view).into(), steps }))
@@ -173,7 +174,7 @@ pub(super) async fn fields(
         if fields.are_scalars() { SCALARS_PER_PAGE / fields.count() } else { steps_per_page(&view) };
     let limit = per_page.min(query.limit.map_or(usize::MAX, |limit| limit as usize));
     let limit = limit.min(view.saved_step.saturating_sub(after) as usize);
-    let is_old = is_old(&view, after);
+    let is_old = is_old(&leader, &view, after);
     let read = async move {
         let steps = leader.fields(&view.id, after.saturating_add(1), limit, &fields).await?;
         Ok(Json(FieldsPage { job: (&view).into(), last_step: after + steps.len() as u64, steps }))
@@ -193,9 +194,11 @@ async fn await_steps(
     Ok((leader.status(&asked.id)?, after))
 }
 
-/// Clients that follow a job are served from memory, and must not queue behind readers of old history.
-fn is_old(view: &JobView, after: u64) -> bool {
-    view.saved_step.saturating_sub(after) > RECENT_STEPS as u64
+/// Clients that follow a job are served from memory, and must not queue behind readers of old history. Whatever must be
+/// read from the hosts is old, even a job's last step.
+fn is_old(leader: &Leader, view: &JobView, after: u64) -> bool {
+    let behind = view.saved_step.saturating_sub(after);
+    behind > RECENT_STEPS as u64 || behind > 0 && !leader.has_in_memory(&view.id, after + 1)
 }
 
 /// Returns once there is a step past `after`, or the job's state has changed or never will.
