@@ -1,15 +1,12 @@
 """Cases in which a preloaded library makes the syncs of hosts slow."""
 
-import shutil
-import signal
 import subprocess
 import tempfile
 import time
 from pathlib import Path
 
-from ailments import build_slow_disk
 from known_issues.small_pool import SmallPool
-from known_issues.support import need, racy, until
+from known_issues.support import need, racy
 
 JOB = "steps = 1000000\ntokens_per_step = 512\nhosts = 2\nmodel.experts = 8"
 
@@ -32,35 +29,6 @@ def N1080(work):
         aside |= {host["id"] for host in pool.ask("hosts") if host["state"] == "set_aside"}
     restarts = str(need(pool.ask("jobs/job/logs"), "the job has no log")).count("starting after") - 1
     return restarts > 1 and aside and f"{restarts} restarts, and {len(aside)} hosts were set aside"
-
-
-@racy
-def N1082(work):
-    """The syncs of three hosts of six, none of them the job's, take 10 s. The server restarts with an old store."""
-    library, pool = build_slow_disk(work), SmallPool(work, hosts=6)
-    pool.start_server()
-    for host in pool.hosts:
-        (work / f"{host}.disk").mkdir()
-        pool.start_host(host, LD_PRELOAD=str(library), SLOW_DISK=str(work / f"{host}.disk"))
-    pool.submit("job", JOB)
-    pool.await_step("job", 6)
-    pool.server.send_signal(signal.SIGSTOP)
-    shutil.copytree(work / "s0", work / "old")
-    pool.server.send_signal(signal.SIGCONT)
-    pool.await_step("job", pool.saved_step("job") + 10)
-    own = need(pool.ask("jobs/job").get("hosts"), "the job has no hosts")
-    for host in [it for it in pool.hosts if it not in own][:3]:
-        (work / f"{host}.disk/sync_ms").write_text("10000")
-    time.sleep(0.5)
-    step = need(pool.saved_step("job"), "the job has no status")
-    pool.kill_server()
-    shutil.rmtree(work / "s0")
-    (work / "old").rename(work / "s0")
-    pool.start_server()
-    if until(lambda: pool.saved_step("job") > step + 2, 110):
-        return None
-    states = [host["state"] for host in need(pool.ask("hosts"), "the server does not answer")]
-    return f"fewer than three steps in 110 s, and {states.count('unconfirmed')} hosts of six are unconfirmed"
 
 
 def run(case):

@@ -9,7 +9,7 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -34,8 +34,8 @@ const TIMEOUT_IN_BACKOFF: Duration = Duration::from_secs(2);
 const FILES_PER_EXTRA_SECOND: u64 = 20_000;
 /// A host that has not listed a job's files after this long is also asked just to name them.
 const NAMES_ASKED_AFTER: Duration = Duration::from_secs(1);
-/// The timeout for a host in backoff that has named its files, while jobs are unconfirmed. Names make it neither a voter nor a
-/// witness. After 18 s it would give up the sync, and list its files as damaged.
+/// The timeout for a host that has named its files while jobs are unconfirmed, if it is in backoff or a store cannot be rebuilt
+/// without it. Names make it neither a voter nor a witness. After 18 s it would give up the sync, and list its files as damaged.
 const TIMEOUT_TO_CONFIRM: Duration = Duration::from_secs(17);
 /// A host that has been asked removes the files whether or not the answer is awaited.
 const REMOVAL_TIMEOUT_IN_BACKOFF: Duration = Duration::from_millis(500);
@@ -105,6 +105,10 @@ pub(crate) struct Inventory {
     pub unanswered: Vec<HostId>,
     /// Those of them that were given the full time.
     pub overdue: Vec<HostId>,
+    /// The hosts that answered only after that time, because a store could not be rebuilt without them.
+    pub late: Vec<HostId>,
+    /// A disk with a later revision than this shows that the store must be rebuilt.
+    pub trusted_revision: u64,
     pub jobs: BTreeMap<JobId, BTreeMap<FileId, Holders>>,
     /// The files of [`Kind::Commit`], which are part of no step.
     pub commits: BTreeMap<JobId, BTreeMap<FileId, Holders>>,
@@ -135,6 +139,8 @@ impl Inventory {
             hosts,
             unanswered,
             overdue,
+            late: Vec::new(),
+            trusted_revision: u64::MAX,
             jobs,
             commits,
             job_lists,
@@ -179,12 +185,15 @@ impl Inventory {
         let mut inventory = self;
         let asked = std::mem::take(&mut inventory.hosts);
         let is_hurried = |host: &HostInventory| host.in_backoff && !is_needed(&host.peer.id);
+        let (listed, is_store_behind) = (AtomicUsize::new(0), AtomicBool::new(false));
+        let rebuild_lacks_voters =
+            || is_store_behind.load(Relaxed) && 2 * listed.load(Relaxed) <= asked.len();
         let answers = join_all(asked.iter().map(async |host| {
             let limit = if is_hurried(host) { TIMEOUT_IN_BACKOFF } else { TIMEOUT };
             let file_count = AtomicU64::new(host.file_count);
             let listing =
                 inventory.client.counted_listing(&host.peer, job, fences || host.is_unlisted, &file_count);
-            let (mut names, began) = (None, Instant::now());
+            let (mut names, mut is_late, began) = (None, false, Instant::now());
             let time_is_up = async {
                 if wants_names {
                     sleep(NAMES_ASKED_AFTER).await;
@@ -194,22 +203,29 @@ impl Inventory {
                         () = wait_out_listing(began + limit, &file_count) => None,
                     };
                 }
-                let may_confirm = job.is_none() && host.in_backoff && names.is_some();
-                if may_confirm {
-                    sleep_until(began + TIMEOUT_TO_CONFIRM).await;
-                }
                 wait_out_listing(began + limit, &file_count).await;
+                if job.is_none() && names.is_some() && (host.in_backoff || rebuild_lacks_voters()) {
+                    is_late = !host.in_backoff;
+                    sleep_until(began + TIMEOUT_TO_CONFIRM).await;
+                    wait_out_listing(began + limit, &file_count).await;
+                }
             };
             let answer = tokio::select! {
                 biased;
                 answer = host.gone.run_until_cancelled(listing) => answer,
                 () = time_is_up => None,
             };
-            (answer, names)
+            if let Some(Ok(listing)) = &answer {
+                let is_later =
+                    |id: &FileId| id.kind == Kind::Register && id.step > inventory.trusted_revision;
+                is_store_behind.fetch_or(listing.files.iter().any(|held| is_later(&held.id)), Relaxed);
+                listed.fetch_add(1, Relaxed);
+            }
+            (answer, names, is_late)
         }))
         .await;
 
-        for (mut host, (answer, names)) in asked.into_iter().zip(answers) {
+        for (mut host, (answer, names, is_late)) in asked.into_iter().zip(answers) {
             let Some(Ok(listing)) = answer else {
                 if !host.gone.is_cancelled() {
                     inventory.named_by.extend(names.is_some().then(|| host.peer.id.clone()));
@@ -222,6 +238,8 @@ impl Inventory {
                 }
                 continue;
             };
+            inventory.late.extend(is_late.then(|| host.peer.id.clone()));
+            host.in_backoff |= is_late;
             host.free_bytes = listing.free_bytes;
             host.listed_bytes = listing.stored_bytes;
             if job.is_none() {

@@ -227,6 +227,15 @@ impl Register {
         self.head.number
     }
 
+    /// The number of the newest revision that a disk can have, unless the store has lost changes.
+    pub fn trusted_revision(&self) -> u64 {
+        match self {
+            Self { has_quorum: true, .. } => u64::MAX,
+            Self { is_rewound: true, .. } => 0,
+            Self { head, .. } => head.number,
+        }
+    }
+
     /// The manifest of a step that this job is known to have committed, if that is later than its `record`'s.
     pub fn floor_above(&self, id: &JobId, record: &JobRecord) -> Option<FileId> {
         let floor = self.runs.get(id).map_or_else(|| self.listed.manifest(id), |run| run.floor.clone());

@@ -227,10 +227,12 @@ impl State {
     /// Also says whether they are too few for that.
     pub(super) fn choose_witnesses(&self, job: &JobId, manifest_holders: &[HostId]) -> (Witnesses, bool) {
         let (live, copies) = (&self.jobs[job].live, self.jobs[job].record.submission.job.spec.save.copies);
+        let is_slow =
+            |id: &HostId| self.hosts[id].backoff.slow.is_some() || self.hosts[id].backoff.has_hung_disk;
         let is_fit = |id: &&HostId| {
             self.session(id).is_some()
                 && live.failed_witnesses.get(*id).is_none_or(|at| at.elapsed() > WITNESS_RETRY)
-                && (self.hosts[*id].backoff.slow.is_none() || live.grant.contains(id))
+                && (!is_slow(id) || live.grant.contains(id))
         };
         let domain = |id: &HostId| self.session(id).map(|session| &session.info.domain);
         let mut rack_sizes = BTreeMap::<_, usize>::new();

@@ -156,7 +156,8 @@ impl Repairer {
         let term = &self.term;
         if !term.state().has_confirmed_every_job() {
             // Every job that is restored or started next would wait for these hosts again.
-            term.handle(Event::ListingsOverdue(&register_id(), inventory.overdue.clone()));
+            let slow = [&inventory.overdue[..], &inventory.late].concat();
+            term.handle(Event::ListingsOverdue(&register_id(), slow));
         }
         upkeep::examine(term, inventory).await;
         let unknown: Vec<&JobId> = {

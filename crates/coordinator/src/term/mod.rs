@@ -165,6 +165,7 @@ impl Term {
         });
         let mut inventory = Inventory::of_hosts(hosts.collect(), self.files.clone());
         inventory.pool_size = state.hosts.len().max(state.hosts_expected());
+        inventory.trusted_revision = state.register.trusted_revision();
         inventory
     }
 
