@@ -506,6 +506,8 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1122, N1123](bug-n1122-n1123-forks-that-wait-or-share-a-name.md) | A fork waited for hosts that could not come, and forks that were made at once shared a name. |
 | [N1124](bug-n1124-messages-and-tools-as-json-text.md) | `data prepare` took tools and messages that were JSON text for other things. |
 | [N1125](bug-n1125-a-fork-with-other-code.md) | A fork that named other code trained its parent's. |
+| [N1081](bug-n1081-a-flood-of-reads-of-a-finished-job.md) | A flood of reads of a finished job's last steps delayed other users. |
+| [N1082](bug-n1082-a-rebuild-with-half-of-the-disks-slow.md) | A store was not rebuilt while half of the hosts had syncs of 10 s. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
 | [S3, A3](bug-s3-a3-drain-forgotten.md) | A confirmed drain was undone when the store was lost. |
