@@ -90,9 +90,10 @@ impl<'a> Needs<'a> {
     }
 
     /// An unreadable manifest of an earlier step may name any state up to that step, since it may have a gradient log.
-    /// The newest may name any file.
+    /// The newest may name any file, and so may that of a later step which the job still seeks.
     fn unread_may_name(&self, file: &FileId) -> bool {
-        self.unread.contains(&file.step)
+        self.record.seeks_lost_steps()
+            || self.unread.contains(&file.step)
             || file.kind.is_state() && self.unread.last() >= Some(&file.step)
             || self.unread.contains(&self.record.saved_step())
     }
@@ -121,6 +122,22 @@ mod tests {
         ] {
             let file = file(step, 1, kind);
             assert_eq!([!needs.is_garbage(&file, true), needs.is_in_doubt(&file, 20)], [stays; 2], "{file}");
+        }
+    }
+
+    /// N1192. A restored step names whole forms, and the lost job's later steps are built on its snapshots and its log.
+    #[test]
+    fn no_file_is_garbage_while_a_restored_job_seeks_later_steps() {
+        let (mut record, submission) = (record_at(5), file(1, 0, Kind::Submission));
+        let restored = Manifest { step: 5, ..Manifest::before_first_step(0, blake3::hash(b"")) };
+        let manifests = vec![(file(5, 1, Kind::Manifest), Some(restored.into()))];
+        for sought_step in [None, Some(10)] {
+            record.submission.sought_step = sought_step;
+            let needs = Needs::new(&record, &submission, &manifests, false);
+            for file in [file(1, 1, Kind::Shard), file(4, 1, Kind::Gradients), file(3, 1, Kind::Records)] {
+                let stays = [!needs.is_garbage(&file, true), needs.is_in_doubt(&file, 5)];
+                assert_eq!(stays, [sought_step.is_some(); 2], "{file}");
+            }
         }
     }
 
