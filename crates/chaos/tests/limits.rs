@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use rayon::prelude::*;
-use trimtab_chaos::nemesis::{Disruption, Layout, Testbed};
+use trimtab_chaos::nemesis::{Disruption, Layout, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::sabotage::{Bug, plant};
 use trimtab_job::placement::footprint;
@@ -143,4 +143,24 @@ fn the_disk_estimate_covers_the_loss_of_any_host() {
     });
     let fullest = shares.reduce(|| 0.0, f64::max);
     assert!((0.8..=1.0).contains(&fullest), "the fullest disk had {fullest} of the estimate");
+}
+
+/// N1190. The step is safe without them, and the reserve is what lets a disk store the next order.
+#[test]
+fn the_whole_forms_of_a_paused_job_leave_the_reserve() {
+    let mut scenario = Scenario { hosts_wanted: 2, snapshot_every: Some(8), ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count: 2, copies: 2, ..scenario.layout };
+    let settings = ["save.keep_every=0", "eval.every=0", "model.experts=60", "tokens_per_step=512"];
+    Simulator::new().unwrap().run_script(0, &scenario, &settings, |cluster| {
+        let used = |it: &Scripted<'_>| it.files(0).values().map(|bytes| bytes.len() as u64).sum::<u64>();
+        cluster.poll_until("step 11 is saved", 1, |it| it.committed_step() >= Some(11));
+        let before = used(cluster);
+        cluster.set_disk_capacity(before * 5 / 4);
+        assert!(cluster.order(Order::Pause, 30_000));
+        cluster.wait(30_000);
+        assert!(used(cluster) <= before + (16 << 10), "{before} bytes have become {}", used(cluster));
+        cluster.set_disk_capacity(before * 10);
+        cluster.wait(60_000);
+        assert!(used(cluster) > before * 9 / 8, "the whole forms are not stored once there is room");
+    });
 }

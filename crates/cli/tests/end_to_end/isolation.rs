@@ -265,3 +265,17 @@ fn a_job_is_not_refused_for_the_disk_space_that_it_has_taken_itself() {
     workspace.run(submit);
     workspace.ask("fork kept --id fork --step 50 --no-wait");
 }
+
+/// N1191. Hosts let a job hold its estimate, even in the reserve of their disks.
+#[test]
+fn a_job_cannot_keep_more_steps_than_fit_by_being_submitted_again() {
+    let workspace = Workspace::new();
+    let _hosts = pool_with(&workspace, "--disk-mib 20");
+    let submit = "submit job.toml --id kept --dir pool --hosts 2 --no-wait --set steps=100000";
+    workspace.run(submit);
+    wait_until("a saved step", || workspace.ask("status kept")["saved_step"] != 0);
+    workspace.ask("pause kept");
+    let refused = workspace.try_run(&format!("{submit} --set save.keep_every=1"));
+    assert!(refused.stderr.contains("does not fit"), "{}", refused.stderr);
+    workspace.run(&format!("{submit} --set save.keep_every=50000"));
+}

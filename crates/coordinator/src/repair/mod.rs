@@ -276,6 +276,8 @@ impl Repairer {
         }
         let spread = is_finished.then(|| Spread::plan(&term, &jobs, &inventory));
         drop(jobs);
+        // Every step is safe without what follows.
+        let inventory = inventory.sparing_reserves();
         if is_finished {
             self.next_whole_form =
                 whole_forms::store(&term, &inventory, &files, self.next_whole_form.take()).await;

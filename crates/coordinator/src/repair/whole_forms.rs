@@ -12,7 +12,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::{FileId, Source};
+use trimtab_checkpoint::files::{DiskLimit, FileId, Source};
 use trimtab_protocol::replay::encode_job;
 
 use super::job::{JobFiles, LoggedStep};
@@ -87,7 +87,7 @@ async fn store_job(
 }
 
 /// Has up to `copies` hosts that hold a chunk's snapshot replay it, and store the result as `name`. The next inventory
-/// shows which of them did.
+/// shows which of them did. None takes any of its disk's reserve.
 pub(crate) async fn replay_on_holders(
     term: &Term,
     inventory: &Inventory,
@@ -97,9 +97,10 @@ pub(crate) async fn replay_on_holders(
     copies: usize,
 ) {
     let holders = source.snapshot.holders.iter().filter_map(|peer| inventory.host(&peer.id)).take(copies);
+    let files = &term.files.within(DiskLimit { estimate_bytes: 0 });
     join_all(holders.map(|host| async move {
         let source = source.clone().nearest_first(&host.peer);
-        let replay = term.files.replay(&host.peer, encoded_job, vec![source], Some(name));
+        let replay = files.replay(&host.peer, encoded_job, vec![source], Some(name));
         if let Some(Err(error)) = host.gone.run_until_cancelled(replay).await {
             tracing::debug!(file = %name, "a replay failed: {error}");
         }

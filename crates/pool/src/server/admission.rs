@@ -5,7 +5,7 @@ use std::path::Path;
 
 use bytesize::ByteSize;
 use trimtab_checkpoint::saved::history::SEAL_BYTES;
-use trimtab_coordinator::{HostState, HostView, Leader, host_shapes};
+use trimtab_coordinator::{HostState, HostView, JobView, Leader, host_shapes};
 use trimtab_data::{DataError, DataRoots, Dataset, is_private, is_s3};
 use trimtab_job::placement::{HostShape, MachineSpeeds, Parallelism, footprint, resident_bytes};
 use trimtab_job::{Job, JobSpec, Upload};
@@ -50,8 +50,7 @@ pub(super) fn admit(
     let upload = code.map(|code| Upload { code, is_trusted: caller.role == Role::Admin });
     spec.hosts.get_or_insert(trainers(leader).len().min(DEFAULT_HOSTS_MAX).max(spec.min_hosts()));
     let earlier = id.and_then(|id| leader.job(&id.try_into().ok()?).ok());
-    let saved_step = earlier.as_ref().map_or(0, |view| view.saved_step);
-    let earlier = earlier.as_ref().map(|view| &*view.submission.job);
+    let (view, earlier) = (earlier.as_ref(), earlier.as_ref().map(|view| &*view.submission.job));
     let data = open_checked(&server.data_roots, &spec.data.path, earlier)?;
     if let Some(path) = spec.init.as_mut().map(|init| &mut init.path) {
         *path = resolve(&server.data_roots, "init.path", path)?;
@@ -61,7 +60,7 @@ pub(super) fn admit(
     }
     let job = Job { upload, ..Job::bind_again(spec, &data, earlier).map_err(ApiError::invalid)? };
     job.spec.init.iter().try_for_each(|init| check_bound(&server.data_roots, "init.path", &init.path))?;
-    check_fits(leader, &job, saved_step)?;
+    check_fits(leader, &job, view)?;
     let shapes = host_shapes(trainers(leader).iter().filter_map(|host| host.info.as_ref()));
     let estimate = estimate(&job, &data.source_names(), &shapes, speeds);
     Ok((job, estimate))
@@ -84,8 +83,8 @@ fn trainers(leader: &Leader) -> Vec<HostView> {
         .collect()
 }
 
-/// Refuses a job that does not suit this pool's hosts. It has `saved_step` on their disks already.
-pub(super) fn check_fits(leader: &Leader, job: &Job, saved_step: u64) -> Result<(), ApiError> {
+/// Refuses a job that does not suit this pool's hosts. It is `earlier` submitted again, if there is one.
+pub(super) fn check_fits(leader: &Leader, job: &Job, earlier: Option<&JobView>) -> Result<(), ApiError> {
     job.spec.check_cost().map_err(ApiError::invalid)?;
     let hosts = trainers(leader);
     if job.spec.save.copies < copies_min(leader) {
@@ -94,7 +93,7 @@ pub(super) fn check_fits(leader: &Leader, job: &Job, saved_step: u64) -> Result<
         ));
     }
     check_can_run_code(job, &hosts)?;
-    check_room(job, saved_step, &hosts)
+    check_room(job, earlier, &hosts)
 }
 
 fn copies_min(leader: &Leader) -> usize {
@@ -225,19 +224,34 @@ fn plan(job: &Job, parallelism: Parallelism, memory_bytes: u64) -> ParallelPlan 
     }
 }
 
+/// What the steps that `job` has yet to keep will take, if it keeps them more often than it did when it was `earlier`.
+fn added_disk_bytes(job: &Job, earlier: &JobView, hosts: usize) -> u64 {
+    let (before, now) = (earlier.submission.job.spec.save.keep_every, job.spec.save.keep_every);
+    if now == 0 || (1..=now).contains(&before) {
+        return 0;
+    }
+    let mut rest = job.clone();
+    rest.spec.steps = job.spec.steps.saturating_sub(earlier.saved_step).max(1);
+    let with_kept_steps = footprint(&rest, hosts).disk_bytes;
+    rest.spec.save.keep_every = 0;
+    with_kept_steps.saturating_sub(footprint(&rest, hosts).disk_bytes)
+}
+
 /// A job is refused if the hosts are too small for it, but not if there are too few, because more may join.
 /// Nor is it refused for the records of steps that it may never reach, or for the disk space that it has taken itself.
-fn check_room(job: &Job, saved_step: u64, hosts: &[HostView]) -> Result<(), ApiError> {
+fn check_room(job: &Job, earlier: Option<&JobView>, hosts: &[HostView]) -> Result<(), ApiError> {
     let wanted = trimtab_coordinator::hosts_wanted(job);
     // A fork keeps none of its parent's earlier steps.
     let mut own_steps = job.clone();
     own_steps.spec.steps -= job.spec.fork.as_ref().map_or(0, |fork| fork.step.min(job.spec.steps - 1));
     let needs = footprint(&own_steps, wanted);
     let memory = hosts.iter().filter_map(|host| Some(host.info.as_ref()?.memory_bytes)).max();
-    let disk = hosts.iter().filter_map(|host| host.free_bytes).max().filter(|_| saved_step == 0);
+    let disk = hosts.iter().filter_map(|host| host.free_bytes).max();
+    let begun = earlier.filter(|view| view.saved_step > 0);
+    let disk_bytes = begun.map_or(needs.disk_bytes, |view| added_disk_bytes(job, view, wanted));
     let limits = [
         ("memory", needs.memory_bytes, memory, "lower `parallelism.microbatch_tokens`"),
-        ("disk", needs.disk_bytes, disk, "raise `save.keep_every` or `balance.capacity_factor`"),
+        ("disk", disk_bytes, disk, "raise `save.keep_every` or `balance.capacity_factor`"),
     ];
     for (what, needed, most, remedy) in limits {
         if let Some(most) = most.filter(|&most| most < needed) {

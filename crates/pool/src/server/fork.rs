@@ -75,7 +75,7 @@ async fn queue(
         // Forking another user's job does not vouch for its code.
         upload.is_trusted &= caller.role == Role::Admin;
     }
-    check_fits(&leader, &job, leader.job(&id).map_or(0, |earlier| earlier.saved_step))?;
+    check_fits(&leader, &job, leader.job(&id).ok().as_ref())?;
     if leader.job(&id).is_err() && job.spec.save.copies > fork.parent.spec.save.copies {
         check_has_hosts_for(&leader, job.spec.save.copies)?;
     }
