@@ -291,3 +291,34 @@ fn a_job_whose_whole_folder_is_gone_from_the_archive_is_archived_again_at_the_ne
         signal(frozen.pid, Signal::CONT);
     }
 }
+
+/// N1148. Damaging a device takes root, so this counts what is read from it.
+#[test]
+fn a_check_of_the_archive_reads_the_device_and_not_the_page_cache() {
+    let workspace = Workspace::new();
+    workspace.run(UP);
+    workspace.run("submit job.toml --id j --dir pool --set save.keep_every=1 --set model.expert_width=128");
+    workspace.ask("archive j");
+    let read_bytes = |process: &str| {
+        let counts = fs::read_to_string(format!("/proc/{process}/io")).unwrap_or_default();
+        counts.lines().find_map(|it| it.strip_prefix("read_bytes: ")?.parse::<u64>().ok()).unwrap_or(0)
+    };
+    let shards = Vec::from_iter((1..=12).flat_map(|step| files(&workspace, "archive", step, ".shard")));
+    let read_all = || shards.iter().map(|it| fs::read(it).unwrap().len() as u64).sum::<u64>();
+    for shard in &shards {
+        workspace
+            .command("dd", "iflag=nocache count=0 status=none")
+            .arg(format!("if={}", shard.display()))
+            .status()
+            .unwrap();
+    }
+    let before = read_bytes("thread-self");
+    let bytes = read_all();
+    if read_bytes("thread-self") - before < bytes / 2 {
+        return eprintln!("skipped, since this file system has no device whose reads are counted");
+    }
+    let server = workspace.process("pool", "s0").pid.to_string();
+    let before = read_bytes(&server);
+    workspace.ask("archive j");
+    assert!(read_bytes(&server) - before >= bytes / 2, "the check has read the page cache");
+}

@@ -4,9 +4,11 @@
 
 use std::collections::BTreeSet;
 use std::time::Duration;
+use std::{fs, io};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
+use rustix::fs::{Advice, fadvise};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
 
@@ -37,6 +39,13 @@ impl Archive {
     async fn if_damaged(&self, file: FileId, rate: ReadRate) -> Result<Option<FileId>, ArchiveError> {
         if rate == ReadRate::Limited {
             tokio::time::sleep(Duration::from_secs_f64(file.bytes as f64 / LIMITED_BYTES_PER_SECOND)).await;
+        }
+        if let Some(root) = &self.folder {
+            // The page cache may have a good copy of what is damaged on the device. The read reports any error.
+            let path = root.join(file_path(&file).as_ref());
+            let evict =
+                move || Ok::<_, io::Error>(fadvise(fs::File::open(path)?, 0, None, Advice::DontNeed)?);
+            let _ = tokio::task::spawn_blocking(evict).await;
         }
         match self.read_at(&file_path(&file), &file).await {
             // A newer step may have replaced it since it was listed.
