@@ -322,3 +322,33 @@ fn a_check_of_the_archive_reads_the_device_and_not_the_page_cache() {
     workspace.ask("archive j");
     assert!(read_bytes(&server) - before >= bytes / 2, "the check has read the page cache");
 }
+
+/// N1149.
+#[test]
+fn no_job_is_deleted_into_the_bare_mount_point_of_its_archive() {
+    let workspace = Workspace::new();
+    workspace.run(UP);
+    for id in ["j", "k"] {
+        workspace.run(&format!("submit job.toml --id {id} --dir pool"));
+    }
+    workspace.ask("archive j");
+    workspace.run("cluster down --dir pool");
+    fs::rename(workspace.path("archive"), workspace.path("unmounted")).unwrap();
+    workspace.run(UP);
+    assert_refused(&workspace, "delete k", "may not be mounted");
+    workspace.run("cluster down --dir pool");
+
+    fs::rename(workspace.path("archive"), workspace.path("bare")).unwrap();
+    fs::rename(workspace.path("unmounted"), workspace.path("archive")).unwrap();
+    workspace.run(UP);
+    workspace.ask("delete k");
+    assert_eq!(workspace.ask("restore k --id again")["saved_step"], 12);
+    workspace.run("cluster down --dir pool");
+
+    // An archive that has been replaced on purpose.
+    fs::remove_dir_all(workspace.path("archive")).unwrap();
+    fs::create_dir_all(workspace.path("archive/.trimtab-archive")).unwrap();
+    workspace.run(UP);
+    workspace.ask("delete j");
+    assert_eq!(workspace.ask("restore j --id once-more")["saved_step"], 12);
+}

@@ -8,6 +8,7 @@
 //! JOB/removals/X    the files that a writer is removing just now, or the index that it is writing
 //! JOB/drafts/X      that index, until it is renamed
 //! JOB/spares/NAME   a second copy of a file that a stopped writer may yet remove
+//! .trimtab-archive  an empty folder, which a bare mount point lacks
 //! ```
 //!
 //! Invariants:
@@ -24,6 +25,7 @@ mod check;
 mod claim;
 mod folder;
 mod index;
+mod marker;
 mod publish;
 mod restore;
 mod retire;
@@ -46,10 +48,12 @@ use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind, Source};
 use trimtab_checkpoint::saved::{Manifest, ManifestError};
+use trimtab_coordinator::metastore::MetaStore;
 use trimtab_coordinator::{DesiredState, JobView, Leader, LeaderError, SavedStep};
 
 use self::check::ReadRate;
 use self::index::Index;
+use self::marker::Marker;
 use self::publish::Published;
 use crate::api::Archived;
 
@@ -97,6 +101,8 @@ pub(crate) struct Archive {
     without_retries: Option<Arc<dyn ObjectStore>>,
     /// Unless it is on S3.
     folder: Option<Arc<std::path::Path>>,
+    /// Likewise.
+    marker: Option<Arc<Marker>>,
     locks: Arc<Mutex<BTreeMap<JobId, Weak<RwLock<()>>>>>,
     /// The jobs whose last update by this server left files out, and when that was.
     gaps: Arc<Mutex<BTreeMap<JobId, Instant>>>,
@@ -104,7 +110,7 @@ pub(crate) struct Archive {
 
 impl Archive {
     /// Opens `s3://BUCKET/PREFIX`, with the usual `AWS_*` variables, or a folder.
-    pub(crate) fn open(place: &str) -> Result<Self, Box<dyn std::error::Error>> {
+    pub(crate) fn open(place: &str, store: Arc<dyn MetaStore>) -> Result<Self, Box<dyn std::error::Error>> {
         if let Some(rest) = place.strip_prefix("s3://") {
             let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
             let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
@@ -130,9 +136,11 @@ impl Archive {
         }
         let root = std::path::Path::new(place);
         // A store with a root of its own would look at that now, and its mount may hang.
-        let prefix = Path::from_absolute_path(folder::open(root)?)?;
+        let absolute = folder::open(root)?;
+        let prefix = Path::from_absolute_path(&absolute)?;
         let objects = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
-        Ok(Self { folder: Some(root.into()), ..Self::on(objects) })
+        let marker = Some(Arc::new(Marker::new(absolute, store)));
+        Ok(Self { folder: Some(root.into()), marker, ..Self::on(objects) })
     }
 
     fn on(objects: impl ObjectStore) -> Self {
@@ -142,6 +150,7 @@ impl Archive {
             objects,
             without_retries: None,
             folder: None,
+            marker: None,
             locks: Arc::default(),
             gaps: Arc::default(),
         }
@@ -186,7 +195,10 @@ impl Archive {
 
     /// Likewise, but fails if the archive then lacks any file. A disk may yet return with that, or read it again.
     pub(crate) async fn store_to_delete(&self, leader: &Leader, id: &JobId) -> Result<(), ArchiveError> {
+        // It may be mounted or unmounted meanwhile.
+        self.check_is_mounted().await?;
         let archived = self.store(leader, id).await?;
+        self.check_is_mounted().await?;
         if archived.lost_files == 0 {
             return Ok(());
         }
@@ -204,6 +216,11 @@ impl Archive {
         .into())
     }
 
+    async fn check_is_mounted(&self) -> Result<(), LeaderError> {
+        let Some(marker) = &self.marker else { return Ok(()) };
+        marker.check().await
+    }
+
     /// Copies the files that the archive lacks, and those in `damaged`. It does not check the others.
     ///
     /// It gives up once the job is deleted, since it pins the job's files, and the archive may never answer.
@@ -218,6 +235,11 @@ impl Archive {
             for _ in 0..STORE_ATTEMPTS {
                 let (archived, published) = self.copy_job(leader, id, damaged, leftovers_stay).await?;
                 if self.still_gives(&published).await? {
+                    if let Some(marker) = &self.marker
+                        && let Err(error) = marker.place_once().await
+                    {
+                        tracing::warn!("cannot mark the archive's folder: {error}");
+                    }
                     match archived.lost_files {
                         0 => self.gaps.lock().remove(id),
                         _ => self.gaps.lock().insert(id.clone(), Instant::now()),

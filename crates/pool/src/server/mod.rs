@@ -138,7 +138,8 @@ pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(),
         std::thread::Builder::new().spawn(|| files.keep_current(renewals)).map_err(cannot_listen)?;
     }
     let open = |place: &str| {
-        Archive::open(place).map_err(|error| ServeError::Settings(format!("--archive {place}: {error}")))
+        Archive::open(place, config.store.clone())
+            .map_err(|error| ServeError::Settings(format!("--archive {place}: {error}")))
     };
     let archive = config.archive.as_deref().map(open).transpose()?;
     let _archiving = archive.clone().map(|archive| {
