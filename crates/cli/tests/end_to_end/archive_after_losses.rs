@@ -291,3 +291,64 @@ fn a_job_whose_whole_folder_is_gone_from_the_archive_is_archived_again_at_the_ne
         signal(frozen.pid, Signal::CONT);
     }
 }
+
+/// N1148. Damaging a device takes root, so this counts what is read from it.
+#[test]
+fn a_check_of_the_archive_reads_the_device_and_not_the_page_cache() {
+    let workspace = Workspace::new();
+    workspace.run(UP);
+    workspace.run("submit job.toml --id j --dir pool --set save.keep_every=1 --set model.expert_width=128");
+    workspace.ask("archive j");
+    let read_bytes = |process: &str| {
+        let counts = fs::read_to_string(format!("/proc/{process}/io")).unwrap_or_default();
+        counts.lines().find_map(|it| it.strip_prefix("read_bytes: ")?.parse::<u64>().ok()).unwrap_or(0)
+    };
+    let shards = Vec::from_iter((1..=12).flat_map(|step| files(&workspace, "archive", step, ".shard")));
+    let read_all = || shards.iter().map(|it| fs::read(it).unwrap().len() as u64).sum::<u64>();
+    for shard in &shards {
+        workspace
+            .command("dd", "iflag=nocache count=0 status=none")
+            .arg(format!("if={}", shard.display()))
+            .status()
+            .unwrap();
+    }
+    let before = read_bytes("thread-self");
+    let bytes = read_all();
+    if read_bytes("thread-self") - before < bytes / 2 {
+        return eprintln!("skipped, since this file system has no device whose reads are counted");
+    }
+    let server = workspace.process("pool", "s0").pid.to_string();
+    let before = read_bytes(&server);
+    workspace.ask("archive j");
+    assert!(read_bytes(&server) - before >= bytes / 2, "the check has read the page cache");
+}
+
+/// N1149.
+#[test]
+fn no_job_is_deleted_into_the_bare_mount_point_of_its_archive() {
+    let workspace = Workspace::new();
+    workspace.run(UP);
+    for id in ["j", "k"] {
+        workspace.run(&format!("submit job.toml --id {id} --dir pool"));
+    }
+    workspace.ask("archive j");
+    workspace.run("cluster down --dir pool");
+    fs::rename(workspace.path("archive"), workspace.path("unmounted")).unwrap();
+    workspace.run(UP);
+    assert_refused(&workspace, "delete k", "may not be mounted");
+    workspace.run("cluster down --dir pool");
+
+    fs::rename(workspace.path("archive"), workspace.path("bare")).unwrap();
+    fs::rename(workspace.path("unmounted"), workspace.path("archive")).unwrap();
+    workspace.run(UP);
+    workspace.ask("delete k");
+    assert_eq!(workspace.ask("restore k --id again")["saved_step"], 12);
+    workspace.run("cluster down --dir pool");
+
+    // An archive that has been replaced on purpose.
+    fs::remove_dir_all(workspace.path("archive")).unwrap();
+    fs::create_dir_all(workspace.path("archive/.trimtab-archive")).unwrap();
+    workspace.run(UP);
+    workspace.ask("delete j");
+    assert_eq!(workspace.ask("restore j --id once-more")["saved_step"], 12);
+}
