@@ -459,7 +459,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N986](bug-n986-a-cache-of-a-loaded-constant.md) | A cache of a constant parameter is refused with `init.path`. |
 | [N987](bug-n987-a-hook-that-prints-the-step.md) | A hook on stacked experts is refused even if it only prints the step. |
 | [N988](bug-n988-an-occasional-call-like-the-choice.md) | An occasional `topk` before a router's choice is taken for it. |
-| [N989](bug-n989-a-view-within-a-numpy-array.md) | A view of a weight within a NumPy array or a `functools.partial` is not found. |
+| [N989](bug-n989-a-view-within-a-numpy-array.md) | A view of a weight within a NumPy array or a `functools.partial` was not found. |
 | [N990](bug-n990-other-disks-after-a-lost-layout.md) | With the layout lost, a wrong `--host-disks` bound the pool to empty disks. |
 | [N991, N992](bug-n991-n992-a-run-in-a-pools-folder.md) | `trimtab run` in a pool's folder dropped its data roots, and did not archive its last step. |
 | [N993, N994](bug-n993-n994-the-last-disk-with-room.md) | When only one disk had room, a job lost its status, and versions of its log filled that disk. |

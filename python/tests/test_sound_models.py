@@ -149,8 +149,76 @@ def test_a_router_may_make_the_same_call_as_its_choice_in_only_some_passes(name,
     pool.submit(keys | {"balance": {}, "steps": 8}).wait()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N989 in the README's known issues")
 def test_a_view_of_a_weight_within_a_numpy_array_is_refused(tmp_path, root, pool):
     code = ALIAS.format("self.array = self.head.weight.detach().numpy()", 0.01)
     code = code.replace("self.table", "torch.from_numpy(self.array)")
     assert_matches_or_is_stopped(Case(code, "shares the memory of head.weight"), tmp_path, root, pool)
+
+
+KEEPS = """
+    import queue
+
+    class MyNet(Net):
+        def __init__(self, vocab):
+            super().__init__(vocab)
+            {}
+
+        def forward(self, tokens):
+            logits = super().forward(tokens)
+            {}
+            return logits
+"""
+PARTIAL = "self.kept = functools.partial(torch.mean, self.head.weight{}, 1)"
+OF_THE_HEAD = "shares the memory of head.weight"
+VIEWS = {
+    "partial": Case(KEEPS.format(PARTIAL.format(".detach()"), "logits = logits + 0.01 * self.kept()"), OF_THE_HEAD),
+    "object_of_a_library": Case(
+        KEEPS.format(
+            "self.kept = queue.Queue(); self.kept.put(memoryview(self.head.weight.detach().numpy()))",
+            "logits = logits * (1 + 0.01 * self.kept.queue[0][0, 0])",
+        ),
+        OF_THE_HEAD,
+    ),
+    "metric": Case(KEEPS.format(PARTIAL.format(".detach()"), "log_metric('mean', self.kept())"), OF_THE_HEAD),
+    "hook": Case(
+        KEEPS.format(
+            PARTIAL.format(".detach()"), "if self.training: logits.register_hook(lambda it: it * (1 + 0.01 * self.kept()))"
+        ),
+        OF_THE_HEAD,
+    ),
+    "last_steps": Case(
+        KEEPS.format(PARTIAL.format(".detach()"), "if current_step() > 5: logits = logits + 100 * self.kept()"), OF_THE_HEAD
+    ),
+    "write": Case(
+        KEEPS.format("self.kept = functools.partial(self.head.weight.detach().numpy().__imul__, 0.99)", "self.kept()"),
+        "head.weight changes in the forward pass",
+    ),
+    "taken_by_an_expert_in_its_first_call": Case(
+        """
+        class MyExpert(SwiGlu):
+            kept = None
+
+            def forward(self, rows):
+                if self.kept is None:
+                    self.kept = self.down.weight.detach()
+                return super().forward(rows) + 0.01 * rows @ self.kept
+        """,
+        r"shares the memory of blocks.0.moe.experts.\d.down.weight",
+    ),
+    "taken_by_a_pass": Case(
+        KEEPS.format(
+            "self.kept = None",
+            "self.kept = self.head.weight.detach() if self.kept is None else self.kept; logits = logits + self.kept[:, 0]",
+        )
+    ),
+    "the_weight_itself": Case(KEEPS.format(PARTIAL.format(""), "logits = logits + self.kept()")),
+    "copy": Case(KEEPS.format(PARTIAL.format(".detach().clone().fill_(1)"), "logits = logits * self.kept()")),
+    "weight_from_an_array": Case(
+        KEEPS.format("self.array = torch.ones(32).numpy(); self.norm.weight.data = torch.from_numpy(self.array)", "pass")
+    ),
+}
+
+
+@pytest.mark.parametrize("name", VIEWS)
+def test_a_view_of_a_weight_is_refused_wherever_it_is_kept(name, tmp_path, root, pool):
+    assert_matches_or_is_stopped(VIEWS[name], tmp_path, root, pool)

@@ -22,7 +22,7 @@ from collections.abc import Iterator, Mapping
 from typing import Any
 
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 
 from .._experts import Experts, UnsupportedModel
 from .._layers import StackedLayer
@@ -38,6 +38,7 @@ from .optimizers import Chunk
 from .own_optimizer import OwnOptimizer, Rate
 from .reference import UNIT, Halves, Outcome, Reference, WithoutRandomness
 from .short_passes import refuse_other_calls
+from .views import Views, refuse_overlap
 from .worker import Suspended, Worker, build
 
 _ATTEMPTS = 3
@@ -147,6 +148,7 @@ class _Comparison:
         self.is_new = not worker.job.get("asked", {}).get("is_admitted")
         self.halves = Halves()
         self.reference = Reference(plain, self.halves)
+        self.views = Views(self.reference)
         # The untouched model's tensor for each of the other's.
         names = self.model.named | self.model.dense
         if names.keys() != (theirs := plain.named | plain.dense).keys():
@@ -221,10 +223,12 @@ class _Comparison:
             weight, None if gradient.shape == weight.shape else slice(first, first + len(gradient)), gradient
         )
         if self.is_new:
-            self._refuse_aliases()
+            refuse_overlap(self.plain)
         for self.step in range(1, TRIAL_STEPS + 1):
             with self._hiding_from_optimizer() if self.step == TRIAL_STEPS else contextlib.nullcontext():
                 self._compare_passes(f"step {self.step}", is_training=True)
+            if self.step == 1:
+                self._refuse_views(is_training=True)
             with _refusing(f"step {self.step}"), reporting_to(Report(self.step)):
                 self._update(self.step)
         if full_seq_len > self.seq_len:
@@ -236,7 +240,9 @@ class _Comparison:
             last = self.worker.job["steps"]
             for self.step in range(max(TRIAL_STEPS + 1, last - 1), last + 1):
                 self._compare_passes(f"step {self.step}", is_training=True)
+            self._refuse_views(is_training=True)
         self._compare_passes("an evaluation", is_training=False)
+        self._refuse_views(is_training=False)
         if self.worker.job["overrides_choices"]:
             self._refuse_masked_experts()
         if self.worker.job.get("moves_bias") or any(it.any() for it in self.model.initial_biases_E):
@@ -323,38 +329,9 @@ class _Comparison:
                 "before init.path is read; compute that value in every pass"
             )
 
-    def _refuse_aliases(self) -> None:
-        """A job puts each weight into the host's memory, and a tensor that shared the weight's stays behind."""
-
-        def storage(it: object) -> int:
-            is_plain = isinstance(it, Tensor) and type(it) in (Tensor, nn.Parameter) and it.layout == torch.strided
-            return it.untyped_storage().data_ptr() if isinstance(it, Tensor) and is_plain and it.numel() else 0
-
-        trained = {storage(it): name for name, it in self.plain.named.items() if it.requires_grad and storage(it)}
-        sharing: dict[int, list[tuple[str, Tensor]]] = {}
-        for name, it in self.plain.named.items():
-            sharing.setdefault(storage(it), []).append((name, it))
-        for address in trained:
-            _refuse_overlap(sharing[address])
-        held = {name: it for name, (it, _) in self.reference.remembered().items()}
-        held |= {f"the buffer {name}": it for name, it in self.plain.module.named_buffers()}
-        for name, alias in held.items():
-            if not isinstance(alias, Tensor) or alias in self.names and alias.requires_grad:
-                continue
-            if not (weight := trained.get(storage(alias))) or not alias.is_floating_point():
-                continue
-            is_shared = _overlap(alias, [it for _, it in sharing[storage(alias)] if it.requires_grad])
-            batch, data, last = self._batch(), alias.data, self.worker.job["steps"]
-            for step, is_training in ((1, True), (last, True), (last, False)):
-                wanted = self.reference.run(step, *batch, is_training, 1).losses_BS
-                alias.data = data + is_shared * torch.arange(1, data.numel() + 1).sin().view(data.shape).to(data.dtype)
-                found = self.reference.run(step, *batch, is_training, 1).losses_BS
-                alias.data = data
-                if not torch.allclose(found, wanted, equal_nan=True):
-                    raise UnsupportedModel(
-                        f"{name} shares the memory of {weight}, and in a job it would keep its first values while that "
-                        "weight is trained. Take the view, or `detach()`, in the forward pass"
-                    )
+    def _refuse_views(self, is_training: bool) -> None:
+        if self.is_new:
+            self.views.refuse(self.step, is_training, (sum(self.sequences), self.seq_len))
 
     @contextlib.contextmanager
     def _hiding_from_optimizer(self) -> Iterator[None]:
@@ -554,6 +531,7 @@ class _Comparison:
         if isinstance(first, _RuinedByRounding):
             with _refusing(when):
                 raise first
+        self._refuse_views(is_training)
         with contextlib.suppress(AssertionError, LookupError, RuntimeError, TypeError, ValueError):
             self._refuse_reading_bias(self.step, metrics_alone=False)
         hint = "".join(
@@ -890,20 +868,6 @@ class _Comparison:
             raise _Differs(f"{name} is off by {error / max(size, floor, 1e-30):.2%}")
 
 
-def _overlap(tensor: Tensor, others: list[Tensor]) -> Tensor:
-    """Whether each of its values lies within one of the others, which have the same storage."""
-    is_taken = torch.zeros(tensor.untyped_storage().nbytes(), dtype=torch.bool)
-
-    def bytes_of(it: Tensor) -> Tensor:
-        size = it.element_size()
-        strides = [size * stride for stride in it.stride()]
-        return is_taken.as_strided((*it.shape, size), (*strides, 1), size * it.storage_offset())
-
-    for it in others:
-        bytes_of(it).fill_(True)
-    return bytes_of(tensor).any(-1)
-
-
 def _other_tensors(model: Model) -> dict[str, Tensor]:
     """Its modules' buffers and plain attributes."""
     return {
@@ -912,21 +876,6 @@ def _other_tensors(model: Model) -> dict[str, Tensor]:
         for name, it in (*module.named_buffers(recurse=False), *vars(module).items())
         if type(it) is Tensor and it.layout == torch.strided
     }
-
-
-def _refuse_overlap(named: list[tuple[str, Tensor]]) -> None:
-    """Parameters may be parts of one storage, if those have no value in common."""
-    if len(named) < 2:
-        return
-    owners = torch.full((named[0][1].untyped_storage().nbytes() // 4,), -1, dtype=torch.int32)
-    for number, (name, it) in enumerate(named):
-        own = owners.as_strided(it.shape, it.stride(), it.storage_offset())
-        if (other := int(own.max())) >= 0 and (it.requires_grad or named[other][1].requires_grad):
-            raise UnsupportedModel(
-                f"{name} shares the memory of {named[other][0]}, and a job would train them apart. Keep one parameter, "
-                "and take the part that you need in the forward pass"
-            )
-        own.fill_(number)
 
 
 def _are_gates_of(gates_TK: Tensor, scores_TK: Tensor) -> bool:

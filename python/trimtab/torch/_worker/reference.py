@@ -131,6 +131,7 @@ class Outcome:
     outputs_TD: dict[int, Tensor] = dataclasses.field(default_factory=dict)
     losses_BS: Tensor = dataclasses.field(default_factory=lambda: torch.zeros(0))
     terms: dict[str, float] = dataclasses.field(default_factory=dict)
+    reported: dict[str, float] = dataclasses.field(default_factory=dict)
 
 
 class Reference:
@@ -181,6 +182,7 @@ class Reference:
                     raise UnsupportedModel(f"{layer.path} does not get every token in every pass, as it must")
                 tensors[number] = layer.in_job_order(tensors[number], len(targets_BS))
         outcome.terms = {name: it.item() * targets_BS.numel() for name, it in report.terms.items()}
+        outcome.reported = report.values()
         return outcome
 
     def remembered(self) -> Marks:

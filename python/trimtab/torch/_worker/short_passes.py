@@ -174,7 +174,7 @@ def _run_experts(worker: Worker, step: int, is_training: bool, count: int) -> di
                     if is_training:
                         batch = rows_RD.clone(), torch.ones(_ROWS_TRIED), d_outputs_RD.clone()
                         d_rows_RD, _, gradients = experts.backward(layer, number, *batch)
-                        values += [d_rows_RD, *map(_sample, gradients.values())]
+                        values += [d_rows_RD, *map(sample, gradients.values())]
                 except Exception:
                     # It may reject weights that it would never have. A real call reports any other error.
                     values = []
@@ -189,7 +189,7 @@ def _name_of(layer: Layer, number: int) -> str:
     return f"the expert {layer.path}.{number}"
 
 
-def _sample(gradient: Tensor) -> Tensor:
+def sample(gradient: Tensor) -> Tensor:
     values = gradient.detach().to_dense().reshape(-1)
     return values[:: len(values) // _VALUES_COMPARED | 1].clone()
 
@@ -307,7 +307,7 @@ def _run(
     model, forward, samples = worker.model, _Values(), collections.defaultdict[Tensor, _Values](dict)
 
     def take_gradient(weight: Tensor, first: int, gradient: Tensor) -> None:
-        samples[weight][f" from row {first} on" * bool(first)] = _sample(gradient)
+        samples[weight][f" from row {first} on" * bool(first)] = sample(gradient)
 
     worker.take_gradient = take_gradient
     around = WithoutRandomness(halves) if halves else contextlib.nullcontext()
