@@ -44,6 +44,19 @@ OWN_OPTIMIZER = """
         return Scaled([it for _, it in named], 0.1)
 """
 KEEPS_STATISTICS = "KEPT['last'] = Statistics(logits.std().item())"
+MEMOISED = OWN_OPTIMIZER + """
+    LAST, LISTED = dict(step=None, value=None), []
+
+    def last_ramp():
+        if LAST["step"] != current_step():
+            LAST.update(step=current_step(), value=min(1.0, current_step() / 6))
+        return LAST["value"]
+
+    def listed_ramp():
+        while len(LISTED) <= current_step():
+            LISTED.append(min(1.0, len(LISTED) / 6))
+        return LISTED[current_step()]
+"""
 CASES = {
     "counts_with_an_idle_expert": Case(SKIPS_IDLE_EXPERTS.format(before=IDLE_IN_STEP_5, more=COUNTS)),
     "skipping_a_chosen_expert": Case(
@@ -68,6 +81,19 @@ CASES = {
         "optimizer depends on.*`mean`",
     ),
     "memoised_schedule": Case(OWN_OPTIMIZER.format("logits = logits * ramp()", "ramp()")),
+    "schedule_of_the_last_step": Case(MEMOISED.format("logits = logits * last_ramp()", "last_ramp()")),
+    "schedule_in_a_list": Case(MEMOISED.format("logits = logits * listed_ramp()", "listed_ramp()")),
+    "statistic_beside_a_memoised_schedule": Case(
+        MEMOISED.format("KEPT['std'] = last_ramp() * logits.std().item()", "last_ramp() * min(1, 1000 / KEPT.get('std', 1))"),
+        r"optimizer depends on.*\(`std`\)",
+    ),
+    "statistic_in_the_place_of_a_memoised_schedule": Case(
+        MEMOISED.format("LAST.update(step=current_step(), value=ramp() * min(1, 1000 / logits.std().item()))", "last_ramp()"),
+        "optimizer depends on.*`value`",
+    ),
+    "statistics_in_a_list": Case(
+        MEMOISED.format("LISTED.append(logits.std().item())", "min(1, 1000 / LISTED[-1])"), "optimizer depends on"
+    ),
 }
 
 
@@ -106,6 +132,29 @@ def test_the_order_of_a_table_may_decide_which_part_gets_which_random_buffer(tmp
 def test_a_buffer_that_follows_from_the_order_of_a_table_is_refused(tmp_path, root, pool):
     with pytest.raises(trimtab.BadInput, match="another model from model.args.table as you wrote it"):
         pool.submit(keys_of(PARTS_OF_A_TABLE.format("torch.tensor(place + 2)"), tmp_path, root) | TABLE)
+
+
+DRAWN = {
+    "python": "random.randint(1, 10**6)",
+    "numpy": "int(numpy.random.randint(1, 10**6))",
+    "list": "[torch.randint(1, 10**6, ()) for _ in range(2)]",
+}
+
+
+def with_factors(factors):
+    code = PARTS_OF_A_TABLE.replace('self.register_buffer("factor", {})', "self.factors = {}").format(factors)
+    return "\n    import numpy, random" + code.replace("self.factor ", "torch.tensor(self.factors).sum() ")
+
+
+@pytest.mark.parametrize("name", DRAWN)
+def test_the_order_of_a_table_may_decide_which_part_gets_which_random_attribute(name, tmp_path, root, pool):
+    pool.submit(keys_of(with_factors(DRAWN[name]), tmp_path, root) | TABLE).wait()
+
+
+@pytest.mark.parametrize("factors", ["place + 2", f"place + {DRAWN['python']}", f"{DRAWN['list']} + [torch.tensor(place)]"])
+def test_an_attribute_that_follows_from_the_order_of_a_table_is_refused(factors, tmp_path, root, pool):
+    with pytest.raises(trimtab.BadInput, match="another model from model.args.table as you wrote it"):
+        pool.submit(keys_of(with_factors(factors), tmp_path, root) | TABLE)
 
 
 @pytest.mark.xfail(strict=True, raises=trimtab.BadInput, reason="N986 in the README's known issues")

@@ -33,6 +33,7 @@ from .._trace import Attributes
 from . import experts
 from .arguments import as_written, written_keys
 from .guard import TRIAL_STEPS, TrialGuard
+from .draws import plain_values, share_random_values
 from .marks import SHARED, Marker, changed, scripted_values
 from .optimizers import Chunk
 from .own_optimizer import OwnOptimizer, Rate
@@ -57,6 +58,8 @@ _LOSS_SCALE = 64.0
 _TOLERANCES = {"forward": (1e-4, 3e-2), "gradient": (1e-3, 0.15), "update": (1e-3, 1e-3)}
 # By how much the rounding of its rows may change a layer's output. It usually changes that by less than 1%.
 _ROUNDING_MAX = 0.05
+# By which a number that the passes have left is scaled, so that it crosses any threshold of the optimizer.
+_FACTORS = 1e6, 1e-6
 _SCHEDULE = "For a schedule, use trimtab.torch.current_step()"
 
 
@@ -148,7 +151,7 @@ class _Comparison:
         self.is_new = not worker.job.get("asked", {}).get("is_admitted")
         self.halves = Halves()
         self.reference = Reference(plain, self.halves)
-        self.views = Views(self.reference)
+        self.views, self.values_as_built = Views(self.reference), plain_values(plain)
         # The untouched model's tensor for each of the other's.
         names = self.model.named | self.model.dense
         if names.keys() != (theirs := plain.named | plain.dense).keys():
@@ -264,7 +267,7 @@ class _Comparison:
         ours, theirs = (it.named | it.dense for it in (self.plain, other))
         is_same = {name: it.shape for name, it in ours.items()} == {name: it.shape for name, it in theirs.items()}
         if is_same and is_whole:
-            self._share_random_tensors(other, job)
+            share_random_values(self.values_as_built, other, job, self.plain.args)
             for name, it in theirs.items():
                 it.data = ours[name].detach()
             for layer, bias_E in zip(other.layers, self.biases_E):
@@ -283,23 +286,6 @@ class _Comparison:
                 f"it, which is {self.plain.args[names[0]]!r:.200}. A job sorts the keys of a table and makes them strings; "
                 "pass a list of pairs instead"
             )
-
-    def _share_random_tensors(self, other: Model, job: dict[str, Any]) -> None:
-        """Gives `other` our values of those that are no weights. One that follows from the arguments alone must count."""
-        ours, theirs = _other_tensors(self.plain), _other_tensors(other)
-        names = [
-            name
-            for name, it in theirs.items()
-            if name in ours and ours[name].shape == it.shape and not torch.equal(ours[name], it)
-        ]
-        with contextlib.suppress(Exception):
-            if names:
-                # The seed changes Python's and NumPy's draws, and the mode those after the model's own `manual_seed`.
-                with WithoutRandomness(Halves()):
-                    again = _other_tensors(build(job | {"seed": job["seed"] ^ 1}))
-                names = [it for it in names if not torch.equal(again[it], theirs[it])]
-        for name in names:
-            theirs[name].data = ours[name].detach()
 
     def refuse_caches(self, unused: Attributes, keys: list[object], loads_weights: bool) -> None:
         """Building a model runs passes on random tokens, before `init.path` is read, and their items stay in its containers.
@@ -386,10 +372,45 @@ class _Comparison:
             finally:
                 as_left.restore()
 
+        def not_memoised(chunk: Chunk) -> list[tuple[Any, Any, Any]]:
+            """Nor does one that computes the same in a new worker, if a pass takes that value as it finds it too."""
+            try:
+                now = marker.globals()
+                self.worker.shared_as_built.restore()
+                built, values = marker.globals(), {id(it) for _, _, it in scaled}
+                names = {name for name, (it, _) in now.items() if id(it) in values}
+                names = {it for it in names if it not in built or built[it][0] is not now[it][0] or built[it][1] != now[it][1]}
+                stale = {id(built[it][0]) for it in names if it in built}
+                for factor in _FACTORS:
+                    self.worker.shared_as_built.restore()
+                    for (_, key), (table, it, _) in numbers().items():
+                        if id(it) in stale:
+                            table[key] = (it.detach() if isinstance(it, Tensor) else it) * factor + factor
+                    if not torch.equal(update(chunk), wanted):
+                        return scaled
+                    found = marker.globals()
+                    values -= {id(now[it][0]) for it in names if it not in found or found[it][1] != now[it][1]}
+                    as_left.restore()
+                values &= {id(now[it][0]) for it in names}
+                for factor in _FACTORS:
+                    scale([it for it in scaled if id(it[2]) in values], factor)
+                    given = marker.globals()
+                    self._run_unguarded()
+                    values -= {id(now[it][0]) for it in names.intersection(changed(given, marker.globals()))}
+                    as_left.restore()
+                return [it for it in scaled if id(it[2]) not in values]
+            except Exception:
+                return scaled
+            finally:
+                as_left.restore()
+
+        def scale(items: list[tuple[Any, Any, Any]], factor: float) -> None:
+            for table, key, it in items:
+                table[key] = (it.detach() if isinstance(it, Tensor) else it) * factor
+
         def updated(chunk: Chunk, factor: float) -> Tensor:
             try:
-                for table, key, it in scaled:
-                    table[key] = (it.detach() if isinstance(it, Tensor) else it) * factor
+                scale(scaled, factor)
                 return update(chunk)
             finally:
                 as_left.restore()
@@ -398,14 +419,26 @@ class _Comparison:
         for chunk in (*chunks.dense, *(it[0] for it in chunks.experts)) if left else ():
             scaled = not_recomputed(chunk)
             wanted = updated(chunk, 1.0)
-            if not all(torch.equal(updated(chunk, it), wanted) for it in (1e6, 1e-6)):
-                if torch.equal(updated(chunk, 1.0), wanted):
+            if not all(torch.equal(updated(chunk, it), wanted) for it in _FACTORS):
+                scaled = not_memoised(chunk)
+                is_same = [torch.equal(updated(chunk, it), wanted) for it in (1.0, *_FACTORS)]
+                if is_same[0] and not all(is_same):
                     names = ", ".join(dict.fromkeys(f"`{key}`" for _, key, _ in scaled))
                     raise UnsupportedModel(
                         f"the optimizer depends on a value that the forward pass leaves on a parameter or in a variable "
                         f"({names:.200}). An update runs in any process, which has seen only some token chunks or none. "
                         "Let it depend on the weights, their gradients and `optimizer.state` alone"
                     )
+
+    def _run_unguarded(self) -> None:
+        inputs_BS, targets_BS = (it[:1] for it in self._batch())
+        this = self.worker.start_pass(UNIT, self.step, inputs_BS, targets_BS, True, WithoutRandomness(self.halves))
+        this.is_guarded, this.is_silent = False, True
+        take, self.worker.take_gradient = self.worker.take_gradient, lambda *_: None
+        try:
+            self.worker.run_without_host(this)
+        finally:
+            self.worker.take_gradient = take
 
     def _refuse_reading_bias(self, step: int, metrics_alone: bool) -> None:
         """The hosts add the bias to the scores, and the model's own tensor is zero in every pass of a job."""
@@ -866,16 +899,6 @@ class _Comparison:
             raise UnsupportedModel(f"{name} is not finite, in plain PyTorch too")
         if not error <= _TOLERANCES[kind][self.halves.round] * max(size, floor):
             raise _Differs(f"{name} is off by {error / max(size, floor, 1e-30):.2%}")
-
-
-def _other_tensors(model: Model) -> dict[str, Tensor]:
-    """Its modules' buffers and plain attributes."""
-    return {
-        f"{path}.{name}": it
-        for path, module in model.module.named_modules()
-        for name, it in (*module.named_buffers(recurse=False), *vars(module).items())
-        if type(it) is Tensor and it.layout == torch.strided
-    }
 
 
 def _are_gates_of(gates_TK: Tensor, scores_TK: Tensor) -> bool:
