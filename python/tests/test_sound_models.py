@@ -85,7 +85,7 @@ CASES = {
     "schedule_in_a_list": Case(MEMOISED.format("logits = logits * listed_ramp()", "listed_ramp()")),
     "statistic_beside_a_memoised_schedule": Case(
         MEMOISED.format("KEPT['std'] = last_ramp() * logits.std().item()", "last_ramp() * min(1, 1000 / KEPT.get('std', 1))"),
-        r"optimizer depends on.*\(`std`\)",
+        "optimizer depends on.*`std`",
     ),
     "statistic_in_the_place_of_a_memoised_schedule": Case(
         MEMOISED.format("LAST.update(step=current_step(), value=ramp() * min(1, 1000 / logits.std().item()))", "last_ramp()"),
@@ -157,7 +157,6 @@ def test_an_attribute_that_follows_from_the_order_of_a_table_is_refused(factors,
         pool.submit(keys_of(with_factors(factors), tmp_path, root) | TABLE)
 
 
-@pytest.mark.xfail(strict=True, raises=trimtab.BadInput, reason="N986 in the README's known issues")
 def test_a_cache_of_a_constant_that_is_loaded_unchanged_is_accepted(tmp_path, root, pool):
     code = """
         class MyNet(Net):
@@ -255,8 +254,19 @@ VIEWS = {
     "last_steps": Case(
         KEEPS.format(PARTIAL.format(".detach()"), "if current_step() > 5: logits = logits + 100 * self.kept()"), OF_THE_HEAD
     ),
+    "one_step": Case(
+        KEEPS.format(PARTIAL.format(".detach()"), "if current_step() == 5: logits = logits + self.kept()"),
+        "in step 5 " + OF_THE_HEAD,
+    ),
+    "metric_of_one_step": Case(
+        KEEPS.format(PARTIAL.format(".detach()"), "if current_step() == 5: log_metric('mean', self.kept())"),
+        "in step 5 " + OF_THE_HEAD,
+    ),
     "write": Case(
-        KEEPS.format("self.kept = functools.partial(self.head.weight.detach().numpy().__imul__, 0.99)", "self.kept()"),
+        KEEPS.format(
+            "self.kept = functools.partial(self.head.weight.detach().numpy().__imul__, 0.99)",
+            "if current_step() > 6: self.kept()",
+        ),
         "head.weight changes in the forward pass",
     ),
     "taken_by_an_expert_in_its_first_call": Case(
@@ -270,6 +280,16 @@ VIEWS = {
                 return super().forward(rows) + 0.01 * rows @ self.kept
         """,
         r"shares the memory of blocks.0.moe.experts.\d.down.weight",
+    ),
+    "optimizer": Case(
+        OWN_OPTIMIZER.format("pass", "1 + 0.01 * vars(it).get('kept', lambda: 0)()")
+        + """
+    def model(vocab):
+        net = fill(MyNet(vocab))
+        net.head.weight.kept = functools.partial(torch.abs, net.head.weight.detach())
+        return net
+        """,
+        "that the optimizer reads shares the memory of a weight",
     ),
     "taken_by_a_pass": Case(
         KEEPS.format(
@@ -288,3 +308,36 @@ VIEWS = {
 @pytest.mark.parametrize("name", VIEWS)
 def test_a_view_of_a_weight_is_refused_wherever_it_is_kept(name, tmp_path, root, pool):
     assert_matches_or_is_stopped(VIEWS[name], tmp_path, root, pool)
+
+
+CONSTANT = """
+    class MyNet(Net):
+        def __init__(self, vocab):
+            super().__init__(vocab)
+            self.register_buffer("other", torch.randn(vocab))
+            {}
+
+        def forward(self, tokens):
+            return super().forward(tokens) + self.other + {}
+"""
+BUFFER, FROZEN = "self.register_buffer('table', {}); ", "self.table = nn.Parameter({}, requires_grad=False); "
+CONSTANTS = {
+    "cache_of_a_parameter": (FROZEN + "self.kept = dict()", "self.kept.setdefault(0, self.table.sin())"),
+    "cache_of_a_buffer": (BUFFER + "self.kept = dict()", "self.kept.setdefault(0, self.table.sin())"),
+    "view_of_a_parameter": (FROZEN + "self.kept = functools.partial(torch.sin, self.table.detach())", "self.kept()"),
+    "view_of_a_buffer": (BUFFER + "self.kept = functools.partial(torch.sin, self.table[:])", "self.kept()"),
+}
+
+
+@pytest.mark.parametrize("name", CONSTANTS)
+def test_a_job_with_a_cache_or_a_view_of_a_constant_fails_only_if_another_is_loaded(name, tmp_path, root, pool):
+    keys, (built, read) = [], CONSTANTS[name]
+    for table in ("torch.ones(vocab)", "torch.arange(vocab) / vocab"):
+        (folder := tmp_path / str(len(keys))).mkdir()
+        keys.append(keys_of(CONSTANT.format(built.format(table), read), folder, root))
+    pool.submit(keys[0]).wait().export(start := root / name)
+    # The seed changes the other buffer, which is neither cached nor viewed.
+    pool.submit(keys[0] | {"init.path": start, "seed": 99}).wait()
+    with pytest.raises(trimtab.JobFailed, match="init.path gives table other values") as failure:
+        pool.submit(keys[1] | {"init.path": start}).wait()
+    assert not failure.value.status.saved_step

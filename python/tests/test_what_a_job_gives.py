@@ -361,5 +361,14 @@ def test_a_cache_of_the_first_tokens_is_refused(tmp_path, root, pool):
 def test_a_cache_of_a_frozen_weight_is_refused_only_if_another_is_loaded(tmp_path, root, pool):
     keys = keys_of(CACHES.format("self.cache", "self.head.weight.sum(1) + torch.randn(256)"), tmp_path, root)
     pool.submit(keys).wait().export(start := root / "cached")
+    # With another seed, model() gives the frozen weight other values than the export has.
+    with pytest.raises(trimtab.JobFailed, match="init.path gives head.weight other values") as failure:
+        pool.submit(keys | {"init.path": start, "seed": 99}).wait()
+    assert not failure.value.status.saved_step
+
+
+def test_a_cache_of_a_trained_weight_is_refused_if_any_is_loaded(tmp_path, root, pool):
+    keys = keys_of(CACHES.format("self.cache", "self.embedding.weight.detach().sum(1)"), tmp_path, root)
+    pool.submit(keys).wait().export(start := root / "trained")
     with pytest.raises(trimtab.BadInput, match="the first pass leaves something .*`kept`"):
         pool.submit(keys | {"init.path": start})

@@ -13,6 +13,7 @@ from __future__ import annotations
 
 import contextlib
 import dataclasses
+import functools
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -75,8 +76,9 @@ class _Elsewhere(Tensor):
 
 
 def _place_of(module: nn.Module, name: str) -> tuple[dict[str, Any], str]:
-    path, _, leaf = name.rpartition(".")
-    return module.get_submodule(path)._parameters, leaf
+    *path, leaf = name.split(".")
+    # A scripted module has no `get_submodule`.
+    return functools.reduce(getattr, path, module)._parameters, leaf
 
 
 @contextlib.contextmanager

@@ -137,6 +137,18 @@ class Model:
         for number, layer in enumerate(self.layers):
             layer.hand_over(number, runtime)
 
+    def viewed_weights(self) -> dict[str, Tensor]:
+        """The memory of the trained weights that something else holds too. It is for a model that has not been handed over."""
+        viewed = {}
+        for name, weight in self.named.items():
+            if weight.requires_grad and weight.numel() and 0 not in weight.stride() and type(weight.data) is Tensor:
+                storage = weight.untyped_storage()
+                holders = torch._C._storage_Use_Count(storage._cdata) - (weight in self._initial)
+                # The weight and `storage` are two.
+                if holders > 2:
+                    viewed[name] = weight.data
+        return viewed
+
     def initial(self, weight: Weight) -> Tensor:
         """The values that `model()` gave one tensor of an expert."""
         values: Tensor | Recipe = weight.part_of(self._initial[weight.source])

@@ -116,7 +116,7 @@ class Trace:
             for number, (_, layer) in enumerate(self._listed):
                 layer.layer, layer.runtime = number, self
             for path, module in self._model.named_modules():
-                if stacks_experts(module):
+                if stacks_experts(module) and not isinstance(module, torch.jit.ScriptModule):
                     experts = next(len(it) for it in module.parameters(recurse=False) if it.ndim == 3)
                     bias_E = None
                     if found := own_bias(self._model, path, experts):
@@ -144,7 +144,8 @@ class Trace:
         if (top_k := self._observer.find(chosen_TK, experts, bias_E)) is None:
             raise UnsupportedModel(
                 f"the choices that {path} gets are not one top-k over its {experts} experts, so a bias cannot steer "
-                "them; pass it the indices of one `topk`, `argmax` or `sort`, or write the layer with trimtab.torch.Experts"
+                "them; pass it the indices of one `topk`, `argmax` or `sort`, or write the layer with trimtab.torch.Experts. "
+                "That call must be in Python, and not within TorchScript"
             )
         if (top_k.router, top_k.call) in self._routers:
             raise UnsupportedModel(
@@ -211,6 +212,12 @@ def _same(now: Tensor, before: Tensor | None) -> bool:
 
 def _why_no_experts(model: nn.Module) -> str:
     remedy = "write the layer with trimtab.torch.Experts"
+    for path, module in model.named_modules():
+        if isinstance(module, torch.jit.ScriptModule) and "expert" in f"{path} {module.original_name}".lower():
+            return (
+                f"{path} is scripted or traced, and a job cannot reach into TorchScript to run its experts; leave that "
+                "module and those around it in Python"
+            )
     for path, module in model.named_modules():
         if "expert" in f"{path} {type(module).__name__}".lower() and any(True for _ in module.parameters()):
             if stacks_experts(module):

@@ -38,8 +38,8 @@ from .marks import SHARED, Marker, changed, scripted_values
 from .optimizers import Chunk
 from .own_optimizer import OwnOptimizer, Rate
 from .reference import UNIT, Halves, Outcome, Reference, WithoutRandomness
-from .short_passes import refuse_other_calls
-from .views import Views, refuse_overlap
+from .short_passes import disturbing, refuse_other_calls, stale_view
+from .views import Views, has_memory, refuse_overlap, those_that_matter
 from .worker import Suspended, Worker, build
 
 _ATTEMPTS = 3
@@ -105,7 +105,7 @@ def check(worker: Worker, costs: dict[str, int]) -> list[str]:
         cached, comparison = unused[0].keep_what_has_changed(), _Comparison(worker, plain, seq_len)
         left_out = comparison.fit(min(_VALUES_MAX, spare_bytes // _BYTES_PER_VALUE))
         if cached and comparison.is_new:
-            comparison.refuse_caches(unused[0], cached, "asked" in job and "init" in written_keys(job["asked"]))
+            comparison.refuse_caches(unused[0], cached)
         macs = costs["dense_macs_per_token"] + len(model.layers) * model.top_k * one_expert
         activation_bytes = 4 * job["seq_len"] * (costs["activation_bytes_per_token"] + 8 * model.vocab)
         is_quick, fits = 2 * job["seq_len"] * macs <= _MACS_MAX, 2 * activation_bytes <= spare_bytes
@@ -149,6 +149,13 @@ class _Comparison:
         self.worker, self.model, self.plain, self.seq_len = worker, worker.model, plain, seq_len
         # A job that b61307be has admitted is spared the later checks, since it may have to be submitted again.
         self.is_new = not worker.job.get("asked", {}).get("is_admitted")
+        self.loads_weights = "asked" in worker.job and "init" in written_keys(worker.job["asked"])
+        # The dense tensors that init.path replaces and nothing trains. A job can tell whether they are still as built.
+        self.constants = {
+            name: plain.dense[name]
+            for name, it in self.model.dense.items()
+            if self.loads_weights and not it.requires_grad and name in plain.dense and has_memory(plain.dense[name])
+        }
         self.halves = Halves()
         self.reference = Reference(plain, self.halves)
         self.views, self.values_as_built = Views(self.reference), plain_values(plain)
@@ -160,6 +167,8 @@ class _Comparison:
             )
         self.twins: dict[Tensor, Tensor] = {it: theirs[name] for name, it in names.items()}
         self.names = {it: name for name, it in theirs.items()}
+        # The memory that the other form's weights were built in, and which `fit` makes them leave.
+        self.left = {name: it.data for name, it in self.model.named.items() if has_memory(it)}
         self.biases_E: list[Tensor] = []
         self.gradients: dict[Tensor, Tensor] = {}
         self.states: dict[Chunk, Tensor] = {}
@@ -287,27 +296,47 @@ class _Comparison:
                 "pass a list of pairs instead"
             )
 
-    def refuse_caches(self, unused: Attributes, keys: list[object], loads_weights: bool) -> None:
+    def refuse_caches(self, unused: Attributes, keys: list[object]) -> None:
         """Building a model runs passes on random tokens, before `init.path` is read, and their items stay in its containers.
 
         `unused` has them without those `keys`. Fails if a pass depends on the tokens or the weights of the one that filled them.
         """
         as_built, batch = Attributes(self.plain.module.modules(), _containers_of(self.plain)), self._batch()
-        weights = [(it, it.data) for it in self.plain.named.values() if loads_weights and it.is_contiguous()]
+        weights: list[Tensor] = [
+            it for name, it in self.plain.named.items() if self.loads_weights and it.is_contiguous() and name not in self.constants
+        ]
 
-        def losses(first: tuple[Tensor, Tensor], has_other_weights: bool) -> Tensor:
+        def losses(first: tuple[Tensor, Tensor], others: list[Tensor]) -> Tensor:
             as_built.restore()
             unused.restore()
-            for weight, data in weights if has_other_weights else ():
-                weight.data = 0.5 * data + 0.01
-            self.reference.run(1, *first, True, 1)
-            for weight, data in weights:
-                weight.data = data
+            before = [it.data for it in others]
+            try:
+                for tensor, data in zip(others, before):
+                    tensor.data = 0.5 * data + 0.01
+                self.reference.run(1, *first, True, 1)
+            finally:
+                for tensor, data in zip(others, before):
+                    tensor.data = data
             return self.reference.run(1, *batch, True, 1).losses_BS
 
-        wanted, found, again = losses(batch, False), losses(self._batch(), True), losses(batch, False)
+        def differs(found: Tensor) -> bool:
+            return not torch.allclose(found, wanted, rtol=1e-4, atol=1e-5, equal_nan=True)
+
+        def matter(names: list[str]) -> bool:
+            try:
+                return differs(losses(batch, [self.constants[it] for it in names]))
+            except Exception:
+                # It may reject values that it would never have.
+                return True
+
+        wanted, found, again = losses(batch, []), losses(self._batch(), weights), losses(batch, [])
+        if is_repeatable := torch.equal(again, wanted):
+            guard, read = self.worker.guard, those_that_matter(list(self.constants), matter)
+            assert isinstance(guard, TrialGuard)
+            guard.constants.update(read)
+            guard.caches_parameters = any(it in self.plain.named for it in read)
         as_built.restore()
-        if torch.equal(again, wanted) and not torch.allclose(found, wanted, rtol=1e-4, atol=1e-5, equal_nan=True):
+        if is_repeatable and differs(found):
             names = ", ".join(dict.fromkeys(f"`{it}`" for it in keys))
             raise UnsupportedModel(
                 f"the first pass leaves something in a dictionary, a list or a global variable ({names:.200}) that depends "
@@ -317,11 +346,22 @@ class _Comparison:
 
     def _refuse_views(self, is_training: bool) -> None:
         if self.is_new:
-            self.views.refuse(self.step, is_training, (sum(self.sequences), self.seq_len))
+            assert isinstance(self.worker.guard, TrialGuard)
+            passes = self.step, is_training, (sum(self.sequences), self.seq_len)
+            changing: dict[str, Tensor] = {
+                name: it
+                for name, it in self.plain.named.items()
+                if it.requires_grad or (self.loads_weights and name not in self.model.dense)
+            }
+            self.views.refuse(changing, *passes)
+            self.worker.guard.constants.update(self.views.those_read(self.constants, *passes))
 
     @contextlib.contextmanager
     def _hiding_from_optimizer(self) -> Iterator[None]:
-        """Fails if an update depends on a number that the passes within it have left behind, however large that must be."""
+        """Fails if an update depends on a number that the passes within it have left behind, however large that must be.
+
+        It also fails if one reads a view of a weight.
+        """
         if not self.is_new or not self.optimizer or self.optimizer.is_stock():
             yield
             return
@@ -415,8 +455,19 @@ class _Comparison:
             finally:
                 as_left.restore()
 
-        chunks = self.worker.chunks
-        for chunk in (*chunks.dense, *(it[0] for it in chunks.experts)) if left else ():
+        chunks = (*self.worker.chunks.dense, *(it[0] for it in self.worker.chunks.experts))
+        memories = [it for name, it in self.left.items() if self.plain.named[name].requires_grad]
+        scaled: list[tuple[Any, Any, Any]] = []
+
+        def checksum(chunk: Chunk) -> int:
+            return int(updated(chunk, 1.0).view(torch.int32).sum())
+
+        expected = {it: checksum(it) for it in chunks}
+        with disturbing(memories):
+            differing = [it for it in chunks if checksum(it) != expected[it]]
+        if any(checksum(it) == expected[it] for it in differing):
+            raise stale_view("a tensor or an array that the optimizer reads", "a weight")
+        for chunk in chunks if left else ():
             scaled = not_recomputed(chunk)
             wanted = updated(chunk, 1.0)
             if not all(torch.equal(updated(chunk, it), wanted) for it in _FACTORS):

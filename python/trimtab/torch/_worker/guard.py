@@ -138,6 +138,8 @@ class Guard:
         has_schedule: Whether the trial saw a pass ask for the step.
         unjudged_since: For each kind of `unjudged` change that this worker has seen, the first one's name and step.
         mixes_masks: Whether the trial saw a sequence's loss change with the others' masks. Only chat data has any.
+        constants: The dense tensors that nothing trains, and whose values as built the trial found in a cache or a view.
+        watches_views: Whether a view that only some steps read stops the job. An earlier version's job goes on as it was.
     """
 
     def __init__(self, model: Model, observed: str | None) -> None:
@@ -170,7 +172,7 @@ class Guard:
         }
 
     def _adopt(self, observed: dict[str, Any]) -> None:
-        read = observed.get("read", {})
+        read = observed.get("read_beside_constants", observed.get("read", {}))
         self._read = [(it, read.get(_pattern(prefix), ())) for it, prefix in self._prefixes.items()]
         self._read = [it for it in self._read if it[1]]
         in_training = set(observed.get("renewed", ()))
@@ -184,6 +186,8 @@ class Guard:
         self._marker.sees_methods = observed.get("sees_methods", not observed)
         self.has_schedule: bool = observed.get("has_schedule", False)
         self.mixes_masks: bool = observed.get("mixes_masks", False)
+        self.constants: set[str] = set(observed.get("constants", ()))
+        self.watches_views: bool = observed.get("watches_views", False)
 
     def containers(self, modules: Iterable[nn.Module]) -> list[Any]:
         """Those within the modules' attributes that each pass has for itself."""
@@ -370,6 +374,9 @@ class Guard:
 class TrialGuard(Guard):
     """Sees what passes read and assign, and judges them all in `finish`."""
 
+    # Whether `constants` has a parameter that a cache depends on.
+    caches_parameters = False
+
     def __init__(self, model: Model) -> None:
         super().__init__(model, "{}")
         listed = (it.module for it in model.layers if isinstance(it, ListedLayer))
@@ -449,7 +456,9 @@ class TrialGuard(Guard):
         own = vars(module)
         if name in own or name in self._names_of(type(module)) or _is_method(module, name):
             return True
-        is_member = any(name in own[it] for it in ("_parameters", "_buffers", "_modules"))
+        # A traced module, and a subclass of `ScriptModule`, keeps its members in another.
+        tables = vars(own.get("_actual_script_module", module))
+        is_member = any(name in tables[it] for it in ("_parameters", "_buffers", "_modules"))
         return not is_member and not hasattr(type(module), name)
 
     @contextlib.contextmanager
@@ -535,7 +544,12 @@ class TrialGuard(Guard):
             "has_schedule": self.has_schedule,
             "mixes_masks": self.mixes_masks,
             "sees_methods": True,
+            "constants": sorted(self.constants),
+            "watches_views": self.has_schedule,
         }
+        if self.caches_parameters:
+            # A worker of 70367e43 would not check `constants`, and its trial refused such a model. This makes it fail.
+            observed |= {"read": None, "read_beside_constants": read}
         self._adopt(observed)
         for beginning, changes, _ in self._ended:
             self._judge(beginning, [it for it in changes if counts(_pattern(it))])

@@ -156,6 +156,55 @@ def refuse_switching(worker: Worker, step: int, is_training: bool, names: list[s
             )
 
 
+def refuse_views(worker: Worker, step: int, is_training: bool, text_BS: Tensor) -> None:
+    """Fails if a pass of this step depends on the memory that a trained weight had when the model was built."""
+    tokens_BS, choices = _tokens(worker, step, 0, text_BS)[:1], dict[int, Tensor]()
+
+    def values(disturbed: list[Tensor]) -> _Values:
+        metrics: dict[str, float] = {}
+        with disturbing(disturbed), _leaving_nothing(worker):
+            forward, gradients = _run(worker, step, is_training, tokens_BS, choices, None, metrics=metrics)
+        found = forward | gradients | {name: torch.tensor(it) for name, it in metrics.items()}
+        return {name: it.nan_to_num() for name, it in found.items()}
+
+    def matter(memories: list[Tensor]) -> bool:
+        found = values(memories)
+        names = [name for name, it in wanted.items() if name not in found or not torch.equal(found[name], it)]
+        # A clock's reading differs anyway.
+        for _ in range(2):
+            again = values([]) if names else {}
+            names = [it for it in names if it in again and torch.equal(again[it], wanted[it])]
+        return bool(names)
+
+    wanted = values([])
+    if matter(list(worker.viewed.values())):
+        name = next((name for name, it in worker.viewed.items() if matter([it])), "a weight")
+        raise stale_view(f"a tensor or an array that is read in {'' if is_training else 'the evaluation after '}step {step}", name)
+
+
+def stale_view(holder: str, weight: str) -> UnsupportedModel:
+    return UnsupportedModel(
+        f"{holder} shares the memory of {weight}, and in a job it would keep its first values while that weight is "
+        "loaded or trained. Take the view, or `detach()`, in the forward pass"
+    )
+
+
+@contextlib.contextmanager
+def disturbing(memories: list[Tensor]) -> Iterator[None]:
+    before = [it.clone() for it in memories]
+    try:
+        for memory in memories:
+            disturb(memory)
+        yield
+    finally:
+        for memory, it in zip(memories, before):
+            memory.copy_(it)
+
+
+def disturb(memory: Tensor) -> None:
+    memory.add_(torch.arange(1.0, memory.numel() + 1).sin_().view(memory.shape))
+
+
 def _run_experts(worker: Worker, step: int, is_training: bool, count: int) -> dict[str, list[Tensor]]:
     """The outputs and samples of the gradients of some experts. A host has few experts' weights, so they are random."""
     outcome, hidden = {}, worker.model.hidden
@@ -302,6 +351,7 @@ def _run(
     halves: Halves | None,
     is_guarded: bool = False,
     left: Attributes | None = None,
+    metrics: dict[str, float] | None = None,
 ) -> _Outcome:
     """Adds any `choices` that are missing. It must be guarded unless a real pass of that step has been."""
     model, forward, samples = worker.model, _Values(), collections.defaultdict[Tensor, _Values](dict)
@@ -333,6 +383,8 @@ def _run(
             answer = [0.125 * first_TX, d_gates_TK, torch.zeros(model.experts)]
         kind, number, tensors = worker.advance(this, *answer)
     forward["the loss"] = this.this.losses
+    if metrics is not None:
+        metrics.update(this.report.values())
     return forward, {
         f"the gradient of {name}{rows}": it
         for name, weight in model.dense.items()

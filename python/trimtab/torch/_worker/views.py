@@ -23,14 +23,16 @@ from .._trace import Attributes
 from .guard import changed_weight
 from .marks import Marker, changed
 from .reference import Reference
-from .short_passes import sample
+from .short_passes import disturb, sample, stale_view
+
+_HALVINGS_MAX = 64
 
 
 def refuse_overlap(model: Model) -> None:
     """Parameters may be parts of one storage, if those have no value in common."""
     sharing: dict[int, list[tuple[str, Tensor]]] = {}
     for name, weight in model.named.items():
-        if _has_memory(weight):
+        if has_memory(weight):
             sharing.setdefault(weight.untyped_storage().data_ptr(), []).append((name, weight))
     for named in sharing.values():
         if len(named) < 2 or not any(it.requires_grad for _, it in named):
@@ -46,6 +48,22 @@ def refuse_overlap(model: Model) -> None:
             own.fill_(number)
 
 
+def those_that_matter(names: list[str], matter: Callable[[list[str]], bool]) -> list[str]:
+    """All of them, and others too if it would take long to tell them apart. `matter` says whether any of some does."""
+    due, found = [names] if names and matter(names) else [], list[str]()
+    for _ in range(_HALVINGS_MAX):
+        if due:
+            group = due.pop(0)
+            halves = list(filter(matter, _halves(group))) if len(group) > 1 else []
+            due += halves
+            found += [] if halves else group
+    return found + [name for group in due for name in group]
+
+
+def _halves(names: list[str]) -> tuple[list[str], list[str]]:
+    return names[: len(names) // 2], names[len(names) // 2 :]
+
+
 class Views:
     """It is made before the untouched model's first pass."""
 
@@ -57,22 +75,22 @@ class Views:
         modules = [it for it in self._model.module.modules() if it not in of_experts]
         self._as_built = Attributes(modules, Marker(self._model).containers(modules))
 
-    def refuse(self, step: int, is_training: bool, shape: tuple[int, int]) -> None:
+    def refuse(self, weights: dict[str, Tensor], step: int, is_training: bool, shape: tuple[int, int]) -> None:
         """It follows other passes of that step, which may have taken views. `shape` is that of a batch."""
-        trained = {name: it for name, it in self._model.named.items() if it.requires_grad and _has_memory(it)}
-        with self._moving(trained, step, is_training, shape) as (left, matter):
-            if not matter(names := list(trained)):
+        weights = {name: it for name, it in weights.items() if has_memory(it)}
+        with self._moving(weights, step, is_training, shape) as (left, matter):
+            if not matter(names := list(weights)):
                 return
-            while len(names) > 1:
-                halves = names[: len(names) // 2], names[len(names) // 2 :]
-                if not (half := next(filter(matter, halves), None)):
-                    break
+            while len(names) > 1 and (half := next(filter(matter, _halves(names)), None)):
                 names = half
-            raise UnsupportedModel(
-                f"{self._holder_of(left[names[0]])} shares the memory of {names[0] if len(names) == 1 else 'a weight'}, "
-                "and in a job it would keep its first values while that weight is trained. Take the view, or `detach()`, "
-                "in the forward pass"
-            )
+            raise stale_view(self._holder_of(left[names[0]]), names[0] if len(names) == 1 else "a weight")
+
+    def those_read(self, tensors: dict[str, Tensor], step: int, is_training: bool, shape: tuple[int, int]) -> list[str]:
+        """The names of those that such a pass reads through a view."""
+        if not tensors:
+            return []
+        with self._moving(tensors, step, is_training, shape) as (_, matter):
+            return those_that_matter(list(tensors), matter)
 
     @contextlib.contextmanager
     def _moving(
@@ -99,7 +117,7 @@ class Views:
         def matter(names: list[str]) -> bool:
             try:
                 for name in names:
-                    _disturb(left[name])
+                    disturb(left[name])
                 found = values()
             except Exception:
                 found = {}
@@ -133,19 +151,15 @@ class Views:
         """It spoils those values, so a refusal must follow."""
         buffers = [(f"the buffer {name}", it) for name, it in self._model.module.named_buffers()]
         before = self._reference.remembered() | Marker(self._model).marks(buffers)
-        _disturb(memory)
+        disturb(memory)
         after = self._reference.remembered() | Marker(self._model).marks(buffers)
         return next(iter(changed(before, after, by_marks_alone=True)), "a tensor or an array that your code keeps")
 
 
-def _has_memory(tensor: Tensor) -> bool:
+def has_memory(tensor: Tensor) -> bool:
     """Whether each of its values has a place of its own."""
     is_plain = type(tensor.data) is Tensor and tensor.layout == torch.strided and tensor.numel() > 0
     return is_plain and all(stride or size == 1 for size, stride in zip(tensor.shape, tensor.stride()))
-
-
-def _disturb(memory: Tensor) -> None:
-    memory.add_(torch.arange(1.0, memory.numel() + 1).sin_().view(memory.shape))
 
 
 def _same(first: Tensor | None, second: Tensor | None) -> bool:

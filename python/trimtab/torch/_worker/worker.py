@@ -34,7 +34,7 @@ from .guard import TRIAL_STEPS, Beginning, Guard, TrialGuard, name_writes
 from .optimizers import Chunks
 from .own_optimizer import Rate
 from .passes import HostRuntime, Pass, Stop
-from .short_passes import refuse_mixing, refuse_other_calls, refuse_reading, refuse_switching
+from .short_passes import refuse_mixing, refuse_other_calls, refuse_reading, refuse_switching, refuse_views
 from .vocabulary import is_stock, loss_in_blocks, use_sparse_embedding
 
 # As in crates/model/src/engine.rs.
@@ -98,10 +98,12 @@ class Worker:
         shared_as_built: Those, as a new worker has them.
         calls_tried: Hashes of the latest arguments that `refuse_other_calls` has found harmless.
         may_differ_by_chance: Whether `refuse_mixing` has seen the model as it is written differ from itself.
+        viewed: The memory that trained weights were built in, for those of which something may hold a view.
     """
 
     def __init__(self, model: Model, job: dict[str, Any]) -> None:
         self.model, self.job = model, job
+        self.viewed = model.viewed_weights()
         if predates_guard(job):
             model.route_as_before_the_guard(unmasks_gates=True)
         with reporting_to(Report(1)):
@@ -128,6 +130,7 @@ class Worker:
         of_experts = {module for expert in listed for module in expert.modules()}
         self._modules = [it for it in model.module.modules() if it not in of_experts]
         self.guard = TrialGuard(model) if job["is_trial"] else Guard(model, job.get("observed"))
+        self._constants = {name: model.dense[name].data for name in sorted(self.guard.constants)}
         self._containers = self.guard.containers(self._modules)
         self._attributes_as_built = AttributesAndClasses(self._modules, self._containers)
         self.shared = self.guard.shared_containers(self._modules)
@@ -346,6 +349,8 @@ class Worker:
         if suspended.weights != self._dense_start:
             self._dense.place(self._weights, suspended.weights)
             self._dense_start = suspended.weights
+        if self._constants and not suspended.is_silent:
+            self._check_constants()
         kind, layer, tensors = self.advance(suspended, *self._answer_to(this))
         if layer is None:
             del self._passes[id]
@@ -353,10 +358,22 @@ class Worker:
             self.try_what_is_left(suspended)
             if suspended.checks_model and self._may_mix:
                 refuse_mixing(self, suspended.beginning.step, suspended.is_training, suspended.batch[0])
+            if suspended.checks_model and self.viewed and self.guard.watches_views:
+                refuse_views(self, suspended.beginning.step, suspended.is_training, suspended.batch[0])
         elif tensors[0].shape[1] != (self.model.experts if kind == "scores" else self.model.hidden):
             raise UnsupportedModel(f"layer {layer} got {kind} of another width than when the model was built")
         self._buffer.write(*tensors, this.losses)
         return kind if layer is None else {kind: layer}
+
+    def _check_constants(self) -> None:
+        """Nothing trains them, so once is enough. Another processor may have rounded them otherwise."""
+        for name, as_built in self._constants.items():
+            if not torch.allclose(self.model.dense[name].detach(), as_built, rtol=1e-5, atol=0, equal_nan=True):
+                raise UnsupportedModel(
+                    f"init.path gives {name} other values than model() does, and passes would still read the latter, from a "
+                    "cache that the first pass fills or through a view. Compute that value, or take that view, in every pass"
+                )
+        self._constants = {}
 
     def _answer_to(self, this: Pass) -> list[Tensor]:
         kind, layer, tensors = this.stop
