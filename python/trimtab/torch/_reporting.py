@@ -100,7 +100,8 @@ def current_step() -> int:
     Outside a job it is what `set_current_step` was given.
     """
     if torch.compiler.is_compiling():
-        return _Now.step_as_tensor  # type: ignore[return-value]
+        # `step -= 1` changes a tensor in place.
+        return _Now.step_as_tensor.clone()  # type: ignore[return-value]
     if (report := _Now.report) is None:
         if _Now.step_outside is None:
             warnings.warn("current_step() is 0 outside a job, until set_current_step is called", stacklevel=2)
