@@ -9,6 +9,7 @@ import pytest
 import torch
 import transformers
 from families import FAMILIES
+from research_models import COMMON
 from safetensors.torch import load_file
 
 import trimtab
@@ -107,3 +108,30 @@ def test_a_class_that_computes_with_its_eos_token_keeps_it(root):
     assert_same(*models)
     for model in models:
         assert_stops_at_the_end_of_text(model, folder)
+
+
+READS_A_FILE = """
+import pathlib
+
+def scale():
+    return float(pathlib.Path("scale.txt").read_text())
+
+class MyNet(Net):
+    def __init__(self, vocab):
+        super().__init__(vocab)
+        self.scale = {}
+
+    def forward(self, tokens):
+        return super().forward(tokens) * self.scale * {}
+"""
+
+
+@pytest.mark.parametrize("when", ["built", "called"])
+def test_an_export_reads_the_files_beside_its_code_and_not_those_of_the_caller(when, root, tmp_path, monkeypatch):
+    (tmp_path / "model.py").write_text(COMMON + READS_A_FILE.format(*["scale()", 1][:: 1 if when == "built" else -1]))
+    (tmp_path / "scale.txt").write_text("1")
+    folder = export(root, when, {"code": tmp_path})
+    monkeypatch.chdir(tmp_path)
+    wanted = from_pretrained(folder)(TOKENS)
+    (tmp_path / "scale.txt").write_text("2")
+    assert torch.equal(from_pretrained(folder)(TOKENS), wanted) and Path.cwd() == tmp_path

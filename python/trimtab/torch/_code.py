@@ -10,11 +10,15 @@ import ast
 import contextlib
 import gc
 import importlib.util
+import io
+import os
 import sys
-from collections.abc import Iterable, Iterator, MutableMapping
+import threading
+from collections.abc import Container, Iterable, Iterator, MutableMapping
 from pathlib import Path
 from types import CellType, FunctionType, MemberDescriptorType, ModuleType
 from typing import Any
+from unittest import mock
 
 import torch
 from torch import nn
@@ -75,6 +79,38 @@ def keep_files_with(model: nn.Module, folder: Path, files: dict[str, ModuleType]
 
     for module in model.modules():
         if module is model or type(module).__module__ in files:
+            module.register_forward_pre_hook(enter, prepend=True)
+            module.register_forward_hook(leave, always_call=True)
+
+
+@contextlib.contextmanager
+def noting_relative_files(opened: list[str]) -> Iterator[None]:
+    """Adds the files that this thread opens by a relative path within it."""
+    stock, thread = io.open, threading.get_ident()
+
+    def noting(file: Any, *args: Any, **kwargs: Any) -> Any:
+        if threading.get_ident() == thread and isinstance(file, str | Path) and not os.path.isabs(file):
+            opened.append(str(file))
+        return stock(file, *args, **kwargs)
+
+    with mock.patch("io.open", noting), mock.patch("builtins.open", noting):
+        yield
+
+
+def run_in(model: nn.Module, folder: Path, files: Container[str]) -> None:
+    """Makes `folder` the working directory while the model, or any of its modules from `files`, is called."""
+    before: list[str] = []
+
+    def enter(*_: object) -> None:
+        before.append(os.getcwd())
+        os.chdir(folder)
+
+    def leave(*_: object) -> None:
+        if before:
+            os.chdir(before.pop())
+
+    for module in model.modules():
+        if (module is model or type(module).__module__ in files) and not isinstance(module, torch.jit.ScriptModule):
             module.register_forward_pre_hook(enter, prepend=True)
             module.register_forward_hook(leave, always_call=True)
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 from collections.abc import Iterable
 from pathlib import Path
@@ -10,7 +11,7 @@ import torch
 from torch import Tensor, nn
 
 from ._checkpoint import decode_args, describe_checkpoint
-from ._code import keep_files_with
+from ._code import keep_files_with, noting_relative_files, run_in
 from ._layers import StackedLayer
 from ._model import Model
 from ._unsaved import differing
@@ -30,14 +31,18 @@ def from_pretrained(folder: str | Path) -> nn.Module:
         raise ValueError(f"{folder} is not from a job with model.code; load it with transformers")
     # Earlier versions exported no buffers, and did not write this key.
     saves_buffers = job.get("saves_buffers", False)
-    model = Model(
-        folder / "code",
-        job["vocab"],
-        decode_args(job["args"]),
-        job["seed"],
-        job["seq_len"],
-        saves_buffers=saves_buffers,
-    )
+    code, opened = (folder / "code").absolute(), list[str]()
+    # A job's code runs in its folder.
+    with contextlib.chdir(code), contextlib.ExitStack() as passes:
+        model = Model(
+            code,
+            job["vocab"],
+            decode_args(job["args"]),
+            job["seed"],
+            job["seq_len"],
+            saves_buffers=saves_buffers,
+            before_passes=lambda _: passes.enter_context(noting_relative_files(opened)),
+        )
     # Nor this one, and a fork of their jobs keeps their config.json.
     if "unsaved" not in job:
         model.route_as_before_the_guard(job.get("unmasks_gates", False))
@@ -71,7 +76,9 @@ def from_pretrained(folder: str | Path) -> nn.Module:
         # `model()` has given it the token of the class's own tokenizer.
         if hasattr(generation := getattr(module, "generation_config", None), "eos_token_id"):
             setattr(generation, "eos_token_id", job.get("end_of_text", config.get("eos_token_id")))
-    keep_files_with(model.module, folder / "code", model.files)
+    keep_files_with(model.module, code, model.files)
+    if opened:
+        run_in(model.module, code, model.files)
     return model.module.eval()
 
 
