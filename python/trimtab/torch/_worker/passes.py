@@ -148,7 +148,9 @@ def _note_sizes(ctx: Any, inputs: Any, output: Tensor) -> None:
 
 def _differentiate(ctx: Any, d_output_TD: Tensor) -> tuple[Tensor | None, ...]:
     d_rows_TD, d_gates_TK, aux_E = _combine_backward(d_output_TD, *ctx.sizes)
-    return d_rows_TD, d_gates_TK, aux_E.expand(len(d_rows_TD), -1), None, None, None
+    # The compiler would remove that call if nothing used its results, as when all before the experts is frozen.
+    d_anchor = None if any(ctx.needs_input_grad[:3]) else d_gates_TK.sum()
+    return d_rows_TD, d_gates_TK, aux_E.expand(len(d_rows_TD), -1), d_anchor, None, None
 
 
 _combine.register_autograd(_differentiate, setup_context=_note_sizes)

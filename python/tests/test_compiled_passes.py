@@ -1,0 +1,61 @@
+"""A compiled pass does what an eager one does. It runs in this process, and with a backend that generates no code."""
+
+import textwrap
+
+import pytest
+import torch
+from research_models import COMMON
+from test_trial import JOB
+from test_what_a_job_gives import STACKED
+
+from trimtab.torch import UnsupportedModel
+from trimtab.torch._worker.worker import Worker, build
+
+
+@pytest.fixture
+def run(tmp_path, monkeypatch):
+    def run(code, is_compiled, step=5):
+        """The loss and the stops of one pass, whose router is given its worst experts."""
+        (tmp_path / "model.py").write_text(COMMON + textwrap.dedent(code))
+        monkeypatch.setenv("TRIMTAB_CODE", str(tmp_path))
+        job, tokens_BS = JOB | {"is_trial": False, "compile": True, "observed": "{}"}, torch.arange(16)[None]
+        worker, stops, answer = Worker(build(job), job), [], []
+        worker._loss = torch.compile(worker.model.loss, backend="aot_eager") if is_compiled else worker.model.loss
+        this = worker.start_pass(1, step, tokens_BS, tokens_BS, True)
+        while (stop := worker.advance(this, *answer)).layer is not None:
+            stops.append(stop[:2])
+            first = stop.tensors[0].detach().clone()
+            answers = {"scores": [(-first).topk(2).indices], "rows": [first]}
+            answer = answers.get(stop.kind, [first, torch.zeros(16, 2), torch.zeros(4)])
+        return this.this.losses.item(), stops
+
+    yield run
+    torch._dynamo.reset()
+
+
+def test_a_layer_may_count_down_from_the_step_in_place(run):
+    code = """
+        class MyMixer(Attention):
+            def forward(self, x):
+                step = current_step()
+                step -= 2
+                return (step + 0.0) * super().forward(x)
+    """
+    assert run(code, is_compiled=True)[0] == pytest.approx(run(code, is_compiled=False)[0], rel=1e-5)
+
+
+def test_experts_get_their_gradient_if_all_before_them_is_frozen(run):
+    code = """
+        def model(vocab):
+            net = fill(MyNet(vocab))
+            for name, weight in net.named_parameters():
+                weight.requires_grad_(".experts." in name)
+            return net
+    """
+    assert run(code, is_compiled=True)[1][-2:] == [("output_gradient", 1), ("output_gradient", 0)]
+
+
+@pytest.mark.xfail(strict=True, raises=UnsupportedModel, reason="N988 in the README's known issues")
+def test_a_compiled_router_may_make_the_same_call_as_its_choice_in_only_some_passes(run):
+    code = STACKED.format(before="if current_step() == 5: log_metric('best', scores.topk(2).values)", more="")
+    run(code, is_compiled=True)
