@@ -456,9 +456,9 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N983](bug-n983-random-buffers-in-the-parts-of-a-table.md) | A model was refused if the parts that it built from a table held random buffers. |
 | [N984](bug-n984-frozen-statistics-and-memoised-schedules.md) | The trial of an optimizer crashed on a frozen dataclass, and refused a memoised schedule. |
 | [N985](bug-n985-a-job-of-b61307be-is-submitted-again.md) | Some jobs of `b61307be` could not be submitted again, so a lost one's steps were out of reach. |
-| [N986](bug-n986-a-cache-of-a-loaded-constant.md) | A cache of a constant parameter is refused with `init.path`. |
+| [N986](bug-n986-a-cache-of-a-loaded-constant.md) | A cache of a constant parameter was refused with `init.path`. |
 | [N987](bug-n987-a-hook-that-prints-the-step.md) | A hook on stacked experts is refused even if it only prints the step. |
-| [N988](bug-n988-an-occasional-call-like-the-choice.md) | An occasional `topk` before a router's choice is taken for it. |
+| [N988](bug-n988-an-occasional-call-like-the-choice.md) | An occasional `topk` before a router's choice is taken for it, now only under `torch.compile`. |
 | [N989](bug-n989-a-view-within-a-numpy-array.md) | A view of a weight within a NumPy array or a `functools.partial` was not found. |
 | [N990](bug-n990-other-disks-after-a-lost-layout.md) | With the layout lost, a wrong `--host-disks` bound the pool to empty disks. |
 | [N991, N992](bug-n991-n992-a-run-in-a-pools-folder.md) | `trimtab run` in a pool's folder dropped its data roots, and did not archive its last step. |
@@ -538,3 +538,9 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [Y18](bug-y18-values-in-the-client.md) | The Python client dropped values. |
 | [Y19](bug-y19-writes-that-are-not-recorded.md) | In a large model, `torch._foreach_mul_` on the experts was lost. |
 | [Y20](bug-y20-terms-under-a-mask.md) | On chat data, a term of `add_loss` was trained with other weights than it was reported with. |
+| [N1100](bug-n1100-random-attributes-and-memoised-schedules.md) | The trial refused random attributes in the parts of a table, and two more forms of memoised schedule. |
+| [N1101](bug-n1101-traced-modules-and-scripted-experts.md) | Traced modules, subclasses of `ScriptModule` and scripted experts crashed the trial. |
+| [N1102](bug-n1102-the-compiled-step-changed-in-place.md) | Under `torch.compile`, `step -= warmup` changed the step for later callers. |
+| [N1103](bug-n1103-an-export-read-the-callers-files.md) | An export read the files of the caller's working directory. |
+| [N1104](bug-n1104-a-compiled-model-with-frozen-lower-layers.md) | A compiled model with frozen lower layers failed in its first step. |
+| [N1105, N1106](bug-n1105-n1106-a-model-that-compiles-itself.md) | A model's own calls of `torch.compile` were not what the trial had checked. |

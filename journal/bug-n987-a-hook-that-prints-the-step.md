@@ -5,5 +5,6 @@
 **Cause.** The trial refuses a hook that asks for the step, whatever it does with it.
 
 **What was tried.** No change was made. The trial cannot run a hook in every step, so it would miss one that changes the gradient in a few. That wrong answer is worse than the refusal. A fix must tell the experts' backward pass its step.
+That step would also have to be in the recordings by which hosts check each other's expert chunks, which changes the protocol.
 
 **Test.** `test_a_hook_on_stacked_experts_may_ask_for_the_step_to_print_it` in `python/tests/test_sound_models.py` is expected to fail.

@@ -671,3 +671,8 @@ The tests of N858, N859, N890 and N901 in `chaos/tests/forgotten/steps.rs` now s
 ## The fix of N1073
 
 `a_job_that_has_lost_kept_steps_is_archived_and_restored_without_them` demanded that a plain `delete` gives up a kept step, which was N1073. It now demands a refusal, and then deletes with `--force`. Every other assertion is the same.
+
+## The fix of N986
+
+`test_a_cache_of_a_frozen_weight_is_refused_only_if_another_is_loaded` demanded a refusal when the job's own export was loaded. The frozen weight has the same values there, so that refusal was N986.
+The test now changes the seed, so that the values do differ, and demands that the job fails with the weight's name before any step is saved. The test after it demands the old refusal for a cache of a trained weight.

@@ -65,7 +65,9 @@ def test_a_scripted_module_matches_plain_pytorch_or_is_stopped(name, tmp_path, r
 def test_a_subclass_of_script_module_matches_plain_pytorch_or_is_stopped(name, tmp_path, root, pool):
     code = CASES[name].code.replace("torch.jit.script(Scale())", "Scale()").replace("(nn.Module)", "(torch.jit.ScriptModule)")
     code = code.replace("def forward(self, logits)", "@torch.jit.script_method\n    def forward(self, logits)")
-    assert_matches_or_is_stopped(Case(code, CASES[name].cause), tmp_path, root, pool)
+    # The message may name the attribute by two paths.
+    cause = CASES[name].cause and CASES[name].cause.replace(" changes", ".* changes")
+    assert_matches_or_is_stopped(Case(code, cause), tmp_path, root, pool)
 
 
 DROPOUT = """
@@ -97,11 +99,11 @@ SCRIPTED_CLASS = """
     class Scale(torch.jit.ScriptModule):
         def __init__(self):
             super().__init__()
-            self.weight = nn.Parameter(torch.ones(32))
+            self.weight = nn.Parameter(torch.eye(32))
 
         @torch.jit.script_method
         def forward(self, x):
-            return x * self.weight
+            return x @ self.weight
 """
 WITH_NORM = """
     def model(vocab):

@@ -341,3 +341,30 @@ def test_a_job_with_a_cache_or_a_view_of_a_constant_fails_only_if_another_is_loa
     with pytest.raises(trimtab.JobFailed, match="init.path gives table other values") as failure:
         pool.submit(keys[1] | {"init.path": start}).wait()
     assert not failure.value.status.saved_step
+
+
+def test_a_model_that_compiles_itself_gets_the_step_as_the_trial_gave_it(tmp_path, root, pool):
+    code = """
+        @torch.compile(backend="eager")
+        def scaled(it, scales):
+            return it * scales.get(current_step(), 1.0)
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                log_metric("scale", scaled(torch.ones(()), {2: 3.0}))
+                return super().forward(tokens)
+    """
+    assert pool.submit(keys_of(code, tmp_path, root)).wait().steps().metrics[2] == {"scale": 3}
+
+
+def test_an_expert_may_call_a_compiled_function(tmp_path, root, pool):
+    code = """
+        @torch.compile
+        def activation(gate, value):
+            return F.silu(gate) * value
+
+        class MyExpert(SwiGlu):
+            def forward(self, rows):
+                return self.down(activation(*self.up(rows).chunk(2, -1)))
+    """
+    pool.submit(keys_of(code, tmp_path, root)).wait()

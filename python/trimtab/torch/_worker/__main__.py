@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import ctypes
 import gc
+import json
 import os
 import signal
 import socket
@@ -39,6 +40,8 @@ def main() -> None:
         job = tomllib.loads(parent.receive()["job"])
         if job["kernels"] == "native":
             prefer_onednn_on_amd()
+        if job["is_trial"] or json.loads(job.get("observed") or "{}").get("runs_as_written"):
+            _run_code_as_written()
         worker = Worker(build(job), job)
         if torch.get_num_threads() != 1:
             raise UnsupportedModel(
@@ -78,6 +81,14 @@ def _make_reproducible() -> None:
     torch._dynamo.config.automatic_dynamic_shapes = False
     torch._dynamo.config.recompile_limit = 256
     torch._dynamo.config.fail_on_recompile_limit_hit = True
+
+
+def _run_code_as_written() -> None:
+    """Only the job's `torch.compile` compiles anything. A job that an earlier version admitted keeps its bits."""
+    # The trial runs the model's own compiled parts uncompiled, and gives them the step as a number.
+    torch.compiler.set_stance("force_eager")
+    # TorchScript would optimise a function after its first calls, so its bits would depend on the worker.
+    torch._C._jit_set_profiling_mode(False)
 
 
 def _exit_like_a_failed_child(*_: object) -> None:

@@ -158,7 +158,7 @@ class _Comparison:
         }
         self.halves = Halves()
         self.reference = Reference(plain, self.halves)
-        self.views, self.values_as_built = Views(self.reference), plain_values(plain)
+        self.values_as_built = plain_values(plain)
         # The untouched model's tensor for each of the other's.
         names = self.model.named | self.model.dense
         if names.keys() != (theirs := plain.named | plain.dense).keys():
@@ -234,6 +234,7 @@ class _Comparison:
         self.worker.take_gradient = lambda weight, first, gradient: self._add_gradient(
             weight, None if gradient.shape == weight.shape else slice(first, first + len(gradient)), gradient
         )
+        self.views = Views(self.reference)
         if self.is_new:
             refuse_overlap(self.plain)
         for self.step in range(1, TRIAL_STEPS + 1):

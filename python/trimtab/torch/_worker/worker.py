@@ -78,6 +78,7 @@ class Suspended:
     report: Report
     batch: tuple[Tensor, Tensor]
     beginning: Beginning
+    is_compiled: bool = False
     is_silent: bool = False
     is_guarded: bool = True
     checks_model: bool = False
@@ -187,7 +188,8 @@ class Worker:
                     (loss_scale * (losses_BS.sum() + terms)).backward()  # type: ignore[no-untyped-call]
 
         batch = inputs_BS, targets_BS
-        return Suspended(Pass(unit, work), is_training, self._attributes_as_built, report, batch, beginning)
+        is_compiled = self.job["compile"] and not is_eager
+        return Suspended(Pass(unit, work), is_training, self._attributes_as_built, report, batch, beginning, is_compiled)
 
     def run_without_host(self, suspended: Suspended) -> None:
         """Runs a whole pass, in which the experts answer with zeros."""
@@ -216,6 +218,7 @@ class Worker:
             self.guard.keeping_weights(),
             reporting_to(suspended.report),
             contextlib.redirect_stdout(None if suspended.is_silent else sys.stdout),
+            torch.compiler.set_stance("default") if suspended.is_compiled else contextlib.nullcontext(),
         ):
             stop = suspended.this.resume(*answer)
         for layer in self.model.layers:
