@@ -44,6 +44,19 @@ OWN_OPTIMIZER = """
         return Scaled([it for _, it in named], 0.1)
 """
 KEEPS_STATISTICS = "KEPT['last'] = Statistics(logits.std().item())"
+MEMOISED = OWN_OPTIMIZER + """
+    LAST, LISTED = dict(step=None, value=None), []
+
+    def last_ramp():
+        if LAST["step"] != current_step():
+            LAST.update(step=current_step(), value=min(1.0, current_step() / 6))
+        return LAST["value"]
+
+    def listed_ramp():
+        while len(LISTED) <= current_step():
+            LISTED.append(min(1.0, len(LISTED) / 6))
+        return LISTED[current_step()]
+"""
 CASES = {
     "counts_with_an_idle_expert": Case(SKIPS_IDLE_EXPERTS.format(before=IDLE_IN_STEP_5, more=COUNTS)),
     "skipping_a_chosen_expert": Case(
@@ -68,6 +81,19 @@ CASES = {
         "optimizer depends on.*`mean`",
     ),
     "memoised_schedule": Case(OWN_OPTIMIZER.format("logits = logits * ramp()", "ramp()")),
+    "schedule_of_the_last_step": Case(MEMOISED.format("logits = logits * last_ramp()", "last_ramp()")),
+    "schedule_in_a_list": Case(MEMOISED.format("logits = logits * listed_ramp()", "listed_ramp()")),
+    "statistic_beside_a_memoised_schedule": Case(
+        MEMOISED.format("KEPT['std'] = last_ramp() * logits.std().item()", "last_ramp() * min(1, 1000 / KEPT.get('std', 1))"),
+        "optimizer depends on.*`std`",
+    ),
+    "statistic_in_the_place_of_a_memoised_schedule": Case(
+        MEMOISED.format("LAST.update(step=current_step(), value=ramp() * min(1, 1000 / logits.std().item()))", "last_ramp()"),
+        "optimizer depends on.*`value`",
+    ),
+    "statistics_in_a_list": Case(
+        MEMOISED.format("LISTED.append(logits.std().item())", "min(1, 1000 / LISTED[-1])"), "optimizer depends on"
+    ),
 }
 
 
@@ -108,7 +134,29 @@ def test_a_buffer_that_follows_from_the_order_of_a_table_is_refused(tmp_path, ro
         pool.submit(keys_of(PARTS_OF_A_TABLE.format("torch.tensor(place + 2)"), tmp_path, root) | TABLE)
 
 
-@pytest.mark.xfail(strict=True, raises=trimtab.BadInput, reason="N986 in the README's known issues")
+DRAWN = {
+    "python": "random.randint(1, 10**6)",
+    "numpy": "int(numpy.random.randint(1, 10**6))",
+    "list": "[torch.randint(1, 10**6, ()) for _ in range(2)]",
+}
+
+
+def with_factors(factors):
+    code = PARTS_OF_A_TABLE.replace('self.register_buffer("factor", {})', "self.factors = {}").format(factors)
+    return "\n    import numpy, random" + code.replace("self.factor ", "torch.tensor(self.factors).sum() ")
+
+
+@pytest.mark.parametrize("name", DRAWN)
+def test_the_order_of_a_table_may_decide_which_part_gets_which_random_attribute(name, tmp_path, root, pool):
+    pool.submit(keys_of(with_factors(DRAWN[name]), tmp_path, root) | TABLE).wait()
+
+
+@pytest.mark.parametrize("factors", ["place + 2", f"place + {DRAWN['python']}", f"{DRAWN['list']} + [torch.tensor(place)]"])
+def test_an_attribute_that_follows_from_the_order_of_a_table_is_refused(factors, tmp_path, root, pool):
+    with pytest.raises(trimtab.BadInput, match="another model from model.args.table as you wrote it"):
+        pool.submit(keys_of(with_factors(factors), tmp_path, root) | TABLE)
+
+
 def test_a_cache_of_a_constant_that_is_loaded_unchanged_is_accepted(tmp_path, root, pool):
     code = """
         class MyNet(Net):
@@ -139,18 +187,184 @@ def test_a_hook_on_stacked_experts_may_ask_for_the_step_to_print_it(tmp_path, ro
 BEFORE_THE_CHOICE = {
     "in_one_step": "if current_step() == 5: log_metric('best', scores.topk(2).values)",
     "in_evaluation": "log_metric('best', (scores.max(-1) if self.training else scores.topk(2)).values)",
+    "in_the_first_step": "if current_step() == 1: log_metric('best', scores.topk(2).indices.float())",
+    "in_a_function": "for _ in range(current_step() % 3): log_metric('best', (lambda: scores.sort(-1, True))().values)",
 }
 
 
-@pytest.mark.xfail(strict=True, raises=(trimtab.BadInput, trimtab.JobFailed), reason="N988 in the README's known issues")
 @pytest.mark.parametrize("name", BEFORE_THE_CHOICE)
 def test_a_router_may_make_the_same_call_as_its_choice_in_only_some_passes(name, tmp_path, root, pool):
     keys = keys_of(STACKED.format(before=BEFORE_THE_CHOICE[name], more=""), tmp_path, root)
     pool.submit(keys | {"balance": {}, "steps": 8}).wait()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N989 in the README's known issues")
+def test_such_a_call_is_not_steered_and_changes_nothing(tmp_path, root, pool):
+    losses = []
+    for when in ("False", "current_step() == 5"):
+        (folder := tmp_path / str(len(losses))).mkdir()
+        before = f"if {when}: log_metric('error', (scores.topk(2).values[:, 0] - scores.amax(-1)).abs())"
+        keys = keys_of(STACKED.format(before=before, more=""), folder, root) | {"balance": {}, "steps": 8}
+        losses.append(list((steps := pool.submit(keys).wait().steps()).loss))
+    assert steps.metrics[5] == {"error": 0} and losses[0] == losses[1]
+
+
+def test_a_router_may_choose_in_another_line_from_some_step_on(tmp_path, root, pool):
+    choice = "if current_step() < 5: gates, chosen = scores.topk(2)\n            if current_step() >= 5: gates, chosen = scores.topk(2)"
+    code = STACKED.format(before="pass", more="").replace("gates, chosen = scores.topk(2)", choice)
+    pool.submit(keys_of(code, tmp_path, root) | {"balance": {}, "steps": 8}).wait()
+
+
 def test_a_view_of_a_weight_within_a_numpy_array_is_refused(tmp_path, root, pool):
     code = ALIAS.format("self.array = self.head.weight.detach().numpy()", 0.01)
     code = code.replace("self.table", "torch.from_numpy(self.array)")
     assert_matches_or_is_stopped(Case(code, "shares the memory of head.weight"), tmp_path, root, pool)
+
+
+KEEPS = """
+    import queue
+
+    class MyNet(Net):
+        def __init__(self, vocab):
+            super().__init__(vocab)
+            {}
+
+        def forward(self, tokens):
+            logits = super().forward(tokens)
+            {}
+            return logits
+"""
+PARTIAL = "self.kept = functools.partial(torch.mean, self.head.weight{}, 1)"
+OF_THE_HEAD = "shares the memory of head.weight"
+VIEWS = {
+    "partial": Case(KEEPS.format(PARTIAL.format(".detach()"), "logits = logits + 0.01 * self.kept()"), OF_THE_HEAD),
+    "object_of_a_library": Case(
+        KEEPS.format(
+            "self.kept = queue.Queue(); self.kept.put(memoryview(self.head.weight.detach().numpy()))",
+            "logits = logits * (1 + 0.01 * self.kept.queue[0][0, 0])",
+        ),
+        OF_THE_HEAD,
+    ),
+    "metric": Case(KEEPS.format(PARTIAL.format(".detach()"), "log_metric('mean', self.kept())"), OF_THE_HEAD),
+    "hook": Case(
+        KEEPS.format(
+            PARTIAL.format(".detach()"), "if self.training: logits.register_hook(lambda it: it * (1 + 0.01 * self.kept()))"
+        ),
+        OF_THE_HEAD,
+    ),
+    "last_steps": Case(
+        KEEPS.format(PARTIAL.format(".detach()"), "if current_step() > 5: logits = logits + 100 * self.kept()"), OF_THE_HEAD
+    ),
+    "one_step": Case(
+        KEEPS.format(PARTIAL.format(".detach()"), "if current_step() == 5: logits = logits + self.kept()"),
+        "in step 5 " + OF_THE_HEAD,
+    ),
+    "metric_of_one_step": Case(
+        KEEPS.format(PARTIAL.format(".detach()"), "if current_step() == 5: log_metric('mean', self.kept())"),
+        "in step 5 " + OF_THE_HEAD,
+    ),
+    "write": Case(
+        KEEPS.format(
+            "self.kept = functools.partial(self.head.weight.detach().numpy().__imul__, 0.99)",
+            "if current_step() > 6: self.kept()",
+        ),
+        "head.weight changes in the forward pass",
+    ),
+    "taken_by_an_expert_in_its_first_call": Case(
+        """
+        class MyExpert(SwiGlu):
+            kept = None
+
+            def forward(self, rows):
+                if self.kept is None:
+                    self.kept = self.down.weight.detach()
+                return super().forward(rows) + 0.01 * rows @ self.kept
+        """,
+        r"shares the memory of blocks.0.moe.experts.\d.down.weight",
+    ),
+    "optimizer": Case(
+        OWN_OPTIMIZER.format("pass", "1 + 0.01 * vars(it).get('kept', lambda: 0)()")
+        + """
+    def model(vocab):
+        net = fill(MyNet(vocab))
+        net.head.weight.kept = functools.partial(torch.abs, net.head.weight.detach())
+        return net
+        """,
+        "that the optimizer reads shares the memory of a weight",
+    ),
+    "taken_by_a_pass": Case(
+        KEEPS.format(
+            "self.kept = None",
+            "self.kept = self.head.weight.detach() if self.kept is None else self.kept; logits = logits + self.kept[:, 0]",
+        )
+    ),
+    "the_weight_itself": Case(KEEPS.format(PARTIAL.format(""), "logits = logits + self.kept()")),
+    "copy": Case(KEEPS.format(PARTIAL.format(".detach().clone().fill_(1)"), "logits = logits * self.kept()")),
+    "weight_from_an_array": Case(
+        KEEPS.format("self.array = torch.ones(32).numpy(); self.norm.weight.data = torch.from_numpy(self.array)", "pass")
+    ),
+}
+
+
+@pytest.mark.parametrize("name", VIEWS)
+def test_a_view_of_a_weight_is_refused_wherever_it_is_kept(name, tmp_path, root, pool):
+    assert_matches_or_is_stopped(VIEWS[name], tmp_path, root, pool)
+
+
+CONSTANT = """
+    class MyNet(Net):
+        def __init__(self, vocab):
+            super().__init__(vocab)
+            self.register_buffer("other", torch.randn(vocab))
+            {}
+
+        def forward(self, tokens):
+            return super().forward(tokens) + self.other + {}
+"""
+BUFFER, FROZEN = "self.register_buffer('table', {}); ", "self.table = nn.Parameter({}, requires_grad=False); "
+CONSTANTS = {
+    "cache_of_a_parameter": (FROZEN + "self.kept = dict()", "self.kept.setdefault(0, self.table.sin())"),
+    "cache_of_a_buffer": (BUFFER + "self.kept = dict()", "self.kept.setdefault(0, self.table.sin())"),
+    "view_of_a_parameter": (FROZEN + "self.kept = functools.partial(torch.sin, self.table.detach())", "self.kept()"),
+    "view_of_a_buffer": (BUFFER + "self.kept = functools.partial(torch.sin, self.table[:])", "self.kept()"),
+}
+
+
+@pytest.mark.parametrize("name", CONSTANTS)
+def test_a_job_with_a_cache_or_a_view_of_a_constant_fails_only_if_another_is_loaded(name, tmp_path, root, pool):
+    keys, (built, read) = [], CONSTANTS[name]
+    for table in ("torch.ones(vocab)", "torch.arange(vocab) / vocab"):
+        (folder := tmp_path / str(len(keys))).mkdir()
+        keys.append(keys_of(CONSTANT.format(built.format(table), read), folder, root))
+    pool.submit(keys[0]).wait().export(start := root / name)
+    # The seed changes the other buffer, which is neither cached nor viewed.
+    pool.submit(keys[0] | {"init.path": start, "seed": 99}).wait()
+    with pytest.raises(trimtab.JobFailed, match="init.path gives table other values") as failure:
+        pool.submit(keys[1] | {"init.path": start}).wait()
+    assert not failure.value.status.saved_step
+
+
+def test_a_model_that_compiles_itself_gets_the_step_as_the_trial_gave_it(tmp_path, root, pool):
+    code = """
+        @torch.compile(backend="eager")
+        def scaled(it, scales):
+            return it * scales.get(current_step(), 1.0)
+
+        class MyNet(Net):
+            def forward(self, tokens):
+                log_metric("scale", scaled(torch.ones(()), {2: 3.0}))
+                return super().forward(tokens)
+    """
+    assert pool.submit(keys_of(code, tmp_path, root)).wait().steps().metrics[2] == {"scale": 3}
+
+
+def test_an_expert_may_call_a_compiled_function(tmp_path, root, pool):
+    code = """
+        @torch.compile
+        def activation(gate, value):
+            return F.silu(gate) * value
+
+        class MyExpert(SwiGlu):
+            def forward(self, rows):
+                return self.down(activation(*self.up(rows).chunk(2, -1)))
+    """
+    pool.submit(keys_of(code, tmp_path, root)).wait()

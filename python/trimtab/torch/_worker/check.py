@@ -22,7 +22,7 @@ from collections.abc import Iterator, Mapping
 from typing import Any
 
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 
 from .._experts import Experts, UnsupportedModel
 from .._layers import StackedLayer
@@ -33,11 +33,13 @@ from .._trace import Attributes
 from . import experts
 from .arguments import as_written, written_keys
 from .guard import TRIAL_STEPS, TrialGuard
+from .draws import plain_values, share_random_values
 from .marks import SHARED, Marker, changed, scripted_values
 from .optimizers import Chunk
 from .own_optimizer import OwnOptimizer, Rate
 from .reference import UNIT, Halves, Outcome, Reference, WithoutRandomness
-from .short_passes import refuse_other_calls
+from .short_passes import disturbing, refuse_other_calls, stale_view
+from .views import Views, has_memory, refuse_overlap, those_that_matter
 from .worker import Suspended, Worker, build
 
 _ATTEMPTS = 3
@@ -56,6 +58,8 @@ _LOSS_SCALE = 64.0
 _TOLERANCES = {"forward": (1e-4, 3e-2), "gradient": (1e-3, 0.15), "update": (1e-3, 1e-3)}
 # By how much the rounding of its rows may change a layer's output. It usually changes that by less than 1%.
 _ROUNDING_MAX = 0.05
+# By which a number that the passes have left is scaled, so that it crosses any threshold of the optimizer.
+_FACTORS = 1e6, 1e-6
 _SCHEDULE = "For a schedule, use trimtab.torch.current_step()"
 
 
@@ -101,7 +105,7 @@ def check(worker: Worker, costs: dict[str, int]) -> list[str]:
         cached, comparison = unused[0].keep_what_has_changed(), _Comparison(worker, plain, seq_len)
         left_out = comparison.fit(min(_VALUES_MAX, spare_bytes // _BYTES_PER_VALUE))
         if cached and comparison.is_new:
-            comparison.refuse_caches(unused[0], cached, "asked" in job and "init" in written_keys(job["asked"]))
+            comparison.refuse_caches(unused[0], cached)
         macs = costs["dense_macs_per_token"] + len(model.layers) * model.top_k * one_expert
         activation_bytes = 4 * job["seq_len"] * (costs["activation_bytes_per_token"] + 8 * model.vocab)
         is_quick, fits = 2 * job["seq_len"] * macs <= _MACS_MAX, 2 * activation_bytes <= spare_bytes
@@ -145,8 +149,16 @@ class _Comparison:
         self.worker, self.model, self.plain, self.seq_len = worker, worker.model, plain, seq_len
         # A job that b61307be has admitted is spared the later checks, since it may have to be submitted again.
         self.is_new = not worker.job.get("asked", {}).get("is_admitted")
+        self.loads_weights = "asked" in worker.job and "init" in written_keys(worker.job["asked"])
+        # The dense tensors that init.path replaces and nothing trains. A job can tell whether they are still as built.
+        self.constants = {
+            name: plain.dense[name]
+            for name, it in self.model.dense.items()
+            if self.loads_weights and not it.requires_grad and name in plain.dense and has_memory(plain.dense[name])
+        }
         self.halves = Halves()
         self.reference = Reference(plain, self.halves)
+        self.values_as_built = plain_values(plain)
         # The untouched model's tensor for each of the other's.
         names = self.model.named | self.model.dense
         if names.keys() != (theirs := plain.named | plain.dense).keys():
@@ -155,6 +167,8 @@ class _Comparison:
             )
         self.twins: dict[Tensor, Tensor] = {it: theirs[name] for name, it in names.items()}
         self.names = {it: name for name, it in theirs.items()}
+        # The memory that the other form's weights were built in, and which `fit` makes them leave.
+        self.left = {name: it.data for name, it in self.model.named.items() if has_memory(it)}
         self.biases_E: list[Tensor] = []
         self.gradients: dict[Tensor, Tensor] = {}
         self.states: dict[Chunk, Tensor] = {}
@@ -220,11 +234,14 @@ class _Comparison:
         self.worker.take_gradient = lambda weight, first, gradient: self._add_gradient(
             weight, None if gradient.shape == weight.shape else slice(first, first + len(gradient)), gradient
         )
+        self.views = Views(self.reference)
         if self.is_new:
-            self._refuse_aliases()
+            refuse_overlap(self.plain)
         for self.step in range(1, TRIAL_STEPS + 1):
             with self._hiding_from_optimizer() if self.step == TRIAL_STEPS else contextlib.nullcontext():
                 self._compare_passes(f"step {self.step}", is_training=True)
+            if self.step == 1:
+                self._refuse_views(is_training=True)
             with _refusing(f"step {self.step}"), reporting_to(Report(self.step)):
                 self._update(self.step)
         if full_seq_len > self.seq_len:
@@ -236,7 +253,9 @@ class _Comparison:
             last = self.worker.job["steps"]
             for self.step in range(max(TRIAL_STEPS + 1, last - 1), last + 1):
                 self._compare_passes(f"step {self.step}", is_training=True)
+            self._refuse_views(is_training=True)
         self._compare_passes("an evaluation", is_training=False)
+        self._refuse_views(is_training=False)
         if self.worker.job["overrides_choices"]:
             self._refuse_masked_experts()
         if self.worker.job.get("moves_bias") or any(it.any() for it in self.model.initial_biases_E):
@@ -258,7 +277,7 @@ class _Comparison:
         ours, theirs = (it.named | it.dense for it in (self.plain, other))
         is_same = {name: it.shape for name, it in ours.items()} == {name: it.shape for name, it in theirs.items()}
         if is_same and is_whole:
-            self._share_random_tensors(other, job)
+            share_random_values(self.values_as_built, other, job, self.plain.args)
             for name, it in theirs.items():
                 it.data = ours[name].detach()
             for layer, bias_E in zip(other.layers, self.biases_E):
@@ -278,44 +297,47 @@ class _Comparison:
                 "pass a list of pairs instead"
             )
 
-    def _share_random_tensors(self, other: Model, job: dict[str, Any]) -> None:
-        """Gives `other` our values of those that are no weights. One that follows from the arguments alone must count."""
-        ours, theirs = _other_tensors(self.plain), _other_tensors(other)
-        names = [
-            name
-            for name, it in theirs.items()
-            if name in ours and ours[name].shape == it.shape and not torch.equal(ours[name], it)
-        ]
-        with contextlib.suppress(Exception):
-            if names:
-                # The seed changes Python's and NumPy's draws, and the mode those after the model's own `manual_seed`.
-                with WithoutRandomness(Halves()):
-                    again = _other_tensors(build(job | {"seed": job["seed"] ^ 1}))
-                names = [it for it in names if not torch.equal(again[it], theirs[it])]
-        for name in names:
-            theirs[name].data = ours[name].detach()
-
-    def refuse_caches(self, unused: Attributes, keys: list[object], loads_weights: bool) -> None:
+    def refuse_caches(self, unused: Attributes, keys: list[object]) -> None:
         """Building a model runs passes on random tokens, before `init.path` is read, and their items stay in its containers.
 
         `unused` has them without those `keys`. Fails if a pass depends on the tokens or the weights of the one that filled them.
         """
         as_built, batch = Attributes(self.plain.module.modules(), _containers_of(self.plain)), self._batch()
-        weights = [(it, it.data) for it in self.plain.named.values() if loads_weights and it.is_contiguous()]
+        weights: list[Tensor] = [
+            it for name, it in self.plain.named.items() if self.loads_weights and it.is_contiguous() and name not in self.constants
+        ]
 
-        def losses(first: tuple[Tensor, Tensor], has_other_weights: bool) -> Tensor:
+        def losses(first: tuple[Tensor, Tensor], others: list[Tensor]) -> Tensor:
             as_built.restore()
             unused.restore()
-            for weight, data in weights if has_other_weights else ():
-                weight.data = 0.5 * data + 0.01
-            self.reference.run(1, *first, True, 1)
-            for weight, data in weights:
-                weight.data = data
+            before = [it.data for it in others]
+            try:
+                for tensor, data in zip(others, before):
+                    tensor.data = 0.5 * data + 0.01
+                self.reference.run(1, *first, True, 1)
+            finally:
+                for tensor, data in zip(others, before):
+                    tensor.data = data
             return self.reference.run(1, *batch, True, 1).losses_BS
 
-        wanted, found, again = losses(batch, False), losses(self._batch(), True), losses(batch, False)
+        def differs(found: Tensor) -> bool:
+            return not torch.allclose(found, wanted, rtol=1e-4, atol=1e-5, equal_nan=True)
+
+        def matter(names: list[str]) -> bool:
+            try:
+                return differs(losses(batch, [self.constants[it] for it in names]))
+            except Exception:
+                # It may reject values that it would never have.
+                return True
+
+        wanted, found, again = losses(batch, []), losses(self._batch(), weights), losses(batch, [])
+        if is_repeatable := torch.equal(again, wanted):
+            guard, read = self.worker.guard, those_that_matter(list(self.constants), matter)
+            assert isinstance(guard, TrialGuard)
+            guard.constants.update(read)
+            guard.caches_parameters = any(it in self.plain.named for it in read)
         as_built.restore()
-        if torch.equal(again, wanted) and not torch.allclose(found, wanted, rtol=1e-4, atol=1e-5, equal_nan=True):
+        if is_repeatable and differs(found):
             names = ", ".join(dict.fromkeys(f"`{it}`" for it in keys))
             raise UnsupportedModel(
                 f"the first pass leaves something in a dictionary, a list or a global variable ({names:.200}) that depends "
@@ -323,42 +345,24 @@ class _Comparison:
                 "before init.path is read; compute that value in every pass"
             )
 
-    def _refuse_aliases(self) -> None:
-        """A job puts each weight into the host's memory, and a tensor that shared the weight's stays behind."""
-
-        def storage(it: object) -> int:
-            is_plain = isinstance(it, Tensor) and type(it) in (Tensor, nn.Parameter) and it.layout == torch.strided
-            return it.untyped_storage().data_ptr() if isinstance(it, Tensor) and is_plain and it.numel() else 0
-
-        trained = {storage(it): name for name, it in self.plain.named.items() if it.requires_grad and storage(it)}
-        sharing: dict[int, list[tuple[str, Tensor]]] = {}
-        for name, it in self.plain.named.items():
-            sharing.setdefault(storage(it), []).append((name, it))
-        for address in trained:
-            _refuse_overlap(sharing[address])
-        held = {name: it for name, (it, _) in self.reference.remembered().items()}
-        held |= {f"the buffer {name}": it for name, it in self.plain.module.named_buffers()}
-        for name, alias in held.items():
-            if not isinstance(alias, Tensor) or alias in self.names and alias.requires_grad:
-                continue
-            if not (weight := trained.get(storage(alias))) or not alias.is_floating_point():
-                continue
-            is_shared = _overlap(alias, [it for _, it in sharing[storage(alias)] if it.requires_grad])
-            batch, data, last = self._batch(), alias.data, self.worker.job["steps"]
-            for step, is_training in ((1, True), (last, True), (last, False)):
-                wanted = self.reference.run(step, *batch, is_training, 1).losses_BS
-                alias.data = data + is_shared * torch.arange(1, data.numel() + 1).sin().view(data.shape).to(data.dtype)
-                found = self.reference.run(step, *batch, is_training, 1).losses_BS
-                alias.data = data
-                if not torch.allclose(found, wanted, equal_nan=True):
-                    raise UnsupportedModel(
-                        f"{name} shares the memory of {weight}, and in a job it would keep its first values while that "
-                        "weight is trained. Take the view, or `detach()`, in the forward pass"
-                    )
+    def _refuse_views(self, is_training: bool) -> None:
+        if self.is_new:
+            assert isinstance(self.worker.guard, TrialGuard)
+            passes = self.step, is_training, (sum(self.sequences), self.seq_len)
+            changing: dict[str, Tensor] = {
+                name: it
+                for name, it in self.plain.named.items()
+                if it.requires_grad or (self.loads_weights and name not in self.model.dense)
+            }
+            self.views.refuse(changing, *passes)
+            self.worker.guard.constants.update(self.views.those_read(self.constants, *passes))
 
     @contextlib.contextmanager
     def _hiding_from_optimizer(self) -> Iterator[None]:
-        """Fails if an update depends on a number that the passes within it have left behind, however large that must be."""
+        """Fails if an update depends on a number that the passes within it have left behind, however large that must be.
+
+        It also fails if one reads a view of a weight.
+        """
         if not self.is_new or not self.optimizer or self.optimizer.is_stock():
             yield
             return
@@ -409,26 +413,84 @@ class _Comparison:
             finally:
                 as_left.restore()
 
+        def not_memoised(chunk: Chunk) -> list[tuple[Any, Any, Any]]:
+            """Nor does one that computes the same in a new worker, if a pass takes that value as it finds it too."""
+            try:
+                now = marker.globals()
+                self.worker.shared_as_built.restore()
+                built, values = marker.globals(), {id(it) for _, _, it in scaled}
+                names = {name for name, (it, _) in now.items() if id(it) in values}
+                names = {it for it in names if it not in built or built[it][0] is not now[it][0] or built[it][1] != now[it][1]}
+                stale = {id(built[it][0]) for it in names if it in built}
+                for factor in _FACTORS:
+                    self.worker.shared_as_built.restore()
+                    for (_, key), (table, it, _) in numbers().items():
+                        if id(it) in stale:
+                            table[key] = (it.detach() if isinstance(it, Tensor) else it) * factor + factor
+                    if not torch.equal(update(chunk), wanted):
+                        return scaled
+                    found = marker.globals()
+                    values -= {id(now[it][0]) for it in names if it not in found or found[it][1] != now[it][1]}
+                    as_left.restore()
+                values &= {id(now[it][0]) for it in names}
+                for factor in _FACTORS:
+                    scale([it for it in scaled if id(it[2]) in values], factor)
+                    given = marker.globals()
+                    self._run_unguarded()
+                    values -= {id(now[it][0]) for it in names.intersection(changed(given, marker.globals()))}
+                    as_left.restore()
+                return [it for it in scaled if id(it[2]) not in values]
+            except Exception:
+                return scaled
+            finally:
+                as_left.restore()
+
+        def scale(items: list[tuple[Any, Any, Any]], factor: float) -> None:
+            for table, key, it in items:
+                table[key] = (it.detach() if isinstance(it, Tensor) else it) * factor
+
         def updated(chunk: Chunk, factor: float) -> Tensor:
             try:
-                for table, key, it in scaled:
-                    table[key] = (it.detach() if isinstance(it, Tensor) else it) * factor
+                scale(scaled, factor)
                 return update(chunk)
             finally:
                 as_left.restore()
 
-        chunks = self.worker.chunks
-        for chunk in (*chunks.dense, *(it[0] for it in chunks.experts)) if left else ():
+        chunks = (*self.worker.chunks.dense, *(it[0] for it in self.worker.chunks.experts))
+        memories = [it for name, it in self.left.items() if self.plain.named[name].requires_grad]
+        scaled: list[tuple[Any, Any, Any]] = []
+
+        def checksum(chunk: Chunk) -> int:
+            return int(updated(chunk, 1.0).view(torch.int32).sum())
+
+        expected = {it: checksum(it) for it in chunks}
+        with disturbing(memories):
+            differing = [it for it in chunks if checksum(it) != expected[it]]
+        if any(checksum(it) == expected[it] for it in differing):
+            raise stale_view("a tensor or an array that the optimizer reads", "a weight")
+        for chunk in chunks if left else ():
             scaled = not_recomputed(chunk)
             wanted = updated(chunk, 1.0)
-            if not all(torch.equal(updated(chunk, it), wanted) for it in (1e6, 1e-6)):
-                if torch.equal(updated(chunk, 1.0), wanted):
+            if not all(torch.equal(updated(chunk, it), wanted) for it in _FACTORS):
+                scaled = not_memoised(chunk)
+                is_same = [torch.equal(updated(chunk, it), wanted) for it in (1.0, *_FACTORS)]
+                if is_same[0] and not all(is_same):
                     names = ", ".join(dict.fromkeys(f"`{key}`" for _, key, _ in scaled))
                     raise UnsupportedModel(
                         f"the optimizer depends on a value that the forward pass leaves on a parameter or in a variable "
                         f"({names:.200}). An update runs in any process, which has seen only some token chunks or none. "
                         "Let it depend on the weights, their gradients and `optimizer.state` alone"
                     )
+
+    def _run_unguarded(self) -> None:
+        inputs_BS, targets_BS = (it[:1] for it in self._batch())
+        this = self.worker.start_pass(UNIT, self.step, inputs_BS, targets_BS, True, WithoutRandomness(self.halves))
+        this.is_guarded, this.is_silent = False, True
+        take, self.worker.take_gradient = self.worker.take_gradient, lambda *_: None
+        try:
+            self.worker.run_without_host(this)
+        finally:
+            self.worker.take_gradient = take
 
     def _refuse_reading_bias(self, step: int, metrics_alone: bool) -> None:
         """The hosts add the bias to the scores, and the model's own tensor is zero in every pass of a job."""
@@ -554,6 +616,7 @@ class _Comparison:
         if isinstance(first, _RuinedByRounding):
             with _refusing(when):
                 raise first
+        self._refuse_views(is_training)
         with contextlib.suppress(AssertionError, LookupError, RuntimeError, TypeError, ValueError):
             self._refuse_reading_bias(self.step, metrics_alone=False)
         hint = "".join(
@@ -888,45 +951,6 @@ class _Comparison:
             raise UnsupportedModel(f"{name} is not finite, in plain PyTorch too")
         if not error <= _TOLERANCES[kind][self.halves.round] * max(size, floor):
             raise _Differs(f"{name} is off by {error / max(size, floor, 1e-30):.2%}")
-
-
-def _overlap(tensor: Tensor, others: list[Tensor]) -> Tensor:
-    """Whether each of its values lies within one of the others, which have the same storage."""
-    is_taken = torch.zeros(tensor.untyped_storage().nbytes(), dtype=torch.bool)
-
-    def bytes_of(it: Tensor) -> Tensor:
-        size = it.element_size()
-        strides = [size * stride for stride in it.stride()]
-        return is_taken.as_strided((*it.shape, size), (*strides, 1), size * it.storage_offset())
-
-    for it in others:
-        bytes_of(it).fill_(True)
-    return bytes_of(tensor).any(-1)
-
-
-def _other_tensors(model: Model) -> dict[str, Tensor]:
-    """Its modules' buffers and plain attributes."""
-    return {
-        f"{path}.{name}": it
-        for path, module in model.module.named_modules()
-        for name, it in (*module.named_buffers(recurse=False), *vars(module).items())
-        if type(it) is Tensor and it.layout == torch.strided
-    }
-
-
-def _refuse_overlap(named: list[tuple[str, Tensor]]) -> None:
-    """Parameters may be parts of one storage, if those have no value in common."""
-    if len(named) < 2:
-        return
-    owners = torch.full((named[0][1].untyped_storage().nbytes() // 4,), -1, dtype=torch.int32)
-    for number, (name, it) in enumerate(named):
-        own = owners.as_strided(it.shape, it.stride(), it.storage_offset())
-        if (other := int(own.max())) >= 0 and (it.requires_grad or named[other][1].requires_grad):
-            raise UnsupportedModel(
-                f"{name} shares the memory of {named[other][0]}, and a job would train them apart. Keep one parameter, "
-                "and take the part that you need in the forward pass"
-            )
-        own.fill_(number)
 
 
 def _are_gates_of(gates_TK: Tensor, scores_TK: Tensor) -> bool:
