@@ -496,6 +496,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1147](bug-n1147-a-removal-that-arrives-late.md) | A removal from S3 that arrived after its retry took another pool's kept step. |
 | [N1148](bug-n1148-the-archive-is-checked-in-the-page-cache.md) | An archive in a folder was checked through the page cache. |
 | [N1149](bug-n1149-an-archive-that-is-not-mounted.md) | `delete` was confirmed into the bare mount point of the archive. |
+| [N1150](bug-n1150-what-a-restore-excuses.md) | `restore` excused the wrong files of a job that the pool still had. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
 | [S3, A3](bug-s3-a3-drain-forgotten.md) | A confirmed drain was undone when the store was lost. |

@@ -352,3 +352,31 @@ fn no_job_is_deleted_into_the_bare_mount_point_of_its_archive() {
     workspace.ask("delete j");
     assert_eq!(workspace.ask("restore j --id once-more")["saved_step"], 12);
 }
+
+/// N1150.
+#[test]
+fn a_restore_fails_for_a_fork_that_has_lost_a_step_which_the_archive_lacks() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("submit job.toml --id parent --dir pool --set save.keep_every=3");
+    workspace.run("fork parent --step 3 --id j --dir pool");
+    workspace.run("cluster down --dir pool");
+    lose(&workspace, 9, ".shard");
+    workspace.run(UP);
+    workspace.ask("archive j");
+    assert_refused(&workspace, "restore j", "still lacks");
+}
+
+/// N1150.
+#[test]
+fn a_restore_that_has_skipped_a_damaged_file_can_be_sent_again() {
+    let workspace = Workspace::new();
+    train(&workspace);
+    workspace.run(UP);
+    workspace.ask("delete j");
+    fs::remove_file(files(&workspace, "archive", 6, ".shard").remove(0)).unwrap();
+    for _ in 0..2 {
+        assert_eq!(workspace.ask("restore j --id again --skip-damaged")["saved_step"], 12);
+    }
+    assert_refused(&workspace, "restore j --id again", "still lacks");
+}

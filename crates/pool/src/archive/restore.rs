@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::{File, FileId};
+use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_coordinator::{DesiredState, JobView, Leader, LeaderError, Submission};
 use trimtab_job::Job;
@@ -37,7 +37,7 @@ impl Archive {
         if !leader.is_unused(id) {
             // An earlier attempt may have succeeded.
             if let Some(job) = leader.job(id).ok().filter(|job| index.has_job_file_of(job)) {
-                self.put_back(leader, archived, &job, &index).await?;
+                self.put_back(leader, archived, &job, &index, skips_damaged).await?;
                 if job.saved_step >= index.manifest_id()?.step
                     && self.is_same_job(leader, &job, &index).await?
                     && self
@@ -118,6 +118,7 @@ impl Archive {
         archived: &JobId,
         job: &JobView,
         index: &Index,
+        skips_damaged: bool,
     ) -> Result<(), ArchiveError> {
         let content = |file: &FileId| (*file.hash().as_bytes(), file.bytes);
         let by_content = BTreeMap::from_iter(
@@ -144,11 +145,15 @@ impl Archive {
                 break missing;
             }
         };
-        // A job that was restored with a gap in its history has all that it was given.
+        // A job that was restored or forked with a gap has all that it was given. Its first step was whole, unless files were skipped.
         let was_never_there = |file: &&FileId| {
             let mut file = FileId::clone(file);
             file.job = archived.clone();
-            job.submission.initial_step.is_some() && index.lacks(&file)
+            let Some(first) = job.submission.initial_step.as_ref().map(|it| it.manifest.step) else {
+                return false;
+            };
+            let is_of_the_past = file.step < first || matches!(file.kind, Kind::Records | Kind::Drops);
+            file.step <= first && (skips_damaged || is_of_the_past && index.lacks(&file))
         };
         let Some(file) = missing.files.iter().find(|file| !was_never_there(file)) else { return Ok(()) };
         let (holders, error): (_, fn(_) -> _) = match missing.are_lost {
