@@ -111,7 +111,7 @@ def test_a_file_that_takes_over_30_s_to_send_is_archived(tmp_path, s3_env):
 
 @contextlib.contextmanager
 def gateway(endpoint, holds_up):
-    """Gives the address of a proxy that answers 504 if it `holds_up` a request, whose sending is left to that function."""
+    """Gives the address of a proxy that answers 504 if it `holds_up` a removal, and then does not send it."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def relay(self):
