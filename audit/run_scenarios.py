@@ -15,6 +15,7 @@ from scenarios import answers, at_length, commands, damage, documents, forks, fu
 from scenarios import (
     hostile_user,
     hosts,
+    last_halves,
     launchers,
     limits,
     long_history,
@@ -84,6 +85,7 @@ if __name__ == "__main__":
             + documents.SCENARIOS
             + remainders.SCENARIOS
             + other_halves.SCENARIOS
+            + last_halves.SCENARIOS
             + at_length.SCENARIOS
             + launchers.SCENARIOS
             + size.SCENARIOS,

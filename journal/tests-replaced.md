@@ -671,3 +671,15 @@ The tests of N858, N859, N890 and N901 in `chaos/tests/forgotten/steps.rs` now s
 ## The fix of N1073
 
 `a_job_that_has_lost_kept_steps_is_archived_and_restored_without_them` demanded that a plain `delete` gives up a kept step, which was N1073. It now demands a refusal, and then deletes with `--force`. Every other assertion is the same.
+
+An auditor who did not write the change has **accepted** it as at least as strict. The refusal must have status 2 and name its cause, and the forced deletion names the job, so that must still exist.
+`--force` skips the archive's update, but the test already ran `archive` before it, and the test above it still deletes without `--force`. The test loses a manifest and a shard at once, and so cannot tell whether each alone is refused.
+The auditor tried each alone on `70367e4`. Both were refused, and once the files had returned, a plain `delete` and a `restore` gave the kept step's weights bit for bit.
+
+## The audit of 70367e4
+
+The corrected forms of X3, X12, Y19 and L1 are now in `audit/corrected_cases.py`, written anew from the descriptions above. That of Y19 fails with the Python files of `4fcd48e`, with twice the norm.
+L1's first run here never started its server, for want of `--expect-hosts`. The script now sets `TRIMTAB_EXPECT_HOSTS`.
+
+The new `separate_kernels.py` first had four hosts, which its two jobs took, and demanded that both go on when a disk fills up. One stalled with its reason, as P107 and the documents allow when no idle host has room.
+The script now has a fifth host. Its faults, limits and assertions are the same, and every other check held in both runs. Nobody else has reviewed that change yet.
