@@ -13,6 +13,7 @@ mod job;
 mod needs;
 mod orphans;
 mod queue;
+mod returned;
 mod spread;
 mod spread_plan;
 mod sweep;
@@ -119,12 +120,13 @@ pub(crate) struct Repairer {
     seen: BTreeMap<JobId, (u64, Instant)>,
     queue: RepairQueue,
     failed_routes: FailedRoutes,
+    next_whole_form: Option<whole_forms::Position>,
 }
 
 impl Repairer {
     pub fn new(term: Arc<Term>) -> Self {
-        let (manifests, seen, queue, failed_routes) = Default::default();
-        Self { term, manifests, seen, queue, failed_routes }
+        let (manifests, seen, queue, failed_routes, next_whole_form) = Default::default();
+        Self { term, manifests, seen, queue, failed_routes, next_whole_form }
     }
 
     /// Moves the store forward to whatever the disks prove.
@@ -156,7 +158,8 @@ impl Repairer {
         let term = &self.term;
         if !term.state().has_confirmed_every_job() {
             // Every job that is restored or started next would wait for these hosts again.
-            term.handle(Event::ListingsOverdue(&register_id(), inventory.overdue.clone()));
+            let slow = [&inventory.overdue[..], &inventory.late].concat();
+            term.handle(Event::ListingsOverdue(&register_id(), slow));
         }
         upkeep::examine(term, inventory).await;
         let unknown: Vec<&JobId> = {
@@ -245,12 +248,14 @@ impl Repairer {
         // A job that has just saved a step in too few racks may have saved the next there too.
         all_safe &= !jobs.iter().any(|job| job.saves_too_close(&inventory));
         jobs.iter().for_each(|job| job.publish_if_short(&term, &inventory));
+        let linked = returned::link(&jobs, &inventory).await;
         // First, since the copies may need the space, and a job that has lost a host is writing new steps beside the old.
         // A step that was adopted since the snapshot may come from a lost history, and name files that the snapshot's does not.
         let garbage = jobs
             .iter()
             .filter(|job| !job.is_outdated(&term))
             .flat_map(|job| job.garbage(&inventory))
+            .filter(|file| !linked.contains(file))
             .chain(logs.garbage);
         inventory.remove(garbage.chain(witness::spent_commits(&term, &inventory)).collect()).await;
         let is_finished = self.queue.run(&mut jobs, &inventory).await;
@@ -271,8 +276,11 @@ impl Repairer {
         }
         let spread = is_finished.then(|| Spread::plan(&term, &jobs, &inventory));
         drop(jobs);
-        for job in files.iter().filter(|_| is_finished) {
-            whole_forms::store(&term, &inventory, job).await;
+        // Every step is safe without what follows.
+        let inventory = inventory.sparing_reserves();
+        if is_finished {
+            self.next_whole_form =
+                whole_forms::store(&term, &inventory, &files, self.next_whole_form.take()).await;
         }
         drop(files);
         term.handle(Event::Repaired(&drained));
@@ -280,6 +288,9 @@ impl Repairer {
             term.state().hosts.values().all(|host| host.drained == host.draining || host.session.is_none());
         let Some(spread) = spread else { return Ok(Outlook::Unfinished) };
         let has_moved = spread.carry_out(&term, &inventory).await;
+        if self.next_whole_form.is_some() {
+            return Ok(Outlook::Unfinished);
+        }
         let awaits_room = |entry: &JobEntry| {
             entry.record.wants_hosts()
                 && entry.live.grant.is_empty()

@@ -7,8 +7,8 @@
 
 use std::collections::BTreeSet;
 
-use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use trimtab_checkpoint::JobId;
@@ -57,12 +57,13 @@ impl Index {
         !self.lost.is_empty() && self.lost.contains(&file.to_string())
     }
 
+    pub fn lost_files(&self) -> impl Iterator<Item = FileId> {
+        self.lost.iter().filter_map(|name| FileId::parse(name))
+    }
+
     /// What it lacks of the state of earlier steps.
     pub fn lost_state(&self) -> impl Iterator<Item = FileId> {
-        self.lost
-            .iter()
-            .filter_map(|name| FileId::parse(name))
-            .filter(|it| matches!(it.kind, Kind::Manifest | Kind::Shard))
+        self.lost_files().filter(|it| matches!(it.kind, Kind::Manifest | Kind::Shard))
     }
 
     pub fn has_gaps(&self) -> bool {
@@ -117,6 +118,37 @@ impl Archive {
     async fn index_at(&self, path: &Path) -> Result<Index, ArchiveError> {
         let index = Index::decode(&self.objects.get(path).await?.bytes().await?);
         index.map_err(|why| ArchiveError::Damaged(format!("{path} ({why})")))
+    }
+
+    /// Gives each job in the archive the second copy of its index, which earlier versions did not write. No pool need have the job.
+    pub(super) async fn add_spare_indices(&self) -> Result<(), ArchiveError> {
+        let folders = self.objects.list_with_delimiter(None).await?.common_prefixes;
+        let mut first_failure = None;
+        for id in Vec::from_iter(folders.iter().filter_map(|it| it.filename()?.parse::<JobId>().ok())) {
+            // The folder may be another account's, and the other jobs do not depend on it.
+            if let Err(error) = self.add_spare_index(&id).await {
+                first_failure.get_or_insert((id, error));
+            }
+        }
+        if let Some((id, error)) = first_failure {
+            tracing::warn!("some archived jobs may have only one copy of their index, such as {id}: {error}");
+        }
+        Ok(())
+    }
+
+    async fn add_spare_index(&self, id: &JobId) -> Result<(), ArchiveError> {
+        let path = spare_index_path(id);
+        match self.objects.head(&path).await {
+            Err(object_store::Error::NotFound { .. }) => {}
+            found => return Ok(found.map(drop)?),
+        }
+        let Some(index) = self.newest_index(id).await? else { return Ok(()) };
+        // The spare of a writer that has come between is the newer one.
+        match self.objects.put_opts(&path, index.encode().into(), PutMode::Create.into()).await {
+            Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+            // Some file systems have no hard links, and some S3 servers no conditional writes.
+            Err(_) => Ok(self.objects.put(&path, index.encode().into()).await.map(drop)?),
+        }
     }
 
     /// The newest index, or if that or its manifest has no good copy, one that leads to the newest manifest which has.
@@ -181,12 +213,14 @@ impl Archive {
             }
             _ => {
                 let (path, notice) = (index_path(&job.id, step), fresh_notice(&job.id));
+                let mut unconfirmed = Vec::new();
                 let removal = async {
                     self.objects.put(&notice, format!("{path}\n").into()).await?;
                     is_still_damaged.await?;
-                    self.remove(&path).await
+                    self.remove_announced(&path, &mut unconfirmed).await
                 };
-                removal.await.and(self.remove(&notice).await)?;
+                let outcome = removal.await;
+                outcome.and(self.end_removals(&notice, &unconfirmed).await)?;
             }
         }
         tracing::warn!(job = %job.id, "the archive's index of step {step} was damaged, and is replaced");

@@ -32,8 +32,20 @@ impl Archive {
         tokio::join!(
             self.keep_updating(&role, &findings),
             self.keep_checking(&role, &findings),
-            self.keep_deleting(&role)
+            self.keep_deleting(&role),
+            self.keep_adding_spare_indices(&role)
         );
+    }
+
+    async fn keep_adding_spare_indices(&self, role: &watch::Receiver<Role>) {
+        loop {
+            while !matches!(*role.borrow(), Role::Leading(_)) {
+                tokio::time::sleep(PASS_EVERY).await;
+            }
+            let outcome = self.add_spare_indices().await;
+            let outcome = outcome.inspect_err(|error| tracing::warn!("archive not checked: {error}"));
+            tokio::time::sleep(outcome.map_or(CHECK_AGAIN_AFTER_FAILURE, |()| CHECK_EVERY)).await;
+        }
     }
 
     async fn keep_deleting(&self, role: &watch::Receiver<Role>) {
@@ -98,8 +110,7 @@ impl Archive {
         archived: &mut u64,
         damaged: Option<&BTreeSet<FileId>>,
     ) -> Result<(), ArchiveError> {
-        let last_kept = job.submission.last_kept(job.saved_step).unwrap_or(0);
-        let due = if job.state.has_ended() { job.saved_step } else { last_kept };
+        let due = due_step(job);
         if *archived < due {
             // Another server may have archived it.
             if self.newest_step(leader, job).await? >= due && self.gives_steps_up_to(leader, job, due).await?
@@ -107,21 +118,19 @@ impl Archive {
                 *archived = due;
             }
         }
-        if *archived < due || damaged.is_some() {
+        // A disk may return with what was left out. A running job's next kept step brings another attempt anyway.
+        let retries_a_gap = job.state != JobState::Running
+            && self.gaps.lock().get(&job.id).is_some_and(|at| at.elapsed() >= PAUSE_AFTER_FAILURE);
+        if *archived < due || damaged.is_some() || retries_a_gap {
             match self.update(leader, &job.id, damaged.unwrap_or(&BTreeSet::new()), LEFTOVERS_STAY).await {
                 // Trying again is of no use until the job has caught up, and then a step is due anyway.
                 Err(ahead @ ArchiveError::Ahead { .. }) => {
                     *archived = due;
+                    self.gaps.lock().remove(&job.id);
                     tracing::warn!(job = %job.id, "not archived: {ahead}")
                 }
                 outcome => {
-                    let outcome = outcome?;
-                    // No later step would bring another attempt. Until one succeeds, the job counts as not archived at all.
-                    if job.state != JobState::Running {
-                        *archived = 0;
-                        self.check_has_every_step(&job.id, &outcome).await?;
-                    }
-                    *archived = outcome.step;
+                    *archived = outcome?.step;
                     tracing::info!(job = %job.id, "archived step {archived}");
                 }
             }
@@ -137,7 +146,7 @@ impl Archive {
         due: u64,
     ) -> Result<bool, ArchiveError> {
         let Some(index) = self.newest_index(&job.id).await? else { return Ok(false) };
-        if index.lost_state().next().is_some() {
+        if index.has_gaps() {
             return Ok(false);
         }
         let Some(theirs) = self.manifest_if_intact(&index.manifest_id()?).await? else { return Ok(false) };
@@ -167,7 +176,7 @@ impl Archive {
                 tokio::time::sleep(PASS_EVERY).await;
                 continue;
             };
-            let outcome = self.check(&job.id, findings).await;
+            let outcome = self.check(&job, findings).await;
             let outcome =
                 outcome.inspect_err(|error| tracing::warn!(job = %job.id, "archive not checked: {error}"));
             due_at
@@ -175,11 +184,18 @@ impl Archive {
         }
     }
 
-    async fn check(&self, id: &JobId, findings: &Findings) -> Result<(), ArchiveError> {
-        if !self.steps(id).await?.is_empty() || !self.files(id).await?.is_empty() {
+    async fn check(&self, job: &JobView, findings: &Findings) -> Result<(), ArchiveError> {
+        let id = &job.id;
+        // The job's whole folder may be gone.
+        if due_step(job) > 0 || !self.steps(id).await?.is_empty() || !self.files(id).await?.is_empty() {
             let damaged = self.damaged_files(id, ReadRate::Limited).await?;
             findings.lock().insert(id.clone(), damaged);
         }
         Ok(())
     }
+}
+
+/// The step that the archive should have at least, or 0 if it need have none yet.
+fn due_step(job: &JobView) -> u64 {
+    if job.state.has_ended() { job.saved_step } else { job.submission.last_kept(job.saved_step).unwrap_or(0) }
 }
