@@ -141,3 +141,15 @@ def test_wandb_gets_every_step_and_the_job_file(submit, start, tmp_path):
     assert [(row["_step"], row["loss/train"]) for row in rows] == list(job.steps().loss.items())
     run = next(record.run for record in records if record.HasField("run"))
     assert run.display_name == "short" and values(run.config.update)["model"]["experts"] == 4
+
+
+def test_wandb_leaves_a_run_that_the_process_has_open_alone(submit, start, tmp_path):
+    job = submit(name="short", steps=3)
+    (tmp_path / "sweep.py").write_text(
+        "import sys, trimtab, trimtab.tracking, wandb\n"
+        "own = wandb.init(id='own')\n"
+        "assert trimtab.tracking.to_wandb(trimtab.Pool(dir=sys.argv[1]).job(sys.argv[2])) != 'own'\n"
+        "own.log({'open': 1})\n"
+    )
+    folders = {f"WANDB_{kind}DIR": str(tmp_path) for kind in ("", "CACHE_", "CONFIG_", "DATA_")}
+    assert start("sweep", job.pool.dir, job.id, WANDB_MODE="offline", **folders).wait(TIMEOUT_S) == 0

@@ -36,7 +36,9 @@ def to_wandb(job: Job, **init: Any) -> str:
     import wandb
 
     key, name, config = _describe(job)
-    run = wandb.init(**{"id": key, "name": name, "config": config, "resume": "allow", **init})
+    # W&B would otherwise hand back any run that this process has open.
+    defaults = {"id": key, "name": name, "config": config, "resume": "allow", "reinit": "create_new"}
+    run = wandb.init(**{**defaults, **init})
     is_done = False
     try:
         for step in _follow(job, first_step=max(run.step, 1)):
