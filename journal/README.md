@@ -494,6 +494,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1124](bug-n1124-messages-and-tools-as-json-text.md) | `data prepare` took tools and messages that were JSON text for other things. |
 | [N1125](bug-n1125-a-fork-with-other-code.md) | A fork that named other code trained its parent's. |
 | [N1126](bug-n1126-wandb-and-an-open-run.md) | `to_wandb` logged into whatever run the process had open. |
+| [N1127](bug-n1127-answers-that-nothing-closes.md) | With GLM's template, nothing that ends a tool call or an earlier answer had a loss. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
 | [S3, A3](bug-s3-a3-drain-forgotten.md) | A confirmed drain was undone when the store was lost. |

@@ -334,6 +334,25 @@ def test_generation_stops_at_the_end_of_a_turn_that_the_template_spells(pool, tm
     assert model.generation_config.eos_token_id == tokenizer.eos_token_id
 
 
+@pytest.mark.parametrize("closing", ["", "<end>"])
+def test_an_answer_that_nothing_closes_ends_with_the_token_that_opens_the_next_turn(closing, pool, tmp_path):
+    """GLM's template closes none."""
+    tokenizer = qwen_style_tokenizer(tmp_path / "tokenizer", ["<user>", "<assistant>", "<tool>", "<end>"])
+    turns = "{% for m in messages %}{{ '<' + m.role + '>' + m.content }}" + closing + "{% endfor %}"
+    tokenizer.chat_template = turns + "{{ '<assistant>' if add_generation_prompt }}"
+    tokenizer.save_pretrained(tmp_path / "tokenizer")
+    roles = "user assistant tool assistant user assistant".split()
+    messages = [{"role": role, "content": str(number)} for number, role in enumerate(roles)]
+    sources = {"chat": write_jsonl(tmp_path / "chat.jsonl", [{"messages": messages}] * 200)}
+    trimtab.prepare(tmp_path / "data", sources, tokenizer=tmp_path / "tokenizer")
+    stored = np.fromfile(tmp_path / "data/chat.tokens", "<u2")
+    targets = tokenizer.decode(stored[stored < len(tokenizer)].tolist())
+    assert targets.startswith("1<end>3<end>5<end></s>" if closing else "1<tool>3<user>5</s>")
+    model, _ = pool.submit(JOB | {"data.path": tmp_path / "data"}).wait().load()
+    wanted = 0 if closing else tokenizer.convert_tokens_to_ids(["</s>", "<user>", "<tool>"])
+    assert model.generation_config.eos_token_id == wanted
+
+
 @pytest.mark.parametrize("file", ["tokenizer_config.json", "added_tokens.json"])
 def test_weights_are_refused_if_the_files_beside_their_tokenizer_have_other_numbers(file, pool, tmp_path):
     for name, added in dict(same=["<a>", "<b>"], swapped=["<b>", "<a>"]).items():

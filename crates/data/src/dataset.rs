@@ -128,11 +128,19 @@ impl Dataset {
         self.manifest.special_tokens.end_of_text.as_ref().map(|token| token.id)
     }
 
-    /// The tokens at which generation stops: the one that ends a conversation's turn, and the one after each document.
+    /// The tokens at which generation stops: those that end a conversation's turn, and the one after each document.
     pub fn stop_tokens(&self) -> Result<Vec<u32>, DataError> {
         let special = self.special_tokens();
         let json = special.eos_token.as_ref().map(|_| self.tokenizer_json()).transpose()?;
-        Ok(json.and_then(|json| special.end_of_turn(&json)).into_iter().chain(self.end_of_text()).collect())
+        let mut tokens = Vec::from_iter(
+            json.and_then(|json| special.end_of_turn(&json)).into_iter().chain(self.end_of_text()),
+        );
+        for opener in &special.turn_openers {
+            if !tokens.contains(&opener.id) {
+                tokens.push(opener.id);
+            }
+        }
+        Ok(tokens)
     }
 
     /// What an export says about the tokenizer, beside its file.

@@ -35,6 +35,9 @@ pub struct SpecialTokens {
     /// The chat template's `eos_token`, if it names or spells one and that is not `end_of_text`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub eos_token: Option<String>,
+    /// If the chat template does not close an answer, the tokens with which the next turn may begin, and so end it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub turn_openers: Vec<Token>,
     /// The other tokens that the chat template uses, by names such as `pad_token`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub other_tokens: BTreeMap<String, String>,

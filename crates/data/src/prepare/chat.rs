@@ -7,7 +7,7 @@ use super::jinja::Rendered;
 use super::records::{self, Conversation, Record};
 use super::template::ChatTemplate;
 use super::tokenizer::{OffsetTokenizer, Tokenizer};
-use crate::DataError;
+use crate::{DataError, Token};
 
 /// A conversation, and the line or row that it came from.
 pub(super) struct Located<'a> {
@@ -72,6 +72,26 @@ impl ChatFormat {
         }
         Ok(rendered)
     }
+}
+
+/// See [`crate::SpecialTokens::turn_openers`].
+pub(super) fn turn_openers(tokenizer: &Tokenizer) -> Result<Vec<Token>, DataError> {
+    let turns =
+        ChatFormat::new(&tokenizer.special_tokens, &tokenizer.separator)?.template.after_an_open_answer();
+    if turns.is_empty() {
+        return Ok(Vec::new());
+    }
+    let file: serde_json::Value = serde_json::from_slice(&tokenizer.json).unwrap_or_default();
+    let special = file["added_tokens"].as_array().into_iter().flatten().filter(|it| it["special"] == true);
+    let special = Vec::from_iter(special.filter_map(|it| {
+        Some(Token { id: it["id"].as_u64()?.try_into().ok()?, text: it["content"].as_str()?.to_owned() })
+    }));
+    let opener = |turn: &String| {
+        special.iter().filter(|it| turn.starts_with(&it.text)).max_by_key(|it| it.text.len()).cloned()
+    };
+    let mut openers = Vec::from_iter(turns.iter().filter_map(opener));
+    openers.dedup();
+    Ok(openers)
 }
 
 pub(super) struct ChatEncoder {

@@ -107,6 +107,9 @@ pub fn prepare(
     let mut tokenizer = choose_tokenizer(recipe, &Vec::from_iter(sources.iter().map(|(_, it)| it)), report)?;
     let has_chat = sources.iter().any(|(_, source)| matches!(source, Source::Chat(_)));
     tokenizer.special_tokens.eos_token.take_if(|_| !has_chat);
+    if has_chat {
+        tokenizer.special_tokens.turn_openers = chat::turn_openers(&tokenizer)?;
+    }
     let chat = has_chat.then(|| ChatEncoder::new(&tokenizer)).transpose()?;
 
     let mut writer = DatasetWriter::create(out, tokenizer.vocab, &tokenizer.json)?;

@@ -4,6 +4,7 @@
 //!   the data does not depend on when it was prepared.
 //! - The assistant's parts are the template's `{% generation %}` blocks, if it has any. Otherwise each runs from
 //!   the end of the generation prompt to the end of that turn. A template that leaves this unclear is refused.
+//! - Where nothing closes an answer, the special token that opens the next turn is part of it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -19,6 +20,7 @@ pub(super) struct ChatTemplate {
     /// The special tokens, by the names that a template knows them by.
     named_tokens: BTreeMap<String, String>,
     tokens: Delimiters,
+    turn_openers: Vec<String>,
 }
 
 /// What the template knows as `bos_token` and `eos_token`. Each is empty if there is no such token.
@@ -43,8 +45,34 @@ impl ChatTemplate {
             usual: Template::parse(source)?,
             tool_use: special_tokens.tool_use_template.as_deref().map(Template::parse).transpose()?,
             named_tokens: delimiters.chain(special_tokens.other_tokens.clone()).collect(),
+            turn_openers: special_tokens.turn_openers.iter().map(|token| token.text.clone()).collect(),
             tokens: Delimiters { bos: bos.unwrap_or_default().into(), eos: eos.unwrap_or_default().into() },
         })
+    }
+
+    /// If nothing closes an answer, as in GLM's template: the turns of a user and of a tool that follow one.
+    pub fn after_an_open_answer(&self) -> Vec<String> {
+        const ANSWER: &str = "The answer";
+        let after_answer = |next: Option<&str>| {
+            let next =
+                next.map(|role| format!(r#", {{"role": "{role}", "content": "?"}}"#)).unwrap_or_default();
+            let json = format!(
+                r#"{{"messages": [{{"role": "user", "content": "?"}}, {{"role": "assistant", "content": "{ANSWER}"}}{next}]}}"#
+            );
+            let text = self.render(&Conversation { json, field: "messages".into() }).ok()?.text;
+            Some(text.rsplit_once(ANSWER)?.1.trim().to_owned())
+        };
+        if self.usual.has_generation_blocks || after_answer(None).is_none_or(|closing| !closing.is_empty()) {
+            return Vec::new();
+        }
+        ["user", "tool"].into_iter().filter_map(|role| after_answer(Some(role))).collect()
+    }
+
+    /// `turn` in `whole`, with the token that opens the next turn if that is what ends it.
+    fn with_opener(&self, whole: &str, turn: Range<usize>) -> Range<usize> {
+        let rest = whole[turn.end..].trim_start();
+        let opener = self.turn_openers.iter().find(|it| !turn.is_empty() && rest.starts_with(it.as_str()));
+        turn.start..opener.map_or(turn.end, |it| whole.len() - rest.len() + it.len())
     }
 
     /// An error completes a sentence that starts with the record's place.
@@ -92,6 +120,7 @@ impl ChatTemplate {
         let text_of = |messages: &[_], prompts| render(messages, prompts).map(|it| it.text);
         let turns = (0..messages.len()).filter(|turn| role(&messages[*turn]) == Some("assistant"));
         let assistant = turns.map(|turn| find_turn(&whole.text, &messages[..=turn], &self.tokens, &text_of));
+        let assistant = assistant.map(|turn| turn.map(|turn| self.with_opener(&whole.text, turn)));
         Ok(Rendered { assistant: assistant.collect::<Result<_, _>>()?, text: whole.text })
     }
 }

@@ -144,6 +144,7 @@ impl Tokenizer {
             end_of_text,
             bos_token,
             eos_token,
+            turn_openers: Vec::new(),
             other_tokens: tokens,
             chat_template,
             tool_use_template,
