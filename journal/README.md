@@ -456,10 +456,10 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N983](bug-n983-random-buffers-in-the-parts-of-a-table.md) | A model was refused if the parts that it built from a table held random buffers. |
 | [N984](bug-n984-frozen-statistics-and-memoised-schedules.md) | The trial of an optimizer crashed on a frozen dataclass, and refused a memoised schedule. |
 | [N985](bug-n985-a-job-of-b61307be-is-submitted-again.md) | Some jobs of `b61307be` could not be submitted again, so a lost one's steps were out of reach. |
-| [N986](bug-n986-a-cache-of-a-loaded-constant.md) | A cache of a constant parameter is refused with `init.path`. |
+| [N986](bug-n986-a-cache-of-a-loaded-constant.md) | A cache of a constant parameter was refused with `init.path`. |
 | [N987](bug-n987-a-hook-that-prints-the-step.md) | A hook on stacked experts is refused even if it only prints the step. |
-| [N988](bug-n988-an-occasional-call-like-the-choice.md) | An occasional `topk` before a router's choice is taken for it. |
-| [N989](bug-n989-a-view-within-a-numpy-array.md) | A view of a weight within a NumPy array or a `functools.partial` is not found. |
+| [N988](bug-n988-an-occasional-call-like-the-choice.md) | An occasional `topk` before a router's choice is taken for it, now only under `torch.compile`. |
+| [N989](bug-n989-a-view-within-a-numpy-array.md) | A view of a weight within a NumPy array or a `functools.partial` was not found. |
 | [N990](bug-n990-other-disks-after-a-lost-layout.md) | With the layout lost, a wrong `--host-disks` bound the pool to empty disks. |
 | [N991, N992](bug-n991-n992-a-run-in-a-pools-folder.md) | `trimtab run` in a pool's folder dropped its data roots, and did not archive its last step. |
 | [N993, N994](bug-n993-n994-the-last-disk-with-room.md) | When only one disk had room, a job lost its status, and versions of its log filled that disk. |
@@ -488,6 +488,21 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1080](bug-n1080-a-job-hops-between-disks-that-tire.md) | A job hops between disks that are slow only under load. |
 | [N1081](bug-n1081-a-flood-of-reads-of-a-finished-job.md) | A flood of reads of a finished job's last steps delays other users. |
 | [N1082](bug-n1082-a-rebuild-with-half-of-the-disks-slow.md) | A store is not rebuilt while half of the hosts have syncs of 10 s. |
+| [N1180, N1181](bug-n1180-n1181-two-more-queues-that-starve.md) | Copies that could not succeed held up those of a lost job, and the removal of surplus copies. |
+| [N1182](bug-n1182-two-stores-at-once.md) | A server that is cut off together with its store goes on answering after that store has been replaced. |
+| [N1183, N1184](bug-n1183-n1184-a-fork-while-history-is-away.md) | A fork that was made while some history was only away lacked it for good. |
+| [N1185](bug-n1185-a-fork-while-disks-are-full.md) | `fork` said that data was lost when it could only not be stored. |
+| [N1186](bug-n1186-a-full-disk-in-the-shares.md) | One full disk starved a job, while another user's job took all the good hosts. |
+| [N1187, N1188](bug-n1187-n1188-quarantines-of-another-pool.md) | A restored job's marks confused the hosts of two pools. |
+| [N1189](bug-n1189-a-new-leader-forgets-slow-hosts.md) | A new leader forgets which hosts were set aside as slow. |
+| [N1190, N1191](bug-n1190-n1191-two-ways-into-the-reserve.md) | A pause, or a second submission, took a disk's whole reserve. |
+| [N1192](bug-n1192-the-log-of-a-sought-step.md) | While a restored job waited for a later step, that step's snapshots and log were removed. |
+| [N1140, N1141](bug-n1140-n1141-history-that-is-only-away.md) | `delete` gave up history that was only away, and some gaps in the archive were never retried. |
+| [N1142, N1143](bug-n1142-n1143-a-restore-that-the-hosts-cannot-take.md) | A restore that the hosts could not take gave no cause, and filled their disks. |
+| [N1144](bug-n1144-whole-forms-hold-up-repair.md) | Storing the whole forms of a paused job held up all repair. |
+| [N1145](bug-n1145-a-hung-listing-is-not-named.md) | A job that waited for a host whose listing hung did not name that host. |
+| [N1146](bug-n1146-an-archived-folder-that-is-gone.md) | A job whose whole folder was gone from the archive was not archived again. |
+| [N1147](bug-n1147-a-removal-that-arrives-late.md) | A removal from S3 that arrived after its retry took another pool's kept step. |
 | [N1120](bug-n1120-a-token-among-the-arguments.md) | `init.path` took a hand-written model's weights although an argument named another token. |
 | [N1121](bug-n1121-run-and-an-earlier-trial.md) | `trimtab run` did not resume a job that an earlier trial had admitted. |
 | [N1122, N1123](bug-n1122-n1123-forks-that-wait-or-share-a-name.md) | A fork waited for hosts that could not come, and forks that were made at once shared a name. |
@@ -495,6 +510,10 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1125](bug-n1125-a-fork-with-other-code.md) | A fork that named other code trained its parent's. |
 | [N1126](bug-n1126-wandb-and-an-open-run.md) | `to_wandb` logged into whatever run the process had open. |
 | [N1127](bug-n1127-answers-that-nothing-closes.md) | With GLM's template, nothing that ends a tool call or an earlier answer had a loss. |
+| [N1081](bug-n1081-a-flood-of-reads-of-a-finished-job.md) | A flood of reads of a finished job's last steps delayed other users. |
+| [N1082](bug-n1082-a-rebuild-with-half-of-the-disks-slow.md) | A store was not rebuilt while half of the hosts had syncs of 10 s. |
+| [N1148](bug-n1148-the-archive-is-checked-in-the-page-cache.md) | An archive in a folder was checked through the page cache. |
+| [N1149](bug-n1149-an-archive-that-is-not-mounted.md) | `delete` was confirmed into the bare mount point of the archive. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
 | [S3, A3](bug-s3-a3-drain-forgotten.md) | A confirmed drain was undone when the store was lost. |
@@ -545,3 +564,9 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [Y18](bug-y18-values-in-the-client.md) | The Python client dropped values. |
 | [Y19](bug-y19-writes-that-are-not-recorded.md) | In a large model, `torch._foreach_mul_` on the experts was lost. |
 | [Y20](bug-y20-terms-under-a-mask.md) | On chat data, a term of `add_loss` was trained with other weights than it was reported with. |
+| [N1100](bug-n1100-random-attributes-and-memoised-schedules.md) | The trial refused random attributes in the parts of a table, and two more forms of memoised schedule. |
+| [N1101](bug-n1101-traced-modules-and-scripted-experts.md) | Traced modules, subclasses of `ScriptModule` and scripted experts crashed the trial. |
+| [N1102](bug-n1102-the-compiled-step-changed-in-place.md) | Under `torch.compile`, `step -= warmup` changed the step for later callers. |
+| [N1103](bug-n1103-an-export-read-the-callers-files.md) | An export read the files of the caller's working directory. |
+| [N1104](bug-n1104-a-compiled-model-with-frozen-lower-layers.md) | A compiled model with frozen lower layers failed in its first step. |
+| [N1105, N1106](bug-n1105-n1106-a-model-that-compiles-itself.md) | A model's own calls of `torch.compile` were not what the trial had checked. |

@@ -679,3 +679,7 @@ The tests of N858, N859, N890 and N901 in `chaos/tests/forgotten/steps.rs` now s
 ## The fix of N1122
 
 `a_fork_that_wants_more_copies_than_its_parent_has_them_when_it_is_confirmed` demanded 503 from a pool of two hosts for a fork with three copies, which was N1122. It now demands 422 there, and 503 once a third host has joined and died. Its last step is the same.
+## The fix of N986
+
+`test_a_cache_of_a_frozen_weight_is_refused_only_if_another_is_loaded` demanded a refusal when the job's own export was loaded. The frozen weight has the same values there, so that refusal was N986.
+The test now changes the seed, so that the values do differ, and demands that the job fails with the weight's name before any step is saved. The test after it demands the old refusal for a cache of a trained weight.
