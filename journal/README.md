@@ -508,6 +508,8 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1122, N1123](bug-n1122-n1123-forks-that-wait-or-share-a-name.md) | A fork waited for hosts that could not come, and forks that were made at once shared a name. |
 | [N1124](bug-n1124-messages-and-tools-as-json-text.md) | `data prepare` took tools and messages that were JSON text for other things. |
 | [N1125](bug-n1125-a-fork-with-other-code.md) | A fork that named other code trained its parent's. |
+| [N1126](bug-n1126-wandb-and-an-open-run.md) | `to_wandb` logged into whatever run the process had open. |
+| [N1127](bug-n1127-answers-that-nothing-closes.md) | With GLM's template, nothing that ends a tool call or an earlier answer had a loss. |
 | [N1081](bug-n1081-a-flood-of-reads-of-a-finished-job.md) | A flood of reads of a finished job's last steps delayed other users. |
 | [N1082](bug-n1082-a-rebuild-with-half-of-the-disks-slow.md) | A store was not rebuilt while half of the hosts had syncs of 10 s. |
 | [N1148](bug-n1148-the-archive-is-checked-in-the-page-cache.md) | An archive in a folder was checked through the page cache. |
