@@ -31,6 +31,12 @@ Making every lost host wait for a second saved step was not built, since that wo
 
 Seed 1503292 led to three more: [N781](bug-n781-hosts-stay-with-a-deposed-leader.md), and [N782 and N783](bug-n782-n783-a-slow-host-hides-dead-links.md).
 
+## A host returns just after a save
+
+In seed 1207621 a host whose process stops only while it computes passed its tests 11 s after a save, with the next about 2 s away. Taking it back threw that work away, and the host was then lost again.
+If a job's saves are 5 s apart or more, hosts that it left out now return just after its next save, or after 30 s if none comes. The test is `a_job_with_long_steps_takes_a_host_back_just_after_a_save` in `chaos/tests/simulator.rs`.
+The cost is that such a host stays out for up to 30 s longer.
+
 ## What is open
 
 A seed demands two saved steps in 30 s. Two steps of 9 s leave 12 s to find the fault and restart, and two of 13 s leave less than the timeout for a silent host. `jobs_with_long_steps_save_twice_within_30_s`
@@ -39,7 +45,6 @@ in `chaos/tests/simulator.rs` is expected to fail.
 | Seed | What happens | Why it stays |
 |---|---|---|
 | 1003145, with `--gradient-log` | A dead link costs one restart, and experts serve after 9 s. On seven hosts a step takes 5 s, and the next save is four steps away, so none is saved within 30 s. | Saving the first step after a fault would break P60, by which only the multiples of `save.every` are saved. |
-| 1207621 | A host whose process stops only while it computes passes its tests, rejoins, and is lost again. Experts serve after 6.5 s, and steps are saved 13 s apart. | No test of an idle host shows that fault. |
 | 1303299 | Several dead links are found after 7.5 s, and two saved steps on the other hosts take over 22 s. | A shorter timeout for a link would end generations for passing delays. |
 | 1503292, with `--slow-parts --dead-links` | Four dead links cost one restart, after 7.8 s, and a step is saved 16 s after the fault. The next save is four steps of about 4.3 s later. | Even a restart at the instant of the fault would leave only about 5 s to spare, which is less than the timeout for a link. |
 | 1500076 | A slow disk is left out after 13 s, of which the job stands still for few. Experts serve 3 s later, and no step is saved in the next 13 s. | Leaving a host out while the job still computes would cost restarts for every passing delay. |

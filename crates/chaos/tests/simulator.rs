@@ -248,6 +248,12 @@ fn a_leader_that_trusts_an_old_lease_is_caught() {
     assert_caught(Bug::TrustsAnOldLease, Promise::NeverGoesBack);
 }
 
+/// L13. A host passes its tests just before the job's next save, and is lost again once it has rejoined.
+#[test]
+fn a_job_with_long_steps_takes_a_host_back_just_after_a_save() {
+    assert_all_pass([1_207_621], |seed| Scenario::with_slow_parts(seed).with_gradient_log(seed));
+}
+
 /// Known issue L13. These jobs save every 7 to 13 s, and a seed demands two saved steps within 30 s of a fault.
 #[test]
 #[should_panic(expected = "no progress for 30 s")]

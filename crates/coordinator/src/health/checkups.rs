@@ -19,7 +19,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::checkup::{self, TEST_BYTES_MAX, Test};
 
 use super::symptoms::{Part, median};
-use crate::term::{Event, HostEntry, Order, State, Term};
+use crate::term::{Event, HostEntry, JobEntry, Order, State, Term};
 
 const PAUSE: Duration = Duration::from_secs(3);
 const TEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -42,6 +42,9 @@ const RESULTS_KEPT: usize = 4;
 const RUNS_COMPARED: usize = 12;
 const LONG_RUNS_COMPARED: (usize, Duration) = (4, Duration::from_secs(60));
 const GAIN_MIN: f64 = 1.05;
+/// A job whose saves are this far apart takes hosts back just after one, if that comes within the second time.
+const LONG_SAVES_FROM_S: f64 = 5.0;
+const SAVE_AWAITED_FOR: Duration = Duration::from_secs(30);
 
 /// Hosts of one machine that were left out together.
 pub(crate) struct Case {
@@ -121,6 +124,7 @@ pub(crate) async fn follow(term: &Arc<Term>, case: &Case) {
     };
     let (mut results, mut unwell_at) = (<[Results; 3]>::default(), None);
     let mut starved_controls = VecDeque::new();
+    let mut why = "";
     for round in 0.. {
         sleep(PAUSE).await;
         if !passes_tests(term, case, round, &mut results, &mut starved_controls).await {
@@ -132,7 +136,7 @@ pub(crate) async fn follow(term: &Arc<Term>, case: &Case) {
             unwell_at = stops.filter(|&at| at > left_at).chain(unwell_at).max();
         }
         gained = gained.or_else(|| case.has_gained(&state, left_at));
-        let why = if gained == Some(false) {
+        why = if gained == Some(false) {
             "the job is no faster without it"
         } else if now - unwell_at.unwrap_or(left_at) >= well_for && results.iter().all(Results::can_be_fast) {
             "it has passed its tests"
@@ -143,15 +147,27 @@ pub(crate) async fn follow(term: &Arc<Term>, case: &Case) {
         } else {
             continue;
         };
-        drop(state);
-        case.hosts.iter().for_each(|host| tracing::info!(job = %case.job, %host, "taken back: {why}"));
-        if gained == Some(false) {
-            term.handle(Event::NoFaster(case));
-        }
-        let next = if unwell_at.is_some() { WELL_FOR_AFTER_RELAPSE } else { WELL_FOR_MAX.min(2 * well_for) };
-        term.handle(Event::TakenBack(case, next));
-        return;
+        break;
     }
+    let _ = timeout(SAVE_AWAITED_FOR, await_long_save(term, &case.job)).await;
+    case.hosts.iter().for_each(|host| tracing::info!(job = %case.job, %host, "taken back: {why}"));
+    if gained == Some(false) {
+        term.handle(Event::NoFaster(case));
+    }
+    let next = if unwell_at.is_some() { WELL_FOR_AFTER_RELAPSE } else { WELL_FOR_MAX.min(2 * well_for) };
+    term.handle(Event::TakenBack(case, next));
+}
+
+/// Taking hosts back ends the job's generation, which would throw away all that it has computed since its last save.
+async fn await_long_save(term: &Term, job: &JobId) {
+    let (mut progress, step) = (term.progress(), term.state().jobs[job].record.saved_step());
+    let has_unsaved_work = || {
+        let JobEntry { record, live } = &term.state().jobs[job];
+        record.saved_step() == step
+            && !live.grant.is_empty()
+            && live.health.usual_step().is_some_and(|(step_s, _)| step_s >= LONG_SAVES_FROM_S)
+    };
+    while has_unsaved_work() && progress.changed().await.is_ok() {}
 }
 
 /// The latest seconds of one test, on the hosts of the case and on healthy ones.
