@@ -10,8 +10,8 @@ use crate::policy::Policy;
 
 /// What a coordinator is built from.
 pub struct CoordinatorConfig {
-    /// Names this server. It must be unique and stay the same across restarts, so that a restarted server
-    /// need not wait for its own old lease to expire.
+    /// Names this server. If this and `api_url` stay the same across a restart, the server need not wait for its
+    /// own old lease to expire.
     pub server_id: String,
     /// Where this server's API listens, for the other servers to forward to.
     pub api_url: String,

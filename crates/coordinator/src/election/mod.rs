@@ -44,6 +44,11 @@ pub(crate) struct Lease {
 }
 
 impl Lease {
+    /// Two servers on one machine have the same id by default, but cannot have the same address.
+    fn is_of_the_same_server(&self, other: &Self) -> bool {
+        (&self.server_id, &self.api_url) == (&other.server_id, &other.api_url)
+    }
+
     fn would_give_way(&self) -> bool {
         self.is_slow || self.few_hosts.is_some()
     }
@@ -91,7 +96,7 @@ pub(crate) async fn win(
         few_hosts: None,
         hosts_required: 0,
     };
-    let mut standby = Standby::default();
+    let (mut standby, mut has_warned) = (Standby::default(), false);
     let mut last_change = (None, Instant::now());
     loop {
         if let Ok(current) = config.store.get(KEY).await {
@@ -99,7 +104,13 @@ pub(crate) async fn win(
                 last_change = (current.clone(), Instant::now());
             }
             match decode::<Lease>(current.as_deref()) {
-                Some(rival) if rival.server_id != mine.server_id && last_change.1.elapsed() < LAPSE => {
+                Some(rival) if !rival.is_of_the_same_server(&mine) && last_change.1.elapsed() < LAPSE => {
+                    if rival.server_id == mine.server_id && !std::mem::replace(&mut has_warned, true) {
+                        let Lease { server_id, api_url, .. } = &rival;
+                        tracing::warn!(
+                            "a server at {api_url} has led under this one's id, {server_id}; if it still runs, give each its own --id"
+                        );
+                    }
                     on_rival(rival.api_url.clone());
                     // It will not hand the lease back to a server that has too few hosts.
                     mine.hosts_required = rival.few_hosts.map_or(0, |hosts| hosts + 1);

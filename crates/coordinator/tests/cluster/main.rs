@@ -80,15 +80,21 @@ impl Cluster {
         self.start_on(Arc::new(Embedded::open(&self.folder.path().join(store)).unwrap()), hosts).await
     }
 
-    async fn start_on(&mut self, store: Arc<dyn MetaStore>, hosts: &[usize]) -> Leader {
+    /// Starts a server, and returns its role.
+    async fn start_server(
+        &mut self,
+        store: Arc<dyn MetaStore>,
+        api_url: &str,
+        hosts: usize,
+    ) -> watch::Receiver<Role> {
         self.starts += 1;
         let acceptor = self.endpoint.listen("127.0.0.1:0").await.unwrap();
         self.server_address = acceptor.address().to_owned();
         let config = CoordinatorConfig {
             server_id: "s0".into(),
-            api_url: String::new(),
+            api_url: api_url.into(),
             nonce: self.starts,
-            expected_hosts: self.expected_hosts.unwrap_or(hosts.len()),
+            expected_hosts: self.expected_hosts.unwrap_or(hosts),
             trains: true,
             data_roots: Default::default(),
             store,
@@ -97,8 +103,13 @@ impl Cluster {
             platform: Platform::REAL,
             seal_bytes: Machine::REAL.seal_bytes,
         };
-        let (role, mut roles) = watch::channel(Role::Electing);
+        let (role, roles) = watch::channel(Role::Electing);
         self.processes.push(AbortOnDropHandle::new(tokio::spawn(coordinator::serve(config, acceptor, role))));
+        roles
+    }
+
+    async fn start_on(&mut self, store: Arc<dyn MetaStore>, hosts: &[usize]) -> Leader {
+        let mut roles = self.start_server(store, "", hosts.len()).await;
         for &index in hosts {
             self.start_host(index).await;
         }
@@ -450,4 +461,19 @@ async fn the_refusal_to_show_an_unconfirmed_job_does_not_quote_its_code() {
     let unconfirmed = JobView { is_current: false, ..leader.job(&id()).unwrap() };
     assert_eq!(unconfirmed.reason.as_deref(), Some("Traceback"));
     assert!(!leader.check_current(&unconfirmed).unwrap_err().to_string().contains("Traceback"));
+}
+
+/// N1160.
+#[tokio::test]
+async fn of_two_servers_with_the_same_id_one_follows_the_other() {
+    let mut cluster = Cluster::new();
+    let store = Arc::new(Embedded::open(&cluster.folder.path().join("store")).unwrap());
+    let mut one = cluster.start_server(store.clone(), "http://one", 0).await;
+    let mut other = cluster.start_server(store, "http://other", 0).await;
+    let follows = |role: &Role| matches!(role, Role::Following { .. });
+    tokio::select! {
+        Ok(_) = one.wait_for(follows) => {}
+        Ok(_) = other.wait_for(follows) => {}
+        () = sleep(Duration::from_secs(60)) => panic!("they keep taking the lease from each other"),
+    }
 }
