@@ -485,7 +485,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1072](bug-n1072-missing-copies-starve-a-second-rack.md) | Missing copies that could not be made kept other jobs from a second rack. |
 | [N1073, N1074](bug-n1073-n1074-a-kept-step-that-is-only-away.md) | A kept step that was only away was left out of the archive for good. |
 | [N1075](bug-n1075-an-empty-table-changes-a-job.md) | Submitting a job again with an added empty table changed its arguments. |
-| [N1080](bug-n1080-a-job-hops-between-disks-that-tire.md) | A job hops between disks that are slow only under load. |
+| [N1080](bug-n1080-a-job-hops-between-disks-that-tire.md) | A job hopped between disks that are slow only under load. |
 | [N1081](bug-n1081-a-flood-of-reads-of-a-finished-job.md) | A flood of reads of a finished job's last steps delayed other users. |
 | [N1082](bug-n1082-a-rebuild-with-half-of-the-disks-slow.md) | A store was not rebuilt while half of the hosts had syncs of 10 s. |
 | [N1160](bug-n1160-two-servers-with-one-id.md) | Two servers with one id took the lease from each other for ever. |

@@ -671,3 +671,8 @@ The tests of N858, N859, N890 and N901 in `chaos/tests/forgotten/steps.rs` now s
 ## The fix of N1073
 
 `a_job_that_has_lost_kept_steps_is_archived_and_restored_without_them` demanded that a plain `delete` gives up a kept step, which was N1073. It now demands a refusal, and then deletes with `--force`. Every other assertion is the same.
+
+## The cases of N1080, N1081 and N1082
+
+These cases in `audit/known_issues/` ran real processes, measured time, and were expected to fail. Each was run on its fix, and has been replaced by an ordinary test that does not depend on the machine's load.
+N1080's allows one restart as before, in the simulator, for 90 s where the case watched 113 s. N1082's allows 30 s where the case allowed 110 s. N1081's counts the reads that have begun, where the case timed another user's `status`.

@@ -110,7 +110,8 @@ impl Case {
         let settled = is_known.then(|| &runs[runs.len() / 2..])?;
         let has_gained = GAIN_MIN * settled.iter().sum::<f64>() / (settled.len() as f64) < self.step_with_s;
         // Another slow host may hide the gain.
-        (has_gained || health.suspects.is_empty()).then_some(has_gained)
+        let may_be_hidden = !health.suspects.is_empty() || health.disk_tests.has_tired_lately(Instant::now());
+        (has_gained || !may_be_hidden).then_some(has_gained)
     }
 }
 

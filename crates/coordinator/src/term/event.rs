@@ -69,8 +69,8 @@ pub(crate) enum Event<'a> {
     NoFaster(&'a Case),
     /// The link of this host, which keeps the job's copies, is narrow, as these words say.
     NarrowLink(&'a JobId, &'a HostId, String),
-    /// Most idle disks of this test would need these seconds for one host's part of a save.
-    SpareDisksTested(&'a health::DiskTest, f64),
+    /// The idle disks of this test would need these seconds for one host's part of a save.
+    SpareDisksTested(&'a health::DiskTest, Vec<f64>),
     /// How far the hosts were starved in this test.
     SlowToLoad(&'a health::LoadingTest, &'a health::Starvation),
     /// The host cannot read the job's data, for this reason.
@@ -159,7 +159,7 @@ impl State {
             Event::Links(finding) => links::note(self, finding),
             Event::TakenBack(case, well_for) => case.close(self, well_for),
             Event::NoFaster(case) => case.tolerate(self),
-            Event::SpareDisksTested(test, spare_s) => test.note_result(self, spare_s),
+            Event::SpareDisksTested(test, saves_s) => test.note_result(self, &saves_s),
             Event::NarrowLink(job, holder, why) => self.note_narrow_link(job, holder, why),
             Event::SlowToLoad(test, starvation) => test.leave_out(self, starvation),
             Event::DataUnread(job, host, why) => self.job(job).live.note_unread_data(host, why),
