@@ -489,7 +489,6 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1081](bug-n1081-a-flood-of-reads-of-a-finished-job.md) | A flood of reads of a finished job's last steps delayed other users. |
 | [N1082](bug-n1082-a-rebuild-with-half-of-the-disks-slow.md) | A store was not rebuilt while half of the hosts had syncs of 10 s. |
 | [N1160](bug-n1160-two-servers-with-one-id.md) | Two servers with one id took the lease from each other for ever. |
-| [N1161](bug-n1161-a-new-leader-forgets-slow-hosts.md) | A new leader forgets which hosts were set aside as slow. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
 | [S3, A3](bug-s3-a3-drain-forgotten.md) | A confirmed drain was undone when the store was lost. |
