@@ -14,6 +14,8 @@ from test_research_models import KEYS
 from test_trial import JOB
 
 import trimtab
+from trimtab import _program
+from trimtab._job_file import settings
 from trimtab.torch._worker.probe import describe
 from trimtab.torch._worker.worker import Worker, build
 
@@ -24,6 +26,28 @@ def call(pool, path, body=None):
     headers = {"Authorization": f"Bearer {cluster['token']}", "Content-Type": "application/json"}
     with urllib.request.urlopen(urllib.request.Request(f"{cluster['url']}/v1/{path}", body, headers)) as response:
         return response.read().decode()
+
+
+def model_of(pool):
+    return tomllib.loads(json.loads(call(pool, "jobs/old/report"))["job_file"])["model"]
+
+
+def lose_and_submit_again(tmp_path, keys, digests):
+    """Destroys the record of the job "old", which must then go on to the same `digests`. Returns its `[model]`."""
+    shutil.rmtree(tmp_path / "pool" / "servers")
+    for card in (tmp_path / "pool" / "hosts").glob("*/old.*.card"):
+        card.unlink()
+    with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as pool:
+        for _ in range(600):
+            with pytest.raises(trimtab.TrimtabError) as loss:
+                pool.job("old")
+            if "data was lost" in str(loss.value):
+                break
+            time.sleep(0.1)
+        with pytest.raises(trimtab.BadInput, match="steps of another job"):
+            pool.submit(keys | {"seed": 99}, id="old")
+        assert list(pool.submit(keys, id="old").wait().steps().digest) == digests
+        return model_of(pool)
 
 
 @pytest.mark.parametrize("version", ["4fcd48e", "27ee6b40"])
@@ -50,19 +74,7 @@ def test_a_lost_job_of_an_earlier_version_goes_on_once_it_is_submitted_again(ver
         body = {"id": "old", "job_file": re.sub(r"(?m)^digest = .*", "", "".join(sections)), "probe": probe}
         call(pool, "jobs", json.dumps(body | {"code": call(pool, f"jobs/{unaligned.id}/export/code")}).encode())
         digests = list(pool.job("old").wait().steps().digest)
-    shutil.rmtree(tmp_path / "pool" / "servers")
-    for card in (tmp_path / "pool" / "hosts").glob("*/old.*.card"):
-        card.unlink()
-    with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as pool:
-        for _ in range(600):
-            with pytest.raises(trimtab.TrimtabError) as loss:
-                pool.job("old")
-            if "data was lost" in str(loss.value):
-                break
-            time.sleep(0.1)
-        with pytest.raises(trimtab.BadInput, match="steps of another job"):
-            pool.submit(keys | {"seed": 99}, id="old")
-        assert list(pool.submit(keys, id="old").wait().steps().digest) == digests
+    lose_and_submit_again(tmp_path, keys, digests)
 
 
 EMPTY_TABLE = {"model.args.table": {}}
@@ -99,20 +111,32 @@ def test_a_job_of_b61307be_can_be_submitted_again_whether_or_not_it_is_lost(name
             call(pool, "jobs", json.dumps(body | {"code": call(pool, f"jobs/{unsteered.id}/export/code")}).encode())
             old = pool.job("old")
         digests = list(old.wait().steps().digest)
-        begun = json.loads(call(pool, "jobs/old/report"))["job_file"]
+        begun = model_of(pool)
         assert pool.submit(keys, id="old").id == "old"
-        now = json.loads(call(pool, "jobs/old/report"))["job_file"]
-        assert tomllib.loads(now)["model"] == tomllib.loads(begun)["model"]
-    shutil.rmtree(tmp_path / "pool" / "servers")
-    for card in (tmp_path / "pool" / "hosts").glob("*/old.*.card"):
-        card.unlink()
-    with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as pool:
-        for _ in range(600):
-            with pytest.raises(trimtab.TrimtabError) as loss:
-                pool.job("old")
-            if "data was lost" in str(loss.value):
-                break
-            time.sleep(0.1)
-        with pytest.raises(trimtab.BadInput, match="steps of another job"):
-            pool.submit(keys | {"seed": 99}, id="old")
-        assert list(pool.submit(keys, id="old").wait().steps().digest) == digests
+        assert model_of(pool) == begun
+    assert lose_and_submit_again(tmp_path, keys, digests) == begun
+
+
+def test_run_goes_on_with_a_folders_job_that_the_trial_now_refuses(tmp_path):
+    prepare_data(tmp_path)
+    (tmp_path / "code").mkdir()
+    (tmp_path / "code" / "model.py").write_text(COMMON + LOGS_BIAS)
+    (tmp_path / "job.toml").touch()
+    keys = KEYS | {"steps": 2, "data.path": tmp_path / "data", "model.code": tmp_path / "code", "hosts": 1}
+
+    def run(folder, changes):
+        sets = (f"--set={it}" for it in settings(keys | changes))
+        return _program.run("run", tmp_path / "job.toml", "--dir", tmp_path / folder, *sets)
+
+    run("unsteered", {})
+    steered = {"balance.controller": "steer"}
+    with pytest.raises(trimtab.BadInput, match="selection bias"):
+        run("old", steered)
+    # As an earlier version has recorded it.
+    recorded = json.loads((tmp_path / "unsteered/control/job.json").read_text())
+    recorded["spec"] = recorded["spec"].replace('controller = "none"', 'controller = "steer"')
+    (tmp_path / "old/control").mkdir(0o700, parents=True)
+    (tmp_path / "old/control/job.json").write_text(json.dumps(recorded))
+    with pytest.raises(trimtab.BadInput, match="selection bias"):
+        run("old", steered | {"seed": 99})
+    assert run("old", steered)[-1]["step"] == 2

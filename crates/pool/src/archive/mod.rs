@@ -8,6 +8,7 @@
 //! JOB/removals/X    the files that a writer is removing just now, or the index that it is writing
 //! JOB/drafts/X      that index, until it is renamed
 //! JOB/spares/NAME   a second copy of a file that a stopped writer may yet remove
+//! .trimtab-archive  an empty folder, which a bare mount point lacks
 //! ```
 //!
 //! Invariants:
@@ -24,6 +25,7 @@ mod check;
 mod claim;
 mod folder;
 mod index;
+mod marker;
 mod publish;
 mod restore;
 mod retire;
@@ -39,16 +41,19 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
 use parking_lot::Mutex;
 use tokio::sync::RwLock;
+use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind, Source};
 use trimtab_checkpoint::saved::{Manifest, ManifestError};
+use trimtab_coordinator::metastore::MetaStore;
 use trimtab_coordinator::{DesiredState, JobView, Leader, LeaderError, SavedStep};
 
 use self::check::ReadRate;
 use self::index::Index;
+use self::marker::Marker;
 use self::publish::Published;
 use crate::api::Archived;
 
@@ -92,14 +97,20 @@ pub(crate) struct Archive {
     objects: Arc<dyn ObjectStore>,
     /// The same, with no limit on the time of a request. It carries the files, whose limits follow from their sizes.
     unhurried: Arc<dyn ObjectStore>,
+    /// The same on S3, for requests that are sent only once. A retry would hide that an attempt may still be on its way.
+    without_retries: Option<Arc<dyn ObjectStore>>,
     /// Unless it is on S3.
     folder: Option<Arc<std::path::Path>>,
+    /// Likewise.
+    marker: Option<Arc<Marker>>,
     locks: Arc<Mutex<BTreeMap<JobId, Weak<RwLock<()>>>>>,
+    /// The jobs whose last update by this server left files out, and when that was.
+    gaps: Arc<Mutex<BTreeMap<JobId, Instant>>>,
 }
 
 impl Archive {
     /// Opens `s3://BUCKET/PREFIX`, with the usual `AWS_*` variables, or a folder.
-    pub(crate) fn open(place: &str) -> Result<Self, Box<dyn std::error::Error>> {
+    pub(crate) fn open(place: &str, store: Arc<dyn MetaStore>) -> Result<Self, Box<dyn std::error::Error>> {
         if let Some(rest) = place.strip_prefix("s3://") {
             let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
             let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
@@ -113,7 +124,9 @@ impl Archive {
             let prefix = Path::parse(prefix)?;
             let unhurried =
                 builder.clone().with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "7d");
+            let once = builder.clone().with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
             return Ok(Self {
+                without_retries: Some(Arc::new(PrefixStore::new(once.build()?, prefix.clone()))),
                 unhurried: Arc::new(PrefixStore::new(unhurried.build()?, prefix.clone())),
                 ..Self::on(PrefixStore::new(builder.build()?, prefix))
             });
@@ -123,14 +136,24 @@ impl Archive {
         }
         let root = std::path::Path::new(place);
         // A store with a root of its own would look at that now, and its mount may hang.
-        let prefix = Path::from_absolute_path(folder::open(root)?)?;
+        let absolute = folder::open(root)?;
+        let prefix = Path::from_absolute_path(&absolute)?;
         let objects = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
-        Ok(Self { folder: Some(root.into()), ..Self::on(objects) })
+        let marker = Some(Arc::new(Marker::new(absolute, store)));
+        Ok(Self { folder: Some(root.into()), marker, ..Self::on(objects) })
     }
 
     fn on(objects: impl ObjectStore) -> Self {
         let objects = Arc::new(objects);
-        Self { unhurried: objects.clone(), objects, folder: None, locks: Arc::default() }
+        Self {
+            unhurried: objects.clone(),
+            objects,
+            without_retries: None,
+            folder: None,
+            marker: None,
+            locks: Arc::default(),
+            gaps: Arc::default(),
+        }
     }
 
     /// Gives up on S3 if `work`, which reads or writes `file`, is slower than any link that is of use.
@@ -170,23 +193,32 @@ impl Archive {
         self.update(leader, id, &damaged, Duration::ZERO).await
     }
 
-    /// Likewise, but fails if the archive then lacks part of a step.
+    /// Likewise, but fails if the archive then lacks any file. A disk may yet return with that, or read it again.
     pub(crate) async fn store_to_delete(&self, leader: &Leader, id: &JobId) -> Result<(), ArchiveError> {
-        self.check_has_every_step(id, &self.store(leader, id).await?).await
-    }
-
-    /// Fails if an update has left out part of an earlier step. A disk may yet return with that, or read it again.
-    async fn check_has_every_step(&self, id: &JobId, archived: &Archived) -> Result<(), ArchiveError> {
+        // It may be mounted or unmounted meanwhile.
+        self.check_is_mounted().await?;
+        let archived = self.store(leader, id).await?;
+        self.check_is_mounted().await?;
         if archived.lost_files == 0 {
             return Ok(());
         }
         let index = self.newest_index(id).await?;
-        let Some(file) = index.iter().flat_map(Index::lost_state).next() else { return Ok(()) };
+        let Some(index) = index else { return Err(another_writer(id)) };
+        let (what, file) = match (index.lost_state().next(), index.lost_files().next()) {
+            (Some(file), _) => (format!("step {}", file.step), file),
+            (None, Some(file)) => ("its history".into(), file),
+            (None, None) => return Ok(()),
+        };
         Err(LeaderError::Conflict(format!(
-            "step {} is archived, but not all of step {}, since no present disk has a good copy of {file}",
-            archived.step, file.step
+            "step {} is archived, but not all of {what}, since no present disk has a good copy of {file}",
+            archived.step
         ))
         .into())
+    }
+
+    async fn check_is_mounted(&self) -> Result<(), LeaderError> {
+        let Some(marker) = &self.marker else { return Ok(()) };
+        marker.check().await
     }
 
     /// Copies the files that the archive lacks, and those in `damaged`. It does not check the others.
@@ -203,6 +235,15 @@ impl Archive {
             for _ in 0..STORE_ATTEMPTS {
                 let (archived, published) = self.copy_job(leader, id, damaged, leftovers_stay).await?;
                 if self.still_gives(&published).await? {
+                    if let Some(marker) = &self.marker
+                        && let Err(error) = marker.place_once().await
+                    {
+                        tracing::warn!("cannot mark the archive's folder: {error}");
+                    }
+                    match archived.lost_files {
+                        0 => self.gaps.lock().remove(id),
+                        _ => self.gaps.lock().insert(id.clone(), Instant::now()),
+                    };
                     return Ok(archived);
                 }
             }

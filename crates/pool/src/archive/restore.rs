@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::{File, FileId};
+use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_coordinator::{DesiredState, JobView, Leader, LeaderError, Submission};
 use trimtab_job::Job;
@@ -37,7 +37,7 @@ impl Archive {
         if !leader.is_unused(id) {
             // An earlier attempt may have succeeded.
             if let Some(job) = leader.job(id).ok().filter(|job| index.has_job_file_of(job)) {
-                self.put_back(leader, archived, &job, &index).await?;
+                self.put_back(leader, archived, &job, &index, skips_damaged).await?;
                 if job.saved_step >= index.manifest_id()?.step
                     && self.is_same_job(leader, &job, &index).await?
                     && self
@@ -118,6 +118,7 @@ impl Archive {
         archived: &JobId,
         job: &JobView,
         index: &Index,
+        skips_damaged: bool,
     ) -> Result<(), ArchiveError> {
         let content = |file: &FileId| (*file.hash().as_bytes(), file.bytes);
         let by_content = BTreeMap::from_iter(
@@ -144,11 +145,15 @@ impl Archive {
                 break missing;
             }
         };
-        // A job that was restored with a gap in its history has all that it was given.
+        // A job that was restored or forked with a gap has all that it was given. Its first step was whole, unless files were skipped.
         let was_never_there = |file: &&FileId| {
             let mut file = FileId::clone(file);
             file.job = archived.clone();
-            job.submission.initial_step.is_some() && index.lacks(&file)
+            let Some(first) = job.submission.initial_step.as_ref().map(|it| it.manifest.step) else {
+                return false;
+            };
+            let is_of_the_past = file.step < first || matches!(file.kind, Kind::Records | Kind::Drops);
+            file.step <= first && (skips_damaged || is_of_the_past && index.lacks(&file))
         };
         let Some(file) = missing.files.iter().find(|file| !was_never_there(file)) else { return Ok(()) };
         let (holders, error): (_, fn(_) -> _) = match missing.are_lost {
@@ -218,6 +223,7 @@ impl Importer<'_> {
         let name = index.manifest_id()?;
         let newest = self.archive.read_whole(&name).await;
         let newest = if self.skips_damaged { newest } else { newest.map_err(with_advice) }?;
+        self.leader.check_can_import(self.id, self.bytes_of(&name, &newest).await?, self.copies).await?;
         // The kept steps come first. A newer index has them too, so a second attempt has little left to do.
         for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
             if index.lacks(&earlier) {
@@ -232,6 +238,17 @@ impl Importer<'_> {
         self.copy_in(index, newest.files().collect()).await?;
         let (name, manifest) = self.add_manifest(&name, newest).await?;
         Ok((name, manifest, self.lost.into_inner()))
+    }
+
+    /// The size of what the archive has of the job. A file that cannot be read is dealt with when it is copied.
+    async fn bytes_of(&self, name: &FileId, newest: &Manifest) -> Result<u64, ArchiveError> {
+        let mut files = BTreeSet::from_iter(newest.files().chain(newest.earlier()).chain([name]).cloned());
+        for earlier in Vec::from_iter(newest.earlier()) {
+            if let Ok(manifest) = self.archive.read_whole(earlier).await {
+                files.extend(manifest.shard_files().cloned());
+            }
+        }
+        Ok(files.intersection(&self.archive.readable_files(&name.job).await?).map(|file| file.bytes).sum())
     }
 
     fn give_up(&self, file: &FileId) {
@@ -264,7 +281,7 @@ impl Importer<'_> {
         let Some(bytes) = self.read(old).await?.map(|file| file.bytes().clone()) else { return Ok(()) };
         let file = File::new(self.id.clone(), old.step, old.generation, old.kind, bytes)
             .after(old.previous_saved_step());
-        self.leader.import_file(&file, self.copies).await?;
+        self.leader.import_file_if_room(&file, self.copies).await?;
         self.imported.lock().insert(old.clone());
         Ok(())
     }
@@ -282,7 +299,7 @@ impl Importer<'_> {
         manifest.history_files_mut().for_each(rename);
         manifest.previous.iter_mut().chain(&mut manifest.kept).for_each(rename);
         let file = manifest.to_file(self.id.clone(), old.generation);
-        self.leader.import_file(&file, self.copies).await?;
+        self.leader.import_file_if_room(&file, self.copies).await?;
         self.names.insert(old.clone(), file.id().clone());
         Ok((file.id().clone(), manifest))
     }
