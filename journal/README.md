@@ -544,3 +544,5 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1103](bug-n1103-an-export-read-the-callers-files.md) | An export read the files of the caller's working directory. |
 | [N1104](bug-n1104-a-compiled-model-with-frozen-lower-layers.md) | A compiled model with frozen lower layers failed in its first step. |
 | [N1105, N1106](bug-n1105-n1106-a-model-that-compiles-itself.md) | A model's own calls of `torch.compile` were not what the trial had checked. |
+| [N1107](bug-n1107-a-compiled-metric-in-the-backward-pass.md) | Under `torch.compile`, a metric can make the gradients infinite. |
+| [N1108](bug-n1108-the-compiler-took-up-our-matrix-product.md) | The compiler took up the workers' own matrix product. |

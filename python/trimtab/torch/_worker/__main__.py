@@ -38,9 +38,10 @@ def main() -> None:
     with parent.reporting_errors():
         _make_reproducible()
         job = tomllib.loads(parent.receive()["job"])
+        runs_as_written = job["is_trial"] or json.loads(job.get("observed") or "{}").get("runs_as_written", False)
         if job["kernels"] == "native":
-            prefer_onednn_on_amd()
-        if job["is_trial"] or json.loads(job.get("observed") or "{}").get("runs_as_written"):
+            prefer_onednn_on_amd(hides_from_compiler=runs_as_written and job["compile"])
+        if runs_as_written:
             _run_code_as_written()
         worker = Worker(build(job), job)
         if torch.get_num_threads() != 1:

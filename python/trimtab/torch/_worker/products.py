@@ -23,7 +23,8 @@ _overrides = torch.library.Library("aten", "IMPL")  # type: ignore[no-untyped-ca
 _prefers_onednn = False
 
 
-def prefer_onednn_on_amd() -> None:
+def prefer_onednn_on_amd(hides_from_compiler: bool = False) -> None:
+    """A frame that the compiler has given up runs eagerly, and the compiler would then take up the overrides that it calls."""
     global _prefers_onednn
     has_both = torch.backends.mkl.is_available() and torch.backends.mkldnn.is_available()  # type: ignore[no-untyped-call]
     # With AVX2 alone, oneDNN gains less than its transposed copies and this detour through Python cost.
@@ -31,8 +32,9 @@ def prefer_onednn_on_amd() -> None:
     if has_both and has_avx512 and "AuthenticAMD" in Path("/proc/cpuinfo").read_text():
         _prefers_onednn = True
         with warnings.catch_warnings(action="ignore"):
-            _overrides.impl("mm", _multiply, "CPU")  # type: ignore[no-untyped-call]
-            _overrides.impl("mm.out", _multiply_into, "CPU")  # type: ignore[no-untyped-call]
+            for name, function in (("mm", _multiply), ("mm.out", _multiply_into)):
+                kernel = torch.compiler.disable(function) if hides_from_compiler else function  # type: ignore[no-untyped-call]
+                _overrides.impl(name, kernel, "CPU")  # type: ignore[no-untyped-call]
 
 
 def padded(rows: Tensor) -> Tensor:
