@@ -449,7 +449,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N976](bug-n976-gates-of-another-expert.md) | Gates that did not follow the choices. |
 | [N977](bug-n977-a-view-of-a-weight.md) | A tensor that shared a weight's memory kept its first values. |
 | [N978](bug-n978-a-cache-from-the-build.md) | A cache kept what the pass that built the model had put there. |
-| [N979](bug-n979-rarer-classes-of-tokenizer.md) | Rarer classes of tokenizer may still split text otherwise. |
+| [N979](bug-n979-rarer-classes-of-tokenizer.md) | Rarer classes of tokenizer split text otherwise than `data prepare` did. |
 | [N980](bug-n980-types-whose-folders-name-a-wrong-class.md) | A Qwen3.5 folder got Qwen2's rules for splitting text. |
 | [N981](bug-n981-stacked-experts-that-skip-idle-ones.md) | A job failed once an expert was idle, if its experts were told their counts. |
 | [N982](bug-n982-which-views-of-a-weight-count.md) | A buffer beside a weight was refused, and a view that only evaluation reads was not. |
@@ -488,6 +488,31 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1080](bug-n1080-a-job-hops-between-disks-that-tire.md) | A job hops between disks that are slow only under load. |
 | [N1081](bug-n1081-a-flood-of-reads-of-a-finished-job.md) | A flood of reads of a finished job's last steps delays other users. |
 | [N1082](bug-n1082-a-rebuild-with-half-of-the-disks-slow.md) | A store is not rebuilt while half of the hosts have syncs of 10 s. |
+| [N1180, N1181](bug-n1180-n1181-two-more-queues-that-starve.md) | Copies that could not succeed held up those of a lost job, and the removal of surplus copies. |
+| [N1182](bug-n1182-two-stores-at-once.md) | A server that is cut off together with its store goes on answering after that store has been replaced. |
+| [N1183, N1184](bug-n1183-n1184-a-fork-while-history-is-away.md) | A fork that was made while some history was only away lacked it for good. |
+| [N1185](bug-n1185-a-fork-while-disks-are-full.md) | `fork` said that data was lost when it could only not be stored. |
+| [N1186](bug-n1186-a-full-disk-in-the-shares.md) | One full disk starved a job, while another user's job took all the good hosts. |
+| [N1187, N1188](bug-n1187-n1188-quarantines-of-another-pool.md) | A restored job's marks confused the hosts of two pools. |
+| [N1189](bug-n1189-a-new-leader-forgets-slow-hosts.md) | A new leader forgets which hosts were set aside as slow. |
+| [N1190, N1191](bug-n1190-n1191-two-ways-into-the-reserve.md) | A pause, or a second submission, took a disk's whole reserve. |
+| [N1192](bug-n1192-the-log-of-a-sought-step.md) | While a restored job waited for a later step, that step's snapshots and log were removed. |
+| [N1140, N1141](bug-n1140-n1141-history-that-is-only-away.md) | `delete` gave up history that was only away, and some gaps in the archive were never retried. |
+| [N1142, N1143](bug-n1142-n1143-a-restore-that-the-hosts-cannot-take.md) | A restore that the hosts could not take gave no cause, and filled their disks. |
+| [N1144](bug-n1144-whole-forms-hold-up-repair.md) | Storing the whole forms of a paused job held up all repair. |
+| [N1145](bug-n1145-a-hung-listing-is-not-named.md) | A job that waited for a host whose listing hung did not name that host. |
+| [N1146](bug-n1146-an-archived-folder-that-is-gone.md) | A job whose whole folder was gone from the archive was not archived again. |
+| [N1147](bug-n1147-a-removal-that-arrives-late.md) | A removal from S3 that arrived after its retry took another pool's kept step. |
+| [N1120](bug-n1120-a-token-among-the-arguments.md) | `init.path` took a hand-written model's weights although an argument named another token. |
+| [N1121](bug-n1121-run-and-an-earlier-trial.md) | `trimtab run` did not resume a job that an earlier trial had admitted. |
+| [N1122, N1123](bug-n1122-n1123-forks-that-wait-or-share-a-name.md) | A fork waited for hosts that could not come, and forks that were made at once shared a name. |
+| [N1124](bug-n1124-messages-and-tools-as-json-text.md) | `data prepare` took tools and messages that were JSON text for other things. |
+| [N1125](bug-n1125-a-fork-with-other-code.md) | A fork that named other code trained its parent's. |
+| [N1081](bug-n1081-a-flood-of-reads-of-a-finished-job.md) | A flood of reads of a finished job's last steps delayed other users. |
+| [N1082](bug-n1082-a-rebuild-with-half-of-the-disks-slow.md) | A store was not rebuilt while half of the hosts had syncs of 10 s. |
+| [N1148](bug-n1148-the-archive-is-checked-in-the-page-cache.md) | An archive in a folder was checked through the page cache. |
+| [N1149](bug-n1149-an-archive-that-is-not-mounted.md) | `delete` was confirmed into the bare mount point of the archive. |
+| [N1150](bug-n1150-what-a-restore-excuses.md) | `restore` excused the wrong files of a job that the pool still had. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
 | [S3, A3](bug-s3-a3-drain-forgotten.md) | A confirmed drain was undone when the store was lost. |

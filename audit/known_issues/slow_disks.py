@@ -1,7 +1,5 @@
 """Cases in which a preloaded library makes the syncs of hosts slow."""
 
-import shutil
-import signal
 import subprocess
 import tempfile
 import time
@@ -35,32 +33,25 @@ def N1080(work):
 
 
 @racy
-def N1082(work):
-    """The syncs of three hosts of six, none of them the job's, take 10 s. The server restarts with an old store."""
-    library, pool = build_slow_disk(work), SmallPool(work, hosts=6)
+def N1189(work):
+    """A host is set aside because its syncs take 2 s, and then the server restarts."""
+    library, pool = build_slow_disk(work), SmallPool(work, hosts=4)
     pool.start_server()
-    for host in pool.hosts:
-        (work / f"{host}.disk").mkdir()
-        pool.start_host(host, LD_PRELOAD=str(library), SLOW_DISK=str(work / f"{host}.disk"))
-    pool.submit("job", JOB)
+    (work / "disk").mkdir()
+    pool.start_host("h0", LD_PRELOAD=str(library), SLOW_DISK=str(work / "disk"))
+    for host in pool.hosts[1:]:
+        pool.start_host(host)
+    pool.submit("job", JOB.replace("hosts = 2", "hosts = 4"))
     pool.await_step("job", 6)
-    pool.server.send_signal(signal.SIGSTOP)
-    shutil.copytree(work / "s0", work / "old")
-    pool.server.send_signal(signal.SIGCONT)
-    pool.await_step("job", pool.saved_step("job") + 10)
-    own = need(pool.ask("jobs/job").get("hosts"), "the job has no hosts")
-    for host in [it for it in pool.hosts if it not in own][:3]:
-        (work / f"{host}.disk/sync_ms").write_text("10000")
-    time.sleep(0.5)
-    step = need(pool.saved_step("job"), "the job has no status")
+    (work / "disk/sync_ms").write_text("2000")
+
+    def is_in_state(state):
+        return any((host["id"], host["state"]) == ("h0", state) for host in pool.ask("hosts"))
+
+    need(until(lambda: is_in_state("set_aside"), 60), "the slow host was not set aside")
     pool.kill_server()
-    shutil.rmtree(work / "s0")
-    (work / "old").rename(work / "s0")
     pool.start_server()
-    if until(lambda: pool.saved_step("job") > step + 2, 110):
-        return None
-    states = [host["state"] for host in need(pool.ask("hosts"), "the server does not answer")]
-    return f"fewer than three steps in 110 s, and {states.count('unconfirmed')} hosts of six are unconfirmed"
+    return until(lambda: is_in_state("busy"), 30) and "the next leader gives the job its slow host again"
 
 
 def run(case):

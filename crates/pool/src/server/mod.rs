@@ -105,6 +105,7 @@ pub(crate) struct Server {
     recent: Arc<recent::RecentCache>,
     losses: Arc<losses::Losses>,
     held_steps: Arc<held_steps::HeldSteps>,
+    fork_names: Arc<fork::Names>,
     logs: Arc<JobLogs>,
 }
 
@@ -138,7 +139,8 @@ pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(),
         std::thread::Builder::new().spawn(|| files.keep_current(renewals)).map_err(cannot_listen)?;
     }
     let open = |place: &str| {
-        Archive::open(place).map_err(|error| ServeError::Settings(format!("--archive {place}: {error}")))
+        Archive::open(place, config.store.clone())
+            .map_err(|error| ServeError::Settings(format!("--archive {place}: {error}")))
     };
     let archive = config.archive.as_deref().map(open).transpose()?;
     let _archiving = archive.clone().map(|archive| {
@@ -159,6 +161,7 @@ pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(),
         recent: Arc::default(),
         losses: Arc::default(),
         held_steps: Arc::default(),
+        fork_names: Arc::default(),
         logs: Arc::new(JobLogs::new(config.store)),
     };
     let (logs, role) = (server.logs.clone(), server.role.clone());
