@@ -380,3 +380,35 @@ fn a_restore_that_has_skipped_a_damaged_file_can_be_sent_again() {
     }
     assert_refused(&workspace, "restore j --id again", "still lacks");
 }
+
+/// Leaves the archive and its pool as an earlier release did: the one has no marker, and the other knows of none.
+fn archive_without_a_marker(workspace: &Workspace) {
+    workspace.run(UP);
+    workspace.run("submit job.toml --id j --dir pool");
+    workspace.ask("delete j");
+    workspace.run("cluster down --dir pool");
+    fs::rename(workspace.path("pool"), workspace.path("earlier")).unwrap();
+    fs::remove_dir(workspace.path("archive/.trimtab-archive")).unwrap();
+}
+
+/// N1193.
+#[test]
+fn an_archive_that_has_jobs_is_marked_before_the_pool_writes_to_it() {
+    let workspace = Workspace::new();
+    archive_without_a_marker(&workspace);
+    workspace.run(UP);
+    wait_until("the marker", || workspace.path("archive/.trimtab-archive").exists());
+}
+
+/// Known issue N1193.
+#[test]
+#[should_panic(expected = "it was deleted into the mount point")]
+fn no_job_is_deleted_into_the_mount_point_of_an_archive_that_the_pool_has_never_marked() {
+    let workspace = Workspace::new();
+    archive_without_a_marker(&workspace);
+    fs::rename(workspace.path("archive"), workspace.path("unmounted")).unwrap();
+    workspace.run(UP);
+    workspace.run("submit job.toml --id k --dir pool");
+    let deletion = workspace.try_run("delete k --dir pool");
+    assert_ne!(deletion.status, Some(0), "it was deleted into the mount point");
+}

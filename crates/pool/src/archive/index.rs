@@ -120,11 +120,16 @@ impl Archive {
         index.map_err(|why| ArchiveError::Damaged(format!("{path} ({why})")))
     }
 
-    /// Gives each job in the archive the second copy of its index, which earlier versions did not write. No pool need have the job.
+    /// Gives each job in the archive the second copy of its index, and the archive its marker, which earlier versions did not
+    /// write. No pool need have the job.
     pub(super) async fn add_spare_indices(&self) -> Result<(), ArchiveError> {
         let folders = self.objects.list_with_delimiter(None).await?.common_prefixes;
+        let ids = Vec::from_iter(folders.iter().filter_map(|it| it.filename()?.parse::<JobId>().ok()));
+        if !ids.is_empty() {
+            self.mark().await;
+        }
         let mut first_failure = None;
-        for id in Vec::from_iter(folders.iter().filter_map(|it| it.filename()?.parse::<JobId>().ok())) {
+        for id in ids {
             // The folder may be another account's, and the other jobs do not depend on it.
             if let Err(error) = self.add_spare_index(&id).await {
                 first_failure.get_or_insert((id, error));

@@ -216,6 +216,14 @@ impl Archive {
         .into())
     }
 
+    async fn mark(&self) {
+        if let Some(marker) = &self.marker
+            && let Err(error) = marker.place_once().await
+        {
+            tracing::warn!("cannot mark the archive's folder: {error}");
+        }
+    }
+
     async fn check_is_mounted(&self) -> Result<(), LeaderError> {
         let Some(marker) = &self.marker else { return Ok(()) };
         marker.check().await
@@ -235,11 +243,7 @@ impl Archive {
             for _ in 0..STORE_ATTEMPTS {
                 let (archived, published) = self.copy_job(leader, id, damaged, leftovers_stay).await?;
                 if self.still_gives(&published).await? {
-                    if let Some(marker) = &self.marker
-                        && let Err(error) = marker.place_once().await
-                    {
-                        tracing::warn!("cannot mark the archive's folder: {error}");
-                    }
+                    self.mark().await;
                     match archived.lost_files {
                         0 => self.gaps.lock().remove(id),
                         _ => self.gaps.lock().insert(id.clone(), Instant::now()),
