@@ -23,7 +23,7 @@ use trimtab_checkpoint::files::{DiskLimit, File, FileClient, FileId, Kind};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::drop_log::{Part, StepDrops};
 use trimtab_checkpoint::saved::{HashedChunk, Shard};
-use trimtab_job::placement::footprint;
+use trimtab_job::placement::guaranteed_disk_bytes;
 use trimtab_net::collectives::Communicator;
 
 use super::{
@@ -98,9 +98,7 @@ impl<'a> Saver<'a> {
             0 => Some(ManifestWriter::resume(assignment, &host.files, host.config.machine).await),
             _ => None,
         };
-        let (job, hosts) = (&assignment.job, assignment.members.len());
-        // Only state may take a disk's reserve. The estimate of the history grows as a job loses hosts, past any disk.
-        let estimate_bytes = footprint(job, hosts).disk_after_loss_bytes - job.spec.history_disk_bytes(hosts);
+        let estimate_bytes = guaranteed_disk_bytes(&assignment.job, assignment.members.len());
         let estimate_bytes = if planted(Bug::DiskNotEstimated) { 0 } else { estimate_bytes };
         let files = host.files.within(DiskLimit { estimate_bytes });
         Self {

@@ -279,3 +279,21 @@ fn a_job_cannot_keep_more_steps_than_fit_by_being_submitted_again() {
     assert!(refused.stderr.contains("does not fit"), "{}", refused.stderr);
     workspace.run(&format!("{submit} --set save.keep_every=50000"));
 }
+
+/// N1194. Its kept steps would fit the hosts that it asks for.
+#[test]
+fn a_job_that_asks_for_more_hosts_than_there_are_keeps_no_step_in_the_reserve() {
+    let workspace = Workspace::new();
+    let _hosts = pool_with(&workspace, "--disk-mib 20");
+    let submit = "submit job.toml --id kept --dir pool --no-wait --set steps=100 --set save.keep_every=1 \
+                  --set model.experts=64 --set tokens_per_step=16384";
+    workspace.run(&format!("{submit} --hosts 64"));
+    wait_until("the job to fill the pool", || {
+        workspace.ask("status kept")["reason"].as_str().is_some_and(|it| it.contains("waits for disk space"))
+    });
+    for host in workspace.run("hosts --dir pool") {
+        assert!(host["disk_free_bytes"].as_u64().unwrap() > 1 << 20, "{host}");
+    }
+    let refused = workspace.try_run(&format!("{submit} --hosts 4"));
+    assert!(refused.stderr.contains("does not fit"), "{}", refused.stderr);
+}

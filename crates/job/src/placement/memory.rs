@@ -82,6 +82,23 @@ pub fn footprint(job: &Job, hosts: usize) -> Footprint {
     }
 }
 
+/// What `job` may hold of a disk even in its reserve, while it runs on `hosts` hosts.
+///
+/// That is only state, since the estimate of the history grows past any disk as a job loses hosts. So does that of the kept
+/// steps. If the job lacks more than one of the hosts that it asks for, those therefore count only as they were admitted.
+pub fn guaranteed_disk_bytes(job: &Job, hosts: usize) -> u64 {
+    let history_bytes = job.spec.history_disk_bytes(hosts);
+    let state_bytes = footprint(job, hosts).disk_after_loss_bytes - history_bytes;
+    let wanted =
+        job.spec.hosts.filter(|_| job.spec.save.keep_every > 0).map(|it| it.min(super::hosts_max(job)));
+    let Some(wanted) = wanted.filter(|&wanted| wanted > hosts + 1) else { return state_bytes };
+    let mut unkept = job.clone();
+    unkept.spec.save.keep_every = 0;
+    let kept_bytes = footprint(job, wanted).disk_bytes.saturating_sub(footprint(&unkept, wanted).disk_bytes);
+    let unkept_bytes = footprint(&unkept, hosts).disk_after_loss_bytes - history_bytes;
+    state_bytes.min(unkept_bytes.saturating_add(kept_bytes))
+}
+
 /// Like [`MemoryModel::state_disk_bytes`], for a job that keeps a gradient log.
 fn logged_disk_bytes(spec: &JobSpec, plan: SavePlan, hosts: usize) -> [u64; 3] {
     let (copies, kept_steps) =

@@ -224,10 +224,11 @@ fn plan(job: &Job, parallelism: Parallelism, memory_bytes: u64) -> ParallelPlan 
     }
 }
 
-/// What the steps that `job` has yet to keep will take, if it keeps them more often than it did when it was `earlier`.
+/// What the steps that `job` has yet to keep will take, if it keeps them more often or on fewer `hosts` than it did `earlier`.
 fn added_disk_bytes(job: &Job, earlier: &JobView, hosts: usize) -> u64 {
     let (before, now) = (earlier.submission.job.spec.save.keep_every, job.spec.save.keep_every);
-    if now == 0 || (1..=now).contains(&before) {
+    let has_no_fewer_hosts = hosts >= trimtab_coordinator::hosts_wanted(&earlier.submission.job);
+    if now == 0 || (1..=now).contains(&before) && has_no_fewer_hosts {
         return 0;
     }
     let mut rest = job.clone();
