@@ -80,7 +80,8 @@ impl Tenure {
     }
 }
 
-/// Returns once this server has the lease. Until then it passes the API address of the holder to `on_rival`.
+/// Returns once this server has the lease. Until then it passes the API address of the holder to `on_rival`, once it has seen
+/// the lease change. One that nobody renews may name an address that another pool has by now.
 pub(crate) async fn win(
     config: &CoordinatorConfig,
     term_id: u128,
@@ -97,21 +98,27 @@ pub(crate) async fn win(
         hosts_required: 0,
     };
     let (mut standby, mut has_warned) = (Standby::default(), false);
-    let mut last_change = (None, Instant::now());
+    let (mut last_change, mut has_read, mut has_changed) = ((None, Instant::now()), false, false);
     loop {
         if let Ok(current) = config.store.get(KEY).await {
             if current != last_change.0 {
-                last_change = (current.clone(), Instant::now());
+                (last_change, has_changed) = ((current.clone(), Instant::now()), has_read);
             }
+            has_read = true;
             match decode::<Lease>(current.as_deref()) {
                 Some(rival) if !rival.is_of_the_same_server(&mine) && last_change.1.elapsed() < LAPSE => {
-                    if rival.server_id == mine.server_id && !std::mem::replace(&mut has_warned, true) {
+                    if has_changed
+                        && rival.server_id == mine.server_id
+                        && !std::mem::replace(&mut has_warned, true)
+                    {
                         let Lease { server_id, api_url, .. } = &rival;
                         tracing::warn!(
-                            "a server at {api_url} has led under this one's id, {server_id}; if it still runs, give each its own --id"
+                            "a server at {api_url} leads under this one's id, {server_id}; give each its own --id"
                         );
                     }
-                    on_rival(rival.api_url.clone());
+                    if has_changed {
+                        on_rival(rival.api_url.clone());
+                    }
                     // It will not hand the lease back to a server that has too few hosts.
                     mine.hosts_required = rival.few_hosts.map_or(0, |hosts| hosts + 1);
                     if rival.is_slow || rival.few_hosts.is_some() && callers.all().count() > 0 {

@@ -477,3 +477,16 @@ async fn of_two_servers_with_the_same_id_one_follows_the_other() {
         () = sleep(Duration::from_secs(60)) => panic!("they keep taking the lease from each other"),
     }
 }
+
+/// N1195. Another pool's server may have the old address by now.
+#[tokio::test]
+async fn a_server_forwards_nothing_to_the_holder_of_a_lease_that_is_not_renewed() {
+    let mut cluster = Cluster::new();
+    let store = Arc::new(Embedded::open(&cluster.folder.path().join("store")).unwrap());
+    for api_url in ["http://old", "http://new"] {
+        let mut roles = cluster.start_server(store.clone(), api_url, 0).await;
+        let role = roles.wait_for(|role| !matches!(role, Role::Electing)).await.unwrap().clone();
+        assert!(matches!(role, Role::Leading(_)), "the server at {api_url} follows one that has stopped");
+        cluster.stop().await;
+    }
+}
