@@ -12,6 +12,7 @@
 **Test.** `a_restored_job_is_marked_when_a_host_of_its_new_pool_is_caught`.
 
 **Cost.** Such a mark begins where the first pool's host joined, which is earlier than it need be.
+Another tester found that the fix opens a second route to N1188. If the job then returns to the first pool, it is marked for the quarantine that came before it began. The fix stays, since a hidden finding is worse than a false alarm.
 
 **What is open (N1188).** It is a false alarm, and hides nothing. No fix was built. One would put the pool into the manifest, which needs a new format of every saved step.
 To drop the contributors at a restore would lose the marks of a job that returns to its own pool. `a_restored_job_is_not_marked_for_a_host_that_only_has_the_name_of_one_of_its_own` is expected to fail.

@@ -252,7 +252,23 @@ fn assert_history_returns_to_a_fork(step: Option<u64>, is_deleted: bool) {
         cluster.wait(30_000);
         let lost = |cluster: &Scripted<'_>| cluster.job("fork").unwrap().copies.unwrap().lost;
         assert!(lost(cluster).is_some());
-        edit(cluster, &mut |host, files| files.extend(away[host].clone()));
+        let mut manifests = Vec::new();
+        if is_deleted {
+            // N1196. A new leader cannot read what the fork lacks.
+            let leader = cluster.leader();
+            cluster.disrupt(&[leader], Disruption::Kill);
+            edit(cluster, &mut |host, files| {
+                let is_manifest =
+                    |name: &String, _: &mut _| name.starts_with("fork.") && name.ends_with(".manifest");
+                manifests.push(Files::from_iter(files.extract_if(.., is_manifest)));
+                files.extend(away[host].take());
+            });
+            cluster.revive(leader);
+            cluster.wait(30_000);
+        }
+        edit(cluster, &mut |host, files| {
+            files.extend(manifests.get(host).cloned().into_iter().flatten().chain(away[host].take()))
+        });
         assert_eq!(lost(cluster), None, "the fork lacks history");
         assert_eq!(files_of(cluster, "job") <= hosts.len(), is_deleted);
         cluster.verify("fork");
