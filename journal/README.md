@@ -458,7 +458,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N985](bug-n985-a-job-of-b61307be-is-submitted-again.md) | Some jobs of `b61307be` could not be submitted again, so a lost one's steps were out of reach. |
 | [N986](bug-n986-a-cache-of-a-loaded-constant.md) | A cache of a constant parameter was refused with `init.path`. |
 | [N987](bug-n987-a-hook-that-prints-the-step.md) | A hook on stacked experts is refused even if it only prints the step. |
-| [N988](bug-n988-an-occasional-call-like-the-choice.md) | An occasional `topk` before a router's choice is taken for it, now only under `torch.compile`. |
+| [N988](bug-n988-an-occasional-call-like-the-choice.md) | An occasional `topk` before a router's choice is taken for it. |
 | [N989](bug-n989-a-view-within-a-numpy-array.md) | A view of a weight within a NumPy array or a `functools.partial` was not found. |
 | [N990](bug-n990-other-disks-after-a-lost-layout.md) | With the layout lost, a wrong `--host-disks` bound the pool to empty disks. |
 | [N991, N992](bug-n991-n992-a-run-in-a-pools-folder.md) | `trimtab run` in a pool's folder dropped its data roots, and did not archive its last step. |
@@ -577,3 +577,4 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1105, N1106](bug-n1105-n1106-a-model-that-compiles-itself.md) | A model's own calls of `torch.compile` were not what the trial had checked. |
 | [N1107](bug-n1107-a-compiled-metric-in-the-backward-pass.md) | Under `torch.compile`, a metric can make the gradients infinite. |
 | [N1108](bug-n1108-the-compiler-took-up-our-matrix-product.md) | The compiler took up the workers' own matrix product. |
+| [N1201](bug-n1201-a-router-that-chooses-in-an-earlier-line.md) | A fix of N988 refused a router that sometimes chooses in an earlier line, and was undone. |

@@ -698,3 +698,8 @@ N1080's allows one restart as before, in the simulator, for 90 s where the case 
 
 `test_a_cache_of_a_frozen_weight_is_refused_only_if_another_is_loaded` demanded a refusal when the job's own export was loaded. The frozen weight has the same values there, so that refusal was N986.
 The test now changes the seed, so that the values do differ, and demands that the job fails with the weight's name before any step is saved. The test after it demands the old refusal for a cache of a trained weight.
+
+## The fix of N1201
+
+The fix of N988 is undone. `test_a_router_may_make_the_same_call_as_its_choice_in_only_some_passes` is again as in `70367e43`, and expected to fail.
+Its two further cases and `test_such_a_call_is_not_steered_and_changes_nothing`, which came with that fix and demanded it, are removed.

@@ -187,25 +187,21 @@ def test_a_hook_on_stacked_experts_may_ask_for_the_step_to_print_it(tmp_path, ro
 BEFORE_THE_CHOICE = {
     "in_one_step": "if current_step() == 5: log_metric('best', scores.topk(2).values)",
     "in_evaluation": "log_metric('best', (scores.max(-1) if self.training else scores.topk(2)).values)",
-    "in_the_first_step": "if current_step() == 1: log_metric('best', scores.topk(2).indices.float())",
-    "in_a_function": "for _ in range(current_step() % 3): log_metric('best', (lambda: scores.sort(-1, True))().values)",
 }
 
 
+@pytest.mark.xfail(strict=True, raises=(trimtab.BadInput, trimtab.JobFailed), reason="N988 in the README's known issues")
 @pytest.mark.parametrize("name", BEFORE_THE_CHOICE)
 def test_a_router_may_make_the_same_call_as_its_choice_in_only_some_passes(name, tmp_path, root, pool):
     keys = keys_of(STACKED.format(before=BEFORE_THE_CHOICE[name], more=""), tmp_path, root)
     pool.submit(keys | {"balance": {}, "steps": 8}).wait()
 
 
-def test_such_a_call_is_not_steered_and_changes_nothing(tmp_path, root, pool):
-    losses = []
-    for when in ("False", "current_step() == 5"):
-        (folder := tmp_path / str(len(losses))).mkdir()
-        before = f"if {when}: log_metric('error', (scores.topk(2).values[:, 0] - scores.amax(-1)).abs())"
-        keys = keys_of(STACKED.format(before=before, more=""), folder, root) | {"balance": {}, "steps": 8}
-        losses.append(list((steps := pool.submit(keys).wait().steps()).loss))
-    assert steps.metrics[5] == {"error": 0} and losses[0] == losses[1]
+@pytest.mark.parametrize("when", ["current_step() > 4", "not self.training"])
+def test_a_router_may_choose_in_an_earlier_line_in_only_some_passes(when, tmp_path, root, pool):
+    before = f"other = (scores * torch.tensor([1, 0.9, 0.8, 0.7])).topk(2) if {when} else None; plain = scores.topk(2)"
+    code = STACKED.format(before=before, more="").replace("chosen = scores.topk(2)", "chosen = other or plain")
+    pool.submit(keys_of(code, tmp_path, root) | {"steps": 8}).wait()
 
 
 def test_a_router_may_choose_in_another_line_from_some_step_on(tmp_path, root, pool):

@@ -21,7 +21,6 @@ from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
 
 from ._experts import UnsupportedModel, within_groups
-from ._sites import Site, current_site, must_follow
 
 _TOP_K = (torch.topk, Tensor.topk)
 _MAX = (torch.max, Tensor.max)
@@ -82,8 +81,6 @@ class TopK:
         ranks_logits: Whether those are not a softmax or a sigmoid. Their softmax is then steered.
         adds_own_bias: Whether the router adds its own selection bias to such scores.
         gates_call: The place of the call that is given the gates' values, if that is not `call`.
-        site: Where `call` stands in the code, if that tells it from the others of its kind. It then counts for more
-            than their order.
     """
 
     router: str
@@ -97,7 +94,6 @@ class TopK:
     ranks_logits: bool
     adds_own_bias: bool
     gates_call: _Place | None = None
-    site: Site = ()
 
     def without_groups(self, unmasks_gates: bool) -> TopK:
         """The bias is then added to the scores that the router has masked, and may choose a masked expert."""
@@ -112,7 +108,6 @@ class _Call:
     forms: list[_Form]
     ranked: Tensor
     indices: Tensor | None
-    sites: list[Site]
 
 
 class Observer(TorchFunctionMode):
@@ -123,7 +118,6 @@ class Observer(TorchFunctionMode):
         self._calls: collections.deque[_Call] = collections.deque(maxlen=_CALLS_KEPT)
         self._squashed: collections.deque[Tensor] = collections.deque(maxlen=_CALLS_KEPT)
         self._forms: list[_Form] = []
-        self._sites: list[Site] = []
         # The modules that are running, each with the number of calls before it began.
         self._running: list[tuple[str, int]] = []
 
@@ -153,9 +147,9 @@ class Observer(TorchFunctionMode):
             path, began = self._running[-1]
             ranked = (args[0] if args else kwargs["input"]).detach().float().clone()
             self._forms.append(_form(function, args, kwargs or {}))
-            self._sites.append(current_site())
-            kept = None if indices is None else indices.clone()
-            self._calls.append(_Call(path, self._forms[began:], ranked, kept, self._sites[began:]))
+            self._calls.append(
+                _Call(path, self._forms[began:], ranked, None if indices is None else indices.clone())
+            )
         return result
 
     def find(self, chosen_TK: Tensor, experts: int, bias_E: Tensor | None) -> TopK | None:
@@ -186,9 +180,6 @@ class Observer(TorchFunctionMode):
         ranked_TE = scored.ranked.reshape(tokens, experts)
         adds_own_bias = bias_E is not None and self._is_squashed(ranked_TE, bias_E, k)
         ranks_logits = not adds_own_bias and not self._is_squashed(ranked_TE, ranked_TE.new_zeros(()), k)
-        is_told_apart = call.sites[-1] not in call.sites[:-1] and (
-            scored is call or _place(scored.forms, experts, k)[0] != _CHOICE
-        )
         return TopK(
             call.module,
             _place(call.forms, experts, k),
@@ -200,7 +191,6 @@ class Observer(TorchFunctionMode):
             by_best,
             ranks_logits,
             adds_own_bias,
-            site=call.sites[-1] if is_told_apart else (),
         )
 
     def _is_squashed(self, ranked_TE: Tensor, bias_E: Tensor, k: int) -> bool:
@@ -246,12 +236,6 @@ class _Answer(TorchFunctionMode):
             return function(*args, **kwargs)
         self.forms.append(_form(function, args, kwargs))
         ranked, place = args[0] if args else kwargs["input"], _place(self.forms, self.experts, self.top_k.k)
-        if not torch.compiler.is_compiling() and place[0] == _CHOICE and self.top_k.site:
-            site = current_site(_Answer.run.__code__)
-            if self.is_answered or must_follow(site, self.top_k.site):
-                return function(*args, **kwargs)
-            if site == self.top_k.site:
-                place = self.top_k.call
         if place == self.top_k.scores_call:
             self.scores = ranked
         if place == self.top_k.gates_call:
