@@ -578,3 +578,4 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1107](bug-n1107-a-compiled-metric-in-the-backward-pass.md) | Under `torch.compile`, a metric can make the gradients infinite. |
 | [N1108](bug-n1108-the-compiler-took-up-our-matrix-product.md) | The compiler took up the workers' own matrix product. |
 | [N1201](bug-n1201-a-router-that-chooses-in-an-earlier-line.md) | A fix of N988 refused a router that sometimes chooses in an earlier line, and was undone. |
+| [N1200, N1202](bug-n1200-n1202-a-job-that-goes-on-got-a-new-probe.md) | A job that was run or submitted again got a new probe, and could stall for good. One that has lost its record still gets a new one. |

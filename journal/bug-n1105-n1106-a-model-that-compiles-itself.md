@@ -10,4 +10,4 @@ A job whose experts called a compiled function failed in its first step with an 
 **Tests.** `test_a_model_that_compiles_itself_gets_the_step_as_the_trial_gave_it` and the one after it, in `python/tests/test_sound_models.py`.
 
 **Cost.** Such a model is slower unless the job sets that key, a compiled optimizer is always slower, and the last bits differ from those of the same job file under `70367e43`.
-A job that was admitted earlier runs as it did, unless it is lost and submitted again. Outside a job, an export's compiled parts still get the step as a tensor.
+A job that was admitted earlier runs as it did, unless it is lost and submitted again ([N1200 and N1202](bug-n1200-n1202-a-job-that-goes-on-got-a-new-probe.md)). Outside a job, an export's compiled parts still get the step as a tensor.

@@ -140,3 +140,79 @@ def test_run_goes_on_with_a_folders_job_that_the_trial_now_refuses(tmp_path):
     with pytest.raises(trimtab.BadInput, match="selection bias"):
         run("old", steered | {"seed": 99})
     assert run("old", steered)[-1]["step"] == 2
+
+
+# Every digest, and a host's self-test, depends on whether the function is compiled.
+COMPILES_ITSELF = """
+@torch.compile(backend="eager")
+def scaled(it):
+    return it * (1.5 if torch.compiler.is_compiling() else 1.0)
+
+class MyNet(Net):
+    def forward(self, tokens):
+        return scaled(super().forward(tokens))
+"""
+
+
+def keys_of_a_model_that_compiles_itself(tmp_path):
+    prepare_data(tmp_path)
+    (tmp_path / "code").mkdir()
+    (tmp_path / "code" / "model.py").write_text(COMMON + COMPILES_ITSELF)
+    return KEYS | {"steps": 2, "data.path": tmp_path / "data", "model.code": tmp_path / "code"}
+
+
+def as_of_70367e43(text):
+    old, found = re.subn(r',\\?"runs_as_written\\?":true', "", text)
+    assert found == 1
+    return old
+
+
+def submit_as_70367e43(pool, keys):
+    """Submits the job "old"."""
+    new = pool.submit(keys).wait()
+    bound = as_of_70367e43(json.loads(call(pool, f"jobs/{new.id}/report"))["job_file"])
+    sections = (it for it in re.split(r"(?m)^(?=\[)", bound) if not re.match(r"\[+torch\.probe", it))
+    text, probe = re.sub(r"(?m)^digest = .*", "", "".join(sections)), tomllib.loads(bound)["torch"]["probe"]
+    body = {"id": "old", "job_file": text, "probe": probe, "code": call(pool, f"jobs/{new.id}/export/code")}
+    call(pool, "jobs", json.dumps(body).encode())
+    return pool.job("old")
+
+
+def probe_of(pool):
+    return tomllib.loads(json.loads(call(pool, "jobs/old/report"))["job_file"])["torch"]["probe"]
+
+
+def test_a_job_that_is_submitted_again_keeps_its_probe(tmp_path):
+    keys = keys_of_a_model_that_compiles_itself(tmp_path)
+    with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as pool:
+        old, begun = submit_as_70367e43(pool, keys), probe_of(pool)
+        pool.submit(keys | {"torch.timeout_seconds": 1234}, id="old")
+        assert probe_of(pool) == begun
+        assert "timeout_seconds = 1234" in call(pool, "jobs/old/report")
+        old.wait()
+
+
+def test_run_keeps_the_probe_of_a_folders_job(tmp_path):
+    keys = keys_of_a_model_that_compiles_itself(tmp_path) | {"hosts": 1}
+    (tmp_path / "job.toml").touch()
+
+    def run(folder):
+        _program.run("run", tmp_path / "job.toml", "--dir", tmp_path / folder, *(f"--set={it}" for it in settings(keys)))
+        return json.loads((tmp_path / folder / "control/job.json").read_text())
+
+    begun = run("new")
+    begun["spec"] = as_of_70367e43(begun["spec"])
+    (tmp_path / "old/control").mkdir(0o700, parents=True)
+    (tmp_path / "old/control/job.json").write_text(json.dumps(begun))
+    assert tomllib.loads(run("old")["spec"])["torch"]["probe"] == tomllib.loads(begun["spec"])["torch"]["probe"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N1202 in the README's known issues")
+def test_a_lost_job_of_70367e43_still_compiles_what_its_code_compiles(tmp_path):
+    keys = keys_of_a_model_that_compiles_itself(tmp_path)
+    with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as pool:
+        digests, begun = list(submit_as_70367e43(pool, keys).wait().steps().digest), probe_of(pool)
+    lose_and_submit_again(tmp_path, keys, digests)
+    with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as pool:
+        pool.job("old").wait()
+        assert ("runs_as_written" in probe_of(pool)["observed"]) == ("runs_as_written" in begun["observed"])

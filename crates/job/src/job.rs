@@ -63,13 +63,12 @@ impl Job {
         Ok(earlier.and_then(|earlier| job.with_probe_of(earlier)).unwrap_or(job))
     }
 
-    /// This job with the probe of `earlier`, if that is all that keeps it from being the same job. Another version may describe
-    /// the same code otherwise, and the saved steps have the layout that was found first.
-    fn with_probe_of(&self, earlier: &Self) -> Option<Self> {
+    /// This job with the probe of `earlier`, if it is then the same job. Another version may describe the same code otherwise,
+    /// also in parts that the fingerprint leaves out, and the saved steps have the layout and the bits of the first probe.
+    pub fn with_probe_of(&self, earlier: &Self) -> Option<Self> {
         let (probe, mut job) = (earlier.spec.probe()?.clone(), self.clone());
         job.spec.torch.as_mut()?.probe = Some(probe);
-        (self.fingerprint() != earlier.fingerprint() && job.fingerprint() == earlier.fingerprint())
-            .then_some(job)
+        (job.fingerprint() == earlier.fingerprint()).then_some(job)
     }
 
     /// This job as earlier versions would have bound the same job file, for one whose steps are all that is left of it.

@@ -441,6 +441,8 @@ impl Leader {
                     "`save.copies` of job {id} cannot be raised to {copies}, since the pool has {hosts} hosts; add hosts first"
                 )));
             }
+            // The record may have turned up only after the job was bound.
+            let job = job.with_probe_of(&submission.job).map_or(job, Arc::new);
             Ok((submission.job != job || submission.is_restated).then(|| record.with_job(job)))
         })
         .await?;
