@@ -577,3 +577,5 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1105, N1106](bug-n1105-n1106-a-model-that-compiles-itself.md) | A model's own calls of `torch.compile` were not what the trial had checked. |
 | [N1107](bug-n1107-a-compiled-metric-in-the-backward-pass.md) | Under `torch.compile`, a metric can make the gradients infinite. |
 | [N1108](bug-n1108-the-compiler-took-up-our-matrix-product.md) | The compiler took up the workers' own matrix product. |
+| [N1210, N1211](bug-n1210-n1211-draws-that-were-made-alike.md) | A fix of N1100 admitted a wrong model and refused sound ones. |
+| [N1212](bug-n1212-a-draw-that-depends-on-its-place.md) | The trial misses a random buffer that also depends on its part's place in a table. |

@@ -5,11 +5,12 @@ A model was refused if the parts that it built from a table held a random Python
 
 **Cause.** The model that is built from the table as written got only those random tensors that are themselves attributes. A memoised value was recognised only if the update put it back after its key was removed from a dictionary.
 
-**Fix.** If any tensor, array, number or string in the attributes differs, both models are built again, and every draw then begins with the same state of its generator. What no longer differs is random, and is shared.
-A value that mixes a draw with the part's place therefore counts, which it did not for a tensor before.
+**Fix, for schedules.** A number that the passes have left counts as memoised if two things hold. An update in a new worker computes the same number and the same weights, whatever stale value it finds. And a pass leaves the number alone if it is changed.
 
-A number that the passes have left counts as memoised if two things hold. An update in a new worker computes the same number and the same weights, whatever stale value it finds. And a pass leaves the number alone if it is changed.
+**What was tried for random attributes, which remain open.** Both models were built again with every draw beginning from one state, and what no longer differed was shared.
+That admitted a wrong model and refused other sound ones ([N1210, N1211](bug-n1210-n1211-draws-that-were-made-alike.md)), so it was undone. Such a table is refused, with the advice to pass a list of pairs.
 
-**Tests.** `test_the_order_of_a_table_may_decide_which_part_gets_which_random_attribute` and the one after it, and the cases of schedules and statistics in `test_a_model_is_stopped_only_if_a_job_would_compute_otherwise`, all in `python/tests/test_sound_models.py`.
+**Tests.** The cases of schedules and statistics in `test_a_model_is_stopped_only_if_a_job_would_compute_otherwise`, in `python/tests/test_sound_models.py`.
+`test_the_order_of_a_table_may_decide_which_part_gets_which_random_attribute` there is expected to fail.
 
-**Cost.** Such a trial builds the model twice more, in place of once, or takes five more updates and two passes for each chunk. Draws from a generator object of Python's or NumPy's that the model makes itself are not recognised, so such a table is still refused, with the advice to pass a list of pairs.
+**Cost.** The trial of a model with such a schedule takes five more updates and two passes for each chunk.

@@ -698,3 +698,7 @@ N1080's allows one restart as before, in the simulator, for 90 s where the case 
 
 `test_a_cache_of_a_frozen_weight_is_refused_only_if_another_is_loaded` demanded a refusal when the job's own export was loaded. The frozen weight has the same values there, so that refusal was N986.
 The test now changes the seed, so that the values do differ, and demands that the job fails with the weight's name before any step is saved. The test after it demands the old refusal for a cache of a trained weight.
+
+## The fix of N1210 and N1211
+
+`test_the_order_of_a_table_may_decide_which_part_gets_which_random_attribute` demands what it did, but is now expected to fail. The fix that made it pass admitted a wrong model and was undone, so that part of N1100 is open again.

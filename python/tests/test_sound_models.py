@@ -146,6 +146,7 @@ def with_factors(factors):
     return "\n    import numpy, random" + code.replace("self.factor ", "torch.tensor(self.factors).sum() ")
 
 
+@pytest.mark.xfail(strict=True, raises=trimtab.BadInput, reason="N1100 in the README's known issues")
 @pytest.mark.parametrize("name", DRAWN)
 def test_the_order_of_a_table_may_decide_which_part_gets_which_random_attribute(name, tmp_path, root, pool):
     pool.submit(keys_of(with_factors(DRAWN[name]), tmp_path, root) | TABLE).wait()
@@ -155,6 +156,55 @@ def test_the_order_of_a_table_may_decide_which_part_gets_which_random_attribute(
 def test_an_attribute_that_follows_from_the_order_of_a_table_is_refused(factors, tmp_path, root, pool):
     with pytest.raises(trimtab.BadInput, match="another model from model.args.table as you wrote it"):
         pool.submit(keys_of(with_factors(factors), tmp_path, root) | TABLE)
+
+
+GENERATORS = """
+    import numpy, random
+
+    GENERATOR = numpy.random.default_rng(torch.initial_seed())
+
+    def prime():
+        while True:
+            number = random.randrange(10**4, 10**6)
+            if all(number % it for it in range(2, 1000)):
+                return number
+
+    def seeded(seed, place, draw):
+        seed(1000 + place)
+        return draw(1, 10**6)
+"""
+RANDOM_BUFFERS = {
+    "prime": "torch.tensor(prime())",
+    "own_generator": "torch.tensor(int(GENERATOR.integers(1, 10**6)))",
+    "many_draws": "torch.tensor([random.randrange(1, 10**6) for _ in range(50257)])[:1]",
+}
+SEEDED_BUFFERS = {
+    "numpy": "torch.tensor(seeded(numpy.random.seed, place, numpy.random.randint))",
+    "python": "torch.tensor(seeded(random.seed, place, random.randint))",
+}
+BUFFERS_OF_A_DRAW_AND_THE_PLACE = {
+    "seeded": "seeded(torch.manual_seed, place, lambda *bounds: torch.randint(*bounds, ()))",
+    "shifted": "torch.randint(1, 10, ()) + 10 * place",
+}
+
+
+@pytest.mark.parametrize("name", RANDOM_BUFFERS)
+def test_a_random_buffer_of_a_part_may_be_drawn_in_any_way(name, tmp_path, root, pool):
+    pool.submit(keys_of(GENERATORS + PARTS_OF_A_TABLE.format(RANDOM_BUFFERS[name]), tmp_path, root) | TABLE).wait()
+
+
+@pytest.mark.parametrize("name", SEEDED_BUFFERS)
+def test_a_buffer_whose_seed_follows_from_the_order_of_a_table_is_refused(name, tmp_path, root, pool):
+    with pytest.raises(trimtab.BadInput, match="another model from model.args.table as you wrote it"):
+        pool.submit(keys_of(GENERATORS + PARTS_OF_A_TABLE.format(SEEDED_BUFFERS[name]), tmp_path, root) | TABLE)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="N1212 in the README's known issues")
+@pytest.mark.parametrize("name", BUFFERS_OF_A_DRAW_AND_THE_PLACE)
+def test_a_random_buffer_that_also_follows_from_the_order_of_a_table_is_refused(name, tmp_path, root, pool):
+    code = GENERATORS + PARTS_OF_A_TABLE.format(BUFFERS_OF_A_DRAW_AND_THE_PLACE[name])
+    with pytest.raises(trimtab.BadInput, match="another model from model.args.table as you wrote it"):
+        pool.submit(keys_of(code, tmp_path, root) | TABLE).wait()
 
 
 def test_a_cache_of_a_constant_that_is_loaded_unchanged_is_accepted(tmp_path, root, pool):

@@ -33,7 +33,6 @@ from .._trace import Attributes
 from . import experts
 from .arguments import as_written, written_keys
 from .guard import TRIAL_STEPS, TrialGuard
-from .draws import plain_values, share_random_values
 from .marks import SHARED, Marker, changed, scripted_values
 from .optimizers import Chunk
 from .own_optimizer import OwnOptimizer, Rate
@@ -158,7 +157,6 @@ class _Comparison:
         }
         self.halves = Halves()
         self.reference = Reference(plain, self.halves)
-        self.values_as_built = plain_values(plain)
         # The untouched model's tensor for each of the other's.
         names = self.model.named | self.model.dense
         if names.keys() != (theirs := plain.named | plain.dense).keys():
@@ -277,7 +275,7 @@ class _Comparison:
         ours, theirs = (it.named | it.dense for it in (self.plain, other))
         is_same = {name: it.shape for name, it in ours.items()} == {name: it.shape for name, it in theirs.items()}
         if is_same and is_whole:
-            share_random_values(self.values_as_built, other, job, self.plain.args)
+            self._share_random_tensors(other, job)
             for name, it in theirs.items():
                 it.data = ours[name].detach()
             for layer, bias_E in zip(other.layers, self.biases_E):
@@ -296,6 +294,23 @@ class _Comparison:
                 f"it, which is {self.plain.args[names[0]]!r:.200}. A job sorts the keys of a table and makes them strings; "
                 "pass a list of pairs instead"
             )
+
+    def _share_random_tensors(self, other: Model, job: dict[str, Any]) -> None:
+        """Gives `other` our values of those that are no weights. One that follows from the arguments alone must count."""
+        ours, theirs = _other_tensors(self.plain), _other_tensors(other)
+        names = [
+            name
+            for name, it in theirs.items()
+            if name in ours and ours[name].shape == it.shape and not torch.equal(ours[name], it)
+        ]
+        with contextlib.suppress(Exception):
+            if names:
+                # The seed changes Python's and NumPy's draws, and the mode those after the model's own `manual_seed`.
+                with WithoutRandomness(Halves()):
+                    again = _other_tensors(build(job | {"seed": job["seed"] ^ 1}))
+                names = [it for it in names if not torch.equal(again[it], theirs[it])]
+        for name in names:
+            theirs[name].data = ours[name].detach()
 
     def refuse_caches(self, unused: Attributes, keys: list[object]) -> None:
         """Building a model runs passes on random tokens, before `init.path` is read, and their items stay in its containers.
@@ -951,6 +966,16 @@ class _Comparison:
             raise UnsupportedModel(f"{name} is not finite, in plain PyTorch too")
         if not error <= _TOLERANCES[kind][self.halves.round] * max(size, floor):
             raise _Differs(f"{name} is off by {error / max(size, floor, 1e-30):.2%}")
+
+
+def _other_tensors(model: Model) -> dict[str, Tensor]:
+    """Its modules' buffers and plain attributes."""
+    return {
+        f"{path}.{name}": it
+        for path, module in model.module.named_modules()
+        for name, it in (*module.named_buffers(recurse=False), *vars(module).items())
+        if type(it) is Tensor and it.layout == torch.strided
+    }
 
 
 def _are_gates_of(gates_TK: Tensor, scores_TK: Tensor) -> bool:
