@@ -583,3 +583,5 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1108](bug-n1108-the-compiler-took-up-our-matrix-product.md) | The compiler took up the workers' own matrix product. |
 | [N1201](bug-n1201-a-router-that-chooses-in-an-earlier-line.md) | A fix of N988 refused a router that sometimes chooses in an earlier line, and was undone. |
 | [N1200, N1202](bug-n1200-n1202-a-job-that-goes-on-got-a-new-probe.md) | A job that was run or submitted again got a new probe, and could stall for good. One that has lost its record still gets a new one. |
+| [N1210, N1211](bug-n1210-n1211-draws-that-were-made-alike.md) | A fix of N1100 admitted a wrong model and refused sound ones. |
+| [N1212](bug-n1212-a-draw-that-depends-on-its-place.md) | The trial misses a random buffer that also depends on its part's place in a table. |

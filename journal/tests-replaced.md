@@ -703,3 +703,6 @@ The test now changes the seed, so that the values do differ, and demands that th
 
 The fix of N988 is undone. `test_a_router_may_make_the_same_call_as_its_choice_in_only_some_passes` is again as in `70367e43`, and expected to fail.
 Its two further cases and `test_such_a_call_is_not_steered_and_changes_nothing`, which came with that fix and demanded it, are removed.
+## The fix of N1210 and N1211
+
+`test_the_order_of_a_table_may_decide_which_part_gets_which_random_attribute` demands what it did, but is now expected to fail. The fix that made it pass admitted a wrong model and was undone, so that part of N1100 is open again.
