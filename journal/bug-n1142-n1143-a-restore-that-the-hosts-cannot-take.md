@@ -12,4 +12,4 @@ A pool of two hosts demands two copies of every job, so the restore does not low
 
 **Tests.** `a_restore_that_a_draining_host_prevents_says_so` and `a_restore_that_does_not_fit_is_refused_before_it_fills_a_disk`.
 
-**Cost.** A restore takes one more inventory, lists the archived files, and reads the kept steps' manifests twice. A job that would fit only within the disks' reserves is refused.
+**Cost.** A restore takes one more inventory, lists the archived files, and reads the kept steps' manifests twice. A job that would fit only within the disks' reserves was refused, until the fix of [N1220](bug-n1220-a-restore-that-fits-within-the-reserves.md).

@@ -160,6 +160,11 @@ impl Inventory {
         Self { client: self.client.within(DiskLimit { estimate_bytes: 0 }), ..self }
     }
 
+    /// The same, but a disk refuses only what would take its margin.
+    pub fn sparing_margins(self) -> Self {
+        Self { client: self.client.within(DiskLimit::RESTORE), ..self }
+    }
+
     /// The part of an inventory of all jobs that is about one.
     pub fn of_job(&self, job: &JobId) -> Self {
         let part = |all: &BTreeMap<JobId, BTreeMap<FileId, Holders>>| {

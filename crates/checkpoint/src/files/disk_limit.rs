@@ -27,6 +27,8 @@ pub struct DiskLimit {
 impl DiskLimit {
     /// For the copies of what is saved already. They may take the reserve, but no more than the disk has free.
     pub(super) const CAPACITY: Self = Self { estimate_bytes: u64::MAX };
+    /// For a job that is restored. It may take the reserve, except for the [`disk_margin`].
+    pub const RESTORE: Self = Self { estimate_bytes: u64::MAX - 1 };
 }
 
 /// A job's files do not fit its limit.
@@ -70,7 +72,7 @@ impl Usage {
     pub fn check(self, limit: DiskLimit, free_bytes: u64) -> Result<(), NoRoom> {
         let Self { used_bytes, stored_bytes, own_claimed_bytes, others_claimed_bytes } = self;
         // A greedy job's claim that is about to be refused must not stop one that keeps to its estimate.
-        let is_within_estimate = limit != DiskLimit::CAPACITY
+        let is_within_estimate = ![DiskLimit::CAPACITY, DiskLimit::RESTORE].contains(&limit)
             && used_bytes.saturating_add(own_claimed_bytes) <= limit.estimate_bytes;
         let bytes =
             own_claimed_bytes.saturating_add(if is_within_estimate { 0 } else { others_claimed_bytes });
@@ -83,6 +85,11 @@ impl Usage {
 /// The part of some space that no growing history may take. It stays for the steps of other jobs, and for repair.
 pub fn disk_reserve(available_bytes: u64) -> u64 {
     (available_bytes / 4).min(available_bytes / 16 + (16 << 20))
+}
+
+/// The part of the reserve that not even a restore may take, so that orders can still be stored.
+pub fn disk_margin(available_bytes: u64) -> u64 {
+    (available_bytes / 64).min(64 << 20)
 }
 
 /// Whether a file of `bytes` fits every limit, whatever else is being written.
@@ -105,8 +112,12 @@ fn room_after(bytes: u64, [used, stored]: [u64; 2], free: u64, estimate: u64) ->
     // The job that has filled a disk leaves the whole disk's reserve, of which the others may then take most.
     let reserve = disk_reserve(free.saturating_add(if used >= stored / 2 { stored } else { used }));
     let available = used.saturating_add(free);
-    let (limit, needed) =
-        (estimate.clamp(available.saturating_sub(reserve), available), used.saturating_add(bytes));
+    let limit = if estimate == DiskLimit::RESTORE.estimate_bytes {
+        available - disk_margin(available)
+    } else {
+        estimate.clamp(available.saturating_sub(reserve), available)
+    };
+    let needed = used.saturating_add(bytes);
     limit.checked_sub(needed).ok_or_else(|| needed - limit)
 }
 
@@ -130,6 +141,14 @@ mod tests {
     fn the_job_that_has_most_of_a_disk_stops_first() {
         assert_eq!(room_after(10, [550, 750], 250, 0), Err(10));
         assert_eq!(room_after(10, [150, 750], 250, 0), Ok(140));
+    }
+
+    #[test]
+    fn a_restore_leaves_only_the_margin_whatever_else_is_stored() {
+        for stored in [600, 1000, 9000] {
+            assert_eq!(room_after(30, [600, stored], 40, DiskLimit::RESTORE.estimate_bytes), Ok(0));
+            assert_eq!(room_after(31, [600, stored], 40, DiskLimit::RESTORE.estimate_bytes), Err(1));
+        }
     }
 
     #[test]

@@ -21,7 +21,7 @@ pub use acknowledged::Continuity;
 pub use blob_store::{BlobStore, BlobStoreError, DiskListing, Held, JobWrites};
 pub use client::{FileClient, FileError};
 pub use disk::{Disk, DiskEntry, LocalDisk};
-pub use disk_limit::{DiskLimit, NoRoom, disk_reserve};
+pub use disk_limit::{DiskLimit, NoRoom, disk_margin, disk_reserve};
 pub use file::{File, FileId, Kind};
 pub use identity::{Identity, IdentityError, NO_POOL, Owner, SEAL_RENEWAL, pool_id};
 pub use messages::Peer;

@@ -1253,6 +1253,33 @@ fn a_restore_that_does_not_fit_is_refused_before_it_fills_a_disk() {
     assert_sound(&workspace, "done");
 }
 
+/// N1220.
+#[test]
+fn a_restore_that_fits_only_within_the_disks_reserves_succeeds() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive --no-restart");
+    workspace
+        .run("submit job.toml --id done --dir pool --set save.keep_every=1 --set model.expert_width=128");
+    workspace.ask("archive done");
+    let bytes: u64 = files(&workspace, "archive").iter().map(|it| it.metadata().unwrap().len()).sum();
+    let disk_mib = (bytes * 23 / 10).div_ceil(1 << 20).to_string();
+    let _hosts = ["h0", "h1"].map(|id| {
+        let mut host = workspace.process("pool", id);
+        host.argv.extend(["--disk-mib", &disk_mib].map(String::from));
+        let is = |state: &str| {
+            workspace.run("hosts --dir pool").iter().any(|it| it["id"] == id && it["state"] == state)
+        };
+        host.kill();
+        wait_until("the host to be gone", || is("down"));
+        let host = host.start_by_hand(&workspace);
+        wait_until("the host to be back", || is("idle"));
+        host
+    });
+    assert_eq!(workspace.ask("restore done --id again")["saved_step"], 12);
+    assert_sound(&workspace, "again");
+    assert_refused(&workspace, "restore done --id third --dir pool", "does not fit");
+}
+
 /// Known issue N1040.
 #[test]
 #[should_panic(expected = "the kept steps are out of reach")]

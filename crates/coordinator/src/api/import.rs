@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::OwnedRwLockReadGuard;
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::{File, FileId, disk_reserve};
+use trimtab_checkpoint::files::{File, FileId, disk_margin};
 use trimtab_checkpoint::saved::{Manifest, proven_step};
 use trimtab_job::Job;
 
@@ -127,8 +127,8 @@ impl Leader {
             }
         }
         let lasting = inventory.hosts.iter().zip(available_bytes).filter(|(host, _)| !host.draining);
-        // No host takes two copies of a file.
-        let rooms = Vec::from_iter(lasting.map(|(_, it)| (it - disk_reserve(it)).min(bytes)));
+        // No host takes two copies of a file. The second margin is for what a host counts twice while it is written.
+        let rooms = Vec::from_iter(lasting.map(|(_, it)| (it - 2 * disk_margin(it)).min(bytes)));
         let room_bytes: u64 = rooms.iter().sum();
         let mut why = if rooms.len() < copies {
             format!("the job needs {copies} hosts for its copies, and only {} can take files", rooms.len())
@@ -163,10 +163,13 @@ impl Leader {
 
     /// Stores one file of a job that [`Leader::import`] is about to add.
     pub async fn import_file(&self, file: &File, copies: usize) -> Result<(), LeaderError> {
-        Self::spread_copies(self.term.present_hosts(), file, copies).await
+        match Self::spread_copies(&mut self.term.present_hosts(), file, copies).await.len() {
+            stored if stored < copies => Err(too_few(stored, copies, file.id())),
+            _ => Ok(()),
+        }
     }
 
-    /// Likewise for a job that is safe elsewhere, and so takes nothing of a disk's reserve.
+    /// Likewise for a job that is safe elsewhere, and so takes of a disk's reserve only if no other has room, and never all.
     pub async fn import_file_if_room(&self, file: &File, copies: usize) -> Result<(), LeaderError> {
         let mut inventory = self.term.present_hosts().sparing_reserves();
         // Only a few hosts are tried, so those that are known to be full must come last.
@@ -176,22 +179,28 @@ impl Leader {
                     (known.free_bytes.unwrap_or(u64::MAX), known.stored_bytes);
             }
         }
-        let stored = Self::spread_copies(inventory, file, copies).await;
-        stored.map_err(|error| {
-            LeaderError::Unavailable(format!("{error}; the others lack the room, or did not answer"))
-        })
+        let (id, intact) = (file.id(), Self::spread_copies(&mut inventory, file, copies).await);
+        if intact.len() >= copies {
+            return Ok(());
+        }
+        inventory.jobs.entry(id.job.clone()).or_default().entry(id.clone()).or_default().intact = intact;
+        match inventory.sparing_margins().replicate(id, Some(file), copies).await.len() {
+            stored if stored < copies => Err(LeaderError::Unavailable(format!(
+                "{}; the others lack the room, or did not answer",
+                too_few(stored, copies, id)
+            ))),
+            _ => Ok(()),
+        }
     }
 
-    async fn spread_copies(mut inventory: Inventory, file: &File, copies: usize) -> Result<(), LeaderError> {
+    /// Returns the holders.
+    async fn spread_copies(inventory: &mut Inventory, file: &File, copies: usize) -> Vec<usize> {
         // Copies go to the first suitable hosts, so the list is rotated for each file to spread the load.
         let first =
             u16::from_le_bytes(*file.id().hash().as_bytes().first_chunk().expect("a hash has 32 bytes"));
         let first = usize::from(first) % inventory.hosts.len().max(1);
         inventory.hosts.rotate_left(first);
-        match inventory.replicate(file.id(), Some(file), copies).await.len() {
-            stored if stored < copies => Err(too_few(stored, copies, file.id())),
-            _ => Ok(()),
-        }
+        inventory.replicate(file.id(), Some(file), copies).await
     }
 
     /// Adds a job whose saved step is `manifest`. Every file of it must have been imported, except those
