@@ -380,3 +380,30 @@ fn a_restore_that_has_skipped_a_damaged_file_can_be_sent_again() {
     }
     assert_refused(&workspace, "restore j --id again", "still lacks");
 }
+
+/// N1221.
+#[test]
+fn a_restore_does_not_skip_a_manifest_that_is_intact_in_the_archive() {
+    let workspace = Workspace::new();
+    workspace.run(UP);
+    workspace.run("submit job.toml --id first --dir pool --set save.keep_every=3");
+    workspace.ask("delete first");
+    workspace.ask("restore first --id j");
+    workspace.run("cluster down --dir pool");
+    lose(&workspace, 6, ".manifest");
+    workspace.run(UP);
+    assert_refused(&workspace, "restore first --id j --skip-damaged", "still lacks");
+}
+
+/// N1221.
+#[test]
+fn a_restore_that_has_skipped_a_damaged_manifest_can_be_sent_again() {
+    let workspace = Workspace::new();
+    train(&workspace);
+    workspace.run(UP);
+    workspace.ask("delete j");
+    fs::remove_file(files(&workspace, "archive", 6, ".manifest").remove(0)).unwrap();
+    for _ in 0..2 {
+        assert_eq!(workspace.ask("restore j --id again --skip-damaged")["saved_step"], 12);
+    }
+}

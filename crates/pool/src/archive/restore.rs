@@ -145,6 +145,11 @@ impl Archive {
                 break missing;
             }
         };
+        // Renaming gives a manifest other content, so only one that was skipped still has the archive's hash.
+        let newest = self.manifest_if_intact(&index.manifest_id()?).await?;
+        let may_be_skipped = |file: &FileId| {
+            file.kind != Kind::Manifest || newest.iter().flat_map(Manifest::earlier).any(|it| it == file)
+        };
         // A job that was restored or forked with a gap has all that it was given. Its first step was whole, unless files were skipped.
         let was_never_there = |file: &&FileId| {
             let mut file = FileId::clone(file);
@@ -153,9 +158,15 @@ impl Archive {
                 return false;
             };
             let is_of_the_past = file.step < first || matches!(file.kind, Kind::Records | Kind::Drops);
-            file.step <= first && (skips_damaged || is_of_the_past && index.lacks(&file))
+            file.step <= first
+                && (skips_damaged && may_be_skipped(&file) || is_of_the_past && index.lacks(&file))
         };
-        let Some(file) = missing.files.iter().find(|file| !was_never_there(file)) else { return Ok(()) };
+        let Some(file) = missing.files.iter().find(|file| !was_never_there(file)) else {
+            for file in missing.files.iter().filter(|_| skips_damaged) {
+                tracing::warn!(job = %job.id, "restored without {file}");
+            }
+            return Ok(());
+        };
         let (holders, error): (_, fn(_) -> _) = match missing.are_lost {
             true => ("the pool", LeaderError::Conflict),
             false => ("any present host", LeaderError::Unavailable),
