@@ -407,3 +407,17 @@ fn a_restore_that_has_skipped_a_damaged_manifest_can_be_sent_again() {
         assert_eq!(workspace.ask("restore j --id again --skip-damaged")["saved_step"], 12);
     }
 }
+
+/// N1222.
+#[test]
+fn a_job_that_cannot_be_archived_does_not_set_the_pace_of_the_others() {
+    let workspace = Workspace::new();
+    train(&workspace);
+    lose(&workspace, 12, ".shard");
+    workspace.run(UP);
+    let count =
+        |words| fs::read_to_string(workspace.path("pool/logs/s0.log")).unwrap().matches(words).count();
+    wait_until("a failure", || count("not archived") > 0);
+    workspace.ask("submit job.toml --id k --no-wait --set steps=400000 --set save.keep_every=20");
+    wait_until("more updates than failures", || count("archived step") > count("not archived"));
+}

@@ -82,24 +82,27 @@ impl Archive {
     }
 
     async fn keep_updating(&self, role: &watch::Receiver<Role>, findings: &Findings) {
-        let mut archived_steps = BTreeMap::new();
+        let (mut archived_steps, mut failed_at) = (BTreeMap::new(), BTreeMap::<_, Instant>::new());
         loop {
-            let mut pause = PASS_EVERY;
+            failed_at.retain(|_, at| at.elapsed() < PAUSE_AFTER_FAILURE);
             let role = role.borrow().clone();
             if let Role::Leading(leader) = role {
                 for job in leader.jobs() {
+                    if failed_at.contains_key(&job.id) {
+                        continue;
+                    }
                     // Other jobs do not wait for a request that is using this one's archive.
                     let Ok(_writing) = self.lock(&job.id).try_write_owned() else { continue };
                     let archived = archived_steps.entry(job.id.clone()).or_insert(0);
                     let damaged = findings.lock().remove(&job.id);
                     if let Err(error) = self.catch_up(&leader, &job, archived, damaged.as_ref()).await {
                         tracing::warn!(job = %job.id, "not archived: {error}");
+                        failed_at.insert(job.id.clone(), Instant::now());
                         findings.lock().extend(damaged.map(|damaged| (job.id, damaged)));
-                        pause = PAUSE_AFTER_FAILURE;
                     }
                 }
             }
-            tokio::time::sleep(pause).await;
+            tokio::time::sleep(PASS_EVERY).await;
         }
     }
 
