@@ -522,6 +522,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1220](bug-n1220-a-restore-that-fits-within-the-reserves.md) | A restore that fitted the disks failed after 60 s. |
 | [N1221](bug-n1221-a-restore-skipped-an-intact-manifest.md) | `restore --skip-damaged` succeeded although a kept step stayed lost that the archive had. |
 | [N1222](bug-n1222-one-job-slowed-all-archiving.md) | One job that could not be archived slowed the archiving of all. |
+| [N1223](bug-n1223-history-that-only-an-older-index-has.md) | A restore leaves out history that only an older index has. |
 | [S1, A1](bug-s1-a1-orders-on-no-disk.md) | Orders were confirmed that were on no disk. |
 | [S2](bug-s2-revocation-on-no-disk.md) | A revocation was confirmed that no disk had. |
 | [S3, A3](bug-s3-a3-drain-forgotten.md) | A confirmed drain was undone when the store was lost. |

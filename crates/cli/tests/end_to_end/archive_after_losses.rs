@@ -421,3 +421,32 @@ fn a_job_that_cannot_be_archived_does_not_set_the_pace_of_the_others() {
     workspace.ask("submit job.toml --id k --no-wait --set steps=400000 --set save.keep_every=20");
     wait_until("more updates than failures", || count("archived step") > count("not archived"));
 }
+
+/// Known issue N1223.
+#[test]
+#[should_panic(expected = "the archived history is out of reach")]
+fn history_that_only_an_older_index_has_is_restored() {
+    let workspace = Workspace::new();
+    workspace.run(UP);
+    workspace.ask("submit job.toml --id j --no-wait --set steps=40000 --set save.keep_every=0");
+    wait_until("a step", || workspace.saved_step("j") > 0);
+    let paused = workspace.ask("pause j")["saved_step"].as_u64().unwrap();
+    workspace.ask("archive j");
+    workspace.run("cluster down --dir pool");
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.ask("resume j");
+    wait_until("its records to be merged", || workspace.saved_step("j") > 3 * paused + 8);
+    workspace.ask("cancel j");
+    workspace.run("cluster down --dir pool");
+    for entry in walkdir::WalkDir::new(workspace.path("pool/hosts")).into_iter().flatten() {
+        if entry.path().extension().is_some_and(|it| it == "records") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    workspace.run(UP);
+    workspace.ask("archive j");
+    assert!(workspace.path(&format!("archive/j/{paused:09}.json")).exists());
+    workspace.ask("restore j --id again");
+    let steps = workspace.try_run("steps again --dir pool --json");
+    assert!(steps.stdout.contains("\"step\":1,"), "the archived history is out of reach: {steps:?}");
+}
