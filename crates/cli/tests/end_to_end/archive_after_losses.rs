@@ -381,6 +381,76 @@ fn a_restore_that_has_skipped_a_damaged_file_can_be_sent_again() {
     assert_refused(&workspace, "restore j --id again", "still lacks");
 }
 
+/// N1221.
+#[test]
+fn a_restore_does_not_skip_a_manifest_that_is_intact_in_the_archive() {
+    let workspace = Workspace::new();
+    workspace.run(UP);
+    workspace.run("submit job.toml --id first --dir pool --set save.keep_every=3");
+    workspace.ask("delete first");
+    workspace.ask("restore first --id j");
+    workspace.run("cluster down --dir pool");
+    lose(&workspace, 6, ".manifest");
+    workspace.run(UP);
+    assert_refused(&workspace, "restore first --id j --skip-damaged", "still lacks");
+}
+
+/// N1221.
+#[test]
+fn a_restore_that_has_skipped_a_damaged_manifest_can_be_sent_again() {
+    let workspace = Workspace::new();
+    train(&workspace);
+    workspace.run(UP);
+    workspace.ask("delete j");
+    fs::remove_file(files(&workspace, "archive", 6, ".manifest").remove(0)).unwrap();
+    for _ in 0..2 {
+        assert_eq!(workspace.ask("restore j --id again --skip-damaged")["saved_step"], 12);
+    }
+}
+
+/// N1222.
+#[test]
+fn a_job_that_cannot_be_archived_does_not_set_the_pace_of_the_others() {
+    let workspace = Workspace::new();
+    train(&workspace);
+    lose(&workspace, 12, ".shard");
+    workspace.run(UP);
+    let count =
+        |words| fs::read_to_string(workspace.path("pool/logs/s0.log")).unwrap().matches(words).count();
+    wait_until("a failure", || count("not archived") > 0);
+    workspace.ask("submit job.toml --id k --no-wait --set steps=400000 --set save.keep_every=20");
+    wait_until("more updates than failures", || count("archived step") > count("not archived"));
+}
+
+/// Known issue N1223.
+#[test]
+#[should_panic(expected = "the archived history is out of reach")]
+fn history_that_only_an_older_index_has_is_restored() {
+    let workspace = Workspace::new();
+    workspace.run(UP);
+    workspace.ask("submit job.toml --id j --no-wait --set steps=40000 --set save.keep_every=0");
+    wait_until("a step", || workspace.saved_step("j") > 0);
+    let paused = workspace.ask("pause j")["saved_step"].as_u64().unwrap();
+    workspace.ask("archive j");
+    workspace.run("cluster down --dir pool");
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.ask("resume j");
+    wait_until("its records to be merged", || workspace.saved_step("j") > 3 * paused + 8);
+    workspace.ask("cancel j");
+    workspace.run("cluster down --dir pool");
+    for entry in walkdir::WalkDir::new(workspace.path("pool/hosts")).into_iter().flatten() {
+        if entry.path().extension().is_some_and(|it| it == "records") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    workspace.run(UP);
+    workspace.ask("archive j");
+    assert!(workspace.path(&format!("archive/j/{paused:09}.json")).exists());
+    workspace.ask("restore j --id again");
+    let steps = workspace.try_run("steps again --dir pool --json");
+    assert!(steps.stdout.contains("\"step\":1,"), "the archived history is out of reach: {steps:?}");
+}
+
 /// Leaves the archive and its pool as an earlier release did: the one has no marker, and the other knows of none.
 fn archive_without_a_marker(workspace: &Workspace) {
     workspace.run(UP);
