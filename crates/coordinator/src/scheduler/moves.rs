@@ -73,8 +73,7 @@ impl<'a> Round<'a> {
         let held = self.given[job].len();
         let needed = self.claims[job].min_hosts - held;
         let mut offer = self.offer(job, self.shares.deserved[job] - held);
-        // The job that gave up its hosts would be moved onto the very disks that are full.
-        if offer.len() < needed && self.has_scarce_hosts(job) && !self.claims[job].has_full_disks {
+        if offer.len() < needed && self.has_scarce_hosts(job) {
             self.add_scarce_hosts(job, needed, &mut offer);
         }
         if has_lost_hosts {
@@ -157,7 +156,13 @@ impl<'a> Round<'a> {
     /// Shares treat all hosts as equal. A job that only some hosts suit may also take those from jobs behind
     /// it.
     fn add_scarce_hosts(&self, job: usize, needed: usize, offer: &mut Vec<(usize, Option<usize>)>) {
-        for &giver in self.order.iter().rev().take_while(|&&giver| giver != job) {
+        let claim = &self.claims[job];
+        // Such a job would be moved onto the very disks that are full.
+        let would_change_places = |giver: usize| {
+            claim.has_full_disks && self.idle_for(giver).any(|host| claim.avoid.contains(&host))
+        };
+        let behind = self.order.iter().rev().take_while(|&&giver| giver != job);
+        for &giver in behind.filter(|&&giver| !would_change_places(giver)) {
             for host in self.suitable_in(giver, job).filter(|_| self.may_change[giver]) {
                 if offer.len() < needed && !offer.contains(&(host, Some(giver))) {
                     offer.push((host, Some(giver)));
