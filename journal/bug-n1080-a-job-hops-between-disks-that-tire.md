@@ -17,6 +17,6 @@ A first version tested the hosts that the job had left, and took their recovery 
 A longer test of the idle disks was not built, since no length outlasts every disk's burst.
 
 **Tests.** `a_job_moves_only_once_among_disks_that_tire_and_again_if_its_own_become_much_slower` in `chaos/tests/liveness.rs` fails without the fix. `a_job_whose_new_disks_become_slow_too_moves_again` guards N804.
-The first replaces a case with real processes and the tester's disks, which now had one restart in each of three runs.
+`audit/tiring_disks.py` has the tester's disks and real processes, and had one restart in each of three runs.
 
 **Cost.** Such a job still moves now and then, since only a move shows that the idle disks tire too. If a second fault slows a job's new disks within a minute of a move, to less than 2 s a sync, the job stays on them for two minutes longer than before.

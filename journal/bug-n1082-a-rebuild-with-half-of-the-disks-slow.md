@@ -18,5 +18,6 @@ which ended the endless wait. On `70367e43` the same scene took 35 to 45 s to th
 A host that is left out until it lists its files is no witness of a job that it does not train, like one that is set aside as slow. What counts as a vote or as a witness's word has not changed.
 
 **Test.** `a_store_is_rebuilt_while_half_of_the_hosts_have_syncs_of_ten_seconds` in `chaos/tests/liveness.rs` waits 52 s without the fix. It replaces a case with real processes, which allowed 110 s. That scene now takes 25 s to the third new step, with an old store or an empty one.
+An independent tester measured 31 s with an old store, against 47 s on `70367e43`, and 24 s with an empty one. With four slow disks of six it took 34 to 41 s.
 
 **Cost.** If the store is behind and the syncs of half of the hosts hang for good, the new leader serves its list of hosts up to 9 s later. It can confirm nothing then in any case.

@@ -686,7 +686,11 @@ The script now has a fifth host. Its faults, limits and assertions are the same,
 ## The cases of N1080, N1081 and N1082
 
 These cases in `audit/known_issues/` ran real processes, measured time, and were expected to fail. Each was run on its fix, and has been replaced by an ordinary test that does not depend on the machine's load.
-N1080's allows one restart as before, in the simulator, for 90 s where the case watched 113 s. N1082's allows 30 s where the case allowed 110 s. N1081's counts the reads that have begun, where the case timed another user's `status`.
+N1080's allows one restart as before, in the simulator. N1082's allows 30 s where the case allowed 110 s. N1081's counts the reads that have begun, where the case timed another user's `status`.
+
+An independent tester **accepted** those of N1081 and N1082 by reading, and noted that nothing now times the other user. The same tester **rejected** N1080's, since it watched for 90 s and not 113 s, and its disks recover at once.
+It now watches for 113 s, and the case with real processes stays as `audit/tiring_disks.py`, as that tester asked.
+
 ## The fix of N979
 
 `test_the_types_of_model_without_a_class_of_tokenizer_are_those_of_transformers` compared a list in the source with transformers. That list is now part of a table, and `test_the_table_of_classes_is_that_of_transformers` compares all of it.

@@ -64,10 +64,11 @@ impl DiskTests {
         self.tired.as_ref().is_some_and(|it| now - it.at < 2 * it.borne_for)
     }
 
-    fn bears(&self, sync_s: f64, now: Instant) -> bool {
+    /// Most of the job's syncs take `sync_s`, but every step waits for the slowest of its `hosts`.
+    fn bears(&self, sync_s: f64, hosts: &[Reading], now: Instant) -> bool {
         let is_as_then =
             |it: &Tired| now - it.at < it.borne_for && !symptoms::have_syncs_slowed(sync_s, it.sync_s);
-        sync_s < BORNE_SYNC_MAX_S && self.tired.as_ref().is_some_and(is_as_then)
+        hosts.iter().all(|host| host.sync_s < BORNE_SYNC_MAX_S) && self.tired.as_ref().is_some_and(is_as_then)
     }
 
     /// Notes that the job waits for the disk of `host`, and that most of its syncs take `sync_s`.
@@ -99,7 +100,7 @@ pub(super) fn symptoms(
 ) -> Vec<(usize, Symptom)> {
     let usual_sync_s = symptoms::usual_sync_s(hosts);
     let tests = &mut state.job(job).live.health.disk_tests;
-    if !symptoms::have_syncs_slowed(usual_sync_s, 0.0) || tests.bears(usual_sync_s, now) {
+    if !symptoms::have_syncs_slowed(usual_sync_s, 0.0) || tests.bears(usual_sync_s, hosts, now) {
         (tests.next_at, tests.in_vain, tests.latest) = (None, 0, None);
         return Vec::new();
     }
