@@ -577,3 +577,4 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1105, N1106](bug-n1105-n1106-a-model-that-compiles-itself.md) | A model's own calls of `torch.compile` were not what the trial had checked. |
 | [N1107](bug-n1107-a-compiled-metric-in-the-backward-pass.md) | Under `torch.compile`, a metric can make the gradients infinite. |
 | [N1108](bug-n1108-the-compiler-took-up-our-matrix-product.md) | The compiler took up the workers' own matrix product. |
+| [N1230](bug-n1230-messages-beside-a-text.md) | `data prepare` dropped a conversation whose record had a null `text`. |

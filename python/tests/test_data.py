@@ -285,6 +285,22 @@ def test_a_conversation_from_parquet_keeps_the_order_of_its_keys_and_its_bytes(t
     assert text == wanted + "<|im_end|>"
 
 
+@pytest.mark.parametrize("file", ["chat.jsonl", "chat.parquet"])
+@pytest.mark.parametrize("text", [None, "", "A text."])
+def test_messages_beside_a_text_are_not_dropped(text, file, tmp_path, chat_tokenizer):
+    records = [{"text": text, "messages": [QUESTION, ANSWER]}, {"text": None, "messages": []}] * 20
+    write_jsonl(tmp_path / "chat.jsonl", records)
+    pd.DataFrame(records).to_parquet(tmp_path / "chat.parquet")
+    arguments = tmp_path, chat_tokenizer, "{% for m in messages %}{{ m.role }}{% endfor %}", tmp_path / file
+    if text:
+        with pytest.raises(trimtab.BadInput, match="has both .* use --field"):
+            prepared_chat(*arguments)
+        trimtab.prepare(tmp_path / "plain", {"text": tmp_path / file})
+        assert (tmp_path / "plain/text.tokens").read_text() == "A text.\n" * 20
+    else:
+        assert prepared_chat(*arguments)[0] == "userassistant<|im_end|>" * 20
+
+
 TOOL = {"type": "function", "function": {"name": "move"}}
 ENCODED_RECORDS = {
     "tools": {"messages": [QUESTION, ANSWER], "tools": json.dumps([TOOL])},

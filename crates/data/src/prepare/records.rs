@@ -14,8 +14,9 @@ use serde_json::Value;
 use super::files::{Format, InputFile, OnRead};
 use crate::DataError;
 
-/// Without `--field`, the first of these that a record has.
-const DEFAULT_FIELDS: [&str; 2] = ["text", "messages"];
+pub(super) const MESSAGES_FIELD: &str = "messages";
+/// Without `--field`, the first of these that a record has. A conversation also takes the place of an empty text.
+const DEFAULT_FIELDS: [&str; 2] = ["text", MESSAGES_FIELD];
 /// Beside a conversation: the functions that the assistant may call.
 pub(super) const TOOLS_FIELD: &str = "tools";
 const LINE_BYTES_MAX: u64 = 1 << 28;
@@ -95,15 +96,24 @@ fn parse_line(line: &[u8], field: Option<&str>) -> Result<Option<Record>, String
     let record: Value =
         serde_json::from_str(line).map_err(|error| format!("is not JSON ({error}); repair or remove it"))?;
     let present: Vec<_> = record.as_object().into_iter().flatten().map(|(name, _)| name.as_str()).collect();
-    let field = choose_field(field, &present)?;
-    match &record[field] {
+    let parse = |field: &str| match &record[field] {
         Value::String(text) => document(text.as_bytes(), field),
         Value::Null => Ok(None),
         Value::Array(_) => {
             Ok(Some(Record::Conversation(Conversation { json: line.into(), field: field.into() })))
         }
         _ => Err(no_text(field, &present)),
+    };
+    match parse(choose_field(field, &present)?)? {
+        None if field.is_none() && may_be_conversation(&record[MESSAGES_FIELD]) => parse(MESSAGES_FIELD),
+        found => Ok(found),
     }
+}
+
+/// Whether this is a list of objects, or such a list as JSON text. A plain corpus may have other things by that name.
+fn may_be_conversation(messages: &Value) -> bool {
+    let decoded = messages.as_str().and_then(|text| serde_json::from_str::<Value>(text).ok());
+    decoded.as_ref().unwrap_or(messages)[0].is_object()
 }
 
 /// Data sets often store a conversation as JSON text. Under another name, such text may be a document like any other.
@@ -125,8 +135,10 @@ fn parquet<'a>(
     let metadata = reader.metadata().file_metadata();
     let (schema, stated_rows) = (metadata.schema(), metadata.num_rows());
     let present: Vec<_> = schema.get_fields().iter().map(|column| column.name()).collect();
+    let fallback = field.unwrap_or(MESSAGES_FIELD);
     let field = choose_field(field, &present).map_err(|problem| DataError::bad_input(&file.path, problem))?;
-    let columns = schema.get_fields().iter().filter(|column| [field, TOOLS_FIELD].contains(&column.name()));
+    let columns =
+        schema.get_fields().iter().filter(|column| [field, fallback, TOOLS_FIELD].contains(&column.name()));
     let projection = Type::group_type_builder(schema.name())
         .with_fields(columns.cloned().collect())
         .build()
@@ -150,7 +162,14 @@ fn parquet<'a>(
     let bytes_before = move |row: u64| (u128::from(file.bytes) * u128::from(row) / rows) as u64;
     let records = (1..).zip(records).map(move |(number, row)| {
         on_read(bytes_before(number) - bytes_before(number - 1));
-        let record = parse_row(&row.map_err(|error| file.unreadable(error))?, field);
+        let row = row.map_err(|error| file.unreadable(error))?;
+        let is_fallback = |(name, value): (&String, &Field)| {
+            name == fallback && may_be_conversation(&value.to_json_value())
+        };
+        let record = match parse_row(&row, field) {
+            Ok(None) if row.get_column_iter().any(is_fallback) => parse_row(&row, fallback),
+            record => record,
+        };
         Ok(record.map_err(|problem| refuse(file, number, problem))?.map(|record| (number, record)))
     });
     Ok(Box::new(records.filter_map(Result::transpose)))

@@ -68,6 +68,14 @@ impl Source {
         Ok(Self::Chat(chat))
     }
 
+    /// The first file with records, if it was taken for text although it has conversations too.
+    pub fn file_with_both_kinds(&self) -> Option<&Path> {
+        let Self::Text(files) = self else { return None };
+        let file = files.iter().find(|file| file.format() != Format::Text)?;
+        let has_both = starts_with_conversation(std::slice::from_ref(file), Some(records::MESSAGES_FIELD));
+        has_both.is_ok_and(|it| it).then_some(&file.path)
+    }
+
     /// The bytes of its files.
     pub fn bytes(&self) -> u64 {
         match self {
