@@ -578,3 +578,4 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1107](bug-n1107-a-compiled-metric-in-the-backward-pass.md) | Under `torch.compile`, a metric can make the gradients infinite. |
 | [N1108](bug-n1108-the-compiler-took-up-our-matrix-product.md) | The compiler took up the workers' own matrix product. |
 | [N1230](bug-n1230-messages-beside-a-text.md) | `data prepare` dropped a conversation whose record had a null `text`. |
+| [N1231](bug-n1231-tools-that-no-template-prints.md) | The fix of N1124 refused tools that were text although the template printed none. |

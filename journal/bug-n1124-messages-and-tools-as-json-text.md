@@ -8,4 +8,4 @@
 
 **Test.** `test_messages_and_tools_that_are_json_text_are_refused` in `python/tests/test_data.py`.
 
-**Cost.** Such records must be decoded first, even if the template prints no tools. Under any other name such text is still a document, since a corpus of code may have it.
+**Cost.** Such records must be decoded first, unless [that makes no difference](bug-n1231-tools-that-no-template-prints.md). Under any other name such text is still a document, since a corpus of code may have it.

@@ -319,6 +319,15 @@ def test_messages_and_tools_that_are_json_text_are_refused(name, file, tmp_path,
         prepared_chat(tmp_path, chat_tokenizer, template, tmp_path / file)
 
 
+@pytest.mark.parametrize("tools", ["[]", "null", "none", json.dumps([TOOL]), [json.dumps(TOOL)]])
+def test_tools_that_are_text_are_refused_only_if_they_change_the_conversation(tools, tmp_path, chat_tokenizer):
+    source = write_jsonl(tmp_path / "chat.jsonl", [{"messages": [QUESTION, ANSWER], "tools": tools}] * 20)
+    template = "{% for m in messages %}{{ m.role }}{% endfor %}"
+    with pytest.raises(trimtab.BadInput, match="1 has tools that are not"):
+        prepared_chat(tmp_path, chat_tokenizer, "{{ tools | tojson if tools }}" + template, source)
+    assert prepared_chat(tmp_path, chat_tokenizer, template, source)[0] == "userassistant<|im_end|>" * 20
+
+
 LINES = "".join(f"Line {n} says that the class of a thing is what it is made from.\n" for n in range(400))
 
 

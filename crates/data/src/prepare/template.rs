@@ -77,7 +77,6 @@ impl ChatTemplate {
 
     /// An error completes a sentence that starts with the record's place.
     pub fn render(&self, conversation: &Conversation) -> Result<Rendered, String> {
-        let refusal = |error| format!("is refused by the chat template ({error}); repair or remove it");
         let record = jinja::parse_json(&conversation.json).map_err(refusal)?;
         let messages = match record.field(&conversation.field) {
             Some(Value::List(messages)) => {
@@ -91,16 +90,25 @@ impl ChatTemplate {
             );
         }
         let tools = record.field(TOOLS_FIELD).unwrap_or(&Value::None);
-        let are_schemas = match tools {
-            Value::None => true,
-            Value::List(tools) => tools.iter().all(|tool| matches!(tool, Value::Map(_))),
-            // transformers takes this for no tools.
-            Value::Text(text) => text.is_empty(),
-            _ => false,
-        };
-        if !are_schemas {
-            return Err("has tools that are not a list of objects; if they are JSON text, decode it".into());
+        let rendered = self.render_messages(&messages, tools);
+        if are_schemas(tools) {
+            return rendered;
         }
+        // Other tools do no harm if the text is what it should be, as with a template that prints none.
+        let decoded = tools.as_text().and_then(|text| jinja::parse_json(text).ok()).filter(are_schemas);
+        let none_and_one = || Vec::from_iter(["[]", "[{}]"].into_iter().flat_map(jinja::parse_json));
+        let meant = decoded.map_or_else(none_and_one, |tools| vec![tools]);
+        let is_right = |rendered: &Rendered| {
+            meant
+                .iter()
+                .all(|tools| self.render_messages(&messages, tools).is_ok_and(|it| it.text == rendered.text))
+        };
+        rendered.ok().filter(is_right).ok_or_else(|| {
+            "has tools that are not a list of objects; if they are JSON text, decode it".into()
+        })
+    }
+
+    fn render_messages<'t>(&'t self, messages: &[Value<'t>], tools: &Value<'t>) -> Result<Rendered, String> {
         let template =
             self.tool_use.as_ref().filter(|_| !matches!(tools, Value::None)).unwrap_or(&self.usual);
         let render = |messages: &[_], add_generation_prompt: bool| {
@@ -113,7 +121,7 @@ impl ChatTemplate {
             ];
             template.render(tokens.chain(variables).collect()).map_err(refusal)
         };
-        let whole = render(&messages, false)?;
+        let whole = render(messages, false)?;
         if template.has_generation_blocks {
             return Ok(whole);
         }
@@ -122,6 +130,20 @@ impl ChatTemplate {
         let assistant = turns.map(|turn| find_turn(&whole.text, &messages[..=turn], &self.tokens, &text_of));
         let assistant = assistant.map(|turn| turn.map(|turn| self.with_opener(&whole.text, turn)));
         Ok(Rendered { assistant: assistant.collect::<Result<_, _>>()?, text: whole.text })
+    }
+}
+
+fn refusal(error: Error) -> String {
+    format!("is refused by the chat template ({error}); repair or remove it")
+}
+
+fn are_schemas(tools: &Value) -> bool {
+    match tools {
+        Value::None => true,
+        Value::List(tools) => tools.iter().all(|tool| matches!(tool, Value::Map(_))),
+        // transformers takes this for no tools.
+        Value::Text(text) => text.is_empty(),
+        _ => false,
     }
 }
 
