@@ -579,3 +579,4 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1108](bug-n1108-the-compiler-took-up-our-matrix-product.md) | The compiler took up the workers' own matrix product. |
 | [N1230](bug-n1230-messages-beside-a-text.md) | `data prepare` dropped a conversation whose record had a null `text`. |
 | [N1231](bug-n1231-tools-that-no-template-prints.md) | The fix of N1124 refused tools that were text although the template printed none. |
+| [N1232](bug-n1232-rstrip-and-added-white-space.md) | A token with `rstrip` swallowed an added token of white space. |

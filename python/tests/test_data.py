@@ -12,7 +12,7 @@ import pandas as pd
 import pytest
 import torch
 from fixed_text import fixed_text
-from tokenizers import Tokenizer, models, normalizers, pre_tokenizers, processors, trainers
+from tokenizers import AddedToken, Tokenizer, models, normalizers, pre_tokenizers, processors, trainers
 from transformers import AutoModelForCausalLM, AutoTokenizer, PreTrainedTokenizerFast
 
 import trimtab
@@ -326,6 +326,19 @@ def test_tools_that_are_text_are_refused_only_if_they_change_the_conversation(to
     with pytest.raises(trimtab.BadInput, match="1 has tools that are not"):
         prepared_chat(tmp_path, chat_tokenizer, "{{ tools | tojson if tools }}" + template, source)
     assert prepared_chat(tmp_path, chat_tokenizer, template, source)[0] == "userassistant<|im_end|>" * 20
+
+
+@pytest.mark.parametrize("normalized", [(False, False), (False, True), (True, False), (True, True)])
+def test_a_token_that_strips_white_space_keeps_an_added_token_in_it(normalized, tmp_path, chat_tokenizer):
+    end = AddedToken("<end>", rstrip=True, normalized=normalized[0])
+    chat_tokenizer.add_tokens([end, AddedToken("\n\n", normalized=normalized[1])])
+    chat_tokenizer.save_pretrained(tmp_path / "tokenizer")
+    text = "a<end>\n\nb<end> \n\n c<end> d"
+    source = write_jsonl(tmp_path / "text.jsonl", [{"text": text}] * 20)
+    trimtab.prepare(tmp_path / "data", {"text": source}, tokenizer=tmp_path / "tokenizer")
+    tokenizer = AutoTokenizer.from_pretrained(tmp_path / "tokenizer")
+    wanted = [*tokenizer.encode(text, add_special_tokens=False), tokenizer.eos_token_id] * 20
+    assert np.fromfile(tmp_path / "data/text.tokens", "<u2").tolist() == wanted
 
 
 LINES = "".join(f"Line {n} says that the class of a thing is what it is made from.\n" for n in range(400))

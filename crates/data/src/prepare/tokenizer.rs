@@ -31,6 +31,8 @@ pub(super) struct Tokenizer {
     pub special_tokens: SpecialTokens,
     /// Without one, each byte is its own token, even where the text is not UTF-8.
     model: Option<tokenizers::Tokenizer>,
+    /// Encodes in place of `model` where that would give other tokens than transformers.
+    older_model: Option<OffsetTokenizer>,
 }
 
 impl Tokenizer {
@@ -53,6 +55,7 @@ impl Tokenizer {
             separator: separator.unwrap_or(NEWLINE).into(),
             special_tokens: SpecialTokens { chat_template, ..SpecialTokens::default() },
             model: None,
+            older_model: None,
         }
     }
 
@@ -101,7 +104,14 @@ impl Tokenizer {
         assert!(!is_special || model.token_to_id(separator) == Some(0));
         let json = to_json(&model);
         let model = tokenizers::from_bytes(&json).expect("both versions of the library know byte-level BPE");
-        Ok(Self { vocab, json, separator: separator.into(), special_tokens, model: Some(model) })
+        Ok(Self {
+            vocab,
+            json,
+            separator: separator.into(),
+            special_tokens,
+            model: Some(model),
+            older_model: None,
+        })
     }
 
     pub fn load(
@@ -149,7 +159,9 @@ impl Tokenizer {
             chat_template,
             tool_use_template,
         };
-        Ok(Self { vocab, json, separator, special_tokens, model: Some(model) })
+        let loaded = Self { vocab, json, separator, special_tokens, model: Some(model), older_model: None };
+        let older_model = may_strip_a_token(&described).then(|| loaded.with_offsets()).transpose()?;
+        Ok(Self { older_model, ..loaded })
     }
 
     pub fn end_of_text(&self) -> Option<&Token> {
@@ -164,6 +176,9 @@ impl Tokenizer {
         (options.padding, options.truncation) = (Override::Off, Override::Off);
         let (mut tokens, mut encoded) = (Vec::new(), Vec::new());
         let mut encode = |text: &str| -> Result<Vec<u32>, DataError> {
+            if let Some(model) = &self.older_model {
+                return Ok(model.encode(text)?.into_iter().map(|(token, _)| token).collect());
+            }
             model.encode_into(text, &options, &mut encoded).map_err(cannot_encode)?;
             Ok(encoded.drain(..).map(|token| token.id()).collect())
         };
@@ -208,6 +223,17 @@ impl OffsetTokenizer {
         let ranges = encoding.get_offsets().iter().map(|(start, end)| *start..*end);
         Ok(encoding.get_ids().iter().copied().zip(ranges).collect())
     }
+}
+
+/// Whether an added token may begin in the white space that an `rstrip` token takes. The library's older version, which
+/// transformers uses, still finds it there. Normalized tokens are found in a pass of their own.
+fn may_strip_a_token(described: &Value) -> bool {
+    let added = || described["added_tokens"].as_array().into_iter().flatten();
+    let is_space =
+        |token: &&Value| token["content"].as_str().is_some_and(|it| it.starts_with(char::is_whitespace));
+    added()
+        .filter(is_space)
+        .any(|space| added().any(|it| it["rstrip"] == true && it["normalized"] == space["normalized"]))
 }
 
 /// The tokens of `text` in the middle of a document. Whatever the tokenizer adds to the start of a text goes to a
