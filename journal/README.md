@@ -580,3 +580,4 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1230](bug-n1230-messages-beside-a-text.md) | `data prepare` dropped a conversation whose record had a null `text`. |
 | [N1231](bug-n1231-tools-that-no-template-prints.md) | The fix of N1124 refused tools that were text although the template printed none. |
 | [N1232](bug-n1232-rstrip-and-added-white-space.md) | A token with `rstrip` swallowed an added token of white space. |
+| [N1233](bug-n1233-blocks-that-open-the-next-turn.md) | With GLM's `{% generation %}` templates, an export ran on past a tool call. |

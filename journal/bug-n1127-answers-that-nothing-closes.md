@@ -5,7 +5,7 @@
 **Cause.** That template closes no answer. The model ends one by writing the token that opens the next turn, which lay outside the mask.
 
 **Fix.** `data prepare` renders a short conversation to see whether anything closes an answer. If not, the special tokens that open a user's and a tool's turn are targets where they follow one.
-`dataset.json` lists them as `turn_openers`, and exports stop generating at them. A template with `{% generation %}` blocks is left as it is.
+`dataset.json` lists them as `turn_openers`, and exports stop generating at them. A template with `{% generation %}` blocks keeps its mask, and [N1233](bug-n1233-blocks-that-open-the-next-turn.md) gave it the stop tokens.
 
 **Test.** `test_an_answer_that_nothing_closes_ends_with_the_token_that_opens_the_next_turn` in `python/tests/test_tokenizer_folders.py`.
 

@@ -353,6 +353,19 @@ def test_an_answer_that_nothing_closes_ends_with_the_token_that_opens_the_next_t
     assert model.generation_config.eos_token_id == wanted
 
 
+def test_generation_stops_where_a_generation_block_opens_the_next_turn(pool, tmp_path):
+    """TRL's templates for GLM have this layout."""
+    tokenizer = qwen_style_tokenizer(tmp_path / "tokenizer", ["<user>", "<assistant>", "<tool>"])
+    answer = "{% generation %}{{ m.content + ('<tool>' if m.tool_calls else '<user>') }}{% endgeneration %}"
+    turn = "{% if m.role == 'assistant' %}<assistant>" + answer + "{% else %}{{ m.content }}{% endif %}"
+    tokenizer.chat_template = "<user>{% for m in messages %}" + turn + "{% endfor %}"
+    tokenizer.save_pretrained(tmp_path / "tokenizer")
+    sources = {"chat": write_jsonl(tmp_path / "chat.jsonl", [{"messages": CHAT}] * 200)}
+    trimtab.prepare(tmp_path / "data", sources, tokenizer=tmp_path / "tokenizer")
+    model, _ = pool.submit(JOB | {"data.path": tmp_path / "data"}).wait().load()
+    assert model.generation_config.eos_token_id == tokenizer.convert_tokens_to_ids(["</s>", "<user>", "<tool>"])
+
+
 @pytest.mark.parametrize("file", ["tokenizer_config.json", "added_tokens.json"])
 def test_weights_are_refused_if_the_files_beside_their_tokenizer_have_other_numbers(file, pool, tmp_path):
     for name, added in dict(same=["<a>", "<b>"], swapped=["<b>", "<a>"]).items():

@@ -76,9 +76,9 @@ impl ChatFormat {
 
 /// See [`crate::SpecialTokens::turn_openers`].
 pub(super) fn turn_openers(tokenizer: &Tokenizer) -> Result<Vec<Token>, DataError> {
-    let turns =
-        ChatFormat::new(&tokenizer.special_tokens, &tokenizer.separator)?.template.after_an_open_answer();
-    if turns.is_empty() {
+    let template = ChatFormat::new(&tokenizer.special_tokens, &tokenizer.separator)?.template;
+    let (turns, blocks) = (template.after_an_open_answer(), template.open_blocks());
+    if turns.is_empty() && blocks.is_empty() {
         return Ok(Vec::new());
     }
     let file: serde_json::Value = serde_json::from_slice(&tokenizer.json).unwrap_or_default();
@@ -89,7 +89,13 @@ pub(super) fn turn_openers(tokenizer: &Tokenizer) -> Result<Vec<Token>, DataErro
     let opener = |turn: &String| {
         special.iter().filter(|it| turn.starts_with(&it.text)).max_by_key(|it| it.text.len()).cloned()
     };
-    let mut openers = Vec::from_iter(turns.iter().filter_map(opener));
+    let last_token = |block: &String| {
+        let last = special.iter().filter(|it| block.ends_with(&it.text)).max_by_key(|it| it.text.len());
+        // Generation stops at that one anyway.
+        last.filter(|it| Some(&*it.text) != tokenizer.special_tokens.eos_token()).cloned()
+    };
+    let mut openers =
+        Vec::from_iter(turns.iter().filter_map(opener).chain(blocks.iter().filter_map(last_token)));
     openers.dedup();
     Ok(openers)
 }

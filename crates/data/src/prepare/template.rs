@@ -68,6 +68,29 @@ impl ChatTemplate {
         ["user", "tool"].into_iter().filter_map(|role| after_answer(Some(role))).collect()
     }
 
+    /// If a `{% generation %}` block runs on into the user's turn, as in TRL's templates for GLM: the blocks of an answer
+    /// and of a tool call.
+    pub fn open_blocks(&self) -> Vec<String> {
+        const QUESTION: &str = "The question";
+        let block_and_rest = |calls: &str, role: &str| {
+            let json = format!(
+                r#"{{"messages": [{{"role": "user", "content": "?"}}, {{"role": "assistant", "content": "!"{calls}}}, {{"role": "{role}", "content": "{QUESTION}"}}]}}"#
+            );
+            let Rendered { text, assistant } =
+                self.render(&Conversation { json, field: "messages".into() }).ok()?;
+            let block = assistant.last().filter(|_| self.usual.has_generation_blocks)?;
+            Some((text.get(block.clone())?.trim_end().to_owned(), text[block.end..].trim_start().to_owned()))
+        };
+        let Some(answer) = block_and_rest("", "user").filter(|(_, rest)| rest.starts_with(QUESTION)) else {
+            return Vec::new();
+        };
+        let call = block_and_rest(
+            r#", "tool_calls": [{"type": "function", "function": {"name": "f", "arguments": {}}}]"#,
+            "tool",
+        );
+        [answer].into_iter().chain(call).map(|(block, _)| block).collect()
+    }
+
     /// `turn` in `whole`, with the token that opens the next turn if that is what ends it.
     fn with_opener(&self, whole: &str, turn: Range<usize>) -> Range<usize> {
         let rest = whole[turn.end..].trim_start();
