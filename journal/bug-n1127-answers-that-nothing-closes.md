@@ -9,4 +9,4 @@
 
 **Test.** `test_an_answer_that_nothing_closes_ends_with_the_token_that_opens_the_next_turn` in `python/tests/test_tokenizer_folders.py`.
 
-**Cost.** Such data sets get another digest, so `docs/data.md` lists them among those to prepare again. An earlier version ignores the new key and computes another digest for them, so upgrade the whole pool before it uses one.
+**Cost.** Such data sets get another digest, so `docs/data.md` lists them among those to prepare again. The new key itself is [no part of the digest](bug-n1234-two-digests-of-one-data-set.md).

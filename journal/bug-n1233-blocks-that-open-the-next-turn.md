@@ -8,4 +8,4 @@
 
 **Test.** `test_generation_stops_where_a_generation_block_opens_the_next_turn` in `python/tests/test_tokenizer_folders.py`.
 
-**Cost.** Such data sets get another digest, with the same tokens and masks. Prepare them again for their exports to stop there, and upgrade the whole pool first, as for N1127.
+**Cost.** Such data sets must be prepared again, in a new folder, for their exports to stop there. Their tokens, masks and digests stay the same.

@@ -198,6 +198,11 @@ impl Dataset {
         Err(DataError::damaged(&self.path.join(TOKENIZER_FILE), "has changed since it was prepared"))
     }
 
+    /// Whether preparing it again would change nothing. The digest does not cover all special tokens.
+    pub(crate) fn is_whole_copy_of(&self, digest: blake3::Hash, special_tokens: &SpecialTokens) -> bool {
+        self.digest == digest && self.special_tokens() == special_tokens && self.verify_all().is_ok()
+    }
+
     /// Reads the whole data set, and checks it against the digest. On S3 this reads the server's copy.
     pub fn verify_all(&self) -> Result<(), DataError> {
         match &self.files {

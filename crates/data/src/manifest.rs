@@ -3,6 +3,7 @@
 //! - It is written last, so a folder that has it is complete.
 //! - It holds the hash of every other file, so its own hash is the data set's digest.
 //! - What format 2 added is left out where it is unused, so a data set of format 1 keeps its digest.
+//! - `turn_openers` is no part of the digest, since earlier versions ignore that key. It follows from the template.
 
 use std::io::{ErrorKind, Read};
 use std::path::Path;
@@ -112,7 +113,9 @@ impl Manifest {
     }
 
     pub fn digest(&self) -> blake3::Hash {
-        blake3::hash(self.to_json().as_bytes())
+        let mut hashed = self.clone();
+        hashed.special_tokens.turn_openers.clear();
+        blake3::hash(hashed.to_json().as_bytes())
     }
 }
 

@@ -116,7 +116,8 @@ impl DatasetWriter {
         self.manifest.sources.sort_by(|a, b| a.name.cmp(&b.name));
         self.manifest.format = self.manifest.oldest_format();
         if self.out.join(MANIFEST_FILE).exists() {
-            let same = |old: &Dataset| old.digest() == self.manifest.digest() && old.verify_all().is_ok();
+            let same =
+                |old: &Dataset| old.is_whole_copy_of(self.manifest.digest(), &self.manifest.special_tokens);
             return Dataset::open(&self.out).ok().filter(same).ok_or_else(|| holds_another(&self.out));
         }
         write(&self.staging.path().join(MANIFEST_FILE), self.manifest.to_json().as_bytes())?;

@@ -149,6 +149,21 @@ fn data_without_special_tokens_keeps_the_digest_of_format_1() {
 }
 
 #[test]
+fn a_version_that_ignores_turn_openers_computes_the_same_digest() {
+    let folder = tempfile::tempdir().unwrap();
+    let (source, out) = (folder.path().join("a.txt"), folder.path().join("out"));
+    fs::write(&source, documents().concat()).unwrap();
+    let without = run(&out, &source, Vocabulary::Size(300)).unwrap();
+    let path = out.join("dataset.json");
+    let mut manifest: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    manifest["turn_openers"] = json!([{ "id": 1, "text": "<|user|>" }]);
+    fs::write(&path, manifest.to_string()).unwrap();
+    let with = Dataset::open(&out).unwrap();
+    assert_eq!((with.digest(), with.stop_tokens().unwrap()), (without.digest(), vec![0, 1]));
+    assert!(run(&out, &source, Vocabulary::Size(300)).is_err(), "exports would stop elsewhere");
+}
+
+#[test]
 fn the_order_of_samples_that_megatron_keeps_beside_its_data_is_no_text() {
     let folder = tempfile::tempdir().unwrap();
     let at = |name: &str| folder.path().join(name);

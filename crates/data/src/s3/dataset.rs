@@ -85,7 +85,7 @@ impl S3Dataset {
         let cache = CacheEntry::open(manifest.digest()).inspect_err(|error| warn_uncached(url, error)).ok();
         let data = Self { bucket, prefix, manifest, cache, cached_files: OnceLock::new() };
         let json = data.manifest.to_json();
-        if data.cached_small_file(MANIFEST_FILE, data.manifest.digest()).is_none() {
+        if data.cached_small_file(MANIFEST_FILE, blake3::hash(json.as_bytes())).is_none() {
             data.cache_small_file(MANIFEST_FILE, json.as_bytes());
         }
         Ok(data)

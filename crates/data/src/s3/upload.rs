@@ -50,7 +50,7 @@ impl Upload {
         let open = || S3Dataset::open(&self.url, TRANSFER_RETRY_TIMEOUT).map(Dataset::on_s3);
         match open() {
             Err(DataError::NotPrepared(_)) => {}
-            Ok(old) if old.digest() == local.digest() && old.verify_all().is_ok() => return Ok(old),
+            Ok(old) if old.is_whole_copy_of(local.digest(), local.special_tokens()) => return Ok(old),
             Err(error @ DataError::Unreachable { .. }) => return Err(error),
             _ => return Err(crate::writer::holds_another(&self.url)),
         }
