@@ -591,3 +591,8 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1200, N1202](bug-n1200-n1202-a-job-that-goes-on-got-a-new-probe.md) | A job that was run or submitted again got a new probe, and could stall for good. One that has lost its record still gets a new one. |
 | [N1210, N1211](bug-n1210-n1211-draws-that-were-made-alike.md) | A fix of N1100 admitted a wrong model and refused sound ones. |
 | [N1212](bug-n1212-a-draw-that-depends-on-its-place.md) | The trial misses a random buffer that also depends on its part's place in a table. |
+| [N1230](bug-n1230-messages-beside-a-text.md) | `data prepare` dropped a conversation whose record had a null `text`. |
+| [N1231](bug-n1231-tools-that-no-template-prints.md) | The fix of N1124 refused tools that were text although the template printed none. |
+| [N1232](bug-n1232-rstrip-and-added-white-space.md) | A token with `rstrip` swallowed an added token of white space. |
+| [N1233](bug-n1233-blocks-that-open-the-next-turn.md) | With GLM's `{% generation %}` templates, an export ran on past a tool call. |
+| [N1234](bug-n1234-two-digests-of-one-data-set.md) | After the fix of N1127, two versions computed different digests of one data set. |

@@ -12,7 +12,7 @@ import pandas as pd
 import pytest
 import torch
 from fixed_text import fixed_text
-from tokenizers import Tokenizer, models, normalizers, pre_tokenizers, processors, trainers
+from tokenizers import AddedToken, Tokenizer, models, normalizers, pre_tokenizers, processors, trainers
 from transformers import AutoModelForCausalLM, AutoTokenizer, PreTrainedTokenizerFast
 
 import trimtab
@@ -285,6 +285,22 @@ def test_a_conversation_from_parquet_keeps_the_order_of_its_keys_and_its_bytes(t
     assert text == wanted + "<|im_end|>"
 
 
+@pytest.mark.parametrize("file", ["chat.jsonl", "chat.parquet"])
+@pytest.mark.parametrize("text", [None, "", "A text."])
+def test_messages_beside_a_text_are_not_dropped(text, file, tmp_path, chat_tokenizer):
+    records = [{"text": text, "messages": [QUESTION, ANSWER]}, {"text": None, "messages": []}] * 20
+    write_jsonl(tmp_path / "chat.jsonl", records)
+    pd.DataFrame(records).to_parquet(tmp_path / "chat.parquet")
+    arguments = tmp_path, chat_tokenizer, "{% for m in messages %}{{ m.role }}{% endfor %}", tmp_path / file
+    if text:
+        with pytest.raises(trimtab.BadInput, match="has both .* use --field"):
+            prepared_chat(*arguments)
+        trimtab.prepare(tmp_path / "plain", {"text": tmp_path / file})
+        assert (tmp_path / "plain/text.tokens").read_text() == "A text.\n" * 20
+    else:
+        assert prepared_chat(*arguments)[0] == "userassistant<|im_end|>" * 20
+
+
 TOOL = {"type": "function", "function": {"name": "move"}}
 ENCODED_RECORDS = {
     "tools": {"messages": [QUESTION, ANSWER], "tools": json.dumps([TOOL])},
@@ -301,6 +317,28 @@ def test_messages_and_tools_that_are_json_text_are_refused(name, file, tmp_path,
     template = "{% for it in tools %}{{ it | tojson }}{% endfor %}{% for m in messages %}{{ m.content }}{% endfor %}"
     with pytest.raises(trimtab.BadInput, match="1 has .*JSON text"):
         prepared_chat(tmp_path, chat_tokenizer, template, tmp_path / file)
+
+
+@pytest.mark.parametrize("tools", ["[]", "null", "none", json.dumps([TOOL]), [json.dumps(TOOL)]])
+def test_tools_that_are_text_are_refused_only_if_they_change_the_conversation(tools, tmp_path, chat_tokenizer):
+    source = write_jsonl(tmp_path / "chat.jsonl", [{"messages": [QUESTION, ANSWER], "tools": tools}] * 20)
+    template = "{% for m in messages %}{{ m.role }}{% endfor %}"
+    with pytest.raises(trimtab.BadInput, match="1 has tools that are not"):
+        prepared_chat(tmp_path, chat_tokenizer, "{{ tools | tojson if tools }}" + template, source)
+    assert prepared_chat(tmp_path, chat_tokenizer, template, source)[0] == "userassistant<|im_end|>" * 20
+
+
+@pytest.mark.parametrize("normalized", [(False, False), (False, True), (True, False), (True, True)])
+def test_a_token_that_strips_white_space_keeps_an_added_token_in_it(normalized, tmp_path, chat_tokenizer):
+    end = AddedToken("<end>", rstrip=True, normalized=normalized[0])
+    chat_tokenizer.add_tokens([end, AddedToken("\n\n", normalized=normalized[1])])
+    chat_tokenizer.save_pretrained(tmp_path / "tokenizer")
+    text = "a<end>\n\nb<end> \n\n c<end> d"
+    source = write_jsonl(tmp_path / "text.jsonl", [{"text": text}] * 20)
+    trimtab.prepare(tmp_path / "data", {"text": source}, tokenizer=tmp_path / "tokenizer")
+    tokenizer = AutoTokenizer.from_pretrained(tmp_path / "tokenizer")
+    wanted = [*tokenizer.encode(text, add_special_tokens=False), tokenizer.eos_token_id] * 20
+    assert np.fromfile(tmp_path / "data/text.tokens", "<u2").tolist() == wanted
 
 
 LINES = "".join(f"Line {n} says that the class of a thing is what it is made from.\n" for n in range(400))

@@ -68,6 +68,29 @@ impl ChatTemplate {
         ["user", "tool"].into_iter().filter_map(|role| after_answer(Some(role))).collect()
     }
 
+    /// If a `{% generation %}` block runs on into the user's turn, as in TRL's templates for GLM: the blocks of an answer
+    /// and of a tool call.
+    pub fn open_blocks(&self) -> Vec<String> {
+        const QUESTION: &str = "The question";
+        let block_and_rest = |calls: &str, role: &str| {
+            let json = format!(
+                r#"{{"messages": [{{"role": "user", "content": "?"}}, {{"role": "assistant", "content": "!"{calls}}}, {{"role": "{role}", "content": "{QUESTION}"}}]}}"#
+            );
+            let Rendered { text, assistant } =
+                self.render(&Conversation { json, field: "messages".into() }).ok()?;
+            let block = assistant.last().filter(|_| self.usual.has_generation_blocks)?;
+            Some((text.get(block.clone())?.trim_end().to_owned(), text[block.end..].trim_start().to_owned()))
+        };
+        let Some(answer) = block_and_rest("", "user").filter(|(_, rest)| rest.starts_with(QUESTION)) else {
+            return Vec::new();
+        };
+        let call = block_and_rest(
+            r#", "tool_calls": [{"type": "function", "function": {"name": "f", "arguments": {}}}]"#,
+            "tool",
+        );
+        [answer].into_iter().chain(call).map(|(block, _)| block).collect()
+    }
+
     /// `turn` in `whole`, with the token that opens the next turn if that is what ends it.
     fn with_opener(&self, whole: &str, turn: Range<usize>) -> Range<usize> {
         let rest = whole[turn.end..].trim_start();
@@ -77,7 +100,6 @@ impl ChatTemplate {
 
     /// An error completes a sentence that starts with the record's place.
     pub fn render(&self, conversation: &Conversation) -> Result<Rendered, String> {
-        let refusal = |error| format!("is refused by the chat template ({error}); repair or remove it");
         let record = jinja::parse_json(&conversation.json).map_err(refusal)?;
         let messages = match record.field(&conversation.field) {
             Some(Value::List(messages)) => {
@@ -91,16 +113,25 @@ impl ChatTemplate {
             );
         }
         let tools = record.field(TOOLS_FIELD).unwrap_or(&Value::None);
-        let are_schemas = match tools {
-            Value::None => true,
-            Value::List(tools) => tools.iter().all(|tool| matches!(tool, Value::Map(_))),
-            // transformers takes this for no tools.
-            Value::Text(text) => text.is_empty(),
-            _ => false,
-        };
-        if !are_schemas {
-            return Err("has tools that are not a list of objects; if they are JSON text, decode it".into());
+        let rendered = self.render_messages(&messages, tools);
+        if are_schemas(tools) {
+            return rendered;
         }
+        // Other tools do no harm if the text is what it should be, as with a template that prints none.
+        let decoded = tools.as_text().and_then(|text| jinja::parse_json(text).ok()).filter(are_schemas);
+        let none_and_one = || Vec::from_iter(["[]", "[{}]"].into_iter().flat_map(jinja::parse_json));
+        let meant = decoded.map_or_else(none_and_one, |tools| vec![tools]);
+        let is_right = |rendered: &Rendered| {
+            meant
+                .iter()
+                .all(|tools| self.render_messages(&messages, tools).is_ok_and(|it| it.text == rendered.text))
+        };
+        rendered.ok().filter(is_right).ok_or_else(|| {
+            "has tools that are not a list of objects; if they are JSON text, decode it".into()
+        })
+    }
+
+    fn render_messages<'t>(&'t self, messages: &[Value<'t>], tools: &Value<'t>) -> Result<Rendered, String> {
         let template =
             self.tool_use.as_ref().filter(|_| !matches!(tools, Value::None)).unwrap_or(&self.usual);
         let render = |messages: &[_], add_generation_prompt: bool| {
@@ -113,7 +144,7 @@ impl ChatTemplate {
             ];
             template.render(tokens.chain(variables).collect()).map_err(refusal)
         };
-        let whole = render(&messages, false)?;
+        let whole = render(messages, false)?;
         if template.has_generation_blocks {
             return Ok(whole);
         }
@@ -122,6 +153,20 @@ impl ChatTemplate {
         let assistant = turns.map(|turn| find_turn(&whole.text, &messages[..=turn], &self.tokens, &text_of));
         let assistant = assistant.map(|turn| turn.map(|turn| self.with_opener(&whole.text, turn)));
         Ok(Rendered { assistant: assistant.collect::<Result<_, _>>()?, text: whole.text })
+    }
+}
+
+fn refusal(error: Error) -> String {
+    format!("is refused by the chat template ({error}); repair or remove it")
+}
+
+fn are_schemas(tools: &Value) -> bool {
+    match tools {
+        Value::None => true,
+        Value::List(tools) => tools.iter().all(|tool| matches!(tool, Value::Map(_))),
+        // transformers takes this for no tools.
+        Value::Text(text) => text.is_empty(),
+        _ => false,
     }
 }
 
