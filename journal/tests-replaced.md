@@ -710,3 +710,7 @@ Its two further cases and `test_such_a_call_is_not_steered_and_changes_nothing`,
 ## The fix of N1210 and N1211
 
 `test_the_order_of_a_table_may_decide_which_part_gets_which_random_attribute` demands what it did, but is now expected to fail. The fix that made it pass admitted a wrong model and was undone, so that part of N1100 is open again.
+
+## Verdicts on the changes since `70367e4`
+
+Independent testers read these changes, and **accepted** each as at least as strict: those for N979, N986, N988, N1100, N1122 and N1196, the refactoring of `test_lost_own_models.py`, the fixture of `test_compiled_passes.py`, and the spare host of `separate_kernels.py`.

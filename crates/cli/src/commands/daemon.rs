@@ -82,7 +82,7 @@ impl Daemon {
 
     /// Takes this process's folder, unless it is somebody else's.
     pub fn claim_folder(&self, owner: Owner) -> Outcome<Arc<Identity>> {
-        let identity = Identity::claim(&self.dir, owner, pool_id(&self.secret()?), self.former_pool.clone());
+        let identity = Identity::claim(&self.dir, owner, self.pool_id()?, self.former_pool.clone());
         identity.map(Arc::new).map_err(refusal)
     }
 
@@ -110,6 +110,10 @@ impl Daemon {
 
     pub fn endpoint(&self, encrypt: bool) -> Outcome<Endpoint> {
         Ok(Endpoint::new(Arc::new(Tcp), self.secret()?, encrypt))
+    }
+
+    pub fn pool_id(&self) -> Outcome<String> {
+        Ok(pool_id(&self.secret()?))
     }
 
     fn secret(&self) -> Outcome<Secret> {

@@ -116,6 +116,7 @@ async fn serve(args: Args) -> Outcome {
         is_optional,
     });
     let endpoint = args.daemon.endpoint(args.encrypt)?;
+    let pool_id = args.daemon.pool_id()?;
     let _claim = args.daemon.claim_id(advertised)?;
     let (store, identity) = open_store(&args).await?;
     let keeper = async {
@@ -147,7 +148,7 @@ async fn serve(args: Args) -> Outcome {
     let (role, roles) = watch::channel(Role::default());
     let listen = args.api.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
     let listen = listen.ok_or_else(|| Failure::bad_input(format!("--api {} names no address", args.api)))?;
-    let api = ApiConfig { listen, tls, admin_token, data_roots, archive: args.archive, store };
+    let api = ApiConfig { listen, tls, pool_id, admin_token, data_roots, archive: args.archive, store };
     tokio::select! {
         outcome = trimtab_pool::serve(api, roles) => match outcome {
             Err(ServeError::Settings(message)) => Err(Failure::bad_input(message)),

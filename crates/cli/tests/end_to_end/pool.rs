@@ -7,7 +7,7 @@ use serde_json::Value;
 use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::saved::Manifest;
 
-use crate::support::{Workspace, digests, signal, wait_until};
+use crate::support::{Workspace, digests, signal, wait_for, wait_until};
 
 const ENDLESS: &str = "--set steps=1000000";
 
@@ -371,4 +371,38 @@ fn a_standby_forwards_and_a_leader_that_wakes_late_never_shows_the_past() {
         signal(servers[frozen].pid, Signal::CONT);
         assert!(step_at(frozen) >= newest);
     }
+}
+
+/// N1199. The standby cannot learn that its leader is gone.
+#[test]
+fn a_standby_that_is_cut_off_forwards_nothing_to_another_pool_at_its_leaders_address() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --store etcd --no-restart");
+    workspace.run("cluster up --dir other --hosts 2 --no-restart");
+    let token = workspace.listing("other").token;
+    let get = |address: &str, path: &str| {
+        let mut curl = workspace.command("curl", &format!("--silent http://{address}/v1/{path}"));
+        String::from_utf8(curl.args(["--oauth2-bearer", &token]).output().unwrap().stdout).unwrap()
+    };
+    let servers = ["s0", "s1"].map(|id| workspace.process("pool", id));
+    let standby = wait_for("a standby", || {
+        servers.iter().position(|it| get(&it.address, "health").contains("following"))
+    });
+    let (standby, leader) = (&servers[standby], &servers[1 - standby]);
+    workspace.listing("pool").processes.iter().filter(|it| it.role == "etcd").for_each(|it| it.kill());
+    leader.kill();
+
+    let mut stranger = workspace.process("other", "s0");
+    stranger.kill();
+    stranger
+        .argv
+        .iter_mut()
+        .filter(|it| **it == stranger.address)
+        .for_each(|it| it.clone_from(&leader.address));
+    // An operator may give both pools one certificate.
+    stranger.argv.iter_mut().for_each(|it| *it = it.replace("other/control/api", "pool/control/api"));
+    let _stranger = stranger.start_by_hand(&workspace);
+    wait_until("the other pool to answer there", || get(&leader.address, "hosts").contains("h0"));
+    let answer = get(&standby.address, "hosts");
+    assert!(!answer.contains("h0"), "the other pool has answered: {answer}");
 }

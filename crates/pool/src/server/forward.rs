@@ -15,15 +15,21 @@ use crate::client::transport::{root_cause, safe_url};
 
 /// Marks a request that has been forwarded once, so that two servers cannot pass it back and forth.
 const FORWARDED: &str = "trimtab-forwarded";
+/// The pool of the server that has forwarded a request. Its leader may be gone, and another pool's may have that address.
+const POOL: &str = "trimtab-pool";
 
 pub(crate) async fn to_the_leader(
     State(server): State<Server>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
+    if request.headers().get(POOL).is_some_and(|pool| pool != &*server.pool_id) {
+        return Err(ApiError::unavailable("a server of another pool has the address of the last leader"));
+    }
     let role = server.role.borrow().clone();
     match role {
         Role::Following { api_url } if !request.headers().contains_key(FORWARDED) => {
+            request.headers_mut().insert(POOL, server.pool_id.parse().map_err(ApiError::internal)?);
             // A frozen leader never answers, so the wait ends when another server takes over.
             let mut role = server.role.clone();
             let replaced =

@@ -67,6 +67,8 @@ pub struct ApiConfig {
     pub listen: SocketAddr,
     /// The server's certificate.
     pub tls: Option<TlsFiles>,
+    /// The same on every server of a pool, and on no other.
+    pub pool_id: String,
     /// The token of the user `admin`; the same on every server of a pool.
     pub admin_token: Token,
     /// The folders that jobs may read under. With none, a server on loopback lets every user name any
@@ -93,6 +95,7 @@ pub enum ServeError {
 #[derive(Clone)]
 pub(crate) struct Server {
     pub(crate) role: watch::Receiver<Role>,
+    pool_id: Arc<str>,
     admin_token_hash: blake3::Hash,
     data_roots: Arc<DataRoots>,
     is_on_loopback: bool,
@@ -149,6 +152,7 @@ pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(),
     });
     let server = Server {
         role,
+        pool_id: config.pool_id.into(),
         admin_token_hash: config.admin_token.hash(),
         data_roots: Arc::new(config.data_roots),
         is_on_loopback,
