@@ -259,8 +259,10 @@ fn assert_history_returns_to_a_fork(step: Option<u64>, is_deleted: bool) {
             cluster.disrupt(&[leader], Disruption::Kill);
             edit(cluster, &mut |host, files| {
                 let is_manifest =
-                    |name: &String, _: &mut _| name.starts_with("fork.") && name.ends_with(".manifest");
-                manifests.push(Files::from_iter(files.extract_if(.., is_manifest)));
+                    |(name, _): &(String, _)| name.starts_with("fork.") && name.ends_with(".manifest");
+                let taken: Files;
+                (taken, *files) = std::mem::take(files).into_iter().partition(is_manifest);
+                manifests.push(taken);
                 files.extend(away[host].take());
             });
             cluster.revive(leader);
