@@ -254,6 +254,12 @@ fn a_job_with_long_steps_takes_a_host_back_just_after_a_save() {
     assert_all_pass([1_207_621], |seed| Scenario::with_slow_parts(seed).with_gradient_log(seed));
 }
 
+/// N1260. While a disk fails for 30 s, its host is a last resort, and ends seven generations in a row.
+#[test]
+fn one_fault_of_a_disk_does_not_keep_its_rack_without_copies_for_minutes() {
+    assert_all_pass([862_854], Scenario::of);
+}
+
 /// Known issue L13. These jobs save every 7 to 13 s, and a seed demands two saved steps within 30 s of a fault.
 #[test]
 #[should_panic(expected = "no progress for 30 s")]

@@ -55,8 +55,11 @@ impl Backoff {
 
     /// Notes that the host made a generation fail although it is still connected.
     pub fn set_aside(&mut self, now: Instant, penalty: Duration, why: String) {
-        (self.trusted_from, self.why) = (Some(now + doubled(penalty, self.offences)), why);
-        self.offences += 1;
+        // A job that has no other host tries this one again and again, and that is all one fault.
+        if self.offences == 0 || self.trusted_from.is_none_or(|from| from <= now) {
+            self.offences += 1;
+        }
+        (self.trusted_from, self.why) = (Some(now + doubled(penalty, self.offences - 1)), why);
     }
 
     /// Notes that the host's link with `peer` failed, and that the host may be the end at fault.
