@@ -588,6 +588,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1212](bug-n1212-a-draw-that-depends-on-its-place.md) | The trial misses a random buffer that also depends on its part's place in a table. |
 | [N1230](bug-n1230-messages-beside-a-text.md) | `data prepare` dropped a conversation whose record had a null `text`. |
 | [N1231](bug-n1231-tools-that-no-template-prints.md) | The fix of N1124 refused tools that were text although the template printed none. |
+| [N1240](bug-n1240-a-new-client-and-an-old-pool.md) | A job that a new client gave to an old pool could stall for good after the upgrade. |
 | [N1232](bug-n1232-rstrip-and-added-white-space.md) | A token with `rstrip` swallowed an added token of white space. |
 | [N1233](bug-n1233-blocks-that-open-the-next-turn.md) | With GLM's `{% generation %}` templates, an export ran on past a tool call. |
 | [N1234](bug-n1234-two-digests-of-one-data-set.md) | After the fix of N1127, two versions computed different digests of one data set. |

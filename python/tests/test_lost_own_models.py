@@ -207,6 +207,16 @@ def test_run_keeps_the_probe_of_a_folders_job(tmp_path):
     assert tomllib.loads(run("old")["spec"])["torch"]["probe"] == tomllib.loads(begun["spec"])["torch"]["probe"]
 
 
+def test_only_the_server_that_admits_a_job_decides_that_its_code_runs_as_written(tmp_path, monkeypatch):
+    keys = keys_of_a_model_that_compiles_itself(tmp_path)
+    monkeypatch.setenv("TRIMTAB_CODE", str(tmp_path / "code"))
+    # A server of 70367e43 records this as it is, and its workers compile whatever it says.
+    assert "runs_as_written" not in describe(Worker(build(JOB), JOB))["ok"]["probe"]["observed"]
+    with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as pool:
+        pool.submit(keys, id="old").wait()
+        assert json.loads(probe_of(pool)["observed"])["runs_as_written"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="N1202 in the README's known issues")
 def test_a_lost_job_of_70367e43_still_compiles_what_its_code_compiles(tmp_path):
     keys = keys_of_a_model_that_compiles_itself(tmp_path)

@@ -58,6 +58,9 @@ impl Job {
             spec.numerics.tiny_gradients = saved;
         }
         spec.align_chunks(earlier.map(|job| &job.spec))?;
+        if spec.fork.is_none() && earlier.and_then(|job| job.spec.probe()).is_none() {
+            spec.accept_running_as_written();
+        }
         spec.check_storable()?;
         let job = Self { spec, vocab: data.vocab(), data_digest: data.digest(), upload: None };
         Ok(earlier.and_then(|earlier| job.with_probe_of(earlier)).unwrap_or(job))

@@ -77,6 +77,14 @@ impl JobSpec {
         self.validate()
     }
 
+    /// Has a new job's workers run its code as written, if its trial has offered that. The workers of earlier versions cannot,
+    /// and their servers pass over the offer. So a job that one of those admitted keeps its bits, and so do its forks.
+    pub fn accept_running_as_written(&mut self) {
+        if let Some(observed) = self.torch.as_mut().and_then(|it| it.probe.as_mut()?.observed.as_mut()) {
+            *observed = observed.replace(r#""may_run_as_written":true"#, r#""runs_as_written":true"#);
+        }
+    }
+
     /// What the PyTorch engine needs to know of this job, on data with `vocab` tokens.
     pub fn torch_job(&self, vocab: usize) -> TorchJob {
         let layout = self.batch_layout();

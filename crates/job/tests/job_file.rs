@@ -273,3 +273,42 @@ fn a_value_that_nests_deeply_is_refused_before_anything_walks_it() {
         }
     }
 }
+
+const OWN_MODEL: &str = r#"
+steps = 10
+data.path = 'data'
+model = { code = 'code', vocab = 512, layers = 1, hidden = 32, heads = 1, experts = 4, top_k = 2, gate = 'sigmoid' }
+[torch.probe]
+vocab = 512
+groups = 1
+top_groups = 1
+dense = [{ name = 'dense', shape = [32] }]
+expert = [{ name = 'expert', shape = [32] }]
+chunks = [[32, 64]]
+expert_optimizer_values = 64
+costs = { dense_macs_per_token = 1, activation_bytes_per_token = 1, trial_seq_len = 16 }
+observed = '{"may_run_as_written":true}'
+checkpoint = '''{"config": {}, "dense": [{"name": "dense", "shape": [32]}],
+    "layers": [{"expert": [{"name": "{expert}", "shape": [32]}], "bias": {"name": "bias", "shape": [4]}}]}'''
+"#;
+
+#[test]
+fn a_job_that_an_earlier_server_admitted_and_its_forks_never_run_as_written() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let data = trimtab_data::write_synthetic(folder.path(), 300, &[("prose", 100_000)]).unwrap();
+    let sent = JobSpec::parse_saved(OWN_MODEL).unwrap();
+    let new = Job::bind(sent.clone(), &data).unwrap();
+    let mut old = new.clone();
+    old.spec.torch.clone_from(&sent.torch);
+    assert_eq!(old.fingerprint(), new.fingerprint());
+
+    let open = |path: &std::path::Path| trimtab_data::Dataset::open(path).map_err(JobError::from);
+    for (job, observed) in [(new, r#"{"runs_as_written":true}"#), (old, r#"{"may_run_as_written":true}"#)] {
+        let again = Job::bind_again(sent.clone(), &data, Some(&job)).unwrap();
+        let point = trimtab_job::ForkPoint { job: "parent".into(), step: 1 };
+        let fork = job.fork(point, &[], open).unwrap();
+        for it in [job, again, fork] {
+            assert_eq!(it.spec.probe().unwrap().observed.as_deref(), Some(observed));
+        }
+    }
+}

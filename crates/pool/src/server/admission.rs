@@ -51,6 +51,10 @@ pub(super) fn admit(
     spec.hosts.get_or_insert(trainers(leader).len().min(DEFAULT_HOSTS_MAX).max(spec.min_hosts()));
     let earlier = id.and_then(|id| leader.job(&id.try_into().ok()?).ok());
     let (view, earlier) = (earlier.as_ref(), earlier.as_ref().map(|view| &*view.submission.job));
+    if spec.fork.is_some() && earlier.is_none() {
+        // A lost fork comes with a new trial's probe, and not with its parent's.
+        spec.accept_running_as_written();
+    }
     let data = open_checked(&server.data_roots, &spec.data.path, earlier)?;
     if let Some(path) = spec.init.as_mut().map(|init| &mut init.path) {
         *path = resolve(&server.data_roots, "init.path", path)?;

@@ -546,7 +546,8 @@ class TrialGuard(Guard):
             "sees_methods": True,
             "constants": sorted(self.constants),
             "watches_views": self.has_schedule,
-            "runs_as_written": True,
+            # Only an offer. See `JobSpec::accept_running_as_written` in crates/job/src/own_model.rs.
+            "may_run_as_written": True,
         }
         if self.caches_parameters:
             # A worker of 70367e43 would not check `constants`, and its trial refused such a model. This makes it fail.
