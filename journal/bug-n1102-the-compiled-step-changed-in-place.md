@@ -8,4 +8,4 @@
 
 **Test.** `test_a_layer_may_count_down_from_the_step_in_place` in `python/tests/test_compiled_passes.py`.
 
-**Cost.** A saved job with such code goes on with the right step, and so not as it would have before.
+**Cost.** A compiled job with such code that an earlier version saved was trained with wrong steps, and does not go on after the upgrade: it stalls with "the model's self-test gives other bits". An independent tester saw this once. Its user can `fork` it, as the message offers, to go on from its weights with the right step, or train it again from the start. A compiled job that reads the step without changing it resumes with the same digests.
