@@ -578,6 +578,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1101](bug-n1101-traced-modules-and-scripted-experts.md) | Traced modules, subclasses of `ScriptModule` and scripted experts crashed the trial. |
 | [N1102](bug-n1102-the-compiled-step-changed-in-place.md) | Under `torch.compile`, `step -= warmup` changed the step for later callers. |
 | [N1103](bug-n1103-an-export-read-the-callers-files.md) | An export read the files of the caller's working directory. |
+| [N1241](bug-n1241-a-loaded-model-lost-its-folder.md) | After the fix of N1103, a model from `job.load()` that opens a file could not be called. |
 | [N1104](bug-n1104-a-compiled-model-with-frozen-lower-layers.md) | A compiled model with frozen lower layers failed in its first step. |
 | [N1105, N1106](bug-n1105-n1106-a-model-that-compiles-itself.md) | A model's own calls of `torch.compile` were not what the trial had checked. |
 | [N1107](bug-n1107-a-compiled-metric-in-the-backward-pass.md) | Under `torch.compile`, a metric can make the gradients infinite. |

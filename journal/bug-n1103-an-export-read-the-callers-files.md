@@ -4,7 +4,7 @@
 
 **Cause.** A job's code runs in its own folder, and `from_pretrained` ran it in the caller's.
 
-**Fix.** `from_pretrained` builds the model in the export's `code/`. If the passes of that build open a file by a relative path, the model's calls run there too.
+**Fix.** `from_pretrained` builds the model in the export's `code/`. If the passes of that build open a file by a relative path, the model's calls run in a copy of that folder (see [N1241](bug-n1241-a-loaded-model-lost-its-folder.md)).
 
 **Test.** `test_an_export_reads_the_files_beside_its_code_and_not_those_of_the_caller` in `python/tests/test_loaded_exports.py`.
 

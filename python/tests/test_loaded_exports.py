@@ -1,7 +1,9 @@
 """The export of a stock class as a job's own model is the same model however it is loaded, and after it is saved again."""
 
 import copy
+import gc
 import json
+import shutil
 import warnings
 from pathlib import Path
 
@@ -41,11 +43,12 @@ def root(tmp_path_factory):
     return root
 
 
-def export(root, name, model):
+def export(root, name, model, then=lambda job: None):
     keys = {"steps": 4, "tokens_per_step": 256, "eval.tokens": 64, "data.path": root / "data"}
     with trimtab.Cluster(root / f"{name}-cluster", hosts=2, data_roots=[root]) as pool, warnings.catch_warnings():
         warnings.filterwarnings("ignore", ".*no place for the router's bias")
-        pool.submit(keys | {"model": model | {"seq_len": 32}}).wait().export(root / name)
+        (job := pool.submit(keys | {"model": model | {"seq_len": 32}}).wait()).export(root / name)
+        then(job)
     return root / name
 
 
@@ -135,3 +138,18 @@ def test_an_export_reads_the_files_beside_its_code_and_not_those_of_the_caller(w
     wanted = from_pretrained(folder)(TOKENS)
     (tmp_path / "scale.txt").write_text("2")
     assert torch.equal(from_pretrained(folder)(TOKENS), wanted) and Path.cwd() == tmp_path
+
+
+@pytest.mark.parametrize("path", ['"scale.txt"', '__file__).with_name("scale.txt"'], ids=["relative", "absolute"])
+def test_a_loaded_model_and_its_copies_keep_the_files_beside_their_code(path, root, tmp_path):
+    (tmp_path / "model.py").write_text(COMMON + READS_A_FILE.format(1, "scale()").replace('"scale.txt"', path))
+    (tmp_path / "scale.txt").write_text("1")
+    models = []
+    folder = export(root, tmp_path.name, {"code": tmp_path}, lambda job: models.append(copy.deepcopy(job.load()[0])))
+    wanted = (model := from_pretrained(folder))(TOKENS)
+    if "__file__" not in path:
+        models.append(copy.deepcopy(model))
+    del model
+    shutil.rmtree(folder)
+    gc.collect()
+    assert all(torch.equal(it(TOKENS), wanted) for it in models)

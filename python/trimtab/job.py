@@ -13,6 +13,7 @@ import warnings
 from collections.abc import Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Literal, Self, TypedDict
 
+from ._folders import lasting_folder
 from ._job_file import settings
 from ._program import Path, TrimtabError, TrimtabWarning, options
 
@@ -180,10 +181,18 @@ class Job:
                 self.export(folder, step)
             if not os.path.exists(os.path.join(folder, "tokenizer.json")):
                 raise TrimtabError("the tokenizer is kept with the job's data; put that back, or export")
+            tokenizer = PreTrainedTokenizerFast.from_pretrained(folder)
             load: Any = AutoModelForCausalLM.from_pretrained
-            if os.path.isdir(os.path.join(folder, "code")):
-                from .torch import from_pretrained as load
-            return load(folder), PreTrainedTokenizerFast.from_pretrained(folder)
+            if not os.path.isdir(os.path.join(folder, "code")):
+                return load(folder), tokenizer
+            from .torch import from_pretrained as load
+
+            # Any later pass may open a file from `__file__`, so the code stays until the process ends.
+            kept = lasting_folder(sys)
+            os.rename(os.path.join(folder, "code"), kept / "code")
+            for file in os.scandir(folder):
+                os.symlink(os.path.abspath(file), kept / file.name)
+            return load(kept), tokenizer
 
     @property
     def _by_id(self) -> str:

@@ -12,6 +12,7 @@ import gc
 import importlib.util
 import io
 import os
+import shutil
 import sys
 import threading
 from collections.abc import Container, Iterable, Iterator, MutableMapping
@@ -23,6 +24,7 @@ from unittest import mock
 import torch
 from torch import nn
 
+from .._folders import lasting_folder
 from ._experts import UnsupportedModel
 
 _folders: set[Path] = set()
@@ -98,17 +100,19 @@ def noting_relative_files(opened: list[str]) -> Iterator[None]:
 
 
 def run_in(model: nn.Module, folder: Path, files: Container[str]) -> None:
-    """Makes `folder` the working directory while the model, or any of its modules from `files`, is called."""
+    """Makes a copy of `folder` the working directory while the model, or any of its modules from `files`, is called."""
     before: list[str] = []
 
     def enter(*_: object) -> None:
         before.append(os.getcwd())
-        os.chdir(folder)
+        os.chdir(kept)
 
     def leave(*_: object) -> None:
         if before:
             os.chdir(before.pop())
 
+    # The export may be moved or removed. The model's parts and copies all hold this hook.
+    kept = shutil.copytree(folder, lasting_folder(enter) / "code")
     for module in model.modules():
         if (module is model or type(module).__module__ in files) and not isinstance(module, torch.jit.ScriptModule):
             module.register_forward_pre_hook(enter, prepend=True)
