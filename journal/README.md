@@ -592,3 +592,4 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1232](bug-n1232-rstrip-and-added-white-space.md) | A token with `rstrip` swallowed an added token of white space. |
 | [N1233](bug-n1233-blocks-that-open-the-next-turn.md) | With GLM's `{% generation %}` templates, an export ran on past a tool call. |
 | [N1234](bug-n1234-two-digests-of-one-data-set.md) | After the fix of N1127, two versions computed different digests of one data set. |
+| [N1250](bug-n1250-documents-beside-a-chat-source.md) | The fix of N1230 refused documents beside a source of conversations. |

@@ -4,7 +4,7 @@
 
 **Cause.** The field was chosen by its name alone, and a null was then skipped as empty.
 
-**Fix.** Without `--field`, a list of objects under `messages` takes the place of a null or empty text. A source whose first record has both is refused if `--chat-template` is given, until `--field` chooses.
+**Fix.** Without `--field`, a list of objects under `messages` takes the place of a null or empty text. A source whose first record has both is refused if `--chat-template` is given, until `--field` chooses. Since [N1250](bug-n1250-documents-beside-a-chat-source.md), that holds only if no source has conversations.
 Without that flag it is still text, since such corpora must give the same data sets as before. `docs/data.md` now says so.
 
 **Test.** `test_messages_beside_a_text_are_not_dropped` in `python/tests/test_data.py`.

@@ -301,6 +301,22 @@ def test_messages_beside_a_text_are_not_dropped(text, file, tmp_path, chat_token
         assert prepared_chat(*arguments)[0] == "userassistant<|im_end|>" * 20
 
 
+@pytest.mark.parametrize("file", ["docs.jsonl", "docs.parquet"])
+@pytest.mark.parametrize("messages", [[], ["a"], [QUESTION, ANSWER]])
+def test_documents_with_messages_may_be_prepared_beside_conversations(messages, file, tmp_path, chat_tokenizer):
+    records = [{"text": "A text.", "messages": messages}] * 20
+    write_jsonl(tmp_path / "docs.jsonl", records)
+    pd.DataFrame(records).to_parquet(tmp_path / "docs.parquet")
+    chat = write_jsonl(tmp_path / "chat.jsonl", [{"messages": [QUESTION, ANSWER]}] * 20)
+    chat_tokenizer.save_pretrained(tmp_path / "tokenizer")
+    (template := tmp_path / "template.jinja").write_text("{% for m in messages %}{{ m.role }}{% endfor %}")
+    sources = {"docs": tmp_path / file, "chat": chat}
+    trimtab.prepare(tmp_path / "data", sources, tokenizer=tmp_path / "tokenizer", chat_template=template)
+    for name, wanted in {"docs": "A text.", "chat": "userassistant"}.items():
+        stored = np.fromfile(tmp_path / f"data/{name}.tokens", "<u2") % len(chat_tokenizer)
+        assert chat_tokenizer.decode(stored.tolist()).count(wanted) == 20
+
+
 TOOL = {"type": "function", "function": {"name": "move"}}
 ENCODED_RECORDS = {
     "tools": {"messages": [QUESTION, ANSWER], "tools": json.dumps([TOOL])},

@@ -101,19 +101,20 @@ pub fn prepare(
     let needs_utf8 = recipe.needs_utf8();
     for (name, place) in &recipe.sources {
         let on_skip = |path: &Path, reason: &str| report(Progress::Skipped(path, reason));
-        let source = Source::find(place, recipe.field.as_deref(), needs_utf8, &on_skip)?;
-        if recipe.field.is_none()
-            && recipe.chat_template.is_some()
-            && let Some(path) = source.file_with_both_kinds()
-        {
-            let problem = r#"has both "text" and "messages", and --chat-template is only for messages; use --field to choose"#;
-            return Err(DataError::bad_input(path, problem));
-        }
-        sources.push((name, source));
+        sources.push((name, Source::find(place, recipe.field.as_deref(), needs_utf8, &on_skip)?));
+    }
+    let has_chat = sources.iter().any(|(_, source)| matches!(source, Source::Chat(_)));
+    // Beside a source of conversations the template has a use, and `--field` could not choose for one source alone.
+    if !has_chat
+        && recipe.field.is_none()
+        && recipe.chat_template.is_some()
+        && let Some(path) = sources.iter().find_map(|(_, source)| source.file_with_both_kinds())
+    {
+        let problem = r#"has both "text" and "messages", and --chat-template is only for messages; use --field to choose"#;
+        return Err(DataError::bad_input(path, problem));
     }
     sources.sort_by_key(|(name, _)| *name);
     let mut tokenizer = choose_tokenizer(recipe, &Vec::from_iter(sources.iter().map(|(_, it)| it)), report)?;
-    let has_chat = sources.iter().any(|(_, source)| matches!(source, Source::Chat(_)));
     tokenizer.special_tokens.eos_token.take_if(|_| !has_chat);
     if has_chat {
         tokenizer.special_tokens.turn_openers = chat::turn_openers(&tokenizer)?;
