@@ -593,3 +593,4 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1233](bug-n1233-blocks-that-open-the-next-turn.md) | With GLM's `{% generation %}` templates, an export ran on past a tool call. |
 | [N1234](bug-n1234-two-digests-of-one-data-set.md) | After the fix of N1127, two versions computed different digests of one data set. |
 | [N1250](bug-n1250-documents-beside-a-chat-source.md) | The fix of N1230 refused documents beside a source of conversations. |
+| [N1251](bug-n1251-a-cached-manifest-without-stop-tokens.md) | An export can take its stop tokens from the cached manifest of an earlier data set on S3. |

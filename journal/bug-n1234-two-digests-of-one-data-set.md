@@ -9,3 +9,4 @@
 **Test.** `a_version_that_ignores_turn_openers_computes_the_same_digest` in `crates/data/tests/prepare.rs`.
 
 **Cost.** A change to that key by hand is not noticed. It affects only where an export stops generating.
+Two data sets on S3 that differ only in that key share an entry of the cache, so an export can lack its stop tokens. That is [N1251](bug-n1251-a-cached-manifest-without-stop-tokens.md), which is open.

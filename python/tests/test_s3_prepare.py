@@ -1,5 +1,6 @@
 """`data prepare` overwrites nothing in a bucket, against a server that speaks S3 and can hold a request up."""
 
+import json
 import multiprocessing
 import threading
 import time
@@ -8,6 +9,8 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 import boto3
 import pytest
 from moto.server import DomainDispatcherApplication, create_backend_app
+from test_data import write_jsonl
+from test_tokenizer_folders import CHAT, qwen_style_tokenizer
 from werkzeug.serving import make_server
 
 import trimtab
@@ -35,6 +38,9 @@ class Bucket:
         return self.moto(request, respond)
 
     def data(self, *arguments, key="test"):
+        return self.run("data", *arguments, key=key)
+
+    def run(self, *arguments, key="test"):
         env = {
             "AWS_ENDPOINT": self.endpoint,
             "AWS_ALLOW_HTTP": "true",
@@ -42,7 +48,7 @@ class Bucket:
             "AWS_SECRET_ACCESS_KEY": "test",
             "TRIMTAB_DATA_CACHE": str(self.folder / "cache"),
         }
-        return run("data", *arguments, env=env, timeout=TIMEOUT_S)
+        return run(*arguments, env=env, timeout=TIMEOUT_S)
 
     def prepare(self, prefix, word, key="test"):
         (text := self.folder / f"{word}.txt").write_text(f"{word} " * 50_000)
@@ -99,6 +105,42 @@ def test_an_outage_while_a_later_source_is_listed_is_waited_out(bucket, fault):
     sources = [f"--source={name}=s3://lab/{name}" for name in "ab"]
     (summary,) = bucket.data("prepare", bucket.folder / "data", *sources, "--vocab=256")
     assert failures and list(summary["sources"]) == ["a", "b"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N1251 in the README's known issues")
+def test_an_export_has_its_stop_tokens_although_an_earlier_data_set_is_cached(bucket, tmp_path):
+    tokenizer = qwen_style_tokenizer(tmp_path / "tokenizer", ["<user>", "<assistant>"])
+    answer = "<assistant>{% generation %}{{ m.content }}<user>{% endgeneration %}"
+    turn = "{% if m.role == 'assistant' %}" + answer + "{% else %}{{ m.content }}{% endif %}"
+    tokenizer.chat_template = "<user>{% for m in messages %}" + turn + "{% endfor %}"
+    tokenizer.save_pretrained(tmp_path / "tokenizer")
+    chat = write_jsonl(tmp_path / "chat.jsonl", [{"messages": CHAT}] * 200)
+    options = f"--source=chat={chat}", "--tokenizer", tmp_path / "tokenizer"
+    for prefix in ("old", "new"):
+        bucket.data("prepare", f"s3://lab/{prefix}", *options)
+    # `70367e43` wrote the same data set without this key.
+    old = {"Bucket": "lab", "Key": "old/dataset.json"}
+    manifest = json.load(
+        bucket.client.get_object(**old)["Body"],
+        object_hook=lambda table: {key: value for key, value in table.items() if key != "turn_openers"},
+    )
+    bucket.client.put_object(**old, Body=json.dumps(manifest))
+    (tmp_path / "job.toml").write_text(
+        'name = "job"\nsteps = 1\ntokens_per_step = 128\neval.tokens = 32\ndata.path = "s3://lab/new"\n'
+        "model = { layers = 1, hidden = 16, heads = 2, seq_len = 32, experts = 4, expert_width = 8 }\n"
+    )
+    bucket.run("run", tmp_path / "job.toml", "--hosts=1", "--threads=1", "--dir", tmp_path / "run")
+
+    def stop_tokens_after_opening(prefix):
+        bucket.data("verify", f"s3://lab/{prefix}")
+        bucket.run("export", "job", tmp_path / prefix, "--dir", tmp_path / "run")
+        return json.loads((tmp_path / prefix / "config.json").read_text())["eos_token_id"]
+
+    wanted = tokenizer.convert_tokens_to_ids(["</s>", "<user>"])
+    after_old, after_new = stop_tokens_after_opening("old"), stop_tokens_after_opening("new")
+    if after_new != wanted:
+        pytest.fail(f"the README's remedy gave {after_new}")
+    assert after_old == wanted
 
 
 def read_before_and_after_a_fork():
