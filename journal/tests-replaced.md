@@ -689,7 +689,7 @@ These cases in `audit/known_issues/` ran real processes, measured time, and were
 N1080's allows one restart as before, in the simulator. N1082's allows 30 s where the case allowed 110 s. N1081's counts the reads that have begun, where the case timed another user's `status`.
 
 An independent tester **accepted** those of N1081 and N1082 by reading, and noted that nothing now times the other user. The same tester **rejected** N1080's, since it watched for 90 s and not 113 s, and its disks recover at once.
-It now watches for 113 s, and the case with real processes stays as `audit/tiring_disks.py`, as that tester asked.
+It now watches for 113 s, and the case with real processes stays as `audit/tiring_disks.py`, as that tester asked. A second tester has **accepted** that.
 
 ## The fix of N979
 

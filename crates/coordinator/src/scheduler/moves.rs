@@ -159,7 +159,10 @@ impl<'a> Round<'a> {
         let claim = &self.claims[job];
         // Such a job would be moved onto the very disks that are full.
         let would_change_places = |giver: usize| {
-            claim.has_full_disks && self.idle_for(giver).any(|host| claim.avoid.contains(&host))
+            let could_get = |&host: &usize| {
+                self.claims[giver].suits(host, &self.hosts[host]) && !self.given[giver].contains(&host)
+            };
+            claim.has_full_disks && claim.avoid.iter().any(could_get)
         };
         let behind = self.order.iter().rev().take_while(|&&giver| giver != job);
         for &giver in behind.filter(|&&giver| !would_change_places(giver)) {
