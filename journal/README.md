@@ -507,6 +507,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1199](bug-n1199-forwarding-to-another-pool.md) | A standby that was cut off from etcd forwarded requests to another pool. |
 | [N1260](bug-n1260-one-fault-counted-many-times.md) | One fault of a disk kept its rack without copies for over five minutes. |
 | [N1261](bug-n1261-full-disks-that-a-third-job-holds.md) | A healthy job was moved onto full disks that a third job held. |
+| [N1262, N1263](bug-n1262-n1263-two-slips-in-the-last-fixes.md) | Workers lacked a module, and a second submission could pass the limit on a job file. |
 | [N1140, N1141](bug-n1140-n1141-history-that-is-only-away.md) | `delete` gave up history that was only away, and some gaps in the archive were never retried. |
 | [N1142, N1143](bug-n1142-n1143-a-restore-that-the-hosts-cannot-take.md) | A restore that the hosts could not take gave no cause, and filled their disks. |
 | [N1144](bug-n1144-whole-forms-hold-up-repair.md) | Storing the whole forms of a paused job held up all repair. |

@@ -49,4 +49,7 @@ in `chaos/tests/simulator.rs` is expected to fail.
 | 1503292, with `--slow-parts --dead-links` | Four dead links cost one restart, after 7.8 s, and a step is saved 16 s after the fault. The next save is four steps of about 4.3 s later. | Even a restart at the instant of the fault would leave only about 5 s to spare, which is less than the timeout for a link. |
 | 1500076 | A slow disk is left out after 13 s, of which the job stands still for few. Experts serve 3 s later, and no step is saved in the next 13 s. | Leaving a host out while the job still computes would cost restarts for every passing delay. |
 
+Of 29,500 fresh seeds on `f5a8bdf`, five miss the 30 s, as they do on `70367e4`. All are harsh and have combined flags. In each, experts serve again 4 to 8 s after a restart's fault, and no further step is saved in time.
+They are 1860524 and 1870779 with `--slow-parts --dead-links`, 1864882 and 1874699 with `--slow-parts --gradient-log`, and 1868813 with `--dead-links --gradient-log --faulty-hardware`. Seed 1207717 with `--slow-parts --gradient-log` misses it too.
+
 **Attacked.** An independent tester found that when several hosts stopped again together, only the first was left out, which cost a second restart. They now go together; `hosts_that_stop_again_together_go_together` shows it.

@@ -61,9 +61,9 @@ impl Job {
         if spec.fork.is_none() && earlier.and_then(|job| job.spec.probe()).is_none() {
             spec.accept_running_as_written();
         }
-        spec.check_storable()?;
         let job = Self { spec, vocab: data.vocab(), data_digest: data.digest(), upload: None };
-        Ok(earlier.and_then(|earlier| job.with_probe_of(earlier)).unwrap_or(job))
+        let job = earlier.and_then(|earlier| job.with_probe_of(earlier)).unwrap_or(job);
+        job.spec.check_storable().map(|()| job)
     }
 
     /// This job with the probe of `earlier`, if it is then the same job. Another version may describe the same code otherwise,

@@ -312,3 +312,15 @@ fn a_job_that_an_earlier_server_admitted_and_its_forks_never_run_as_written() {
         }
     }
 }
+
+/// N1263. Each of the two submissions is within the limit.
+#[test]
+fn the_first_probe_counts_toward_the_size_of_a_job_that_is_submitted_again() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let data = trimtab_data::write_synthetic(folder.path(), 300, &[("prose", 100_000)]).unwrap();
+    let [mut first, mut second] = [(); 2].map(|()| JobSpec::parse_saved(OWN_MODEL).unwrap());
+    first.torch.as_mut().unwrap().probe.as_mut().unwrap().observed = Some("o".repeat(150_000));
+    second.model.code = Some("c".repeat(150_000).into());
+    assert!(Job::bind(second.clone(), &data).is_ok());
+    assert!(Job::bind_again(second, &data, Some(&Job::bind(first, &data).unwrap())).is_err());
+}

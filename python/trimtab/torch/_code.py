@@ -24,7 +24,6 @@ from unittest import mock
 import torch
 from torch import nn
 
-from .._folders import lasting_folder
 from ._experts import UnsupportedModel
 
 _folders: set[Path] = set()
@@ -110,6 +109,9 @@ def run_in(model: nn.Module, folder: Path, files: Container[str]) -> None:
     def leave(*_: object) -> None:
         if before:
             os.chdir(before.pop())
+
+    # Workers have this file too, and nothing outside trimtab.torch.
+    from .._folders import lasting_folder
 
     # The export may be moved or removed. The model's parts and copies all hold this hook.
     kept = shutil.copytree(folder, lasting_folder(enter) / "code")
