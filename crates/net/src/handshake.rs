@@ -26,7 +26,7 @@ use super::secret::random_bytes;
 use super::{Connection, ConnectionError, Secret, Stream};
 
 /// Raised whenever two releases could misread each other's messages.
-pub const PROTOCOL_VERSION: u32 = 13;
+pub const PROTOCOL_VERSION: u32 = 14;
 
 const MAGIC: [u8; 8] = *b"trimtab\n";
 const GREETING_BYTES: usize = 45;
