@@ -8,7 +8,7 @@
 
 **Cause.** Each limit was set alone, for one key or one user. Nothing added them up.
 
-**Fix.** [One budget](../crates/coordinator/src/metastore/budget.rs) shares out etcd's quota, and the compiler checks that the shares fit. Sizes include an allowance for etcd's pages. One kind of rate limiter replaces the two that there were.
+**Fix.** [One budget](../crates/metastore/src/budget.rs) shares out etcd's quota, and the compiler checks that the shares fit. Sizes include an allowance for etcd's pages. One kind of rate limiter replaces the two that there were.
 
 | Share | Kept | Written | When it is used up |
 |---|---|---|---|

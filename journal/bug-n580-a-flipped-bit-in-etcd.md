@@ -6,7 +6,7 @@ It finished with another digest, and `verify` called it sound.
 **Cause.** etcd checks its log, but not the values in its database, and compares members only when one starts beside a running majority. Our values had no checksum there, though those of the embedded store have.
 Nor did anything compare a job's fingerprint with that of the step from which it resumed.
 
-**Fix.** Each JSON value in etcd ends in [a checksum](../crates/coordinator/src/metastore/etcd/checksum.rs) of its key and content. It is written as white space, so `etcdctl` and earlier versions still read it.
+**Fix.** Each JSON value in etcd ends in [a checksum](../crates/metastore/src/etcd/checksum.rs) of its key and content. It is written as white space, so `etcdctl` and earlier versions still read it.
 A member that gives a damaged value is passed over, and the log names it. Each member evaluates a swap on its own copy, so a damaged member's refusal counts as no answer. If every member's copy is damaged, the record is lost, and is rebuilt from the hosts.
 A job also refuses to go on from a step with another fingerprint. That guards the result of a job whose record an earlier version wrote, and which has no checksum until its next change.
 

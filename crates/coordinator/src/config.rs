@@ -5,8 +5,8 @@ use std::sync::Arc;
 use trimtab_job::DataRoots;
 use trimtab_net::{Endpoint, Platform};
 
-use crate::metastore::MetaStore;
 use crate::policy::Policy;
+use trimtab_metastore::MetaStore;
 
 /// What a coordinator is built from.
 pub struct CoordinatorConfig {

@@ -11,7 +11,6 @@
 //!
 //! | Module | Contents |
 //! |---|---|
-//! | [`metastore`] | Compare-and-swap on etcd or SQLite. |
 //! | `record`, `inventory` | What the store says about a job, and what the hosts' disks hold. |
 //! | `register` | Keeps a copy of what matters on every host, and so decides whether the store is current. |
 //! | `policy`, `scheduler` | Which job runs on which hosts: the interface, and the fair-share policy. |
@@ -33,7 +32,6 @@ mod health;
 mod inventory;
 mod jobs;
 mod membership;
-pub mod metastore;
 mod policy;
 mod record;
 mod register;

@@ -19,7 +19,7 @@ use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_job::{Job, SelfTest};
 
 use crate::cause;
-use crate::metastore::encode;
+use trimtab_metastore::encode;
 
 /// The state that a job should be in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

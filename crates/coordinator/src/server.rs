@@ -11,12 +11,12 @@ use crate::config::CoordinatorConfig;
 use crate::election::Tenure;
 use crate::election::store::{Deposed, POLL, TermStore};
 use crate::membership::reach::{self, Callers, Reach};
-use crate::metastore::MetaStoreError;
 use crate::register::Memory;
 use crate::register::upkeep;
 use crate::repair::Repairer;
 use crate::term::{State, Term};
 use crate::{election, jobs, membership, register};
+use trimtab_metastore::MetaStoreError;
 
 /// What this server is at the moment.
 #[derive(Clone, Default)]

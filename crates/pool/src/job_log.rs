@@ -29,9 +29,9 @@ use tracing_subscriber::layer::{Context, Layer};
 use tracing_subscriber::registry::LookupSpan;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::File;
-use trimtab_coordinator::metastore::budget::{self, RateLimiter, footprint_bytes};
-use trimtab_coordinator::metastore::{MetaStore, MetaStoreError};
 use trimtab_coordinator::{JobState, JobView, Leader, LeaderError, MODEL_OUTPUT, Role, Submission};
+use trimtab_metastore::budget::{self, RateLimiter, footprint_bytes};
+use trimtab_metastore::{MetaStore, MetaStoreError};
 
 use crate::api::LogLine;
 
@@ -497,7 +497,7 @@ fn updated(
 #[cfg(test)]
 mod tests {
     use tokio::time::Instant;
-    use trimtab_coordinator::metastore::Entry;
+    use trimtab_metastore::Entry;
 
     use super::*;
 

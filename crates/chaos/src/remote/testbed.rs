@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use serde::Deserialize;
 use serde_json::{Value, json};
-use trimtab_coordinator::metastore::{Etcd, EtcdMember, EtcdTls, MetaStore};
+use trimtab_metastore::{Etcd, EtcdMember, EtcdTls, MetaStore};
 
 use super::program::{Program, now_s};
 use crate::nemesis::{Ailment, Disruption, Files, Layout, Node, Order, Recorder, Testbed, Trigger};

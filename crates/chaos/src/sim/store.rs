@@ -9,7 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use tokio::time::timeout;
-use trimtab_coordinator::metastore::{Entry, MetaStore, MetaStoreError};
+use trimtab_metastore::{Entry, MetaStore, MetaStoreError};
 
 use super::network::Links;
 use super::world::Life;

@@ -10,8 +10,8 @@ use tokio::sync::watch;
 use trimtab_checkpoint::files::{Identity, Owner};
 use trimtab_checkpoint::saved::history::SEAL_BYTES;
 use trimtab_coordinator as coordinator;
-use trimtab_coordinator::metastore::{Embedded, Etcd, EtcdMember, MetaStore};
 use trimtab_coordinator::{CoordinatorConfig, FairShare, Role};
+use trimtab_metastore::{Embedded, Etcd, EtcdMember, MetaStore};
 use trimtab_net::Platform;
 use trimtab_pool::{ApiConfig, ServeError, TlsFiles, Token};
 

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use rustix::process::Signal;
-use trimtab_coordinator::metastore::{EtcdMember, EtcdTls, MemberInfo};
+use trimtab_metastore::{EtcdMember, EtcdTls, MemberInfo};
 
 use crate::support::{Background, PROGRAM, Process, Workspace, digests, signal, wait_for, wait_until};
 

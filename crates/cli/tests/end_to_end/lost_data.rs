@@ -229,7 +229,7 @@ fn a_lost_job_goes_on_from_a_step_whose_files_are_whole_and_still_marked_as_dama
 /// N1025. A record in etcd that an earlier version wrote has no checksum.
 #[test]
 fn an_export_of_a_job_whose_record_is_damaged_has_the_weights_and_no_config() {
-    use trimtab_coordinator::metastore::{Embedded, MetaStore};
+    use trimtab_metastore::{Embedded, MetaStore};
 
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 2");

@@ -2,9 +2,9 @@
 
 use crate::api::leader::{Leader, LeaderError, too_few_disks};
 use crate::api::sequencer::Subject;
-use crate::metastore::budget::TOKENS_BYTES_MAX;
 use crate::register::{Account, Change, publish_surely};
 use crate::term::Event;
+use trimtab_metastore::budget::TOKENS_BYTES_MAX;
 
 impl Leader {
     /// Whose token has this hash, unless it is unknown or revoked.

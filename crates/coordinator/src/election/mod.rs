@@ -20,7 +20,7 @@ use crate::config::CoordinatorConfig;
 use crate::election::store::{POLL, swap_surely};
 use crate::election::succession::{Renewals, Standby};
 use crate::membership::reach::{Attendance, Callers, Reach};
-use crate::metastore::{MetaStore, decode, encode};
+use trimtab_metastore::{MetaStore, decode, encode};
 
 const KEY: &str = "leader";
 const RENEWAL: Duration = Duration::from_millis(500);

@@ -18,8 +18,8 @@ use trimtab_checkpoint::sabotage::{Bug, planted};
 
 use crate::jobs::quota::Quota;
 use crate::jobs::records;
-use crate::metastore::budget::{self, RateLimiter};
-use crate::metastore::{MetaStore, MetaStoreError};
+use trimtab_metastore::budget::{self, RateLimiter};
+use trimtab_metastore::{MetaStore, MetaStoreError};
 
 /// How long to wait before asking the store again.
 pub(crate) const POLL: Duration = Duration::from_millis(200);
@@ -158,7 +158,7 @@ pub(crate) async fn swap_surely(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::metastore::Entry;
+    use trimtab_metastore::Entry;
 
     /// Takes every write at once.
     struct Sink;

@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use super::{LAPSE, Lease, RENEWAL};
 use crate::membership::reach::Reach;
 use crate::membership::standing::{self, Roster};
-use crate::metastore::{MetaStore, decode, encode};
+use trimtab_metastore::{MetaStore, decode, encode};
 
 const KEY: &str = "successor";
 const RENEWALS_JUDGED: usize = 4;
@@ -146,7 +146,7 @@ pub(super) async fn offer(store: &dyn MetaStore, current: &Lease) -> Option<Offe
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::metastore::Embedded;
+    use trimtab_metastore::Embedded;
 
     #[tokio::test]
     async fn a_standby_that_is_not_fit_does_not_hide_the_offer_of_one_that_is() {

@@ -13,8 +13,8 @@ use trimtab_checkpoint::{HostId, JobId};
 use crate::cause;
 use crate::election::store::TermStore;
 use crate::membership::lacked::Lacked;
-use crate::metastore::{MetaStore, MetaStoreError, decode, encode};
 use crate::term::{Event, Interruption, JobEntry, State, Term};
+use trimtab_metastore::{MetaStore, MetaStoreError, decode, encode};
 
 const KEY: &str = "schedule";
 const POLL: Duration = Duration::from_millis(500);

@@ -14,8 +14,8 @@ use serde_json::value::{RawValue, to_raw_value};
 use trimtab_checkpoint::JobId;
 use trimtab_job::Job;
 
-use crate::metastore::{Entry, decode, encode};
 use crate::record::JobRecord;
+use trimtab_metastore::{Entry, decode, encode};
 
 /// A job file with every default written out takes about half of this.
 const INLINE_BYTES_MAX: usize = 3 << 10;

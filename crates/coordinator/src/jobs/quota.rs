@@ -12,8 +12,8 @@ use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 
 use crate::api::leader::LeaderError;
-use crate::metastore::budget::{JOBS_BYTES_MAX, footprint_bytes};
 use crate::record::{DesiredState, JobRecord, Submission};
+use trimtab_metastore::budget::{JOBS_BYTES_MAX, footprint_bytes};
 
 const USER_BYTES_MAX: usize = 128 << 20;
 /// A record with a short job file, the reason of a failure, its recoveries and a self-test takes less.
@@ -160,7 +160,7 @@ mod tests {
 
     /// What a new job counts as once it has this `record`, and the record's length.
     fn count(quota: &mut Quota, id: &JobId, record: &JobRecord) -> (usize, usize) {
-        let stored_bytes = crate::metastore::encode(record).len();
+        let stored_bytes = trimtab_metastore::encode(record).len();
         quota.replace(id, Some(Charge::new(&record.submission, 0)));
         quota.measure(id, record, stored_bytes);
         (quota.kept[id].bytes(), stored_bytes)

@@ -17,10 +17,10 @@ use crate::election::LAPSE;
 use crate::election::store::{Deposed, LockedKey, TermStore, swap_surely};
 use crate::jobs::quota::Charge;
 use crate::jobs::{job_files, uploads};
-use crate::metastore::{MetaStoreError, decode};
 use crate::record::{DesiredState, JobRecord, Saved, Submission};
 use crate::register::witness::witness;
 use crate::term::{Event, JobEntry, Term};
+use trimtab_metastore::{MetaStoreError, decode};
 
 pub(crate) const KEY_PREFIX: &str = "jobs/";
 const READS_AT_ONCE: usize = 16;

@@ -15,8 +15,8 @@ use trimtab_job::{Job, Upload};
 use trimtab_net::Platform;
 
 use crate::election::store::swap_surely;
-use crate::metastore::{MetaStore, MetaStoreError, decode, encode};
 use crate::record::{DesiredState, JobRecord};
+use trimtab_metastore::{MetaStore, MetaStoreError, decode, encode};
 
 fn key(id: &JobId, job: &Job) -> Option<String> {
     Some(format!("code/{id}/{}", job.spec.model.digest.as_ref()?))

@@ -29,9 +29,9 @@ use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::{Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, send_with_beats};
 
 use crate::election::store::{Deposed, TermStore};
-use crate::metastore::{MetaStoreError, decode, encode};
 use crate::register::drains::DrainOrder;
 use crate::term::{Event, HostEntry, Session, State, Term};
+use trimtab_metastore::{MetaStoreError, decode, encode};
 
 const KEY: &str = "hosts";
 /// A new leader stops waiting for hosts once none has connected for this long.

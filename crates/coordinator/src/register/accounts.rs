@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::metastore::budget::TOKENS_BYTES_MAX;
+use trimtab_metastore::budget::TOKENS_BYTES_MAX;
 
 /// What one token stands for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

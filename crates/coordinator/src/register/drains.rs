@@ -18,8 +18,8 @@ use trimtab_checkpoint::files::{File, FileId, Kind};
 use super::revision::Revision;
 use super::{Change, Register, register_id};
 use crate::inventory::Inventory;
-use crate::metastore::encode;
 use crate::term::{Event, Order, State, Term};
+use trimtab_metastore::encode;
 
 /// A revision has the last orders of so many hosts that have left the pool.
 const FORGOTTEN_HOSTS_MAX: usize = 1024;

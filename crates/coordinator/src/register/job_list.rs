@@ -15,10 +15,10 @@ use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
 
-use crate::metastore::encode;
 use crate::record::{DesiredState, JobRecord, Saved};
 use crate::register::run::Run;
 use crate::register::{JobRecords, register_id};
+use trimtab_metastore::encode;
 
 /// A new checkpoint is written once a revision would list more jobs.
 pub(super) const CHANGES_PER_CHECKPOINT: usize = 256;

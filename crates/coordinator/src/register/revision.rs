@@ -8,13 +8,13 @@ use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::{HostId, JobId};
 
-use crate::metastore::encode;
 use crate::record::JobRecord;
 use crate::register::Register;
 use crate::register::accounts::Accounts;
 use crate::register::job_list::JobList;
 use crate::register::quarantine::Quarantine;
 use crate::register::run::Run;
+use trimtab_metastore::encode;
 
 /// Revisions that follow one which never reached enough disks are numbered within its stride.
 const STRIDE: u64 = 1_000_000;

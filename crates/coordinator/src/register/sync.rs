@@ -16,10 +16,10 @@ use tokio::{
 };
 
 use crate::election::store::{Deposed, TermStore};
-use crate::metastore::{MetaStore, MetaStoreError, decode, encode};
 use crate::register::revision::Revision;
 use crate::register::{Change, Memory, Register, Remembered};
 use crate::term::{Event, State, Term};
+use trimtab_metastore::{MetaStore, MetaStoreError, decode, encode};
 
 const KEY: &str = "register";
 /// The longest wait for most hosts to store a revision. It is longer than a frozen host stays connected, so

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use async_trait::async_trait;
-use trimtab_coordinator::metastore::{Entry, MetaStoreError};
+use trimtab_metastore::{Entry, MetaStoreError};
 
 use super::*;
 

@@ -15,12 +15,12 @@ use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{LocalDisk, Peer};
 use trimtab_coordinator as coordinator;
-use trimtab_coordinator::metastore::{Embedded, MetaStore};
 use trimtab_coordinator::{
     Claim, CoordinatorConfig, DesiredState, Grant, HostState, JobState, JobView, Leader, Offer, Policy, Role,
 };
 use trimtab_host::{HostConfig, Machine};
 use trimtab_job::{Job, JobSpec};
+use trimtab_metastore::{Embedded, MetaStore};
 use trimtab_net::{Endpoint, Platform, Purpose, Receiver, Secret, Sender, Tcp};
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::HostInfo;

@@ -4,8 +4,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use trimtab_checkpoint::files::{File, Kind};
-use trimtab_coordinator::metastore::{Entry, MetaStoreError};
 use trimtab_coordinator::{Account, LeaderError};
+use trimtab_metastore::{Entry, MetaStoreError};
 
 use super::*;
 

@@ -3,9 +3,9 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use async_trait::async_trait;
-use trimtab_coordinator::metastore::{Entry, MetaStoreError};
 use trimtab_coordinator::{Account, LeaderError};
 use trimtab_job::Upload;
+use trimtab_metastore::{Entry, MetaStoreError};
 use trimtab_model::torch::Code;
 
 use super::*;

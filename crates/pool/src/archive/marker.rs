@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use trimtab_coordinator::LeaderError;
-use trimtab_coordinator::metastore::MetaStore;
+use trimtab_metastore::MetaStore;
 
 /// No job can have this id.
 const MARKER: &str = ".trimtab-archive";

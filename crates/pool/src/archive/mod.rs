@@ -48,8 +48,8 @@ use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind, Source};
 use trimtab_checkpoint::saved::{Manifest, ManifestError};
-use trimtab_coordinator::metastore::MetaStore;
 use trimtab_coordinator::{DesiredState, JobView, Leader, LeaderError, SavedStep};
+use trimtab_metastore::MetaStore;
 
 use self::check::ReadRate;
 use self::index::Index;

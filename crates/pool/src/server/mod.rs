@@ -45,9 +45,9 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::JobId;
-use trimtab_coordinator::metastore::MetaStore;
 use trimtab_coordinator::{Leader, Role};
 use trimtab_data::DataRoots;
+use trimtab_metastore::MetaStore;
 
 use self::budget::Budgets;
 use self::error::ApiError;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair,
 };
-use trimtab_coordinator::metastore::EtcdTls;
+use trimtab_metastore::EtcdTls;
 
 use super::folder::{Folder, write_private};
 

@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
 use serde::{Deserialize, Serialize};
-use trimtab_coordinator::metastore::EtcdMember;
 use trimtab_job::Job;
+use trimtab_metastore::EtcdMember;
 
 use super::folder::{Folder, write_private};
 use super::home::Home;

@@ -9,7 +9,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use trimtab_coordinator::metastore::EtcdTls;
+use trimtab_metastore::EtcdTls;
 
 use super::certificates;
 use super::folder::Folder;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use trimtab_coordinator::metastore::EtcdMember;
+use trimtab_metastore::EtcdMember;
 use trimtab_pool::api::{HostState, HostStatus};
 use trimtab_pool::{Client, ClientConfig, ClientError, Token};
 

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use trimtab_coordinator::metastore::EtcdTls;
+use trimtab_metastore::EtcdTls;
 
 /// The choices that `run` and `cluster up` share.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]

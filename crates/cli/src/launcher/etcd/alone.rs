@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tokio::process::Command;
-use trimtab_coordinator::metastore::EtcdMember;
+use trimtab_metastore::EtcdMember;
 
 use super::Config;
 use super::process::{add_settings, check_can_run, etcd_command};

@@ -30,7 +30,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::select_ok;
 use tokio::time::{Instant, sleep};
-use trimtab_coordinator::metastore::{EtcdMember, EtcdTls, MemberInfo, MetaStoreError};
+use trimtab_metastore::{EtcdMember, EtcdTls, MemberInfo, MetaStoreError};
 
 pub use self::disk::RECOVERY_REQUEST;
 use self::disk::{Age, Disk};

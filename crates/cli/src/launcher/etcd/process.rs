@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::{Command, ExitStatus, Stdio};
 
 use anyhow::Context;
-use trimtab_coordinator::metastore::MemberInfo;
+use trimtab_metastore::MemberInfo;
 
 use super::Config;
 use super::room::{self, Watched};

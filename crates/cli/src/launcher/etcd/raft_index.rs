@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use trimtab_coordinator::metastore::EtcdMember;
+use trimtab_metastore::EtcdMember;
 
 use super::disk::Disk;
 use super::process::{check_can_run, tied_command};

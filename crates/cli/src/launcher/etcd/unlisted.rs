@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use trimtab_coordinator::metastore::{EtcdMember, MemberInfo};
+use trimtab_metastore::{EtcdMember, MemberInfo};
 
 use super::member::is_listening;
 use super::{Config, VOTER_POLL};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use trimtab_coordinator::metastore::MetaStore;
+use trimtab_metastore::MetaStore;
 
 pub async fn holds_for(store: Arc<dyn MetaStore>) {
     swaps_compare_values(&*store).await;

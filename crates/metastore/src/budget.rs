@@ -21,16 +21,16 @@ const HISTORY: Duration = Duration::from_secs(120);
 const BURST: Duration = Duration::from_secs(8);
 
 /// What the jobs of all users may keep, with the job files and the code that etcd has not compacted yet.
-pub(crate) const JOBS_BYTES_MAX: usize = 768 << 20;
+pub const JOBS_BYTES_MAX: usize = 768 << 20;
 /// What the logs of all jobs may keep.
 pub const LOGS_BYTES_MAX: usize = 128 << 20;
 /// What tokens may take of the register, which must fit into one request twice.
-pub(crate) const TOKENS_BYTES_MAX: usize = 384 << 10;
+pub const TOKENS_BYTES_MAX: usize = 384 << 10;
 
 /// For the records of all jobs.
-pub(crate) const RECORDS_BYTES_PER_SECOND: usize = 3 << 20;
+pub const RECORDS_BYTES_PER_SECOND: usize = 3 << 20;
 /// For the register, the list of hosts and the schedule.
-pub(crate) const POOL_BYTES_PER_SECOND: usize = 3 << 20;
+pub const POOL_BYTES_PER_SECOND: usize = 3 << 20;
 /// For the logs of all jobs.
 pub const LOGS_BYTES_PER_SECOND: usize = 1 << 20;
 

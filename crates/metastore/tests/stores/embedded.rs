@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::Arc;
 
-use trimtab_coordinator::metastore::{Embedded, MetaStore};
+use trimtab_metastore::{Embedded, MetaStore};
 
 #[tokio::test]
 async fn keeps_the_contract() {

@@ -6,7 +6,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use trimtab_coordinator::metastore::{Embedded, Etcd, EtcdMember, MetaStore};
+use trimtab_metastore::{Embedded, Etcd, EtcdMember, MetaStore};
 
 const KEY: &str = "commit-latency";
 const RECORD_BYTES: usize = 2048;

@@ -15,7 +15,7 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity
 use tonic_prost::ProstCodec;
 
 use super::wire::{self, MemberInfo};
-use crate::metastore::MetaStoreError;
+use crate::MetaStoreError;
 
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A member that takes longer than this for an empty read is treated as down.

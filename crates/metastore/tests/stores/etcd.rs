@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::net::TcpSocket;
-use trimtab_coordinator::metastore::{Etcd, EtcdMember, MetaStore};
+use trimtab_metastore::{Etcd, EtcdMember, MetaStore};
 
 use crate::contract::{holds_for, settled_swap};
 

@@ -39,12 +39,12 @@ pub trait MetaStore: Send + Sync + 'static {
 }
 
 /// The coordinator's records are JSON.
-pub(crate) fn encode(record: &impl Serialize) -> Entry {
+pub fn encode(record: &impl Serialize) -> Entry {
     serde_json::to_vec(record).expect("plain data always encodes")
 }
 
 /// A record that cannot be read counts as lost.
-pub(crate) fn decode<Record: DeserializeOwned>(entry: Option<&[u8]>) -> Option<Record> {
+pub fn decode<Record: DeserializeOwned>(entry: Option<&[u8]>) -> Option<Record> {
     serde_json::from_slice(entry?).ok()
 }
 
