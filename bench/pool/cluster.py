@@ -6,7 +6,9 @@ import signal
 import subprocess
 import time
 import urllib.request
+from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 TRIMTAB = os.environ.get("TRIMTAB_BIN", str(REPOSITORY / "target/release/trimtab"))
@@ -21,7 +23,7 @@ data.path = "{data}"
 """
 
 
-def trimtab(*arguments, env=None, enter=()):
+def trimtab(*arguments: object, env: dict[str, str] | None = None, enter: Sequence[str] = ()) -> list[Any]:
     """Runs a command with --json, by way of the command `enter` if any, and returns the objects that it printed."""
     command = [*enter, TRIMTAB, *map(str, arguments), "--json"]
     done = subprocess.run(command, capture_output=True, text=True, env={**os.environ, **(env or {})})
@@ -30,7 +32,7 @@ def trimtab(*arguments, env=None, enter=()):
     return [json.loads(line) for line in done.stdout.splitlines()]
 
 
-def prepare_data(folder):
+def prepare_data(folder: Path) -> Path:
     """The repository's own source, as bytes."""
     trimtab("data", "prepare", folder, "--source", f"code={REPOSITORY / 'crates'}", "--vocab", 256)
     return folder
