@@ -1,22 +1,23 @@
 //! The `trimtab` program: parses the command line, runs one command and turns its outcome into an exit status.
 //!
-//! `commands` has one file for each command, and `launcher` starts and supervises a cluster's processes.
+//! `commands` has one file for each command, and `session` connects one to its pool.
 //!
 //! Results go to stdout and all else to stderr. Bad input ends with status 2, before anything saved is touched.
 //! However a command ends, it leaves nothing running unless it was asked to.
 
 mod commands;
-mod launcher;
 mod log_queue;
 mod output;
+mod process;
+mod session;
 mod timeline;
 
 use std::process::ExitCode;
 
 use clap::Parser;
+use trimtab_launcher::failure::BadInput;
 
 use crate::commands::Command;
-use crate::launcher::failure::BadInput;
 use crate::log_queue::LogQueue;
 use crate::output::Output;
 
@@ -33,8 +34,8 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    crate::launcher::process::memory::begin_with_small_pages();
-    crate::launcher::process::parent_watch::accept();
+    process::memory::begin_with_small_pages();
+    trimtab_launcher::process::parent_watch::accept();
     let cli = Cli::parse();
     // Other commands keep their log lines in order with what else they print.
     let queue = cli.command.is_daemon().then(|| LogQueue::start(std::io::stderr()).ok()).flatten();
@@ -45,7 +46,7 @@ fn main() -> ExitCode {
     drop(flush);
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
-        Err(failure) => failure.report(),
+        Err(failure) => output::report(failure),
     }
 }
 

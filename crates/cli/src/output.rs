@@ -6,15 +6,16 @@ use std::backtrace::{Backtrace, BacktraceStatus};
 use std::borrow::Borrow;
 use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
+use std::process::ExitCode;
 
 use serde::Serialize;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
+use trimtab_launcher::failure::{Failure, Outcome};
 
-use crate::launcher::failure::{Outcome, StdoutClosed};
 use crate::log_queue::LogQueue;
-use trimtab_pool::printable;
+use trimtab_pool::{ClientError, printable};
 
 /// The command's way to stdout and stderr.
 #[derive(Clone, Copy)]
@@ -47,6 +48,24 @@ impl Output {
     pub fn note(self, text: impl Display) {
         let _ = writeln!(io::stderr(), "{}", printable(&text.to_string()));
     }
+}
+
+/// Whoever was reading stdout has gone.
+#[derive(Debug, thiserror::Error)]
+#[error("stdout is closed")]
+struct StdoutClosed;
+
+/// Tells the user, and gives the exit status. A request that a pool refused as wrong is bad input too.
+pub fn report(failure: Failure) -> ExitCode {
+    let (status, error) = match failure {
+        Failure::Other(error) if !error.downcast_ref().is_some_and(ClientError::is_bad_input) => (1, error),
+        Failure::Other(error) | Failure::BadInput(error) => (2, error),
+    };
+    // A closed pipe, as after `| head`, needs no message.
+    if !error.is::<StdoutClosed>() {
+        let _ = writeln!(io::stderr(), "error: {}", printable(&format!("{error:#}")));
+    }
+    ExitCode::from(status)
 }
 
 fn line(text: impl Display) -> Outcome {

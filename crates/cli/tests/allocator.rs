@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::process::Command;
 use std::{env, process, thread};
 
-#[path = "../src/launcher/process/allocator.rs"]
+#[path = "../src/process/allocator.rs"]
 mod allocator;
 
 const MIB: u64 = 1 << 20;

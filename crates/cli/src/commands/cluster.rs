@@ -3,10 +3,12 @@
 use std::path::PathBuf;
 
 use serde_json::json;
+use trimtab_launcher::cluster::{ClusterLock, Folder, Layout, Lifetime, Settings, supervisor};
+use trimtab_launcher::failure::{Failure, Outcome};
 
-use crate::launcher::cluster::{ClusterLock, Folder, Layout, Lifetime, Settings, supervisor};
-use crate::launcher::failure::{Failure, Outcome};
 use crate::output::Output;
+use crate::process::memory;
+use crate::session::list_hosts;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -38,7 +40,9 @@ impl Command {
         match self {
             Self::Up { place, settings } => up(Folder::at(&place.dir)?, *settings, output).await,
             Self::Down(place) => down(&Folder::existing(&place.dir)?, output),
-            Self::Supervise(place) => supervisor::supervise(Folder::existing(&place.dir)?).await,
+            Self::Supervise(place) => {
+                supervisor::supervise(Folder::existing(&place.dir)?, memory::job_limit_bytes()).await
+            }
         }
     }
 }
@@ -68,7 +72,7 @@ async fn up(folder: Folder, settings: Settings, output: Output) -> Outcome {
     // Hosts may wait long in Slurm's or Ray's queue, and `cluster down` should not have to.
     drop(lock);
     // Once a server answers, jobs may be running, so nothing that is missing is a reason to stop the rest.
-    let hosts = match cluster.ready().await {
+    let hosts = match cluster.ready(list_hosts).await {
         Ok(None) => settings.hosts,
         Ok(Some(missing)) => {
             let text = format!(

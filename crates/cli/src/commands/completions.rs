@@ -2,9 +2,9 @@
 
 use clap::CommandFactory;
 use clap_complete::Shell;
+use trimtab_launcher::failure::Outcome;
 
 use crate::Cli;
-use crate::launcher::failure::Outcome;
 use crate::output::Output;
 
 #[derive(clap::Args)]

@@ -11,12 +11,11 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::{Identity, IdentityError, Owner, SEAL_RENEWAL, pool_id};
+use trimtab_launcher::cluster::{Role, create_private};
+use trimtab_launcher::failure::{BadInput, Failure, Outcome};
+use trimtab_launcher::process::presence::{self, Claim, Presence};
+use trimtab_launcher::process::{machine_name, raise_open_file_limit};
 use trimtab_net::{Acceptor, Endpoint, Network, Secret, Tcp};
-
-use crate::launcher::cluster::{Role, create_private};
-use crate::launcher::failure::{BadInput, Failure, Outcome};
-use crate::launcher::process::presence::{self, Claim, Presence};
-use crate::launcher::process::{machine_name, raise_open_file_limit};
 
 /// The mode bit of folders such as /tmp.
 const STICKY: u32 = 0o1000;

@@ -8,8 +8,8 @@ use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use serde_json::json;
 use trimtab_data::prepare::{Progress, Recipe, Vocabulary, prepare};
 use trimtab_data::{DataError, Dataset};
+use trimtab_launcher::failure::{Failure, Outcome};
 
-use crate::launcher::failure::{Failure, Outcome};
 use crate::output::Output;
 
 const SKIPPED_NAMED_MAX: usize = 5;

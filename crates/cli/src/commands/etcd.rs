@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 
+use trimtab_launcher::cluster::EtcdTlsArgs;
+use trimtab_launcher::etcd::{self, Config, Member};
+use trimtab_launcher::failure::{Failure, Outcome};
+
 use super::daemon::Daemon;
-use crate::launcher::cluster::EtcdTlsArgs;
-use crate::launcher::etcd::{self, Config, Member};
-use crate::launcher::failure::{Failure, Outcome};
 
 #[derive(clap::Args)]
 #[command(

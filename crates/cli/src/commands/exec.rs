@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-use crate::launcher::failure::{Failure, Outcome};
+use trimtab_launcher::failure::{Failure, Outcome};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -12,13 +12,14 @@ use rustix::thread::{CpuSet, sched_setaffinity};
 use trimtab_checkpoint::files::{BlobStore, FileId, FolderWatch, ForeignWrite, LocalDisk, Owner, Peer};
 use trimtab_host as host;
 use trimtab_host::{HostConfig, Machine, PythonConfig};
+use trimtab_launcher::cluster::{NamedPython, find_program};
+use trimtab_launcher::failure::{BadInput, Failure, Outcome};
+use trimtab_launcher::process::machine_name;
 use trimtab_protocol::HostInfo;
 
 use super::daemon::{Daemon, check_reachable, host_and_port, keep_folder, listen};
 use super::{block_on, job_process};
-use crate::launcher::cluster::{NamedPython, find_program};
-use crate::launcher::failure::{BadInput, Failure, Outcome};
-use crate::launcher::process::{cgroup, machine_name, memory};
+use crate::process::{cgroup, memory};
 
 /// A folder that is missing is about to be put back.
 const MISSING_FOLDER_POLL: Duration = Duration::from_millis(20);

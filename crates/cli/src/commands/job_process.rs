@@ -4,11 +4,12 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 
-use crate::launcher::failure::Outcome;
-use crate::launcher::process::{allocator, cgroup, memory, parent_watch};
+use crate::process::{allocator, cgroup, memory};
 use anyhow::Context;
 use trimtab_host::Machine;
 use trimtab_host::job_process::{JobProgram, Settings, end_over_limit, serve_parent};
+use trimtab_launcher::failure::Outcome;
+use trimtab_launcher::process::parent_watch;
 
 use crate::timeline;
 

@@ -14,8 +14,8 @@ mod run;
 mod server;
 
 use clap::Subcommand;
+use trimtab_launcher::failure::Outcome;
 
-use crate::launcher::failure::Outcome;
 use crate::output::Output;
 
 #[derive(Subcommand)]

@@ -10,9 +10,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use trimtab_launcher::etcd::RECOVERY_REQUEST;
+use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 
-use crate::launcher::etcd::RECOVERY_REQUEST;
-use crate::launcher::failure::{BadInput, Failure, Outcome};
 use crate::output::Output;
 
 const TIMEOUT: Duration = Duration::from_secs(120);

@@ -15,6 +15,10 @@ use tokio::signal::unix::{SignalKind, signal};
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_data::{Dataset, Opener};
 use trimtab_job::{Change, Job, JobSpec, Upload};
+use trimtab_launcher::cluster::{
+    ClusterLock, Folder, Layout, Lifetime, LocalSettings, Running, Settings, write_private,
+};
+use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 use trimtab_model::torch::Code;
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_pool::api::{JobState, JobStatus, LogsQuery, Submission, by_id};
@@ -22,11 +26,8 @@ use trimtab_pool::{Client, ClientError};
 
 use super::client::{DryRun, JobFile, default_folder, describe_estimate, until_done};
 use super::data::failure as data_failure;
-use crate::launcher::cluster::{
-    ClusterLock, Folder, Layout, Lifetime, LocalSettings, Running, Settings, write_private,
-};
-use crate::launcher::failure::{BadInput, Failure, Outcome};
 use crate::output::Output;
+use crate::session::{client_of, list_hosts};
 use trimtab_job::placement::HostShape;
 
 /// For a job that does not say.
@@ -139,7 +140,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     let layout = check()?;
     check_free(&lock, &folder)?;
     let train = async |cluster: &mut Running, lock| {
-        let status = submit(&cluster.client()?, &cluster.folder, &job).await?;
+        let status = submit(&client_of(cluster)?, &cluster.folder, &job).await?;
         drop(lock);
         follow(cluster, &status, output).await
     };
@@ -156,7 +157,7 @@ pub(super) async fn with_cluster(
 ) -> Outcome {
     let mut cluster = lock.start(layout)?;
     let work = async {
-        if let Some(missing) = cluster.ready().await? {
+        if let Some(missing) = cluster.ready(list_hosts).await? {
             output.note(format_args!("warning: {}", missing.text));
         }
         work(&mut cluster, lock).await
@@ -298,7 +299,7 @@ pub(super) fn check_free(lock: &ClusterLock, folder: &Folder) -> Outcome {
 
 /// Shows the progress of a job on the cluster that this command has started.
 pub(super) async fn follow(cluster: &mut Running, status: &JobStatus, output: Output) -> Outcome {
-    let client = cluster.client()?;
+    let client = client_of(cluster)?;
     let hosts = cluster.layout.settings.hosts;
     output.note(format_args!(
         "{} on {hosts} host{}, saving to {}\ndashboard: {}",

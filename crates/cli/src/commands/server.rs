@@ -11,13 +11,13 @@ use trimtab_checkpoint::files::{Identity, Owner};
 use trimtab_checkpoint::saved::history::SEAL_BYTES;
 use trimtab_coordinator as coordinator;
 use trimtab_coordinator::{CoordinatorConfig, FairShare, Role};
+use trimtab_launcher::cluster::{ApiTlsArgs, EtcdTlsArgs, Store};
+use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 use trimtab_metastore::{Embedded, Etcd, EtcdMember, MetaStore};
 use trimtab_net::Platform;
 use trimtab_pool::{ApiConfig, ServeError, TlsFiles, Token};
 
 use super::daemon::{Daemon, await_port, check_reachable, host_and_port, keep_folder, listen};
-use crate::launcher::cluster::{ApiTlsArgs, EtcdTlsArgs, Store};
-use crate::launcher::failure::{BadInput, Failure, Outcome};
 
 /// A server carries no training traffic. A few threads keep a large answer from delaying a commit.
 const THREADS_MAX: usize = 4;

@@ -1,10 +1,10 @@
 //! `trimtab archive` and `trimtab restore`.
 
 use indicatif::HumanBytes;
+use trimtab_launcher::failure::Outcome;
 use trimtab_pool::api::{Archived, JobState, by_id};
 
 use super::{Pool, Target};
-use crate::launcher::failure::Outcome;
 use crate::output::Output;
 
 pub async fn store(target: Target, output: Output) -> Outcome {

@@ -1,11 +1,11 @@
 //! `trimtab pause`, `resume`, `cancel` and `delete`.
 
 use serde_json::json;
+use trimtab_launcher::failure::Outcome;
 use trimtab_pool::api::{DeleteQuery, ID_PREFIX, JobStatus};
 use trimtab_pool::{Client, ClientError};
 
 use super::{Target, note_if_stopped};
-use crate::launcher::failure::Outcome;
 use crate::output::Output;
 
 /// `change` is the client's method for the command.

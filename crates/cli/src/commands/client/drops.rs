@@ -4,11 +4,11 @@ use std::path::PathBuf;
 
 use serde::Serialize;
 use serde_json::Value;
+use trimtab_launcher::failure::Outcome;
 use trimtab_pool::api::{DropRecord, DropsQuery, RerouteRecord};
 
 use super::Target;
 use super::long_read::{ParquetFolder, ReadingBar, StepRange};
-use crate::launcher::failure::Outcome;
 use crate::output::Output;
 
 #[derive(clap::Args)]

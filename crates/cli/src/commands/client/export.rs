@@ -5,12 +5,12 @@ use std::path::PathBuf;
 
 use serde_json::{Value, json};
 use trimtab_data::StagedFolder;
+use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 use trimtab_model::torch::Code;
 use trimtab_model::weights::{ExportFile, TOKENIZER_MODULE};
 use trimtab_pool::ClientError;
 
 use super::Target;
-use crate::launcher::failure::{BadInput, Failure, Outcome};
 use crate::output::Output;
 
 #[derive(clap::Args)]

@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 
 use indicatif::{HumanCount, HumanDuration, ProgressBar, ProgressStyle};
 use trimtab_balance::{DROP_SHARE_WARNED, REROUTE_SHARE_WARNED};
+use trimtab_launcher::failure::{Failure, Outcome};
 use trimtab_pool::Client;
 use trimtab_pool::api::{FieldsPage, JobState, JobStatus, StepRecord, StepsPage, StepsQuery, by_id};
 
 use super::table::percent;
-use crate::launcher::cluster::Session;
-use crate::launcher::failure::{Failure, Outcome};
 use crate::output::Output;
+use crate::session::Session;
 
 /// A job that runs for weeks should not lose its watcher to a pool's restart.
 pub const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(3600);

@@ -3,8 +3,8 @@
 //! In a pool it behaves as `submit` does. In the stopped folder of a `trimtab run` it behaves as `run` does: it starts
 //! the cluster, trains the fork and stops the cluster, and the same command resumes it after an interruption.
 
-use crate::launcher::cluster::{self, ClusterLock, Folder, Layout, Lifetime, Role, Running};
-use crate::launcher::failure::Outcome;
+use trimtab_launcher::cluster::{ClusterLock, Folder, Layout, Lifetime, Role, Running};
+use trimtab_launcher::failure::Outcome;
 use trimtab_pool::api::{FORK_NEEDS_HOSTS, ForkRequest, JobState, JobStatus, QueueEntry, by_id};
 use trimtab_pool::{Client, ClientError};
 
@@ -12,6 +12,7 @@ use super::submit::show_queued;
 use super::{Pool, Target};
 use crate::commands::run::{check_free, follow, past_deleted_ids, with_cluster};
 use crate::output::Output;
+use crate::session;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,7 +37,7 @@ pub struct Args {
 
 pub async fn run(args: Args, output: Output) -> Outcome {
     let pool = Pool { dir: args.parent.dir()? };
-    let mut session = cluster::connect(pool.dir.as_deref()).await?;
+    let mut session = session::connect(pool.dir.as_deref()).await?;
     let parent = args.parent.find_step(&session.client, args.step).await?;
     let folder = pool.dir.as_deref().map(Folder::at).transpose()?;
     let run_folder = folder.filter(|folder| session.stopped && folder.job().exists());
@@ -69,7 +70,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         && add_disks(folder, hosts)?
     {
         drop(session);
-        session = cluster::connect(pool.dir.as_deref()).await?;
+        session = session::connect(pool.dir.as_deref()).await?;
         answer = make(&session.client).await;
     }
     let fork = answer?;

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use indicatif::HumanBytes;
 use serde_json::json;
+use trimtab_launcher::failure::{Failure, Outcome};
 use trimtab_pool::api::{HostState, HostStatus};
 use trimtab_pool::{Client, ClientError};
 
 use super::Pool;
 use super::table::columns;
-use crate::launcher::failure::{Failure, Outcome};
 use crate::output::Output;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use crate::launcher::failure::Outcome;
 use chrono::{DateTime, Local};
+use trimtab_launcher::failure::Outcome;
 use trimtab_pool::api::{LogLine, LogsQuery};
 
 use super::Target;

@@ -5,9 +5,9 @@ use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use crate::launcher::failure::{BadInput, Failure, Outcome};
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
+use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 
 const BAR_AFTER: Duration = Duration::from_secs(1);
 /// Of JSON. A file is made in memory.

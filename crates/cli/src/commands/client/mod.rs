@@ -21,14 +21,14 @@ mod verify;
 use std::path::{Path, PathBuf};
 
 use clap::Subcommand;
+use trimtab_launcher::failure::{Failure, Outcome};
 use trimtab_pool::api::{ID_PREFIX, JobStatus, QueueEntry};
 use trimtab_pool::{Client, ClientError};
 
 pub use self::follow::until_done;
 pub use self::submit::{DryRun, JobFile, describe_estimate};
-use crate::launcher::cluster::{self, Session};
-use crate::launcher::failure::{Failure, Outcome};
 use crate::output::Output;
+use crate::session::{self, Session};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -111,7 +111,7 @@ pub struct Pool {
 
 impl Pool {
     pub async fn connect(&self) -> Outcome<Session> {
-        cluster::connect(self.dir.as_deref()).await
+        session::connect(self.dir.as_deref()).await
     }
 
     /// A command for the user to try next, on the same pool.
@@ -146,7 +146,7 @@ struct StepOfJob {
 
 impl Target {
     pub async fn connect(&self) -> Outcome<Session> {
-        cluster::connect(self.dir()?.as_deref()).await
+        session::connect(self.dir()?.as_deref()).await
     }
 
     /// Connects, and looks the job up.

@@ -1,11 +1,11 @@
 //! `trimtab queue`: the pool's jobs.
 
+use trimtab_launcher::failure::Outcome;
 use trimtab_pool::api::QueueEntry::{Confirmed, Unconfirmed};
 use trimtab_pool::api::{JobStatus, UnconfirmedJob};
 
 use super::table::columns;
 use super::{Pool, note_if_stopped};
-use crate::launcher::failure::Outcome;
 use crate::output::Output;
 
 /// The table shows only this many of the jobs that have ended, unless asked for all.

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use indicatif::HumanCount;
 use serde::Serialize;
+use trimtab_launcher::failure::Outcome;
 use trimtab_pool::ClientError;
 use trimtab_pool::api::{Copies, JobReport, JobStatus, Recent};
 
 use super::table::percent;
 use super::{Target, note_if_stopped};
-use crate::launcher::failure::Outcome;
 use crate::output::Output;
 
 #[derive(Serialize)]

@@ -7,6 +7,7 @@ use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
 use trimtab_history::Fields;
+use trimtab_launcher::failure::{BadInput, Outcome};
 use trimtab_pool::Scalars;
 use trimtab_pool::api::{JobState, JobStatus};
 
@@ -14,7 +15,6 @@ use super::Target;
 use super::follow::{Feed, unfinished};
 use super::long_read::{ParquetFolder, ReadingBar, StepRange};
 use super::table::percent;
-use crate::launcher::failure::{BadInput, Outcome};
 use crate::output::Output;
 
 const HEADING: &str =

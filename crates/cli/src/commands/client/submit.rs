@@ -6,15 +6,16 @@ use std::path::PathBuf;
 use indicatif::{HumanBytes, HumanCount};
 use trimtab_engine_torch::sandbox::{Contents, Environment, Isolation, Limits, Sandbox};
 use trimtab_job::JobSpec;
+use trimtab_launcher::cluster::NamedPython;
+use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 use trimtab_model::torch::{Asked, Code, TorchJob};
 use trimtab_pool::api::{Estimate, JobStatus, SpeedsQuery, Submission};
 
 use super::follow::until_done;
 use super::{ClientError, ID_PREFIX, Pool, note_if_stopped};
-use crate::launcher::cluster::{NamedPython, Session};
-use crate::launcher::failure::{BadInput, Failure, Outcome};
-use crate::launcher::process::memory;
 use crate::output::Output;
+use crate::process::memory;
+use crate::session::Session;
 
 /// A job file, and changes to it.
 #[derive(clap::Args)]

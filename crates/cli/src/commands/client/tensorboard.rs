@@ -8,12 +8,12 @@ use std::io::{BufReader, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use trimtab_launcher::failure::{BadInput, Outcome};
 use trimtab_pool::api::{JobStatus, StepRecord, StepsQuery};
 use trimtab_pool::{Client, ClientError, tensorboard};
 
 use super::Target;
 use super::follow::Feed;
-use crate::launcher::failure::{BadInput, Outcome};
 use crate::output::Output;
 
 const PAGE_STEPS_MAX: u32 = 1024;

@@ -1,11 +1,11 @@
 //! `trimtab user`: who may use the pool.
 
 use serde_json::json;
+use trimtab_launcher::failure::Outcome;
 use trimtab_pool::api::Role;
 
 use super::Pool;
 use super::table::columns;
-use crate::launcher::failure::Outcome;
 use crate::output::Output;
 
 #[derive(clap::Args)]

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use trimtab_launcher::failure::{Failure, Outcome};
 use trimtab_pool::api::{Verification, VerifyQuery};
 
 use super::Target;
 use super::long_read::{ReadingBar, StepRange};
-use crate::launcher::failure::{Failure, Outcome};
 use crate::output::Output;
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(2);

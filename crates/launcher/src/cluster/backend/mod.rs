@@ -1,0 +1,226 @@
+//! Starts processes and detects that they have ended, as child processes or through Slurm or Ray.
+//!
+//! Only hosts are started through Slurm or Ray. Every process's output goes to the cluster's `logs` folder.
+
+mod ray;
+mod slurm;
+
+use std::collections::HashMap;
+use std::process::{Command, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+use std::{fmt, fs, io};
+
+use rustix::process::{Signal, WaitOptions, wait};
+
+use self::ray::Ray;
+use super::folder::Folder;
+use super::layout::{Layout, Lifetime};
+use super::processes::Process;
+use super::settings::Backend;
+use crate::failure::{Failure, Outcome};
+use crate::process::presence::{self, Presence};
+use crate::process::{exists, parent_watch, signal};
+
+/// This is long, because Slurm is slow to cancel a job, and the kernel is slow to end a process with much
+/// memory.
+const STOP_TIMEOUT: Duration = Duration::from_secs(60);
+const ASK_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How a process ended. None ends because its work is done, whatever its status: `srun` exits with 0 when its node fails.
+#[derive(Debug, PartialEq)]
+pub enum Ending {
+    /// It exited with this status.
+    Failed(i32),
+    /// It was killed by a signal, or its machine went down.
+    Killed,
+}
+
+impl Ending {
+    /// Backends report a signal as a status that is negative, or above 128.
+    fn of_status(status: Option<i32>) -> Self {
+        match status {
+            Some(status @ 0..=128) => Self::Failed(status),
+            _ => Self::Killed,
+        }
+    }
+}
+
+impl fmt::Display for Ending {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Failed(status) => write!(formatter, "ended with exit status {status}; see its log"),
+            Self::Killed => write!(formatter, "was killed"),
+        }
+    }
+}
+
+/// Starts and stops processes for the supervisor. It reaps every child of this process.
+pub struct Launcher {
+    folder: Folder,
+    layout: Layout,
+    threads: usize,
+    /// For each child's pid: the id of the process that it is (or, for `srun`, stands for), and the signal
+    /// that stops it.
+    children: HashMap<u32, (String, Signal)>,
+    /// The machine that each host's last `srun` has asked for.
+    pins: HashMap<String, String>,
+    ray: Option<Ray>,
+}
+
+impl Launcher {
+    pub fn new(folder: Folder, layout: Layout, threads: usize) -> io::Result<Self> {
+        // An etcd whose `trimtab etcd` was killed becomes our child, and so leaves no zombie.
+        rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
+        Ok(Self { folder, layout, threads, children: HashMap::new(), pins: HashMap::new(), ray: None })
+    }
+
+    /// Starts a process, and gives its pid if that is known yet.
+    pub fn start(&mut self, process: &Process) -> io::Result<Option<u32>> {
+        let pin = pin(&self.folder, &self.layout, &process.id);
+        let machine = pin.as_deref();
+        match if self.layout.is_local(process.role) { Backend::Local } else { self.layout.settings.on } {
+            Backend::Local => {
+                let mut command = Command::new(&process.argv[0]);
+                if self.layout.lifetime != Lifetime::UntilDown {
+                    parent_watch::tie(&mut command);
+                }
+                self.spawn(&process.id, command.args(&process.argv[1..]), Signal::KILL).map(Some)
+            }
+            Backend::Slurm => {
+                let mut srun = slurm::srun(&self.layout, process, self.threads, machine);
+                self.pins.remove(&process.id);
+                self.pins.extend(pin.map(|machine| (process.id.clone(), machine)));
+                self.spawn(&process.id, &mut srun, Signal::TERM).map(|_| None)
+            }
+            Backend::Ray => {
+                let ray = match &mut self.ray {
+                    Some(ray) => ray,
+                    none => none.insert(Ray::start(self.folder.open_log("ray")?)?),
+                };
+                ray.run(process, &self.folder.log(&process.id), self.threads, machine).map(|()| None)
+            }
+        }
+    }
+
+    /// Whether the backend may choose where this process runs, although other hosts are bound to their machines.
+    pub fn is_unbound(&self, process: &Process) -> bool {
+        self.layout.settings.host_disks.is_some()
+            && !self.layout.is_local(process.role)
+            && pin(&self.folder, &self.layout, &process.id).is_none()
+    }
+
+    /// Whether this is a host that is bound to a machine, and does not run there yet.
+    pub fn awaits_its_machine(&self, process: &Process) -> bool {
+        !self.layout.is_local(process.role)
+            && pin(&self.folder, &self.layout, &process.id).is_some()
+            && !presence::is_taken(&self.folder.presences().join(&process.id))
+    }
+
+    /// Ends an `srun` that waits for a machine to which its host is no longer bound. Ray never waits for one that is down.
+    pub fn follow_pin(&mut self, id: &str) {
+        if self.pins.contains_key(id) && presence::is_cleared(&self.folder.presences().join(id)) {
+            self.pins.remove(id);
+            let sruns = self.children.iter().filter(|(_, (child, _))| child == id);
+            sruns.for_each(|(&pid, &(_, stop))| signal(pid, stop));
+        }
+    }
+
+    fn spawn(&mut self, id: &str, command: &mut Command, stop: Signal) -> io::Result<u32> {
+        let log = self.folder.open_log(id)?;
+        let pid = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?.id();
+        self.children.insert(pid, (id.to_owned(), stop));
+        Ok(pid)
+    }
+
+    /// The ids of the processes that have ended since the last call.
+    pub fn ended(&mut self) -> Vec<(String, Ending)> {
+        let mut ended = self.ray.as_mut().map(Ray::ended).unwrap_or_default();
+        self.ray.take_if(|ray| ray.is_gone());
+        while let Ok(Some((pid, status))) = wait(WaitOptions::NOHANG) {
+            if let Some((id, _)) = self.children.remove(&pid.as_raw_pid().unsigned_abs()) {
+                ended.push((id, Ending::of_status(status.exit_status())));
+            }
+        }
+        ended
+    }
+
+    /// Ends every process of the cluster, whoever started it.
+    pub fn stop_all(&mut self) -> Outcome {
+        // The servers are stopped first, so that they do not treat the stopping hosts as failures.
+        let mut children: Vec<_> = self.children.iter().collect();
+        children.sort_by_key(|(_, (id, _))| id.starts_with('h'));
+        children.into_iter().for_each(|(&pid, &(_, stop))| signal(pid, stop));
+        self.ray = None;
+        let outcome = sweep(&self.folder, &self.layout);
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        // An error means that no child is left.
+        while let Ok(reaped) = wait(WaitOptions::NOHANG)
+            && Instant::now() < deadline
+        {
+            if reaped.is_none() {
+                sleep(Duration::from_millis(2));
+            }
+        }
+        outcome
+    }
+}
+
+/// The machine that has a host's disk, and on which it must therefore restart.
+fn pin(folder: &Folder, layout: &Layout, host: &str) -> Option<String> {
+    layout.settings.host_disks.as_ref()?;
+    Presence::last(&folder.presences().join(host)).map(|last| last.machine)
+}
+
+/// Whether each of these `hosts` is bound to a machine that the backend knows to be down.
+pub async fn are_all_stranded(folder: &Folder, layout: &Layout, hosts: &[String]) -> bool {
+    let pins = Option::<Vec<_>>::from_iter(hosts.iter().map(|host| pin(folder, layout, host)));
+    let Some(pins) = pins else { return false };
+    match layout.settings.on {
+        Backend::Local => false,
+        Backend::Slurm => ask(slurm::list_nodes())
+            .await
+            .is_some_and(|nodes| !pins.iter().any(|machine| slurm::is_up(&nodes, machine))),
+        Backend::Ray => ask(ray::list_live_machines())
+            .await
+            .is_some_and(|live| !live.lines().any(|line| pins.iter().any(|machine| machine == line))),
+    }
+}
+
+/// What a backend's command prints, if it succeeds in time.
+async fn ask(command: Command) -> Option<String> {
+    let mut command = tokio::process::Command::from(command);
+    let output = command.stdin(Stdio::null()).kill_on_drop(true).output();
+    let output = tokio::time::timeout(ASK_TIMEOUT, output).await.ok()?.ok()?;
+    String::from_utf8(output.stdout).ok().filter(|_| output.status.success())
+}
+
+/// Ends every process of the folder's cluster, and waits until they are gone. It needs no supervisor.
+pub fn sweep(folder: &Folder, layout: &Layout) -> Outcome {
+    if layout.settings.on == Backend::Slurm {
+        slurm::cancel(layout);
+    }
+    let mut taken: Vec<_> =
+        fs::read_dir(folder.presences()).into_iter().flatten().flatten().map(|file| file.path()).collect();
+    let mut dying = Vec::new();
+    let deadline = Instant::now() + STOP_TIMEOUT;
+    loop {
+        taken.retain(|file| presence::is_taken(file));
+        for running in taken.iter().filter_map(|file| Presence::of(file)).filter(Presence::is_here) {
+            for pid in [running.holder_pid, running.pid] {
+                signal(pid, Signal::KILL);
+                dying.push(pid);
+            }
+        }
+        dying.retain(|&pid| exists(pid));
+        if taken.is_empty() && dying.is_empty() {
+            return Ok(());
+        }
+        if Instant::now() > deadline {
+            return Err(Failure::other(format!(
+                "some processes will not stop: the holders of {taken:?}, pids {dying:?}"
+            )));
+        }
+        sleep(Duration::from_millis(5));
+    }
+}

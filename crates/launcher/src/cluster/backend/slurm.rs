@@ -1,0 +1,49 @@
+//! Runs hosts as Slurm jobs. Each has its own `srun`, so hosts start and stop independently and use whatever
+//! capacity is free.
+
+use std::process::{Command, Stdio};
+
+use crate::cluster::layout::Layout;
+use crate::cluster::processes::Process;
+
+/// Runs the host, on `machine` if one is named, and lasts as long as it does.
+pub fn srun(layout: &Layout, host: &Process, threads: usize, machine: Option<&str>) -> Command {
+    let mut srun = Command::new("srun");
+    // Inside an allocation each srun is a step, and --exact keeps the first from taking all its cores.
+    srun.args(["--nodes=1", "--ntasks=1", "--exact", "--unbuffered", "--chdir=/"])
+        .arg(format!("--job-name={}", layout.name))
+        .arg(format!("--comment={}", host.id))
+        .arg(format!("--cpus-per-task={threads}"))
+        .args(machine.map(|name| format!("--nodelist={}", short_name(name))))
+        .args(&layout.settings.srun_args)
+        .args(&host.argv);
+    srun
+}
+
+fn short_name(machine: &str) -> &str {
+    machine.split_once('.').map_or(machine, |(name, _)| name)
+}
+
+/// Prints each node's state and its two names.
+pub fn list_nodes() -> Command {
+    let mut sinfo = Command::new("sinfo");
+    sinfo.args(["--noheader", "--all", "--Node", "--format=%T %N %n"]);
+    sinfo
+}
+
+/// Whether `machine` takes jobs, by the output of [`list_nodes`]. A star marks a node that does not respond.
+pub fn is_up(nodes: &str, machine: &str) -> bool {
+    nodes.lines().filter_map(|line| line.split_once(' ')).any(|(state, names)| {
+        let is_out = state.ends_with('*') || ["down", "drain", "fail"].iter().any(|it| state.starts_with(it));
+        !is_out && names.split(' ').any(|name| short_name(name) == short_name(machine))
+    })
+}
+
+/// Cancels the cluster's jobs, whether they run or wait.
+pub fn cancel(layout: &Layout) {
+    let outcome =
+        Command::new("scancel").arg(format!("--name={}", layout.name)).stdout(Stdio::null()).status();
+    if let Err(error) = outcome {
+        tracing::warn!("cannot run scancel: {error}");
+    }
+}
