@@ -1,0 +1,198 @@
+"""Fills a small pool with a release's program, and stores it in old_pools/ for test_old_pools.py.
+
+    python python/tests/make_old_pool.py RELEASE PROGRAM
+
+It needs etcd, and a `python3` with PyTorch. A stored pool stands for what users have, so never make one again.
+Beside the pool's folder, its archive and its data, each holds `answers.json`, with what that program answered.
+"""
+
+import hashlib
+import json
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import torch
+
+HERE = Path(__file__).parent
+KEPT_STEP = 6
+FURTHER_STEPS = 6
+JOB = f"""
+tokens_per_step = 256
+optimizer.schedule = "constant"
+eval = {{ tokens = 64, every = 0 }}
+balance.capacity_factor = 1.0
+save.keep_every = {KEPT_STEP}
+"""
+NATIVE = "model = { hidden = 16, layers = 1, seq_len = 16, experts = 4, expert_width = 8 }\n"
+OWN = """
+model.code = "code"
+model.seq_len = 16
+model.args = { layers = 1, hidden = 8, width = 8, experts = 4 }
+"""
+SHAPES = {
+    "done": NATIVE + 'hosts = 2\nbalance.overflow = "drop"\nsteps = 9',
+    "archived": NATIVE + "hosts = 3\nsave.copies = 3\nseed = 2\nsteps = 8",
+    "paused": NATIVE + "hosts = 3\nsave.snapshot_every = 4\nsteps = 100000",
+    "cancelled": NATIVE + 'hosts = 2\nsave.every = 3\noptimizer.kind = "muon"\nsteps = 100000',
+    "torch": OWN + "hosts = 2\nsteps = 100000",
+}
+
+
+def home_of(release):
+    """Where the pool was made. Its jobs name the data in that folder."""
+    return Path(f"/tmp/trimtab-pool-{release}")
+
+
+def torch_platform():
+    """What the bits of a PyTorch job depend on."""
+    lines = Path("/proc/cpuinfo").read_text().splitlines()
+    return [torch.__version__, *sorted({line for line in lines if line.startswith(("model", "flags"))})]
+
+
+def digest_of(content):
+    return hashlib.sha256(content).hexdigest()
+
+
+class Pool:
+    """The cluster in `folder`, as its users see it through `program`."""
+
+    def __init__(self, program, folder, data, *flags):
+        self.program, self.folder = program, folder
+        self.flags = [
+            "--hosts=4",
+            "--threads=1",
+            f"--data-root={data}",
+            f"--archive={folder}/archive",
+            *flags,
+        ]
+
+    def attempt(self, *words):
+        command = [self.program, *map(str, words), f"--dir={self.folder}/cluster", "--json"]
+        return subprocess.run(command, capture_output=True, text=True, timeout=300, cwd=self.folder)
+
+    def __call__(self, *words):
+        done = self.attempt(*words)
+        assert done.returncode == 0, (words, done.stdout[-1000:], done.stderr[-1000:])
+        return [json.loads(line) for line in done.stdout.splitlines()]
+
+    def __enter__(self):
+        self("cluster", "up", *self.flags)
+        return self
+
+    def __exit__(self, *_):
+        self("cluster", "down")
+
+    def await_status(self, job, holds):
+        deadline = time.monotonic() + 300
+        while not holds(status := self("status", job)[0]):
+            assert status["state"] != "failed" and time.monotonic() < deadline, status
+            time.sleep(0.01)
+        return status
+
+    def stop_after(self, job, step, order="pause"):
+        self.await_status(job, lambda status: status["saved_step"] >= step)
+        self(order, job)
+
+    def weights(self, job, *flags):
+        with tempfile.TemporaryDirectory(dir=self.folder) as out:
+            self("export", job, out, *flags)
+            return digest_of(Path(out, "model.safetensors").read_bytes())
+
+    def drops(self, job, *flags):
+        rows = self("drops", job, *flags)
+        return {"count": len(rows), "digest": digest_of(json.dumps(rows, sort_keys=True).encode())}
+
+    def view(self, job):
+        status = self("status", job)[0]
+        return {key: status.get(key) for key in ("name", "user", "saved_step", "digest", "parent")} | {
+            "steps": self("steps", job),
+            "drops": self.drops(job),
+            "rerouted": self.drops(job, "--rerouted"),
+            "weights": self.weights(job),
+            "kept weights": self.weights(job, f"--step={KEPT_STEP}"),
+        }
+
+    def digests_until(self, job, step):
+        return [record.get("digest") for record in self("steps", job)[:step]]
+
+    def fork(self, job):
+        """Trains on from the kept step with another learning rate, and returns the new job's id."""
+        new, last = f"{job}-fork", KEPT_STEP + FURTHER_STEPS
+        changes = [f"--set=steps={last}", f"--set=name={new}", "--set=optimizer.lr=0.001"]
+        self("fork", job, f"--id={new}", f"--step={KEPT_STEP}", *changes)
+        return new
+
+
+def prepare_data(program, home):
+    draw = random.Random(7)
+    words = ["".join(draw.choices("etaoinshrdlu", k=draw.randint(2, 8))) for _ in range(400)]
+    text = home / "words.txt"
+    text.write_text(" ".join(draw.choices(words, [1 / (rank + 1) for rank in range(400)], k=10000)))
+    subprocess.run([program, "data", "prepare", home / "data", f"--source=text={text}"], check=True)
+
+
+def fill(pool):
+    """Returns what the pool then answers."""
+    shutil.copytree(HERE.parents[1] / "examples/models/handwritten", pool.folder / "code")
+    for job, shape in SHAPES.items():
+        (pool.folder / "job.toml").write_text(f'name = "{job}"\ndata.path = "{pool.folder}/data"{JOB}{shape}')
+        pool("submit", "job.toml", f"--id={job}", "--no-wait")
+        if job in ("done", "archived"):
+            pool.await_status(job, lambda status: status["state"] == "done")
+        else:
+            pool.stop_after(job, KEPT_STEP + 3, "cancel" if job == "cancelled" else "pause")
+    jobs = [*SHAPES, pool.fork("done")]
+    for job in jobs:
+        pool("archive", job)
+    views = {job: pool.view(job) for job in jobs}
+    pool("delete", "archived")
+    pool("drain", "h3")
+    tokens = {user: pool("user", "add", user)[0]["token"] for user in ("kept", "revoked")}
+    pool("user", "revoke", "revoked")
+    states = {job["id"]: job["state"] for job in pool("queue")}
+    logs = {job: pool("logs", job) for job in states}
+    return {"views": views, "states": states, "logs": logs, "tokens": tokens, "users": pool("user", "list")}
+
+
+def go_on(pool, views):
+    """Returns the digests with which the release itself continues the stored jobs."""
+    digests = {}
+    for job in "paused", "torch":
+        last = views[job]["saved_step"] + FURTHER_STEPS
+        pool("resume", job)
+        pool.stop_after(job, last)
+        digests[job] = pool.digests_until(job, last)
+    for job in "paused", "cancelled", "torch":
+        fork = pool.fork(job)
+        digests[fork] = pool.digests_until(fork, KEPT_STEP + FURTHER_STEPS)
+    return digests
+
+
+def make(release, program):
+    home = home_of(release)
+    home.mkdir()
+    prepare_data(program, home)
+    pool, stored = Pool(program, home, home / "data", "--store=etcd"), home / "stored"
+    with pool:
+        answers = fill(pool)
+    stored.mkdir()
+    subprocess.run(
+        ["cp", "-a", "--sparse=always", "cluster", "archive", "data", stored], cwd=home, check=True
+    )
+    with pool:
+        answers |= {"later digests": go_on(pool, answers["views"]), "torch platform": torch_platform()}
+    (stored / "answers.json").write_text(json.dumps(answers))
+    # The processes' own logs are no part of what a pool has stored.
+    shutil.rmtree(stored / "cluster/logs")
+    tar = ["tar", "--create", "--sparse", "--owner=0", "--group=0", "--use-compress-program=xz -9"]
+    subprocess.run([*tar, f"--file={HERE}/old_pools/{release}.tar.xz", "."], cwd=stored, check=True)
+    shutil.rmtree(home)
+
+
+if __name__ == "__main__":
+    make(sys.argv[1], Path(sys.argv[2]).resolve())

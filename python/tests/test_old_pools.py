@@ -1,0 +1,149 @@
+"""The pools that earlier releases stored open whole. make_old_pool.py says what is in them."""
+
+import json
+import shutil
+import subprocess
+import tempfile
+import urllib.error
+import urllib.request
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from make_old_pool import FURTHER_STEPS, HERE, KEPT_STEP, Pool, home_of, torch_platform
+
+from trimtab._program import find_program
+
+# A job of other arithmetic never resumes, and goes on as a fork.
+HAS_TODAYS_ARITHMETIC = {"4fcd48e": False, "14289529": True}
+# What CHANGELOG.md asks of the first start.
+UPGRADE_FLAGS = {"4fcd48e": [], "14289529": []}
+
+each_release = pytest.mark.parametrize("release", HAS_TODAYS_ARITHMETIC)
+
+
+def unpack(release, folder):
+    """Returns the stopped pool, and what the release answered."""
+    subprocess.run(["tar", "-xf", HERE / f"old_pools/{release}.tar.xz"], cwd=folder, check=True)
+    home = home_of(release)
+    with tempfile.TemporaryDirectory(dir=home.parent) as staged:
+        shutil.copytree(folder / "data", f"{staged}/home/data")
+        # This fails if another test has put the same data there.
+        with suppress(OSError):
+            Path(staged, "home").rename(home)
+    # A moved pool keeps etcd's ports, and tests run side by side.
+    layout = folder / "cluster/control/layout.json"
+    layout.write_text(json.dumps(json.loads(layout.read_text()) | {"ports": {}}))
+    pool = Pool(Path(find_program()).absolute(), folder, home / "data", *UPGRADE_FLAGS[release])
+    return pool, json.loads((folder / "answers.json").read_text())
+
+
+def without_new_fields(now, then):
+    if isinstance(now, dict) and isinstance(then, dict):
+        return {key: without_new_fields(value, then[key]) for key, value in now.items() if key in then}
+    if isinstance(now, list) and isinstance(then, list) and len(now) == len(then):
+        return list(map(without_new_fields, now, then))
+    return now
+
+
+def assert_includes(now, then):
+    assert without_new_fields(now, then) == then
+
+
+def has_the_old_bits(release, answers, job):
+    is_portable = not job.startswith("torch") or answers["torch platform"] == torch_platform()
+    return HAS_TODAYS_ARITHMETIC[release] and is_portable
+
+
+def assert_reads_as_before(pool, release, answers, job):
+    assert_includes(pool.view(job), answers["views"][job])
+    if has_the_old_bits(release, answers, job):
+        (verified,) = pool("verify", job)
+        assert verified["recomputed"], job
+    else:
+        # Only the newest step would be computed again.
+        (verified,) = pool("verify", job, f"--to={answers['views'][job]['saved_step'] - 1}")
+    assert verified["problems"] == []
+
+
+def status_for(pool, token):
+    url = json.loads((pool.folder / "cluster/cluster.json").read_text())["url"]
+    request = urllib.request.Request(f"{url}/v1/jobs", headers={"Authorization": f"Bearer {token}"})
+    try:
+        return urllib.request.urlopen(request).status
+    except urllib.error.HTTPError as error:
+        return error.code
+
+
+def assert_is_whole(pool, release, answers):
+    for job, state in answers["states"].items():
+        assert_reads_as_before(pool, release, answers, job)
+        assert pool("status", job)[0]["state"] == state
+    assert [job["id"] for job in pool("queue")] == list(answers["states"])
+    assert_includes(pool("user", "list"), answers["users"])
+    assert [status_for(pool, answers["tokens"][user]) for user in ("kept", "revoked")] == [200, 401]
+    assert [host["state"].startswith("drain") for host in pool("hosts")] == [False, False, False, True]
+
+
+def assert_resumes(pool, release, answers, job):
+    digests = answers["later digests"][job]
+    if has_the_old_bits(release, answers, job):
+        pool("resume", job)
+        pool.stop_after(job, len(digests))
+        assert pool.digests_until(job, len(digests)) == digests
+    elif not HAS_TODAYS_ARITHMETIC[release]:
+        pool("resume", job)
+        status = pool.await_status(job, lambda status: "trimtab fork" in (status.get("reason") or ""))
+        assert (status["state"], status["digest"]) == ("stalled", answers["views"][job]["digest"])
+        pool("pause", job)
+
+
+def assert_forks(pool, release, answers, job):
+    fork = pool.fork(job)
+    records = pool("steps", fork)
+    assert len(records) == KEPT_STEP + FURTHER_STEPS
+    assert_includes(records[:KEPT_STEP], answers["views"][job]["steps"][:KEPT_STEP])
+    assert pool.weights(fork, f"--step={KEPT_STEP}") == answers["views"][job]["kept weights"]
+    if has_the_old_bits(release, answers, job):
+        assert pool.digests_until(fork, len(records)) == answers["later digests"][fork]
+
+
+@each_release
+def test_it_opens_whole_and_its_jobs_go_on(release, tmp_path):
+    pool, answers = unpack(release, tmp_path)
+    # Its members' disks are copies now, and have no vote.
+    pool("recover-etcd", "--no-wait")
+    with pool:
+        assert_is_whole(pool, release, answers)
+        for job, lines in answers["logs"].items():
+            assert lines
+            assert_includes(pool("logs", job)[: len(lines)], lines)
+        for job in "paused", "cancelled", "torch":
+            assert_forks(pool, release, answers, job)
+        for job in "paused", "torch":
+            assert_resumes(pool, release, answers, job)
+        assert pool.attempt("status", "id:archived").returncode == 2
+        pool("restore", "archived", "--id=again")
+        assert_includes(pool.view("again"), answers["views"]["archived"])
+
+
+@each_release
+def test_it_opens_whole_without_its_store(release, tmp_path):
+    pool, answers = unpack(release, tmp_path)
+    for name in "etcd", "servers":
+        shutil.rmtree(tmp_path / "cluster" / name)
+    with pool:
+        assert_is_whole(pool, release, answers)
+        assert_resumes(pool, release, answers, "paused")
+
+
+@each_release
+def test_a_new_pool_restores_every_job_from_its_archive(release, tmp_path):
+    pool, answers = unpack(release, tmp_path)
+    shutil.rmtree(tmp_path / "cluster")
+    with pool:
+        for job in answers["views"]:
+            pool("restore", job)
+            assert_reads_as_before(pool, release, answers, job)
+        assert_forks(pool, release, answers, "paused")
+        assert_resumes(pool, release, answers, "paused")
