@@ -11,7 +11,7 @@ until they had settled. And with every user's recent use at zero, the turn went 
 |---|---|
 | Rebuild the grants from the rank that each host says it last had | It needs no write. But a host that is late, or was restarted too, says nothing, and the users' turns are still lost. Not built. |
 | Keep the hosts in the job's record | Every commit would write up to 1,000 names. Not built. |
-| **One record of all grants and of each user's recent use** | Built ([`handover.rs`](../crates/coordinator/src/jobs/handover.rs)). It is written when a grant changes, and otherwise every 30 s. It is only a hint, so its loss costs what every restart used to. |
+| **One record of all grants and of each user's recent use** | Built ([`handover.rs`](../crates/coordinator/src/tasks/jobs/handover.rs)). It is written when a grant changes, and otherwise every 30 s. It is only a hint, so its loss costs what every restart used to. |
 
 A job's hosts are reserved for it for up to 15 s while some are yet to report. It starts at once if those present are enough. The price is that the rest
 may stand idle for that long if one never returns.

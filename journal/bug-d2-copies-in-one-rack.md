@@ -6,7 +6,7 @@ If the second rack's hosts were `--storage-only`, the job's state was never ther
 **Cause.** Copysets are fixed when a generation is formed, and a job that had all the hosts it wanted got no new one. A generation's spare holders
 were taken from the hosts that can train.
 
-**Fix.** [`suitability.rs`](../crates/coordinator/src/jobs/suitability.rs) says which hosts may keep a job's copies, and has storage-only hosts among them.
+**Fix.** [`suitability.rs`](../crates/coordinator/src/state/jobs/suitability.rs) says which hosts may keep a job's copies, and has storage-only hosts among them.
 A generation whose copies lie in too few failure domains ends with the first step that it saves once a trusted spare in another domain has been
 answering for 3 s ([N124](bug-n124-rack-lost-as-another-returns.md) has since removed both waits). Until then `status` says that the copies are in one failure domain, as it did before.
 

@@ -5,7 +5,7 @@
 **Cause.** This is what remained of [D3](bug-d3-d7-k2-whose-a-folder-is.md). A folder with no identity was taken over, since every folder of an upgraded pool is such a one, and nothing in it is derived from its pool's secret.
 
 **Fix.** The pool need not know whose such a folder is, as long as it learns nothing from it. A host that finds files and no identity writes none, and names its revisions and submissions when it calls the leader.
-[The leader](../crates/coordinator/src/membership/unclaimed.rs) admits it only if it knows the host and each of those jobs, and if no revision is later than its own or has a token or a quarantine that it lacks.
+[The leader](../crates/coordinator/src/tasks/membership/unclaimed.rs) admits it only if it knows the host and each of those jobs, and if no revision is later than its own or has a token or a quarantine that it lacks.
 That holds in an upgrade, for drained hosts too, because everything is in the store before it is on a disk. The folder gets its identity with its first revision. A host that is refused has no session, so no inventory lists it.
 
 A lost store and another pool's folder look alike, so there the operator decides, with `--former-pool none`. A local cluster claims the disks in its own folder at its first start under this version.

@@ -17,15 +17,15 @@ We built only the last of these. The others were judged by reading the code.
 
 ## The design
 
-- [`Event`](../crates/coordinator/src/term/event.rs) lists everything that can change the state, and `State::handle` says where each is decided.
+- [`Event`](../crates/coordinator/src/state/event.rs) lists everything that can change the state, and `State::handle` says where each is decided.
   It does no I/O and never waits.
-- [`Order`](../crates/coordinator/src/term/order.rs) lists everything that can follow. `Term::handle` carries the orders out before it takes the next
+- [`Order`](../crates/coordinator/src/state/order.rs) lists everything that can follow. `Term::handle` carries the orders out before it takes the next
   event, so a host gets them in the order in which they were decided.
 - Some orders must be finished before a job's next generation, such as fencing off a step that a faulty host computed. Those go back to the job's
-  driver as its *duties*. [`conclusion.rs`](../crates/coordinator/src/jobs/conclusion.rs) decides them, and the driver only carries them out.
+  driver as its *duties*. [`conclusion.rs`](../crates/coordinator/src/state/jobs/conclusion.rs) decides them, and the driver only carries them out.
 - Everybody else gets `&State`, so the compiler rejects a change that is not an event. There is still a mutex, because requests read on other
   threads. It is private, and is taken in two functions.
-- The register is one module, whose fields are private. Its part of the events is [`Change`](../crates/coordinator/src/register/change.rs).
+- The register is one module, whose fields are private. Its part of the events is [`Change`](../crates/coordinator/src/state/register/change.rs).
 
 Events have no answers, so three things had to be done differently. A connection gets its number from the acceptor. Pinning a step is a read, which clones an
 `Arc` that the state sets aside when the next step is saved. A driver that finds no hosts stops, and the next tick starts another if hosts came meanwhile.

@@ -11,7 +11,7 @@ stopped a healthy job to add them, and the job saved nothing for 54 s, and later
 ## What was built
 
 The leader asks hosts to *probe* each other: to open a fresh connection and complete the handshake
-([`probe.rs`](../crates/protocol/src/probe.rs), [`health/links/`](../crates/coordinator/src/health/links/mod.rs)).
+([`probe.rs`](../crates/protocol/src/probe.rs), [`health/links/`](../crates/coordinator/src/state/health/links/mod.rs)).
 
 | When | Which pairs | What follows |
 |---|---|---|
@@ -91,7 +91,7 @@ The machine had a load of about 100. **This does not fully keep the 30 s.** The 
 about 10 s for a step. Finding it would need a measure of each link's speed or retransmissions, which we do not have.
 
 **Keeping it out.** Blaming the right end was not enough, since the host passes the next probe, returned after 20 s, and was forgiven after 20 s of slow steps. So
-[`culprits.rs`](../crates/coordinator/src/health/links/culprits.rs) now calls a host a *suspect* if its link with another peer has failed before, and no 15 minutes have passed without a failure.
+[`culprits.rs`](../crates/coordinator/src/state/health/links/culprits.rs) now calls a host a *suspect* if its link with another peer has failed before, and no 15 minutes have passed without a failure.
 That is longer than the longest backoff. A suspect stays out for 60 s, doubling up to 10 minutes, and saved steps do not reset this. Restores read from it last, and its peers' records are cleared of it.
 My first version gave each remembered link its own age. A unit test showed that a suspect then lost its record during its longest backoffs, so the whole record now ages from the last failure.
 

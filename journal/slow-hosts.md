@@ -15,7 +15,7 @@ timeout. Five mechanisms each checked that one part was alive, and nothing check
 
 The design asked for the first. The last answers the same question with reports of a fixed size, and the answer comes with its reason.
 
-A host has a *symptom* if one of its parts is both slower than the median host's and busy for more of the time ([`symptoms.rs`](../crates/coordinator/src/health/symptoms.rs)).
+A host has a *symptom* if one of its parts is both slower than the median host's and busy for more of the time ([`symptoms.rs`](../crates/coordinator/src/state/health/symptoms.rs)).
 Both are needed. Rank 0's disk is the busiest because it writes more files, and a slow disk that is hidden behind the next step costs nothing.
 A round trip counts against both of its ends, so the worst end is compared with the round trips that it has no part in. Only a link on which bytes arrive is timed.
 A dead link thus stays with [the probes](dead-links.md), which can tell its two ends apart.
@@ -23,7 +23,7 @@ A dead link thus stays with [the probes](dead-links.md), which can tell its two 
 ## Leaving it out
 
 A symptom alone does nothing, since healthy machines of one type differ by a factor of two. While a host has one, it is charged the time by which the job falls behind the
-pace that it would have without the host. It goes when that passes the cost of regrouping, which is the ski-rental rule ([`cost.rs`](../crates/coordinator/src/health/cost.rs)).
+pace that it would have without the host. It goes when that passes the cost of regrouping, which is the ski-rental rule ([`cost.rs`](../crates/coordinator/src/state/health/cost.rs)).
 A job that has been slow from its first step has no better pace to compare with, so a gross symptom is charged 40% of the time regardless. Afterwards the leader
 compares the job's steps with and without the host. If nothing was gained, the host comes back and the job tolerates that pace for five minutes, and then for twice as long.
 
@@ -32,7 +32,7 @@ compares the job's steps with and without the host. If nothing was gained, the h
 | Option | Verdict |
 |---|---|
 | After a time that doubles, as before | After its faults had ended, `e16754d` stayed on 122 of 128 hosts for four minutes. A fixed 45 s would instead lose about 10 s in each minute of a lasting fault. |
-| **Test the slow part while the host is out** | Built ([`checkups.rs`](../crates/coordinator/src/health/checkups.rs)). The same test on healthy hosts is the control. |
+| **Test the slow part while the host is out** | Built ([`checkups.rs`](../crates/coordinator/src/tasks/health/checkups.rs)). The same test on healthy hosts is the control. |
 
 The tests must pass for 27 s, so that a fault which comes and goes every 20 s costs one restart and not one for each time.
 

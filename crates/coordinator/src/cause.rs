@@ -1,6 +1,4 @@
-//! Cuts a cause short. It may quote whatever a user has put in a file or a model.
-//!
-//! Invariant: lengths are those of the text as JSON, which is how the metadata store gets it.
+//! Keeps the words of a cause short. It may quote whatever a user has put in a file or a model, or name every host.
 
 /// For a cause that is shown, or stored once. It has room for a model's traceback.
 pub(crate) const BYTES_MAX: usize = 8 << 10;
@@ -29,6 +27,15 @@ fn fitting_bytes(chars: impl Iterator<Item = char>, room_bytes: usize) -> usize 
         Some(it.len_utf8())
     };
     chars.scan(room_bytes, take).sum()
+}
+
+pub(crate) const NAMED_HOSTS_MAX: usize = 8;
+
+/// The first `count_max` of `names`, and how many more there are.
+pub(crate) fn name_some(names: impl ExactSizeIterator<Item = String>, count_max: usize) -> String {
+    let (more, named) =
+        (names.len().saturating_sub(count_max), Vec::from_iter(names.take(count_max)).join(", "));
+    if more == 0 { named } else { format!("{named} and {more} more") }
 }
 
 #[cfg(test)]

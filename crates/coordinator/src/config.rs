@@ -1,12 +1,16 @@
 //! The settings and services that a server gives its coordinator.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use trimtab_job::DataRoots;
+use trimtab_metastore::MetaStore;
 use trimtab_net::{Endpoint, Platform};
 
 use crate::policy::Policy;
-use trimtab_metastore::MetaStore;
+
+/// A lease that has not been renewed for this long may be taken over.
+pub(crate) const LAPSE: Duration = Duration::from_secs(4);
 
 /// What a coordinator is built from.
 pub struct CoordinatorConfig {

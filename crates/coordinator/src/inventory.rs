@@ -4,15 +4,12 @@
 //! count too few copies, but never counts one that the disk did not list.
 //! A disk whose syncs are too slow for a listing may still name its files. Those are read as a last resort, and are no copies.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::time::Duration;
 
 use blake3::Hash;
 use bytes::Bytes;

@@ -7,43 +7,37 @@
 //!   store and from an inventory of the hosts' disks.
 //! - Nothing of a step is shown before its swap has succeeded.
 //!
-//!
+//! Each module imports only from those above it in this table.
 //!
 //! | Module | Contents |
 //! |---|---|
+//! | `error`, `cause` | Why a request fails, and how such words are kept short. |
 //! | `record`, `inventory` | What the store says about a job, and what the hosts' disks hold. |
-//! | `register` | Keeps a copy of what matters on every host, and so decides whether the store is current. |
 //! | `policy`, `scheduler` | Which job runs on which hosts: the interface, and the fair-share policy. |
 //! | `config` | What a coordinator is built from. |
-//! | `election` | The leader's lease, and its compare-and-swap writes to the metadata store. |
-//! | `term` | The owner of the leader's state: the events that change it, and the orders that follow. |
-//! | `membership` | The connection to each host, and the stored list of hosts. |
-//! | `health` | Which hosts are slow, stuck or cut off, and every step's deadline. |
-//! | `jobs` | Scheduling, generations, commits, blame and restore. |
-//! | `repair` | Re-replication and garbage collection of files. |
+//! | `state` | What the leader knows, and all its decisions about jobs, hosts' health and the register. No I/O. |
+//! | `store` | One term's compare-and-swap writes to the metadata store. |
+//! | `tasks` | The I/O of a term: election, membership, commits, probes and repair. |
 //! | `api` | The [`Leader`] handle, which the HTTP API calls. |
 //! | `server` | [`serve`], which runs all of the above. Start reading here. |
 
 mod api;
 mod cause;
 mod config;
-mod election;
-mod health;
+mod error;
 mod inventory;
-mod jobs;
-mod membership;
 mod policy;
 mod record;
-mod register;
-mod repair;
 mod scheduler;
 mod server;
-mod term;
+mod state;
+mod store;
+mod tasks;
 
 pub use api::drops::{DropPosition, Listed};
 pub use api::fork::Fork;
 pub use api::import::Importing;
-pub use api::leader::{Leader, LeaderError};
+pub use api::leader::Leader;
 pub use api::losses::FormerOwner;
 pub use api::missing::Missing;
 pub use api::reading::SavedStep;
@@ -51,13 +45,15 @@ pub use api::sequencer::Sequencer;
 pub use api::verify::Verification;
 pub use api::view::{HostState, HostView, JobState, JobView, Recovering};
 pub use config::CoordinatorConfig;
-pub use health::Stall;
-pub use jobs::assign::host_shapes;
-pub use jobs::output::MODEL_OUTPUT;
+pub use error::LeaderError;
 pub use policy::{Claim, Grant, Offer, Policy};
 pub use record::{CachedFile, DesiredState, Recovery, StopMarker, Submission};
-pub use register::Account;
-pub use register::{SuspectSteps, note_restored_store};
 pub use scheduler::fair_share::{FairShare, hosts_wanted};
 pub use server::{Role, serve};
-pub use term::Copies;
+pub use state::Copies;
+pub use state::health::Stall;
+pub use state::jobs::assign::host_shapes;
+pub use state::jobs::output::MODEL_OUTPUT;
+pub use state::register::Account;
+pub use state::register::SuspectSteps;
+pub use tasks::register::note_restored_store;

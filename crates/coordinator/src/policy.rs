@@ -1,6 +1,8 @@
 //! The interface between the coordinator and the scheduler that decides which job runs where.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;

@@ -10,16 +10,18 @@
 //!
 //! The `serde` renames keep the field names that earlier versions stored.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_job::{Job, SelfTest};
+use trimtab_metastore::encode;
 
 use crate::cause;
-use trimtab_metastore::encode;
 
 /// The state that a job should be in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

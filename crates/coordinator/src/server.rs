@@ -4,19 +4,22 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use tokio::sync::watch;
+use trimtab_metastore::MetaStoreError;
 use trimtab_net::Acceptor;
 
 use crate::api::leader::Leader;
 use crate::config::CoordinatorConfig;
-use crate::election::Tenure;
-use crate::election::store::{Deposed, POLL, TermStore};
-use crate::membership::reach::{self, Callers, Reach};
-use crate::register::Memory;
-use crate::register::upkeep;
-use crate::repair::Repairer;
-use crate::term::{State, Term};
-use crate::{election, jobs, membership, register};
-use trimtab_metastore::MetaStoreError;
+use crate::error::Deposed;
+use crate::state::State;
+use crate::state::register::Memory;
+use crate::store::{POLL, TermStore};
+use crate::tasks::election::reach::{self, Callers, Reach};
+use crate::tasks::election::{self, Tenure};
+use crate::tasks::jobs::{self, handover, records};
+use crate::tasks::membership;
+use crate::tasks::register::{self, upkeep};
+use crate::tasks::repair::Repairer;
+use crate::tasks::term::Term;
 
 /// What this server is at the moment.
 #[derive(Clone, Default)]
@@ -116,11 +119,9 @@ async fn begin(
         TermStore::new(config.store.clone()),
         State::new((config.policy)(), config.expected_hosts, config.trains, memory),
     );
-    (state.jobs, ()) = futures::try_join!(
-        jobs::records::load(&store, config.platform),
-        membership::load(&store, &mut state)
-    )?;
-    jobs::handover::load(&*store.inner, &mut state, (config.platform.unix_time_s)()).await?;
+    (state.jobs, ()) =
+        futures::try_join!(records::load(&store, config.platform), membership::load(&store, &mut state))?;
+    handover::load(&*store.inner, &mut state, (config.platform.unix_time_s)()).await?;
     register::load(&store, &mut state).await?;
     Ok(Arc::new(Term::new(id, config.clone(), tenure, store, state)))
 }

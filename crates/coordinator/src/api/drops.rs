@@ -13,8 +13,9 @@ use trimtab_balance::{DropRecord, LogRecord, RerouteRecord, decode_log};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::saved::drop_log::{Part, StepDrops};
 
-use crate::api::leader::{Leader, LeaderError};
+use crate::api::leader::Leader;
 use crate::api::reading::{SavedStep, garbled};
+use crate::error::LeaderError;
 
 const SORTED_DROPS_MAX: u64 = 1 << 20;
 const READS_AT_ONCE: usize = 16;

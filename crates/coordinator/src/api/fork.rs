@@ -15,7 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
@@ -27,13 +28,14 @@ use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::replay::encode_job;
 
 use crate::api::import::too_few;
-use crate::api::leader::{Leader, LeaderError};
+use crate::api::leader::Leader;
 use crate::api::reading::SavedStep;
 use crate::api::view::JobView;
-use crate::jobs::records;
-use crate::jobs::restore::{check_computed_from, read_manifest};
+use crate::error::LeaderError;
 use crate::record::{Saved, Submission};
-use crate::repair::whole_forms::replay_on_holders;
+use crate::tasks::jobs::loadable::{check_computed_from, read_manifest};
+use crate::tasks::jobs::records;
+use crate::tasks::repair::whole_forms::replay_on_holders;
 
 const FILES_AT_ONCE: usize = 64;
 /// The register lists the id of every fork until its files are known to be a job's or gone, and the store must take the register.

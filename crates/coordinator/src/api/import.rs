@@ -18,17 +18,19 @@ use trimtab_checkpoint::files::{File, FileId, disk_margin};
 use trimtab_checkpoint::saved::{Manifest, proven_step};
 use trimtab_job::Job;
 
-use crate::api::leader::{Leader, LeaderError};
+use crate::api::leader::Leader;
 use crate::api::sequencer::Subject;
 use crate::api::view::JobView;
+use crate::cause::{NAMED_HOSTS_MAX, name_some};
+use crate::error::LeaderError;
 use crate::inventory::Inventory;
-use crate::jobs::records;
-use crate::jobs::restore::{
-    NAMED_HOSTS_MAX, check_replaces_nothing, may_have_a_later_step, name_some, read_manifest,
-};
 use crate::record::{JobRecord, Saved, Submission};
-use crate::register::{self, Change};
-use crate::term::Event;
+use crate::state::Event;
+use crate::state::register::Change;
+use crate::tasks::jobs::loadable::read_manifest;
+use crate::tasks::jobs::records;
+use crate::tasks::jobs::restore::{check_replaces_nothing, may_have_a_later_step};
+use crate::tasks::register;
 
 const FILES_AT_ONCE: usize = 64;
 

@@ -2,9 +2,9 @@
 
 use trimtab_checkpoint::JobId;
 
-use crate::jobs::restore::name_some;
+use crate::cause::name_some;
 use crate::record::JobRecord;
-use crate::term::State;
+use crate::state::State;
 
 const NAMED_JOBS_MAX: usize = 8;
 

@@ -7,10 +7,11 @@ use futures::{StreamExt, stream};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{BlobStoreError, File, FileError, FileId, Kind};
 
-use crate::api::leader::{Leader, LeaderError, no_such_job};
+use crate::api::leader::{Leader, no_such_job};
+use crate::error::LeaderError;
 use crate::inventory::Inventory;
-use crate::jobs::restore::read_manifest;
-use crate::term::{Event, Pin};
+use crate::state::{Event, Pin};
+use crate::tasks::jobs::loadable::read_manifest;
 
 const CHECKS_AT_ONCE: usize = 4;
 const REMOVAL_POLL: Duration = Duration::from_millis(200);

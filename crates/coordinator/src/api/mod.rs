@@ -2,11 +2,14 @@
 
 pub(crate) mod drops;
 pub(crate) mod fork;
+mod hosts;
 pub(crate) mod import;
+mod jobs;
 pub(crate) mod leader;
-pub(crate) mod log_copies;
+mod log_copies;
 pub(crate) mod losses;
 pub(crate) mod missing;
+mod orders;
 mod quarantine;
 pub(crate) mod reading;
 mod recompute;

@@ -2,10 +2,11 @@
 
 use trimtab_checkpoint::{HostId, JobId};
 
-use crate::api::leader::{Leader, LeaderError};
+use crate::api::leader::Leader;
 use crate::api::sequencer::Subject;
-use crate::register::{CachedSuspects, Change, SuspectSteps};
-use crate::term::Event;
+use crate::error::LeaderError;
+use crate::state::Event;
+use crate::state::register::{CachedSuspects, Change, SuspectSteps};
 
 impl Leader {
     /// The saved steps of a job that a host may have spoiled, the earliest first.

@@ -11,19 +11,21 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{BlobStoreError, File, FileError, FileId, Kind, Source};
-use trimtab_checkpoint::saved::history::Section;
-use trimtab_checkpoint::saved::{Manifest, Segment, adoptable, history, saved_up_to};
+use trimtab_checkpoint::saved::history::{self, Section};
+use trimtab_checkpoint::saved::{Manifest, Segment, adoptable, saved_up_to};
 use trimtab_history::{FormatError, sealed};
 use trimtab_job::Job;
 use trimtab_protocol::replay::encode_job;
 
-use crate::api::leader::{Leader, LeaderError, no_such_job};
+use crate::api::leader::{Leader, no_such_job};
+use crate::cause::name_some;
+use crate::error::LeaderError;
 use crate::inventory::Inventory;
-use crate::jobs::restore::{
-    check_computed_from, describe_chunks, describe_file, fetch_manifest, name_some, prefer_whole_forms,
-};
 use crate::record::{DesiredState, Submission};
-use crate::term::{JobEntry, Pin};
+use crate::state::{JobEntry, Pin};
+use crate::tasks::jobs::loadable::{
+    check_computed_from, describe_chunks, describe_file, fetch_manifest, prefer_whole_forms,
+};
 
 const OPENED_STEPS_MAX: usize = 4;
 const NAMED_STEPS_MAX: usize = 8;

@@ -15,8 +15,8 @@ use trimtab_protocol::recompute::{Answer, Request, ask};
 
 use crate::api::reading::SavedStep;
 use crate::api::verify::is_inherited;
-use crate::jobs::restore::read_manifest;
-use crate::term::{Session, State};
+use crate::state::{Session, State};
+use crate::tasks::jobs::loadable::read_manifest;
 
 const HOSTS_ASKED_MAX: usize = 8;
 

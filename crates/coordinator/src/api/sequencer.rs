@@ -17,7 +17,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 
-use crate::api::leader::LeaderError;
+use crate::error::LeaderError;
 
 /// An attempt that is younger than this gives way to no other user, so that orders which are merely concurrent all succeed.
 const PROMPT_US: u64 = 1_000_000;
@@ -74,7 +74,7 @@ pub(super) enum Subject {
 
 /// One attempt at an order.
 #[derive(Clone)]
-pub(super) struct Attempt {
+pub(crate) struct Attempt {
     pub user: String,
     pub is_admin: bool,
     pub sequencer: Sequencer,

@@ -16,8 +16,9 @@ use trimtab_history::timeline::Span;
 use trimtab_history::{Fields, FormatError};
 use trimtab_job::StepRecord;
 
-use crate::api::leader::{Leader, LeaderError};
+use crate::api::leader::Leader;
 use crate::api::reading::{SavedStep, garbled};
+use crate::error::LeaderError;
 
 const READS_AT_ONCE: usize = 32;
 const SEALED_FILES_PER_CALL: usize = 256;

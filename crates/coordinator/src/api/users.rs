@@ -1,10 +1,13 @@
 //! The users of the pool. They are kept in the register, so they survive the loss of the store as jobs do.
 
-use crate::api::leader::{Leader, LeaderError, too_few_disks};
-use crate::api::sequencer::Subject;
-use crate::register::{Account, Change, publish_surely};
-use crate::term::Event;
 use trimtab_metastore::budget::TOKENS_BYTES_MAX;
+
+use crate::api::leader::{Leader, too_few_disks};
+use crate::api::sequencer::Subject;
+use crate::error::LeaderError;
+use crate::state::Event;
+use crate::state::register::{Account, Change};
+use crate::tasks::register::publish_surely;
 
 impl Leader {
     /// Whose token has this hash, unless it is unknown or revoked.

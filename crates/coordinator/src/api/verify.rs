@@ -2,7 +2,8 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -10,18 +11,20 @@ use serde::{Deserialize, Serialize};
 use trimtab_balance::LogRecord;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{BlobStoreError, FileError, FileId, Source};
-use trimtab_checkpoint::saved::{Manifest, drop_log::StepDrops, history};
+use trimtab_checkpoint::saved::drop_log::StepDrops;
+use trimtab_checkpoint::saved::{Manifest, history};
 use trimtab_job::{Job, LayerRecord, StepRecord};
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::replay::encode_job;
 
 use crate::api::drops;
-use crate::api::leader::{Leader, LeaderError};
+use crate::api::leader::Leader;
 use crate::api::reading::{SavedStep, garbled};
 use crate::api::recompute::recompute;
-use crate::jobs::restore::{describe_chunks, read_manifest};
-use crate::register::SuspectSteps;
-use crate::term::Event;
+use crate::error::LeaderError;
+use crate::state::Event;
+use crate::state::register::SuspectSteps;
+use crate::tasks::jobs::loadable::{describe_chunks, read_manifest};
 
 const CHECKS_AT_ONCE: usize = 16;
 const PROBLEMS_MAX: usize = 100;

@@ -1,6 +1,7 @@
 //! Jobs and hosts as clients see them. Views cover saved steps only, and building them does no I/O.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use strum::{Display, VariantArray};
@@ -10,10 +11,10 @@ use trimtab_job::StepRecord;
 use trimtab_protocol::HostInfo;
 use utoipa::ToSchema;
 
-use crate::health::Stall;
-use crate::jobs::restore::describe_search;
 use crate::record::{DesiredState, JobRecord, Recovery, Submission};
-use crate::term::{Copies, JobEntry, State};
+use crate::state::health::Stall;
+use crate::state::{Copies, JobEntry, State};
+use crate::tasks::jobs::restore::describe_search;
 
 const NOT_KNOWN_CURRENT: &str = "the hosts that could confirm its saved step are away, and it may have saved more; bring them \
                          back, or forget those that are gone for good";

@@ -61,7 +61,7 @@ fn only_a_severe_symptom_makes_a_long_first_step_overdue() {
     let (id, work) = ("h3".parse().unwrap(), in_one_task(0, true));
     let is_overdue = |is_severe, usual_s| {
         let symptom = Symptom {
-            part: crate::health::symptoms::Part::Link,
+            part: crate::state::health::symptoms::Part::Link,
             is_severe,
             excess: None,
             why: String::new(),

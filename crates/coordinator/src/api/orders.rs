@@ -1,0 +1,267 @@
+//! Submitting a job, and changing its desired state.
+//!
+//! Invariant: an order returns only once it is in the store and this server has been confirmed as still the leader.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use trimtab_checkpoint::JobId;
+use trimtab_job::Job;
+
+use crate::api::leader::{Leader, no_such_job, too_few_disks};
+use crate::api::sequencer::Subject;
+use crate::api::view::{JobState, JobView};
+use crate::error::LeaderError;
+use crate::record::{DesiredState, JobRecord, Submission};
+use crate::state::Event;
+use crate::state::register::register_id;
+use crate::tasks::jobs::{records, restore};
+use crate::tasks::register;
+use crate::tasks::register::witness::witness_again;
+
+impl Leader {
+    /// If job `id` gains or loses a name, this overtakes the earlier attempts that gave the name and meant another job.
+    fn note_names(&self, id: &JobId, old: Option<&JobRecord>, new: &JobRecord) -> Result<(), LeaderError> {
+        fn name_of(record: &JobRecord) -> Option<&str> {
+            (!record.submission.desired_state.is_deleted()).then_some(&record.submission.job.spec.name)
+        }
+        let old_name = old.and_then(name_of);
+        let Some(attempt) = self.attempt.as_ref().filter(|_| old_name != name_of(new)) else { return Ok(()) };
+        let mut meant = vec![id.clone()];
+        if let Some(name) = old_name {
+            let (state, mut namesakes) = (self.term.state(), BTreeMap::<_, Vec<_>>::new());
+            for (other, job) in &state.jobs {
+                let owner = &job.record.submission.user;
+                if other == id || !attempt.is_admin && *owner != attempt.user {
+                    continue;
+                }
+                if other.as_str() == name {
+                    meant.push(other.clone());
+                } else if name_of(&job.record) == Some(name) {
+                    namesakes.entry(owner).or_default().push(other.clone());
+                }
+            }
+            // A name that several jobs of one owner have means none of them.
+            meant.extend(namesakes.into_values().filter(|ids| ids.len() == 1).flatten());
+        }
+        meant.into_iter().try_for_each(|id| self.in_sequence(Subject::DesiredState(id), || false, || ()))
+    }
+
+    /// That of the steps on the disks, if the job `id` has lost its record.
+    pub async fn fingerprint_of_lost_job(&self, id: &JobId) -> Option<blake3::Hash> {
+        restore::fingerprint_of_lost_job(&self.term, id).await
+    }
+
+    /// Adds a job. Repeating the call changes nothing, except that it takes up a new size, priority or
+    /// other setting that does not affect the result.
+    pub async fn submit(&self, id: &JobId, user: &str, job: Job) -> Result<JobView, LeaderError> {
+        let job = Arc::new(job);
+        self.check_may_change(id)?;
+        restore::check_replaces_nothing(&self.term, id, &job).await?;
+        let initial_step = self.step_of_lost_fork(id, &job).await;
+        let (copies, hosts) = (job.spec.save.copies, self.term.known_hosts());
+        self.change(id, Subject::JobFile, |record| {
+            let Some(record) = record else {
+                if job.spec.fork.is_some() && initial_step.is_none() {
+                    return Err(no_such_job(id));
+                }
+                self.check_no_import(id)?;
+                let submitted_at = (self.term.config.platform.unix_time_s)();
+                // Until a later manifest says so, only the lost submission knew whether a fork keeps its first step.
+                let kept_step = (job.spec.fork.as_ref().map(|point| point.step))
+                    .filter(|&step| initial_step.as_ref().is_some_and(|it| it.manifest.step == step));
+                let submission = Submission::new(user, job, submitted_at);
+                return Ok(Some(JobRecord::new(Submission { initial_step, kept_step, ..submission })));
+            };
+            let submission = &record.submission;
+            if submission.user == user && submission.job.spec.model.digest != job.spec.model.digest && job.runs_code() {
+                return Err(LeaderError::Conflict(format!(
+                    "job {id} was submitted with other code than `model.code` holds now; put that code back, or submit \
+                     under a new id"
+                )));
+            }
+            // The fingerprint does not cover an empty table.
+            let args_of = |job: &Job| serde_json::to_value(&job.spec.model.args).ok();
+            if submission.user != user
+                || submission.desired_state.is_deleted()
+                || args_of(&submission.job) != args_of(&job)
+                || submission.job.fingerprint() != job.fingerprint()
+            {
+                return Err(LeaderError::Conflict(format!(
+                    "the id {id} belongs to another job; submit under a new id"
+                )));
+            }
+            // Its saved steps would lack copies for good, and no host that has one could be drained.
+            if record.saved.is_some() && copies > hosts.max(submission.job.spec.save.copies) {
+                return Err(LeaderError::Conflict(format!(
+                    "`save.copies` of job {id} cannot be raised to {copies}, since the pool has {hosts} hosts; add hosts first"
+                )));
+            }
+            // The record may have turned up only after the job was bound.
+            let job = job.with_probe_of(&submission.job).map_or(job, Arc::new);
+            Ok((submission.job != job || submission.is_restated).then(|| record.with_job(job)))
+        })
+        .await?;
+        self.job(id)
+    }
+
+    /// Pauses, resumes, cancels or deletes a job. No step is committed after a stop has returned.
+    pub async fn set_desired_state(
+        &self,
+        id: &JobId,
+        desired_state: DesiredState,
+    ) -> Result<(), LeaderError> {
+        if desired_state == DesiredState::Run && self.has_lost_its_step(id) {
+            self.in_sequence(Subject::DesiredState(id.clone()), || true, || ())?;
+            self.confirm().await?;
+            restore::give_up_lost_step(&self.term, id).await.map_err(LeaderError::Conflict)?;
+            if matches!(self.job(id)?.state, JobState::Done | JobState::Cancelled) {
+                return Ok(());
+            }
+        }
+        self.set_desired_state_if(id, desired_state, |_| Ok(())).await
+    }
+
+    /// Deletes a job, unless it has not ended, or has saved another step than the one that is `archived`. Both are judged
+    /// while its record is locked, since a job that has failed can be resumed at any moment.
+    pub async fn delete_ended(
+        &self,
+        id: &JobId,
+        deletion: DesiredState,
+        archived: Option<u64>,
+    ) -> Result<(), LeaderError> {
+        self.set_desired_state_if(id, deletion, |record| match record.submission.desired_state {
+            DesiredState::Run | DesiredState::Pause if !record.is_done() && !self.may_be_given_up(id) => {
+                Err(LeaderError::Conflict(format!(
+                    "job {id} has been resumed; run `trimtab cancel id:{id}` first"
+                )))
+            }
+            _ if archived.is_some_and(|step| step != record.saved_step()) => Err(LeaderError::Unavailable(
+                format!("job {id} has saved a step since it was archived; ask again"),
+            )),
+            _ => Ok(()),
+        })
+        .await
+    }
+
+    async fn set_desired_state_if(
+        &self,
+        id: &JobId,
+        desired_state: DesiredState,
+        check: impl FnOnce(&JobRecord) -> Result<(), LeaderError>,
+    ) -> Result<(), LeaderError> {
+        self.term.handle(Event::Release(id));
+        if matches!(desired_state, DesiredState::Pause | DesiredState::Cancel) && self.is_catching_up(id) {
+            self.status(id)?;
+        }
+        self.change(id, Subject::DesiredState, |record| {
+            let record = record.ok_or_else(|| no_such_job(id))?;
+            check(record)?;
+            let refuse =
+                |state| Err(LeaderError::Conflict(format!("job {id} is {state}; it can only be deleted")));
+            match (&record.submission.desired_state, &desired_state) {
+                // The order may have come while the record was behind, and the job has turned out to be done since.
+                (old @ (DesiredState::Pause | DesiredState::Cancel), new)
+                    if old == new && record.is_done() =>
+                {
+                    refuse("done")
+                }
+                (old, new) if old == new => Ok(None),
+                (DesiredState::Delete, _) => Err(no_such_job(id)),
+                (_, DesiredState::Delete) => Ok(Some(record.with_desired_state(desired_state))),
+                (DesiredState::DeleteOnceArchived, _) => Err(no_such_job(id)),
+                (_, DesiredState::DeleteOnceArchived) => Ok(Some(record.with_desired_state(desired_state))),
+                _ if record.is_done() => refuse("done"),
+                (DesiredState::Cancel, _) => refuse("cancelled"),
+                (DesiredState::Fail(_), DesiredState::Pause | DesiredState::Cancel) => Err(
+                    LeaderError::Conflict(format!("job {id} has failed; it can only be resumed or deleted")),
+                ),
+                _ => Ok(Some(record.with_desired_state(desired_state))),
+            }
+        })
+        .await
+    }
+
+    /// Whether the job is on its way back to a step that clients may have seen. Stopping it now would leave it short of that.
+    fn is_catching_up(&self, id: &JobId) -> bool {
+        let state = self.term.state();
+        let is_in_doubt = |record| state.register.doubt(id, record).is_some();
+        state.jobs.get(id).is_some_and(|entry| entry.record.wants_hosts() && is_in_doubt(&entry.record))
+    }
+
+    pub(super) fn check_may_change(&self, id: &JobId) -> Result<(), LeaderError> {
+        if *id == register_id() {
+            return Err(LeaderError::Conflict(format!("the id {id} is the pool's own; choose another")));
+        }
+        self.check_known_current(id)
+    }
+
+    pub(super) async fn change(
+        &self,
+        id: &JobId,
+        subject: fn(JobId) -> Subject,
+        decide: impl FnOnce(Option<&JobRecord>) -> Result<Option<JobRecord>, LeaderError>,
+    ) -> Result<(), LeaderError> {
+        self.check_may_change(id)?;
+        // An order that cannot be witnessed is refused before it changes anything, so that it neither hides the job nor
+        // outranks a later order. A deletion goes ahead, since it may be what makes room.
+        let is_writable = register::publish_surely(&self.term).await?;
+        let (mut refusal, revision) = (None, self.term.state().register.number());
+        let change = |record: Option<&JobRecord>| {
+            // The record is locked until it has been written.
+            let next = decide(record).and_then(|next| {
+                if let (None, Some(new)) = (record, &next) {
+                    // What is noted of an id is kept for the whole term, so a job that will be refused must leave nothing.
+                    is_writable.then_some(()).ok_or_else(too_few_disks)?;
+                    records::check_room(&self.term, id, &new.submission)?;
+                }
+                self.in_sequence(subject(id.clone()), || next.is_some(), || ())?;
+                next.iter().try_for_each(|next| self.note_names(id, record, next))?;
+                Ok(next)
+            });
+            let next = next.map_err(|error| refusal = Some(error)).ok()?;
+            let is_waiting = self.term.state().jobs.get(id).is_some_and(|entry| !entry.live.is_witnessed());
+            // An order that changes nothing must still outrank any earlier one that turns up later. That may be on an absent
+            // host's disk, or an earlier leader's swap that is still on its way to the store.
+            let may_be_swapped = record.is_some_and(|record| record.term_id != self.term.id);
+            let may_be_outranked =
+                may_be_swapped || !is_waiting && self.term.state().register.may_lack_an_unconfirmed_order();
+            let mut next = next.or_else(|| record.filter(|_| may_be_outranked)?.with_order_repeated())?;
+            if (is_waiting || !is_writable) && next.submission.desired_state != DesiredState::Delete {
+                refusal = Some(too_few_disks());
+                return None;
+            }
+            match record {
+                None => next.submission.sought_step = self.term.state().register.step_to_seek(id),
+                Some(old)
+                    if old.seeks_lost_steps()
+                        && !next.seeks_lost_steps()
+                        && next.submission.desired_state != DesiredState::Delete =>
+                {
+                    let why = restore::describe_search(&self.term.state());
+                    refusal = Some(LeaderError::Unavailable(format!("job {id}: {why}")));
+                    return None;
+                }
+                Some(_) => {}
+            }
+            // A job that is submitted again after it was lost must not give way to an order from before.
+            let listed = self.term.state().register.listed_jobs().order(id).map_or(0, |order| order.0);
+            (next.submission.version, next.submission.revision) =
+                (next.submission.version.max(listed + 1), revision);
+            Some(next)
+        };
+        records::update_on_request(&self.term, id, change).await?;
+        if refusal.is_none() && self.term.state().jobs.contains_key(id) {
+            self.term.announce();
+            // This request may be the retry of one that was not confirmed.
+            witness_again(&self.term, &self.term.present_hosts(), Some(id)).await?;
+            self.term.handle(Event::Reschedule);
+            self.term.repair.notify_one();
+        }
+        if self.term.state().jobs.get(id).is_some_and(|entry| !entry.live.is_witnessed()) {
+            return Err(too_few_disks());
+        }
+        self.confirm().await?;
+        refusal.map_or(Ok(()), Err)
+    }
+}

@@ -1,0 +1,327 @@
+//! Finds the hosts at which a job's waiting ends. No I/O and no clock.
+//!
+//! Invariants:
+//! - A host is compared with the others, never with a fixed speed, so hosts that are slow alike have no symptom.
+//! - A part must be both slower than the others' and busy for more of the time. One that merely has more to do, or whose
+//!   slowness is hidden behind other work, has no symptom.
+//! - A symptom is only a suspicion. `cost` decides whether it matters.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::state::health::vitals::{Load, SPELLS_KEPT_FOR};
+
+/// The share of the time for which a part must be busy beyond the median host's.
+const EXCESS_SHARE_MIN: f64 = 0.15;
+const SEVERE_EXCESS_SHARE: f64 = 0.5;
+/// A disk that is not always busy is hidden behind the next step.
+pub(super) const SEVERE_DISK_BUSY_SHARE: f64 = 0.85;
+const DISK_SLOWER_MIN: f64 = 3.0;
+/// A disk whose calls have taken this long for a moment is slow too, however many quick ones lower its mean.
+const SLOW_DISK_CALL_S: f64 = 0.2;
+const PROCESSOR_SLOWER_MIN: f64 = 1.35;
+pub(super) const PROCESSOR_SLOWER_SEVERE: f64 = 4.0;
+/// The kernel counts processor time in hundredths of a second.
+const MEASURABLE_COMPUTE_S: f64 = 0.1;
+const LINK_SLOWER_MIN: f64 = 3.0;
+const LINK_SLOWER_SEVERE: f64 = 5.0;
+const LINK_EXCESS_MIN_S: f64 = 0.01;
+const LINK_EXCESS_SEVERE_S: f64 = 0.06;
+/// Within a machine, round trips mostly show how busy its scheduler is.
+const LINK_EXCESS_WITHIN_A_MACHINE_S: f64 = 0.2;
+/// With fewer, there is no link that the suspect has no part in.
+const MACHINES_COMPARED_MIN: usize = 3;
+const SLOW_ROUND_TRIPS_MIN: usize = 3;
+/// TCP waits at least this long before it sends a lost packet again.
+const RETRANSMISSION_MIN_S: f64 = 0.2;
+
+/// The part of a host that is slow. An earlier one can make the later ones look slow too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::IntoStaticStr)]
+#[strum(serialize_all = "lowercase")]
+pub(crate) enum Part {
+    Process,
+    Processor,
+    Disk,
+    Link,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Symptom {
+    pub part: Part,
+    /// Whether it is worth a trial without the host, even if the job has never been faster.
+    pub is_severe: bool,
+    /// By how much it stands out: in seconds for round trips, and as a share of the time for a processor or a disk.
+    pub excess: Option<f64>,
+    /// What was measured, as a clause about the host.
+    pub why: String,
+}
+
+/// What is known of one host of a job.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Reading {
+    pub machine: u32,
+    pub disk: Load,
+    /// How long its latest sync took.
+    pub sync_s: f64,
+    pub compute: Load,
+    /// `None` if other processes compute for it.
+    pub processor_s: Option<f64>,
+    /// Its speed in the last saved steps, over the median host's.
+    pub speed: Option<f64>,
+    /// Seconds, by the peer's rank.
+    pub round_trips: Vec<(usize, f64)>,
+}
+
+impl Reading {
+    fn stopped_share(&self) -> f64 {
+        self.disk.stopped_share.max(self.compute.stopped_share)
+    }
+
+    /// The seconds that its threads take for one second of processor time.
+    fn starvation(&self) -> Option<f64> {
+        let processor_s = self.processor_s.filter(|_| self.compute.total_s >= MEASURABLE_COMPUTE_S)?;
+        Some((self.compute.total_s / processor_s.max(0.01)).max(1.0))
+    }
+}
+
+/// The lower median, so that one of two hosts can stand out.
+pub(crate) fn median(values: impl IntoIterator<Item = f64>) -> Option<f64> {
+    let mut values = Vec::from_iter(values);
+    let middle = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable_by(middle, f64::total_cmp).1)
+}
+
+pub(super) fn usual_starvation(hosts: &[Reading]) -> f64 {
+    median(hosts.iter().filter_map(Reading::starvation)).unwrap_or(1.0)
+}
+
+/// The symptoms of `hosts`, by rank, with each host's likeliest cause first.
+pub(super) fn find(hosts: &[Reading]) -> BTreeMap<usize, Vec<Symptom>> {
+    let machines: BTreeSet<u32> = hosts.iter().map(|host| host.machine).collect();
+    let compares_machines = machines.len() >= MACHINES_COMPARED_MIN;
+    let mut found: BTreeMap<usize, Vec<Symptom>> = BTreeMap::new();
+    let stopped = stopped_processes(hosts);
+    let links = slow_links(hosts, &stopped, compares_machines);
+    for mut symptoms in [stopped, slow_processors(hosts, compares_machines), slow_disks(hosts)] {
+        if compares_machines {
+            spread_over_machines(hosts, &mut symptoms);
+        }
+        symptoms.into_iter().for_each(|(rank, symptom)| found.entry(rank).or_default().push(symptom));
+    }
+    for (rank, symptom) in links {
+        found.entry(rank).or_default().push(symptom);
+    }
+    found
+}
+
+/// The symptoms of a host that only keeps copies for `hosts`, and whose heartbeats show this `disk`. `writes` are
+/// those of the host that waits longest for it.
+pub(super) fn of_holder(hosts: &[Reading], disk: Load, writes: Load) -> Vec<Symptom> {
+    let all = [hosts, &[Reading { disk, ..Reading::default() }]].concat();
+    let found = [stopped_processes(&all), slow_disks(&all)];
+    let found = found.into_iter().filter_map(|mut symptoms| symptoms.remove(&hosts.len()));
+    found.chain(slow_writes(disk, writes)).collect()
+}
+
+/// What a holder's disk does not explain of the wait for it is its link's. This is not severe, because large saves fill
+/// a healthy link too. So the holder goes if the job has become slower, or if a test shows that its link is narrow.
+fn slow_writes(disk: Load, writes: Load) -> Option<Symptom> {
+    let slow_from_s = (LINK_SLOWER_MIN * disk.seconds_per_call).max(LINK_EXCESS_SEVERE_S);
+    let is_slow =
+        writes.busy_share - disk.busy_share >= SEVERE_EXCESS_SHARE && writes.seconds_per_call >= slow_from_s;
+    is_slow.then(|| Symptom {
+        part: Part::Link,
+        is_severe: false,
+        excess: None,
+        why: format!(
+            "copies were on their way to it for {:.0}% of the time, and its disk was busy for {:.0}%",
+            100.0 * writes.busy_share,
+            100.0 * disk.busy_share
+        ),
+    })
+}
+
+type ByRank = BTreeMap<usize, Symptom>;
+
+fn each(hosts: &[Reading], symptom: impl Fn(&Reading) -> Option<Symptom>) -> ByRank {
+    hosts.iter().enumerate().filter_map(|(rank, host)| Some((rank, symptom(host)?))).collect()
+}
+
+/// What most hosts of a machine have is the machine's. Leaving them out one by one would cost a restart for each.
+fn spread_over_machines(hosts: &[Reading], symptoms: &mut ByRank) {
+    let machines: BTreeSet<u32> = symptoms.keys().map(|&rank| hosts[rank].machine).collect();
+    for machine in machines {
+        let ranks = Vec::from_iter((0..hosts.len()).filter(|&rank| hosts[rank].machine == machine));
+        let sick = Vec::from_iter(ranks.iter().filter_map(|rank| symptoms.get(rank)));
+        if sick.len() > 1 && 2 * sick.len() >= ranks.len() {
+            let shared = sick[0].clone();
+            ranks.into_iter().for_each(|rank| _ = symptoms.entry(rank).or_insert_with(|| shared.clone()));
+        }
+    }
+}
+
+fn stopped_processes(hosts: &[Reading]) -> ByRank {
+    let usual = median(hosts.iter().map(Reading::stopped_share)).unwrap_or(0.0);
+    each(hosts, |host| {
+        let excess = host.stopped_share() - usual;
+        (excess >= EXCESS_SHARE_MIN).then(|| Symptom {
+            part: Part::Process,
+            is_severe: excess >= SEVERE_EXCESS_SHARE,
+            excess: None,
+            why: format!("its process did not run for {:.0}% of the time", 100.0 * host.stopped_share()),
+        })
+    })
+}
+
+fn slow_processors(hosts: &[Reading], compares_machines: bool) -> ByRank {
+    let usual_busy = median(hosts.iter().map(|host| host.compute.busy_share)).unwrap_or(0.0);
+    let usual_starvation = usual_starvation(hosts);
+    // The hosts of one machine take cores from each other, and leaving one out frees none.
+    let slower_min = if compares_machines { PROCESSOR_SLOWER_MIN } else { PROCESSOR_SLOWER_SEVERE };
+    each(hosts, |host| {
+        let starved = host.starvation().map_or(1.0, |starvation| starvation / usual_starvation);
+        let slower = starved.max(host.speed.map_or(1.0, f64::recip));
+        let excess = host.compute.busy_share - usual_busy;
+        (slower >= slower_min && excess >= EXCESS_SHARE_MIN).then(|| Symptom {
+            part: Part::Processor,
+            is_severe: slower >= PROCESSOR_SLOWER_SEVERE && excess >= SEVERE_EXCESS_SHARE,
+            excess: Some(excess),
+            why: format!("it computed at {:.0}% of the others' speed", 100.0 / slower),
+        })
+    })
+}
+
+fn usual_disk_call_s(hosts: &[Reading]) -> f64 {
+    let call_s = |host: &Reading| match host.disk.peak_seconds_per_call {
+        peak_s if peak_s >= SLOW_DISK_CALL_S => peak_s,
+        _ => host.disk.seconds_per_call,
+    };
+    median(hosts.iter().map(call_s)).unwrap_or(0.0)
+}
+
+pub(super) fn usual_sync_s(hosts: &[Reading]) -> f64 {
+    median(hosts.iter().map(|host| host.sync_s)).unwrap_or(0.0)
+}
+
+/// Whether syncs that take `now_s` are slow, and much slower than those that took `earlier_s`.
+pub(super) fn have_syncs_slowed(now_s: f64, earlier_s: f64) -> bool {
+    now_s >= SLOW_DISK_CALL_S.max(DISK_SLOWER_MIN * earlier_s)
+}
+
+/// How slow most of a job's disks have lately been. While they wait for the few that write a manifest they are idle, which
+/// does not show that they would be any faster.
+#[derive(Default)]
+pub(super) struct SlowAlike {
+    call_s: f64,
+    age_s: f64,
+}
+
+impl SlowAlike {
+    /// Removes the symptoms of the disks that are no slower than that, and whose longest busy `spells_s` are not much
+    /// longer than the others'. While most disks' latest syncs were slow, one whose syncs are no slower merely has more to do.
+    pub fn excuse(
+        &mut self,
+        found: &mut BTreeMap<usize, Vec<Symptom>>,
+        hosts: &[Reading],
+        spells_s: &[f64],
+        elapsed_s: f64,
+    ) {
+        let call_s = usual_disk_call_s(hosts);
+        self.age_s += elapsed_s;
+        if call_s >= self.call_s || self.age_s > SPELLS_KEPT_FOR.as_secs_f64() {
+            *self = Self { call_s, age_s: 0.0 };
+        }
+        let usual_spell_s = median(spells_s.iter().copied()).unwrap_or(0.0);
+        let sync_s = usual_sync_s(hosts);
+        found.retain(|&rank, symptoms| {
+            let syncs_alike = sync_s >= SLOW_DISK_CALL_S && !have_syncs_slowed(hosts[rank].sync_s, sync_s);
+            let is_alike = self.call_s >= SLOW_DISK_CALL_S
+                && hosts[rank].disk.seconds_per_call < DISK_SLOWER_MIN * self.call_s
+                && spells_s[rank] < DISK_SLOWER_MIN * usual_spell_s;
+            symptoms.retain(|symptom| symptom.part != Part::Disk || !(is_alike || syncs_alike));
+            !symptoms.is_empty()
+        });
+    }
+}
+
+fn slow_disks(hosts: &[Reading]) -> ByRank {
+    let usual_busy = median(hosts.iter().map(|host| host.disk.busy_share)).unwrap_or(0.0);
+    let usual_s = usual_disk_call_s(hosts);
+    each(hosts, |host| {
+        let Load { busy_share, seconds_per_call, .. } = host.disk;
+        let excess = busy_share - usual_busy;
+        (seconds_per_call >= DISK_SLOWER_MIN * usual_s && excess >= EXCESS_SHARE_MIN).then(|| Symptom {
+            part: Part::Disk,
+            is_severe: busy_share >= SEVERE_DISK_BUSY_SHARE && excess >= SEVERE_EXCESS_SHARE,
+            excess: Some(excess),
+            why: format!(
+                "its disk was busy for {:.0}% of the time, and the others' for {:.0}%",
+                100.0 * busy_share,
+                100.0 * usual_busy
+            ),
+        })
+    })
+}
+
+/// A round trip counts against both of its ends. So the end with the worst mean is compared with the round trips that it has
+/// no part in, and its own are removed before the next end is. Those of a `stopped` host say nothing about its machine's link.
+fn slow_links(hosts: &[Reading], stopped: &ByRank, compares_machines: bool) -> ByRank {
+    let end = |rank: usize| if compares_machines { hosts[rank].machine as usize } else { rank };
+    let mut trips: Vec<([usize; 2], f64)> = Vec::new();
+    let runs = |rank: usize| rank < hosts.len() && !stopped.contains_key(&rank);
+    for (rank, host) in hosts.iter().enumerate().filter(|(rank, _)| runs(*rank)) {
+        let known = host.round_trips.iter().filter(|(peer, _)| runs(*peer));
+        trips.extend(known.map(|&(peer, seconds)| ([end(rank), end(peer)], seconds)));
+    }
+    trips.retain(|([one, other], _)| one != other);
+    let excess_min_s = if compares_machines { LINK_EXCESS_MIN_S } else { LINK_EXCESS_WITHIN_A_MACHINE_S };
+
+    let mut found = ByRank::new();
+    while 2 * found.len() < hosts.len() {
+        let means = mean_by_end(&trips);
+        let Some((&worst, &mean_s)) = means.iter().max_by(|left, right| left.1.total_cmp(right.1)) else {
+            break;
+        };
+        let own: Vec<_> = trips.extract_if(.., |(ends, _)| ends.contains(&worst)).collect();
+        let Some(usual_s) = median(mean_by_end(&trips).into_values()) else { break };
+        let slow_from_s = (LINK_SLOWER_MIN * usual_s).max(usual_s + excess_min_s);
+        let slow = Vec::from_iter(own.iter().filter(|(_, seconds)| *seconds >= slow_from_s));
+        // One slow link does not say which of its ends is at fault.
+        let ends: BTreeSet<usize> = slow.iter().flat_map(|(ends, _)| *ends).collect();
+        if mean_s < slow_from_s || slow.len() < SLOW_ROUND_TRIPS_MIN || ends.len() <= 2 {
+            break;
+        }
+        let is_severe = mean_s >= (LINK_SLOWER_SEVERE * usual_s).max(usual_s + LINK_EXCESS_SEVERE_S);
+        // A slow link delays most round trips, and a lossy one delays some for long. A few short delays are a busy host's.
+        let may_be_lossy = slow.iter().any(|(_, seconds)| *seconds >= RETRANSMISSION_MIN_S);
+        if !is_severe && !may_be_lossy && 2 * slow.len() <= own.len() {
+            break;
+        }
+        let symptom = Symptom {
+            part: Part::Link,
+            is_severe,
+            excess: Some(mean_s - usual_s),
+            why: format!(
+                "a round trip to it took {:.0} ms, and {:.0} ms between the others",
+                1e3 * mean_s,
+                1e3 * usual_s
+            ),
+        };
+        found.extend((0..hosts.len()).filter(|&rank| end(rank) == worst).map(|rank| (rank, symptom.clone())));
+    }
+    found
+}
+
+fn mean_by_end(trips: &[([usize; 2], f64)]) -> BTreeMap<usize, f64> {
+    let mut sums: BTreeMap<usize, (f64, f64)> = BTreeMap::new();
+    for (ends, seconds) in trips {
+        for &end in ends {
+            let (sum, count) = sums.entry(end).or_default();
+            (*sum, *count) = (*sum + seconds, *count + 1.0);
+        }
+    }
+    sums.into_iter().map(|(end, (sum, count))| (end, sum / count)).collect()
+}
+
+#[cfg(test)]
+#[path = "../../../tests/unit/symptoms.rs"]
+mod tests;

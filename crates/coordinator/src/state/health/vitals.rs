@@ -1,0 +1,214 @@
+//! The hosts' recent measurements, added up. No I/O and no clock.
+//!
+//! Invariant: only the last [`WINDOW`] is kept, so a host is judged by how it is now. [`BusySpells`] only excuse others.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use trimtab_checkpoint::HostId;
+use trimtab_protocol::vitals::{Pulse, Usage, VITALS_EVERY, Vitals};
+
+pub(super) const WINDOW: Duration = Duration::from_secs(5);
+/// A timer that is late by less than this only shows a busy machine.
+const STOP_MIN: Duration = Duration::from_millis(500);
+/// A computation that gets less than this share of one core is waiting for something else.
+const BLOCKED_BELOW: f64 = 0.05;
+
+/// A disk that is busy for more of one measurement than this has had no break in it.
+const BUSY_THROUGHOUT: f64 = 0.85;
+pub(super) const SPELLS_KEPT_FOR: Duration = Duration::from_secs(60);
+
+/// Values with the times at which they arrived.
+pub(super) struct Recent<T>(VecDeque<(Instant, T)>);
+
+impl<T> Default for Recent<T> {
+    fn default() -> Self {
+        Self(VecDeque::new())
+    }
+}
+
+impl<T> Recent<T> {
+    pub fn push(&mut self, now: Instant, value: T) {
+        self.0.drain(..self.0.partition_point(|(at, _)| now - *at > WINDOW));
+        self.0.push_back((now, value));
+    }
+
+    pub fn iter(&self, now: Instant) -> impl Iterator<Item = &T> + Clone {
+        self.0.iter().filter(move |(at, _)| now - *at <= WINDOW).map(|(_, value)| value)
+    }
+}
+
+/// A [`Usage`] as shares of the time that was measured.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Load {
+    pub busy_share: f64,
+    pub seconds_per_call: f64,
+    /// The same in the one measurement in which it was highest.
+    pub peak_seconds_per_call: f64,
+    pub total_s: f64,
+    pub stopped_share: f64,
+}
+
+impl Load {
+    /// Takes each measurement's length, the time for which the process was stopped, and the usage.
+    fn of(measurements: impl Iterator<Item = (Duration, Duration, Usage)>) -> Self {
+        let (mut elapsed, mut stopped, mut sum) = (Duration::ZERO, Duration::ZERO, Usage::default());
+        let per_call_s = |usage: Usage| usage.total.as_secs_f64() / usage.finished_calls.max(1) as f64;
+        let mut peak_seconds_per_call: f64 = 0.0;
+        for (length, late, usage) in measurements {
+            peak_seconds_per_call = peak_seconds_per_call.max(per_call_s(usage));
+            elapsed += length;
+            stopped += if late >= STOP_MIN { late } else { Duration::ZERO };
+            sum.busy += usage.busy;
+            sum.total += usage.total;
+            sum.finished_calls += usage.finished_calls;
+        }
+        let share = |part: Duration| part.div_duration_f64(elapsed.max(VITALS_EVERY));
+        Self {
+            busy_share: share(sum.busy),
+            seconds_per_call: per_call_s(sum),
+            peak_seconds_per_call,
+            total_s: sum.total.as_secs_f64(),
+            stopped_share: share(stopped),
+        }
+    }
+}
+
+/// The stretches of time in which a disk was busy without a break.
+#[derive(Default)]
+pub(super) struct BusySpells {
+    current: Duration,
+    /// When the longest recent one ended, and its length.
+    longest: Option<(Instant, Duration)>,
+}
+
+impl BusySpells {
+    fn note(&mut self, now: Instant, elapsed: Duration, disk: Usage) {
+        let is_busy = disk.busy >= elapsed.mul_f64(BUSY_THROUGHOUT);
+        self.current = if is_busy { self.current + elapsed } else { Duration::ZERO };
+        if self.current >= self.longest(now) {
+            self.longest = Some((now, self.current));
+        }
+    }
+
+    pub fn longest(&self, now: Instant) -> Duration {
+        self.longest.filter(|(at, _)| now - *at <= SPELLS_KEPT_FOR).map_or(Duration::ZERO, |(_, it)| it)
+    }
+}
+
+/// A host's heartbeats.
+#[derive(Default)]
+pub(crate) struct Pulses {
+    recent: Recent<Pulse>,
+    pub stopped_at: Option<Instant>,
+    /// See [`Pulse::sync`].
+    pub(super) sync: Duration,
+    pub(super) disk_spells: BusySpells,
+}
+
+impl Pulses {
+    pub fn note(&mut self, now: Instant, pulse: Pulse) {
+        if pulse.stopped >= STOP_MIN {
+            self.stopped_at = Some(now);
+        }
+        self.sync = pulse.sync;
+        self.disk_spells.note(now, pulse.elapsed, pulse.disk);
+        self.recent.push(now, pulse);
+    }
+
+    pub(super) fn disk(&self, now: Instant) -> Load {
+        Load::of(self.recent.iter(now).map(|pulse| (pulse.elapsed, pulse.stopped, pulse.disk)))
+    }
+}
+
+/// One host's work for one generation.
+#[derive(Default)]
+pub(super) struct Work {
+    recent: Recent<Vitals>,
+    /// Whether it has loaded its model and its part of the saved step.
+    pub has_begun: bool,
+    /// The latest time after which it is known to have finished a computation.
+    pub worked_at: Option<Instant>,
+    /// For how long it has been computing without finishing anything.
+    pub unfinished_for: Duration,
+    /// Likewise, and without using a processor.
+    pub blocked_for: Duration,
+    /// For how long the thread that reads the data has been blocked.
+    pub poll_blocked_for: Duration,
+    /// For how long it has waited for its Python to start.
+    pub python_blocked_for: Duration,
+    /// For how long it has neither computed, nor used its disk, nor written to a host outside the job.
+    pub idle_for: Duration,
+    pub disk_spells: BusySpells,
+}
+
+impl Work {
+    pub fn note(&mut self, now: Instant, vitals: Vitals) {
+        let Vitals { elapsed, stopped, compute, processor, is_poll_blocked, .. } = vitals;
+        self.has_begun |= !compute.busy.is_zero() || compute.finished_calls > 0;
+        if compute.finished_calls > 0 {
+            self.worked_at = now.checked_sub(elapsed);
+        }
+        let is_unfinished = compute.finished_calls == 0 && !compute.busy.is_zero();
+        let is_blocked = is_unfinished && processor < elapsed.mul_f64(BLOCKED_BELOW);
+        // The time for which the whole process was frozen is not the computation's.
+        let ran_for = elapsed.saturating_sub(stopped);
+        self.unfinished_for = if is_unfinished { self.unfinished_for + ran_for } else { Duration::ZERO };
+        self.blocked_for = if is_blocked { self.blocked_for + ran_for } else { Duration::ZERO };
+        self.poll_blocked_for =
+            if is_poll_blocked { self.poll_blocked_for + ran_for } else { Duration::ZERO };
+        self.python_blocked_for =
+            if vitals.is_starting_python { self.python_blocked_for + ran_for } else { Duration::ZERO };
+        let writes = vitals.outside_writes.iter().map(|(_, usage)| usage);
+        let is_idle = [&compute, &vitals.disk].into_iter().chain(writes).all(|it| *it == Usage::default());
+        self.idle_for = if is_idle { self.idle_for + ran_for } else { Duration::ZERO };
+        self.disk_spells.note(now, elapsed, vitals.disk);
+        self.recent.push(now, vitals);
+    }
+
+    pub fn compute(&self, now: Instant) -> Load {
+        Load::of(self.recent.iter(now).map(|vitals| (vitals.elapsed, vitals.stopped, vitals.compute)))
+    }
+
+    /// Adds the job's own use of the disk to what its host has seen. The two often take turns, so their shares add up.
+    pub fn disk(&self, now: Instant, of_host: Load) -> Load {
+        let own = Load::of(self.recent.iter(now).map(|vitals| (vitals.elapsed, vitals.stopped, vitals.disk)));
+        Load {
+            busy_share: (of_host.busy_share + own.busy_share).min(1.0),
+            seconds_per_call: of_host.seconds_per_call.max(own.seconds_per_call),
+            peak_seconds_per_call: of_host.peak_seconds_per_call.max(own.peak_seconds_per_call),
+            total_s: of_host.total_s + own.total_s,
+            ..of_host
+        }
+    }
+
+    /// Its writes to a `holder` that does not train the job.
+    pub fn writes_to(&self, now: Instant, holder: &HostId) -> Load {
+        Load::of(self.recent.iter(now).filter_map(|vitals| {
+            let (_, usage) = vitals.outside_writes.iter().find(|(id, _)| id == holder)?;
+            Some((vitals.elapsed, vitals.stopped, *usage))
+        }))
+    }
+
+    pub fn stopped_for(&self, now: Instant) -> Duration {
+        self.recent.iter(now).map(|vitals| vitals.stopped).filter(|late| *late >= STOP_MIN).sum()
+    }
+
+    pub fn processor_s(&self, now: Instant) -> f64 {
+        self.recent.iter(now).map(|vitals| vitals.processor.as_secs_f64()).sum()
+    }
+
+    pub fn has_finished_anything(&self, now: Instant) -> bool {
+        self.recent.iter(now).any(|vitals| vitals.compute.finished_calls > 0)
+    }
+
+    /// Whether it computed nothing during its latest measurement.
+    pub fn is_waiting(&self, now: Instant) -> bool {
+        self.recent.iter(now).last().is_some_and(|vitals| vitals.compute == Usage::default())
+    }
+
+    pub fn round_trips(&self, now: Instant) -> impl Iterator<Item = &(usize, Duration)> {
+        self.recent.iter(now).flat_map(|vitals| &vitals.round_trips)
+    }
+}

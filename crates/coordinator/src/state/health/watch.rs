@@ -1,0 +1,436 @@
+//! Looks at every running job once a second: marks it as stalled, ends a generation that is stuck, and leaves slow hosts out.
+//!
+//! Invariants:
+//! - Speed never takes a job below the hosts that it needs, for `min_hosts`, `save.copies` or memory.
+//! - A job's own code can be slow or stuck on any host that it chooses. What it can cause keeps only that job off the host.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_job::{Job, SaveConfig, StepRecord};
+use trimtab_protocol::vitals::{VITALS_EVERY, Vitals};
+use trimtab_protocol::{Assignment, Fault, Report};
+
+use crate::state::health::case::Case;
+use crate::state::health::cost::{self, Harmless, Look, Suspect};
+use crate::state::health::deadline::{self, Patience, Stall, Waiting};
+use crate::state::health::pace::{Pace, StepTime};
+use crate::state::health::symptoms::{self, Part, Reading, SlowAlike};
+use crate::state::health::vitals::Work;
+use crate::state::health::{loading, outside_holders, spare_disks};
+use crate::state::jobs::suitability::{can_do_without, spare_trainers};
+use crate::state::{Interruption, JobEntry, Order, State, Task};
+
+/// Regrouping costs this much, and the time to move a host's state at this rate, or else one step.
+const REGROUP_MIN_S: f64 = 4.0;
+const STATE_BYTES_PER_S: f64 = 200e6;
+/// Weights and AdamW's two moments.
+const STATE_BYTES_PER_PARAMETER: u64 = 12;
+/// After a trial that gained nothing, a job must be this much slower again before it next suspects those hosts.
+const SLOWER_THAN_TOLERATED: f64 = 1.5;
+const TOLERATED_FOR: Duration = Duration::from_secs(300);
+/// Only a generation's own vitals count for this, since heartbeats may still show the stop for which the host was lost.
+const SECOND_STOP_MIN: Duration = Duration::from_secs(2);
+const INHERITED_RUNS: usize = 12;
+
+/// What is known of how one job advances.
+#[derive(Default)]
+pub(crate) struct JobHealth {
+    pub(super) pace: Pace,
+    /// The hosts of its latest generation and their machines, by rank.
+    pub(super) members: Vec<(HostId, u32)>,
+    /// Likewise by rank, and empty between generations.
+    pub(super) work: Vec<Work>,
+    ranks: BTreeMap<HostId, usize>,
+    has_committed: bool,
+    /// What [`Self::served_until`] was when the generation ended, or else when this one began or last saved a step.
+    served_at: Option<Instant>,
+    commits_since_look: u32,
+    /// Since its last saved step, or since it got hosts. It counts looks, so the leader's own pauses are left out.
+    waited_s: f64,
+    times_stuck: u32,
+    pub(super) suspects: BTreeMap<HostId, Suspect>,
+    harmless: Harmless,
+    slow_alike: SlowAlike,
+    pub(super) link_tests: outside_holders::LinkTests,
+    pub(super) disk_tests: spare_disks::DiskTests,
+    /// When its hosts' processors are next tested, if some host is still loading then.
+    pub(super) loading_test_at: Option<Instant>,
+    /// The hosts without which it was no faster.
+    tolerated: BTreeMap<HostId, Tolerated>,
+    /// The hosts that it has avoided: when last, and how often in a row.
+    pub(super) avoided: BTreeMap<HostId, (Instant, u32)>,
+    /// What it waits for, if its step is overdue.
+    pub stall: Option<Stall>,
+    /// Why its generation must end, if all its hosts wait for each other or for the leader.
+    pub deadlock: Option<String>,
+}
+
+struct Tolerated {
+    until: Instant,
+    /// The seconds of a step with the host, and without it.
+    step_s: f64,
+    earlier_trials: u32,
+}
+
+impl JobHealth {
+    /// Takes any assignment of a generation that starts.
+    pub fn begin_generation(&mut self, assignment: &Assignment) {
+        let machines = assignment.placement.hosts.iter().map(|shape| shape.machine);
+        self.members = assignment.members.iter().map(|peer| peer.id.clone()).zip(machines).collect();
+        self.ranks = self.members.iter().map(|(id, _)| id.clone()).zip(0..).collect();
+        self.work = self.members.iter().map(|_| Work::default()).collect();
+        self.suspects.retain(|id, _| self.ranks.contains_key(id));
+        self.served_at = Some(Instant::now());
+        self.loading_test_at = Some(Instant::now() + loading::TESTED_AFTER);
+    }
+
+    /// The last time at which all hosts of its latest generation are known to have been at work. A fault is reported
+    /// only after a timeout, so this is nearer to when it struck.
+    pub fn served_until(&self) -> Option<Instant> {
+        self.work.iter().map(|work| work.worked_at).min().flatten().max(self.served_at)
+    }
+
+    /// Whether none of its hosts has computed or written for so long. A host that has stopped reporting does not become idle.
+    pub fn has_been_idle_for(&self, time: Duration) -> bool {
+        !self.work.is_empty() && self.work.iter().all(|work| work.has_begun && work.idle_for >= time)
+    }
+
+    pub fn end_generation(&mut self) {
+        self.pace.interrupt();
+        self.served_at = self.served_until();
+        (self.work, self.has_committed, self.deadlock) = (Vec::new(), false, None);
+    }
+
+    pub fn note_vitals(&mut self, now: Instant, host: &HostId, vitals: Vitals) {
+        if let Some(work) = self.ranks.get(host).and_then(|&rank| self.work.get_mut(rank)) {
+            work.note(now, vitals);
+        }
+    }
+
+    pub fn note_loss(&mut self, host: &HostId) {
+        self.suspects.get_mut(host).into_iter().for_each(Suspect::note_loss);
+    }
+
+    /// A host explains no link that it has no part in, so such failures are left to probes.
+    pub fn note_failed_links(&mut self, links: &[(HostId, HostId)]) {
+        for (id, suspect) in &mut self.suspects {
+            if !links.is_empty() && links.iter().all(|(one, other)| one == id || other == id) {
+                suspect.note_failed_links();
+            }
+        }
+    }
+
+    pub fn note_commit(&mut self, now: Instant, records: &[Arc<StepRecord>], save: &SaveConfig) {
+        let computed_s = records.iter().map(|record| record.seconds.total()).sum();
+        let saves = records.len() as f64 / save.mean_interval_steps();
+        self.pace.note_commit(now, saves, computed_s, self.members.len());
+        self.commits_since_look += 1;
+        self.served_at = Some(now);
+        (self.has_committed, self.waited_s, self.times_stuck, self.stall) = (true, 0.0, 0, None);
+    }
+
+    /// The usual seconds between its saved steps, and the number of hosts for which that holds.
+    pub fn usual_step(&self) -> Option<(f64, usize)> {
+        Some((self.pace.usual_s(self.members.len())?, self.members.len())).filter(|(_, hosts)| *hosts > 0)
+    }
+
+    /// Takes up what [`Self::usual_step`] was under the last leader.
+    pub fn inherit_usual_step(&mut self, (step_s, hosts): (f64, usize)) {
+        // Several times, so that a few slow runs do not replace it.
+        (0..INHERITED_RUNS).for_each(|_| self.pace.add_run(Instant::now(), step_s, hosts));
+    }
+
+    /// Notes that steps took `step_s` with `hosts`, and no less without them.
+    pub(super) fn tolerate(&mut self, now: Instant, hosts: &[HostId], step_s: f64) {
+        // If the pool slowed down while they were being watched, steps with them seemed shorter than they are.
+        let step_s = step_s.max(self.pace.latest_s().unwrap_or(0.0));
+        for host in hosts {
+            let earlier_trials = self.tolerated.get(host).map_or(0, |it| it.earlier_trials + 1);
+            let until = now + TOLERATED_FOR * (1 << earlier_trials.min(6));
+            self.tolerated.insert(host.clone(), Tolerated { until, step_s, earlier_trials });
+        }
+    }
+
+    fn tolerates(&self, now: Instant, host: &HostId) -> bool {
+        // The wait for a generation's first step includes the restart that took the host back.
+        let waited_s = if self.has_committed { self.waited_s - VITALS_EVERY.as_secs_f64() } else { 0.0 };
+        let step_s = self.pace.latest_s().unwrap_or(0.0).max(waited_s);
+        self.tolerated
+            .get(host)
+            .is_some_and(|it| now < it.until && step_s < SLOWER_THAN_TOLERATED * it.step_s)
+    }
+}
+
+/// Looks at every job that has hosts, or had some at the last look.
+pub(crate) fn look(state: &mut State) {
+    let is_watched = |entry: &JobEntry| !entry.live.grant.is_empty() || !entry.live.health.members.is_empty();
+    let jobs = state.jobs.iter().filter(|(_, entry)| is_watched(entry)).map(|(id, _)| id.clone());
+    for job in Vec::from_iter(jobs) {
+        let stall_before = state.jobs[&job].live.health.stall.clone();
+        look_at(state, &job, Instant::now());
+        if state.jobs[&job].live.health.stall != stall_before {
+            state.order([Order::Announce]);
+        }
+    }
+}
+
+fn look_at(state: &mut State, job: &JobId, now: Instant) {
+    let JobEntry { record, live } = state.job(job);
+    if live.grant.is_empty() {
+        let health = &mut live.health;
+        (health.waited_s, health.stall, health.suspects) = (0.0, None, BTreeMap::new());
+        if !record.wants_hosts() && !live.driven {
+            (health.members, health.ranks) = Default::default();
+        }
+        return;
+    }
+    live.health.waited_s += VITALS_EVERY.as_secs_f64();
+    if !live.health.work.is_empty() {
+        let cost_s = charge_suspects(state, job, now, VITALS_EVERY.as_secs_f64());
+        outside_holders::test_links(state, job, now);
+        loading::test_processors(state, job, now);
+        if !end_if_stuck(state, job) {
+            if is_worth_regrouping(&state.jobs[job], cost_s) {
+                cost::acquit_bystanders(&mut state.job(job).live.health.suspects);
+                leave_out_suspects(state, job, now);
+            } else if let hosts @ [_, ..] = &stop_again(state, job, now)[..] {
+                state.job(job).live.health.suspects.retain(|id, _| hosts.contains(id));
+                leave_out_suspects(state, job, now);
+            }
+        }
+    }
+    let stall = stall(&state.jobs[job], now);
+    // The words have measurements in them, which would make a new line of the job's log every second.
+    let shown = &mut state.job(job).live.health.stall;
+    if stall.as_ref().map(|it| (it.waits_for, &it.host)) != shown.as_ref().map(|it| (it.waits_for, &it.host))
+    {
+        *shown = stall;
+    }
+}
+
+/// The hosts that have only just come back from being lost, whose processes stop again, and that the job can do without.
+/// Their loss has already cost a restart, so the job does not wait for them a second time.
+fn stop_again(state: &State, job: &JobId, now: Instant) -> Vec<HostId> {
+    let live = &state.jobs[job].live;
+    let has_relapsed = |(id, suspect): &(&HostId, &Suspect)| {
+        suspect.stops_severely()
+            && live
+                .health
+                .ranks
+                .get(*id)
+                .is_some_and(|&rank| live.health.work[rank].stopped_for(now) >= SECOND_STOP_MIN)
+            && state
+                .hosts
+                .get(*id)
+                .is_some_and(|it| it.backoff.was_lost_lately() && it.backoff.slow.is_none())
+            && can_do_without(state, job, &[id], now)
+    };
+    live.health.suspects.iter().filter(has_relapsed).map(|(id, _)| id.clone()).collect()
+}
+
+/// For a generation that has failed because of the `silent` hosts. Those that were choked are left out at once, since
+/// they may never stay for long enough to be charged. Says whether there were any.
+pub(crate) fn leave_out_if_slow(state: &mut State, job: &JobId, silent: &[&HostId]) -> bool {
+    let suspects = &mut state.job(job).live.health.suspects;
+    cost::explain_silence(suspects, silent) && leave_out_suspects(state, job, Instant::now())
+}
+
+fn readings(state: &State, job: &JobId, now: Instant) -> Vec<Reading> {
+    let JobEntry { record, live } = &state.jobs[job];
+    let latest = live.recent.back().filter(|_| live.health.has_committed);
+    let read = |((id, machine), work): (&(HostId, u32), &Work)| Reading {
+        machine: *machine,
+        disk: work.disk(now, state.hosts.get(id).map(|host| host.pulses.disk(now)).unwrap_or_default()),
+        sync_s: state.hosts.get(id).map_or(0.0, |host| host.pulses.sync.as_secs_f64()),
+        compute: work.compute(now),
+        processor_s: (!record.submission.job.runs_code()).then(|| work.processor_s(now)),
+        speed: latest.and_then(|latest| latest.host_speed.get(id.as_str())).map(|&speed| speed.into()),
+        round_trips: work.round_trips(now).map(|(peer, took)| (*peer, took.as_secs_f64())).collect(),
+    };
+    live.health.members.iter().zip(&live.health.work).map(read).collect()
+}
+
+/// The longest time for which each host's disk has lately been busy without a break, by rank.
+fn disk_spells_s(state: &State, job: &JobId, now: Instant) -> Vec<f64> {
+    let JobHealth { members, work, .. } = &state.jobs[job].live.health;
+    let spells_s = members.iter().zip(work).map(|((id, _), work)| {
+        let of_host = state.hosts.get(id).map(|host| host.pulses.disk_spells.longest(now));
+        work.disk_spells.longest(now).max(of_host.unwrap_or_default()).as_secs_f64()
+    });
+    spells_s.collect()
+}
+
+/// Returns the seconds that the job's suspects have cost it.
+fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64) -> f64 {
+    let readings = readings(state, job, now);
+    let mut found = symptoms::find(&readings);
+    let disk_spells_s = disk_spells_s(state, job, now);
+    state.job(job).live.health.slow_alike.excuse(&mut found, &readings, &disk_spells_s, elapsed_s);
+    for (rank, symptom) in spare_disks::symptoms(state, job, &readings, now) {
+        let symptoms = found.entry(rank).or_default();
+        symptoms.retain(|it| it.part != symptom.part);
+        symptoms.insert(symptoms.partition_point(|it| it.part < symptom.part), symptom);
+    }
+    let health = &state.jobs[job].live.health;
+    found.retain(|&rank, _| !health.tolerates(now, &health.members[rank].0));
+    let mut holders = outside_holders::symptoms(state, job, &readings, now);
+    holders.retain(|(id, _)| !health.tolerates(now, id));
+    let spares = if found.is_empty() { 0 } else { spare_trainers(state, job, now) };
+    let usual_disk_spell_s = symptoms::median(disk_spells_s).unwrap_or(0.0);
+    let JobHealth { pace, members, work, suspects, harmless, commits_since_look, .. } =
+        &mut state.job(job).live.health;
+    pace.sync_s = symptoms::usual_sync_s(&readings);
+    let usual_s = pace.usual_s(members.len());
+    let look = Look {
+        elapsed_s,
+        commits: std::mem::take(commits_since_look),
+        usual: usual_s.map(|step_s| StepTime { step_s, hosts: members.len() }),
+        hosts_without: members.len() - found.len().saturating_sub(spares),
+        stands_still: work.iter().all(|work| work.has_begun)
+            && 2 * work.iter().filter(|work| work.is_waiting(now)).count() >= work.len(),
+        usual_disk_spell_s,
+        have_disks_slowed: pace.have_disks_slowed(),
+    };
+    harmless.excuse(&mut found, suspects, &look);
+    let first = found.first_key_value().map(|(&rank, symptoms)| (&members[rank].0, symptoms.clone()));
+    let found = found.into_iter().map(|(rank, it)| (members[rank].0.clone(), it));
+    let cost_s = cost::charge(suspects, found.chain(holders), &look);
+    if let Some((host, symptoms)) = first {
+        tracing::debug!(%job, %host, suspects = suspects.len(), cost_s, ?usual_s, "{symptoms:?}");
+    }
+    cost_s
+}
+
+fn state_bytes_per_host(job: &Job, hosts: usize) -> u64 {
+    let model = job.description();
+    STATE_BYTES_PER_PARAMETER * (model.dense_parameters() + model.expert_parameters()) / hosts.max(1) as u64
+}
+
+/// About what one host writes or sends in a step.
+pub(super) fn bytes_per_host(JobEntry { record, live }: &JobEntry) -> u64 {
+    let hosts = live.health.members.len();
+    let sent_bytes = live.recent.back().map_or(0, |latest| latest.bytes_sent) / hosts as u64;
+    state_bytes_per_host(&record.submission.job, hosts).max(sent_bytes)
+}
+
+fn restart_s(JobEntry { record, live }: &JobEntry) -> f64 {
+    let state_bytes = state_bytes_per_host(&record.submission.job, live.health.members.len());
+    REGROUP_MIN_S + state_bytes as f64 / STATE_BYTES_PER_S
+}
+
+pub(super) fn regroup_s(entry: &JobEntry) -> f64 {
+    restart_s(entry).max(entry.live.health.usual_step().map_or(0.0, |(step_s, _)| step_s))
+}
+
+fn is_worth_regrouping(entry: &JobEntry, cost_s: f64) -> bool {
+    let suspects = &entry.live.health.suspects;
+    if suspects.is_empty() {
+        return false;
+    }
+    let restart_s = restart_s(entry);
+    cost_s > regroup_s(entry) || suspects.values().any(|suspect| suspect.has_cost_severely(restart_s))
+}
+
+/// Opens a case for each machine that has suspects, unless the job needs them. Says whether there was any.
+fn leave_out_suspects(state: &mut State, job: &JobId, now: Instant) -> bool {
+    let entry @ JobEntry { record, live } = &state.jobs[job];
+    let JobHealth { members, ranks, suspects, .. } = &live.health;
+    let (mut by_machine, mut holders) = (BTreeMap::<u32, Vec<&HostId>>::new(), Vec::new());
+    for id in
+        suspects.keys().filter(|id| state.hosts.get(*id).is_some_and(|host| host.backoff.slow.is_none()))
+    {
+        match ranks.get(id) {
+            Some(&rank) => by_machine.entry(members[rank].1).or_default().push(id),
+            None if outside_holders::can_be_replaced(state, job, id, now) => holders.push(vec![id]),
+            None => {}
+        }
+    }
+    let bytes_per_host = bytes_per_host(entry);
+    let usual_starvation = symptoms::usual_starvation(&readings(state, job, now));
+    let (mut leaving, mut cases) = (Vec::new(), Vec::new());
+    // The job may not be able to do without all of them, so the likeliest culprits go first.
+    let mut groups = Vec::from_iter(by_machine.into_values().chain(holders));
+    groups.sort_by_key(|hosts| std::cmp::Reverse(hosts.iter().map(|id| suspects[*id].guilt()).max()));
+    for hosts in groups {
+        if !can_do_without(state, job, &[&leaving[..], &hosts].concat(), now) {
+            continue;
+        }
+        let symptoms = || hosts.iter().flat_map(|id| &suspects[*id].symptoms);
+        let likeliest = symptoms().min_by_key(|symptom| symptom.part).expect("a suspect has a symptom");
+        cases.push(Case {
+            job: job.clone(),
+            hosts: hosts.iter().map(|&id| id.clone()).collect(),
+            parts: symptoms().map(|symptom| symptom.part).collect(),
+            why: likeliest.why.clone(),
+            is_for_this_job: record.submission.job.runs_code() && likeliest.part == Part::Processor,
+            step_with_s: suspects.values().map(Suspect::step_s).fold(live.health.waited_s, f64::max),
+            regroup_s: regroup_s(entry),
+            bytes_per_step: bytes_per_host.saturating_mul(hosts.len() as u64),
+            usual_starvation,
+        });
+        leaving.extend(hosts);
+    }
+    let has_cases = !cases.is_empty();
+    cases.into_iter().for_each(|case| open_case(state, case, now));
+    has_cases
+}
+
+/// Leaves the hosts of `case` out, and has them tested until they can return.
+pub(super) fn open_case(state: &mut State, case: Case, now: Instant) {
+    case.open(state);
+    let cause = format!("host {} was left out, because {}", case.hosts[0], case.why);
+    let live = &mut state.job(&case.job).live;
+    let began_at = live.health.served_until().unwrap_or(now);
+    live.interruption.get_or_insert(Interruption { began_at, ..Interruption::now(cause) });
+    live.health.suspects.retain(|id, _| !case.hosts.contains(id));
+    state.order([Order::Announce, Order::Start(Task::Checkups(case))]);
+}
+
+/// Ends the generation as if its stuck hosts had reported a fault, or blames nobody for a deadlock. Says whether it did either.
+fn end_if_stuck(state: &mut State, job: &JobId) -> bool {
+    let JobEntry { record, live } = &state.jobs[job];
+    let JobHealth { members, work, has_committed, times_stuck, .. } = &live.health;
+    let patience = Patience {
+        sees_processor_time: !record.submission.job.runs_code(),
+        usual_s: live.health.usual_step().filter(|_| *has_committed).map(|(step_s, _)| step_s),
+        times_stuck: *times_stuck,
+    };
+    let stuck =
+        deadline::stuck(work, &patience).into_iter().map(|(rank, why)| (members[rank].0.clone(), why));
+    let stuck = Vec::from_iter(stuck);
+    let call_max_s = record.submission.job.spec.torch.as_ref().map_or(0, |torch| torch.timeout_seconds);
+    let deadlock = deadline::deadlock(work, &patience, Duration::from_secs(call_max_s));
+    if stuck.is_empty() && deadlock.is_none() {
+        return false;
+    }
+    for (host, why) in stuck {
+        state.order([Order::Relay(host, Report::Failed(Fault::Stuck(why)))]);
+    }
+    let health = &mut state.job(job).live.health;
+    health.times_stuck += 1;
+    health.end_generation();
+    if deadlock.is_some() {
+        health.deadlock = deadlock;
+        state.order([Order::Announce]);
+    }
+    true
+}
+
+fn stall(JobEntry { record, live }: &JobEntry, now: Instant) -> Option<Stall> {
+    let JobHealth { members, work, suspects, waited_s, .. } = &live.health;
+    let spec = &record.submission.job.spec;
+    let waiting = Waiting {
+        step: spec.save.next_after(record.saved_step(), spec.steps),
+        waited_s: *waited_s,
+        usual_s: live.health.pace.usual_s(live.grant.len()),
+        hosts: members.iter().map(|(id, _)| id).zip(work).collect(),
+        is_advancing: work.iter().any(|work| work.has_finished_anything(now)),
+        suspects: suspects.iter().map(|(id, suspect)| (id, &suspect.symptoms[0])).collect(),
+        interruption: live.interruption.as_ref().map(|interruption| interruption.cause.as_str()),
+    };
+    waiting.stall()
+}

@@ -1,0 +1,171 @@
+//! A host as the leader knows it, and the events that change it. No I/O, but for a session's two queues.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+use trimtab_checkpoint::HostId;
+use trimtab_protocol as protocol;
+use trimtab_protocol::vitals::FromHost;
+use trimtab_protocol::{GenerationId, HostInfo, LastRank, Report};
+
+use crate::inventory::Inventory;
+use crate::state::health::Pulses;
+use crate::state::health::backoff::Backoff;
+use crate::state::{Order, State};
+
+#[derive(Default)]
+pub(crate) struct HostEntry {
+    pub session: Option<Session>,
+    pub backoff: Backoff,
+    pub pulses: Pulses,
+    pub last_rank: Option<LastRank>,
+    /// When it was last heard in the latest session that has ended.
+    pub lost_at: Option<Instant>,
+    /// How it had introduced itself in that session.
+    pub lost_info: Option<HostInfo>,
+    pub draining: bool,
+    /// Whether this term was told that, so that no older revision may undo it.
+    pub has_drain_order: bool,
+    /// Whether the repairer has found that no file depends on this host any more.
+    pub drained: bool,
+    /// From the last inventory.
+    pub free_bytes: Option<u64>,
+    pub stored_bytes: u64,
+    pub file_count: u64,
+    /// Whether it has answered the latest inventory of its present session.
+    pub is_listed: bool,
+    pub incarnation: Option<u64>,
+}
+
+/// One connection of a host, which ends when this is dropped.
+pub(crate) struct Session {
+    /// Tells a host that has come back from one that never left.
+    pub number: u64,
+    pub info: HostInfo,
+    pub gone: CancellationToken,
+    /// The generation that it was last told to start, and where that generation's reports go.
+    pub generation: Option<(GenerationId, mpsc::Sender<(HostId, Report)>)>,
+    pub orders: mpsc::Sender<protocol::Order>,
+    /// The other address at which this id still had a session when this one began.
+    pub displaced: Option<Arc<str>>,
+}
+
+impl Session {
+    /// Sends an order, or ends the session if the queue is full. An order is never silently lost.
+    pub fn tell(&self, order: protocol::Order) {
+        if self.orders.try_send(order).is_err() {
+            self.gone.cancel();
+        }
+    }
+
+    /// The inbox has room for all that a generation's hosts can say. It is closed once the generation ends.
+    /// A report is never silently lost: if the inbox is full after all, the session ends.
+    pub fn relay(&self, report: Report) {
+        if let Some((_, inbox)) = &self.generation
+            && let Err(mpsc::error::TrySendError::Full(_)) =
+                inbox.try_send((self.info.peer.id.clone(), report))
+        {
+            self.gone.cancel();
+        }
+    }
+
+    pub fn is_in(&self, generation: &GenerationId) -> bool {
+        self.generation.as_ref().is_some_and(|(id, _)| id == generation)
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.gone.cancel();
+    }
+}
+
+impl State {
+    pub fn roll_call(&mut self) {
+        for id in Vec::from_iter(self.hosts.keys().cloned()) {
+            self.order([Order::Tell(id, protocol::Order::CallStandbys)]);
+        }
+    }
+
+    pub(super) fn host_joined(&mut self, mut session: Session, last_rank: Option<LastRank>) {
+        let peer = &session.info.peer;
+        self.arrivals += 1;
+        self.forgotten.remove(&peer.id);
+        let host = self.hosts.entry(peer.id.clone()).or_default();
+        let old_address = host.session.as_ref().map(|old| old.info.peer.address.clone());
+        session.displaced = old_address.filter(|address| *address != peer.address);
+        (host.session, host.last_rank) = (Some(session), host.last_rank.take().or(last_rank));
+        host.backoff.arrived(Instant::now());
+        host.is_listed = false;
+        self.order([Order::Announce, Order::Repair]);
+    }
+
+    pub(super) fn hear(&mut self, id: &HostId, message: FromHost) {
+        let Some(host) = self.hosts.get_mut(id) else { return };
+        match message {
+            FromHost::Pulse(pulse) => {
+                host.session.iter_mut().for_each(|session| session.info.memory_bytes = pulse.memory_bytes);
+                host.pulses.note(Instant::now(), pulse);
+            }
+            FromHost::Report(generation, _)
+                if !host.session.as_ref().is_some_and(|it| it.is_in(&generation)) => {}
+            FromHost::Report(generation, Report::Vitals(vitals)) => {
+                self.job(&generation.job).live.health.note_vitals(Instant::now(), id, vitals)
+            }
+            // There is no bound on these, so they must not take the room of reports that the driver needs.
+            FromHost::Report(generation, Report::Output(lines, step)) => {
+                self.note_output(&generation.job, lines, step)
+            }
+            FromHost::Report(_, report) => self.order([Order::Relay(id.clone(), report)]),
+        }
+    }
+
+    pub(super) fn host_left(&mut self, id: &HostId, number: u64, heard_at: Instant) {
+        if let Some(host) = self.hosts.get_mut(id) {
+            if let Some(session) = host.session.take_if(|session| session.number == number) {
+                host.lost_info = Some(session.info.clone());
+            }
+            host.lost_at = Some(heard_at);
+        }
+        self.order([Order::Announce, Order::Repair]);
+    }
+
+    pub(super) fn note_disk_use(&mut self, inventory: &Inventory, has_all_jobs: bool) {
+        let mut has_new_holder = false;
+        for listed in &inventory.hosts {
+            if let Some(host) = self.hosts.get_mut(&listed.peer.id) {
+                host.free_bytes = Some(listed.free_bytes);
+                host.incarnation = Some(listed.continuity.incarnation);
+                host.stored_bytes = if has_all_jobs { listed.listed_bytes } else { host.stored_bytes };
+                host.file_count = if has_all_jobs { listed.file_count } else { host.file_count };
+                has_new_holder |= !std::mem::replace(&mut host.is_listed, true);
+            }
+        }
+        if has_new_holder {
+            self.order([Order::Announce]);
+        }
+        for id in &inventory.unanswered {
+            self.hosts.entry(id.clone()).and_modify(|host| host.is_listed = false);
+        }
+    }
+
+    pub(super) fn drain(&mut self, id: &HostId, draining: bool, now_ms: u64) {
+        if let Some(host) = self.hosts.get_mut(id) {
+            (host.draining, host.drained) = (draining, draining && host.drained);
+            host.has_drain_order = true;
+            self.register.give_drain_order(id, draining, now_ms);
+        }
+        self.order([Order::Announce, Order::Repair]);
+    }
+
+    pub(super) fn mark_drained(&mut self, unneeded: &BTreeSet<HostId>) {
+        for (id, host) in &mut self.hosts {
+            let is_unneeded = unneeded.contains(id) && self.draining_all_pass.contains(id);
+            host.drained = host.draining && (is_unneeded || host.drained && host.session.is_none());
+        }
+        self.order([Order::ShowProgress]);
+    }
+}

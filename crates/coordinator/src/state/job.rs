@@ -1,0 +1,307 @@
+//! A job as the leader knows it: its stored record, and what is kept in memory beside it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_job::StepRecord;
+
+use crate::inventory::Inventory;
+use crate::record::{DesiredState, JobRecord, Recovery};
+use crate::state::health::JobHealth;
+use crate::state::jobs::blame::Suspicion;
+use crate::state::jobs::following::Trail;
+use crate::state::jobs::full_disks::FullDisks;
+use crate::state::jobs::output::HeldOutput;
+use crate::state::jobs::own_code::Strikes;
+use crate::state::lacked::Lacked;
+use crate::state::register::CachedSuspects;
+use crate::state::{Order, State};
+
+/// A job as the leader knows it.
+pub(crate) struct JobEntry {
+    pub record: JobRecord,
+    pub live: Live,
+}
+
+/// What the leader knows of a job in memory only.
+#[derive(Default)]
+pub(crate) struct Live {
+    /// Held while the job's saved state is being compared with the disks, and while a generation runs.
+    pub turn: Arc<tokio::sync::Mutex<()>>,
+    /// The hosts that it should be running on, sorted.
+    pub grant: Vec<HostId>,
+    /// Further hosts that the policy has given it, and whether the links of each have been verified.
+    pub joining: BTreeMap<HostId, bool>,
+    /// Whether a task is probing those links.
+    pub is_probing: bool,
+    /// The hosts that it had under the last leader, while they are reserved for it.
+    pub inherited: Vec<HostId>,
+    /// The fewest hosts that it can run on, for its `min_hosts` and its memory.
+    pub hosts_needed: usize,
+    /// The memory that it needs on each of those.
+    pub memory_needed_bytes: u64,
+    pub health: JobHealth,
+    /// The scheduler's reason for giving it less than it wants.
+    pub note: Option<String>,
+    /// Whether a task is forming generations for it.
+    pub driven: bool,
+    /// Whether it was current before this term found a loss, so that a generation or an order may have changed its files at any moment.
+    pub was_current: bool,
+    /// The generations that have failed since its last saved step.
+    pub failures: u32,
+    /// Every host that the running generation computes on or writes to.
+    pub involved: Vec<HostId>,
+    /// Whether a generation is running that has saved nothing yet.
+    pub awaits_first_step: bool,
+    /// The saved step when a generation last ended whose copies could have been in more failure domains.
+    pub ended_for_a_domain_after: Option<u64>,
+    /// Whether other jobs wait for it to save a step.
+    pub must_save: bool,
+    /// Hosts that must not run it for now, and why.
+    pub avoid: BTreeMap<HostId, (Instant, String)>,
+    /// Hosts that cannot run its code, and why. Each is tried again when the session with this number has ended.
+    pub unsuitable: BTreeMap<HostId, (u64, String)>,
+    /// Where its process has hung or ended, and whether it is held back for that.
+    pub trail: Trail,
+    /// The hosts on which a task is trying to read its data, each with the reason if it is left out meanwhile.
+    pub data_probes: BTreeMap<HostId, Option<String>>,
+    pub full_disks: FullDisks,
+    /// The evidence against its code.
+    pub strikes: Strikes,
+    /// When its code last failed.
+    pub struck_at: Option<Instant>,
+    /// Why its saved step cannot be loaded. It gets no hosts until that changes.
+    pub blocked: Option<String>,
+    /// The hosts without which it could not go on, and what the next leader will learn of that.
+    pub lacked: Lacked,
+    pub lacked_in_handover: Lacked,
+    /// Why its generations keep ending before they save a step.
+    pub trouble: Option<String>,
+    pub suspicion: Suspicion,
+    pub suspects: Option<CachedSuspects>,
+    /// When it last passed its memory limit on a host.
+    pub over_limit_at: Option<Instant>,
+    /// The newest step that the disks have proved to be committed.
+    pub proven_step: u64,
+    /// The files of earlier generations prove nothing, since the job has gone on without the steps that they are parts of.
+    pub proofs_from_generation: u64,
+    /// Whether the record is short of that step, and no host can bring it there.
+    pub is_step_lost: bool,
+    /// How often the record has been moved to a step on the disks, forward or back, with no regard for pins.
+    pub adoptions: u64,
+    /// Whether the record is known not to have gone back. See [`crate::state::register`].
+    pub is_current: bool,
+    /// Whether its record is in the store alone. See [`crate::tasks::register::witness`].
+    pub is_unwitnessed: bool,
+    /// What clients are shown meanwhile, if this term has witnessed an earlier record.
+    pub last_witnessed: Option<JobRecord>,
+    /// Whether no other term's commit of a later step can stand. See [`crate::tasks::jobs::fence`].
+    pub is_fenced: bool,
+    /// Whether it is withheld until the repairer has tried to publish a fence.
+    pub awaits_fence: bool,
+    /// The generation that this term has given the record, until hosts may hear of it.
+    pub unused_generation: Option<u64>,
+    /// The commit file that this term wrote last.
+    pub last_commit: Option<FileId>,
+    /// The hosts that could not store a commit of the running generation in time, and when.
+    pub failed_witnesses: BTreeMap<HostId, Instant>,
+    /// Whether the disks have a later step that has been neither adopted nor ruled out, so that it is not shown.
+    pub awaits_adoption: bool,
+    /// From the last repair pass.
+    pub copies: Option<(Copies, HolderSets)>,
+    /// The step that `verify` has come to, while it runs.
+    pub verified_step: Weak<AtomicU64>,
+    /// The newest records, in order and with no gaps.
+    pub recent: VecDeque<Arc<StepRecord>>,
+    pub output: HeldOutput,
+    pub recoveries: VecDeque<Recovery>,
+    pub interruption: Option<Interruption>,
+    /// What the pins of its saved step share, and the same for the earlier steps that may still have some.
+    pin: Arc<()>,
+    earlier_pins: Vec<(u64, Weak<()>)>,
+    /// When this term wrote its record, until the store has been seen to keep it.
+    pub written_at: Option<Instant>,
+}
+
+/// For each set of hosts, how many of a job's files just those hold.
+pub(crate) type HolderSets = BTreeMap<Vec<HostId>, usize>;
+
+impl Live {
+    /// Whether clients, hosts and the repairer may act on its record.
+    pub fn is_witnessed(&self) -> bool {
+        self.is_current && !self.is_unwitnessed && !self.awaits_fence
+    }
+
+    /// The hosts that must not run it now, and why.
+    pub fn left_out(&self) -> BTreeMap<&HostId, &str> {
+        let avoided = self.avoid.iter().map(|(host, (_, why))| (host, why.as_str()));
+        avoided
+            .chain(self.data_probes.iter().filter_map(|(host, why)| Some((host, why.as_deref()?))))
+            .chain(self.full_disks.reasons())
+            .chain(self.unsuitable.iter().map(|(host, (_, why))| (host, why.as_str())))
+            .collect()
+    }
+
+    /// The hosts that are known to work together for it, sorted.
+    pub fn incumbents(&self) -> &[HostId] {
+        if self.grant.is_empty() { &self.inherited } else { &self.grant }
+    }
+}
+
+/// Keeps every file of one saved step on the disks while it lives.
+#[derive(Clone)]
+pub(crate) struct Pin(#[expect(dead_code, reason = "only its lifetime matters")] Arc<()>);
+
+impl JobEntry {
+    /// A job as it is found in the store.
+    pub fn new(record: JobRecord) -> Self {
+        Self { live: Live { recoveries: record.recoveries.clone(), ..Live::default() }, record }
+    }
+
+    /// The record that clients may see.
+    pub fn shown_record(&self) -> &JobRecord {
+        self.live.last_witnessed.as_ref().unwrap_or(&self.record)
+    }
+
+    /// The newest step that its record or the disks show to be committed.
+    pub fn known_step(&self) -> u64 {
+        self.record.saved_step().max(self.live.proven_step)
+    }
+
+    /// Whether the disks prove a step beyond its record, and no host can bring it there.
+    pub fn has_lost_its_step(&self) -> bool {
+        self.live.is_step_lost && self.live.proven_step > self.record.saved_step()
+    }
+
+    /// Pins the saved step, and with it the one before, which may be the one that is shown.
+    pub fn pin(&self) -> Pin {
+        Pin(self.live.pin.clone())
+    }
+
+    pub fn pinned_steps(&self) -> impl Iterator<Item = u64> {
+        let earlier =
+            self.live.earlier_pins.iter().filter(|(_, pin)| pin.strong_count() > 0).map(|(step, _)| *step);
+        earlier.chain((Arc::strong_count(&self.live.pin) > 1).then(|| self.record.saved_step()))
+    }
+}
+
+impl State {
+    pub(super) fn record_written(&mut self, id: &JobId, record: JobRecord, is_witnessed: bool) {
+        self.register.note_change(id, self.jobs.get(id).map(|entry| &entry.record), &record);
+        let is_current = self.register.is_settled();
+        // A job that is submitted again after its record was lost goes on from the steps on the disks.
+        let awaits_adoption =
+            record.saved == record.submission.initial_step && self.register.is_unclaimed(id);
+        let live = || Live { is_current, awaits_adoption, ..Live::default() };
+        let fresh = || JobEntry { record: record.clone(), live: live() };
+        // A new job has no earlier record that could be shown in its place.
+        let was_witnessed = self.jobs.get(id).is_some_and(|entry| entry.live.is_witnessed());
+        let JobEntry { record: old, live } = self.jobs.entry(id.clone()).or_insert_with(fresh);
+        if old.saved_step() != record.saved_step() {
+            live.earlier_pins.push((old.saved_step(), Arc::downgrade(&std::mem::take(&mut live.pin))));
+            live.earlier_pins.retain(|(_, pin)| pin.strong_count() > 0);
+        }
+        // The files of a deleted job may go at once, since that may be what makes room.
+        if record.submission.desired_state == DesiredState::Delete {
+            live.last_witnessed = None;
+        } else if !is_witnessed && was_witnessed {
+            live.last_witnessed = Some(old.clone());
+        }
+        (*old, live.written_at) = (record, Some(Instant::now()));
+        live.is_unwitnessed |= !is_witnessed;
+        if !is_witnessed {
+            self.order([Order::Announce, Order::Repair]);
+        }
+    }
+
+    pub(super) fn note_proven_steps(&mut self, inventory: &Inventory) {
+        for (id, JobEntry { record, live }) in &mut self.jobs {
+            live.proven_step = live.proven_step.max(inventory.proven_since(id, live.proofs_from_generation));
+            // This ends a running generation, whose driver then restores the job itself.
+            if !live.involved.is_empty() && live.proven_step > record.saved_step() {
+                self.orders.push(Order::Announce);
+            }
+        }
+    }
+
+    /// What is known of the step before is out of date.
+    pub(super) fn note_adoption(&mut self, job: &JobId) {
+        let live = &mut self.job(job).live;
+        (live.adoptions, live.copies) = (live.adoptions + 1, None);
+        live.recent.clear();
+        self.order([Order::Announce, Order::Repair]);
+    }
+
+    pub(super) fn block(&mut self, job: &JobId, why: Option<String>) {
+        if std::mem::replace(&mut self.job(job).live.blocked, why.clone()) != why {
+            why.inspect(|why| tracing::warn!(%job, "stalled: {why}"));
+            self.order([Order::Announce, Order::Repair]);
+        }
+    }
+}
+
+/// How well a job's files were replicated at the last repair pass.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Copies {
+    /// The copies that each file should have.
+    pub wanted: usize,
+    /// The smallest number of copies of any file.
+    pub fewest: usize,
+    /// The smallest number of failure domains that hold any one file.
+    pub fewest_domains: usize,
+    /// How many files have too few copies.
+    pub files_short: usize,
+    /// Describes a file that no connected host has, if there is one.
+    pub lost: Option<String>,
+}
+
+impl Copies {
+    /// Counts the copies in `holder_sets` on the hosts that have a failure domain, which the absent ones have not.
+    pub(crate) fn count<'a>(
+        wanted: usize,
+        holder_sets: &HolderSets,
+        domain_of: impl Fn(&HostId) -> Option<&'a str>,
+        lost: Option<String>,
+    ) -> Self {
+        let sets = || {
+            holder_sets
+                .iter()
+                .map(|(hosts, files)| (Vec::from_iter(hosts.iter().filter_map(&domain_of)), files))
+        };
+        Self {
+            wanted,
+            fewest: sets().map(|(domains, _)| domains.len()).min().unwrap_or(0),
+            fewest_domains: sets().map(|(domains, _)| BTreeSet::from_iter(domains).len()).min().unwrap_or(0),
+            files_short: sets().filter(|(domains, _)| domains.len() < wanted).map(|(_, files)| files).sum(),
+            lost,
+        }
+    }
+}
+
+/// The first thing that has gone wrong since a job's last saved step.
+#[derive(Clone)]
+pub(crate) struct Interruption {
+    pub cause: String,
+    pub began_at: Instant,
+    /// When it began according to an earlier leader, and the saved step of that time.
+    pub handed_over: Option<(u64, Instant)>,
+    /// From then until every expert had processed tokens again, once that is so.
+    pub serving_seconds: Option<f64>,
+}
+
+impl Interruption {
+    pub fn now(cause: String) -> Self {
+        Self { cause, began_at: Instant::now(), handed_over: None, serving_seconds: None }
+    }
+
+    /// A store that went back may hand over an interruption that ended long ago, and the job then has a later `saved_step`.
+    pub fn began_at(&self, saved_step: u64) -> Instant {
+        let earlier = self.handed_over.filter(|(step, _)| *step == saved_step);
+        earlier.map_or(self.began_at, |(_, at)| at.min(self.began_at))
+    }
+}

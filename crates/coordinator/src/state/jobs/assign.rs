@@ -1,0 +1,158 @@
+//! Builds the assignment of each host of a new generation. No I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::{Peer, Source};
+use trimtab_checkpoint::saved::{Manifest, drop_log, history, scattered_copysets};
+use trimtab_job::placement::{HostShape, OwnerHint, Placement, SavePlan};
+use trimtab_protocol::{Assignment, DropLogEnd, GenerationId, Head, HostInfo, LastRank};
+
+use crate::inventory::{HostInventory, Inventory};
+use crate::record::JobRecord;
+
+/// The assignments by rank. The first of `hosts` are the `trainers`, given with what they did last. The rest may be
+/// asked to keep copies.
+pub(crate) fn assignments(
+    restored: &Restored,
+    generation: &GenerationId,
+    mesh_id: u128,
+    data_roots: &trimtab_job::DataRoots,
+    hosts: &[&HostInventory],
+    trainers: &[(&HostInfo, Option<&LastRank>)],
+) -> Vec<Assignment> {
+    let Restored { record, inventory, manifest, shown_records } = restored;
+    let size = trainers.len();
+    let job = &record.submission.job;
+    let members: Arc<[Peer]> = hosts[..size].iter().map(|host| host.peer.clone()).collect();
+    let sites: Vec<&str> = hosts.iter().map(|host| host.domain.as_str()).collect();
+    let sources = manifest.iter().flat_map(|it| inventory.chunk_sources(it));
+    let (sources, plan) = (Vec::from_iter(sources), SavePlan::new(job, size));
+    let hints = owner_hints(&generation.job, trainers, &sources);
+    let hint = |chunk| hints.get(&chunk).cloned().unwrap_or_default();
+    let placement = Arc::new(Placement::new(job, host_shapes(trainers.iter().map(|&(info, _)| info)), hint));
+    let mut sources = sources_by_rank(sources, &placement, &members);
+    let copysets = scattered_copysets(&sites, size, job.spec.save.copies, plan.copysets);
+    let writable: BTreeMap<&Peer, &str> =
+        copysets.iter().flatten().flatten().map(|&site| (&hosts[site].peer, sites[site])).collect();
+    let peers = |copyset: &Vec<usize>| copyset.iter().map(|&site| hosts[site].peer.clone()).collect();
+    let mut head = record.saved.as_ref().zip(manifest.as_ref()).map(|(saved, manifest)| {
+        let open =
+            history::still_unsealed(&manifest.records).iter().chain(history::still_open(&manifest.drops));
+        let open_segments =
+            open.map(|segment| (segment.file.clone(), inventory.readable_from(&segment.file))).collect();
+        let is_kept = record.submission.keeps(manifest.step);
+        Head { id: saved.manifest.clone(), manifest: manifest.clone(), is_kept, open_segments }
+    });
+    let drop_log_end = |rank: usize| {
+        let log =
+            manifest.iter().find_map(|manifest| manifest.drop_logs.get(rank)).map_or(&[][..], Vec::as_slice);
+        let open = drop_log::still_open(log).iter().map(|file| (file.clone(), inventory.readable_from(file)));
+        DropLogEnd { bytes: log.iter().map(|file| file.bytes).sum(), open_files: open.collect() }
+    };
+    let assign = |(rank, copysets): (usize, &Vec<Vec<usize>>)| Assignment {
+        generation: generation.clone(),
+        mesh_id,
+        job: job.clone(),
+        data_roots: data_roots.clone(),
+        members: members.clone(),
+        placement: placement.clone(),
+        rank,
+        copyset: peers(&copysets[0]),
+        state_copysets: copysets.iter().map(peers).collect(),
+        log_holders: (sources[rank].iter().filter(|_| plan.has_log()))
+            .filter_map(|it| Some((it.index, log_holders(it, &writable, &copysets[0], &sites)?)))
+            .collect(),
+        saved_step: record.saved_step(),
+        saved_manifest: record.saved.as_ref().map(|saved| saved.manifest.clone()),
+        sources: std::mem::take(&mut sources[rank]),
+        drop_log: drop_log_end(rank),
+        head: head.take(),
+        shown_records: if rank == 0 { shown_records.clone() } else { Vec::new() },
+        times_quarantined: Vec::new(),
+        confirm_step: None,
+        reference: record.submission.reference.clone(),
+    };
+    copysets.iter().enumerate().map(assign).collect()
+}
+
+/// What placement needs to know of each host. Hosts share a machine if they listen on the same one, in one failure domain.
+pub fn host_shapes<'a>(hosts: impl Iterator<Item = &'a HostInfo>) -> Vec<HostShape> {
+    let (mut racks, mut machines) = (BTreeMap::new(), BTreeMap::new());
+    let shape = |info: &'a HostInfo| {
+        let machine =
+            info.peer.address.rsplit_once(':').map_or(&*info.peer.address, |(machine, _port)| machine);
+        let (next_rack, next_machine) = (racks.len() as u32, machines.len() as u32);
+        HostShape {
+            rack: *racks.entry(&info.domain).or_insert(next_rack),
+            machine: *machines.entry((&info.domain, machine)).or_insert(next_machine),
+            threads: info.threads as u32,
+            memory_bytes: info.memory_bytes,
+        }
+    };
+    hosts.map(shape).collect()
+}
+
+/// For each chunk, the rank that owned it in the job's latest generation, and the ranks that have it on their disks.
+fn owner_hints(
+    job: &JobId,
+    trainers: &[(&HostInfo, Option<&LastRank>)],
+    sources: &[Source],
+) -> BTreeMap<u32, OwnerHint> {
+    let mut hints: BTreeMap<u32, OwnerHint> = BTreeMap::new();
+    let mut earlier: Vec<(&LastRank, u32)> =
+        trainers.iter().zip(0..).filter_map(|(&(_, last), rank)| Some((last?, rank))).collect();
+    earlier.retain(|(last, _)| last.generation.job == *job);
+    earlier.sort_by_key(|(last, _)| last.generation.number);
+    for (last, rank) in earlier {
+        last.owned_chunks.iter().for_each(|&chunk| hints.entry(chunk).or_default().last_owner = Some(rank));
+    }
+    let ranks: BTreeMap<&Peer, u32> = trainers.iter().map(|(info, _)| &info.peer).zip(0..).collect();
+    for source in sources {
+        hints.entry(source.index).or_default().on_disk =
+            source.holders().filter_map(|holder| ranks.get(holder).copied()).collect();
+    }
+    hints
+}
+
+/// Each owner reads its own chunks, from its own disk where it can.
+fn sources_by_rank(sources: Vec<Source>, placement: &Placement, members: &[Peer]) -> Vec<Vec<Source>> {
+    let mut by_rank: Vec<Vec<Source>> = members.iter().map(|_| Vec::new()).collect();
+    for mut source in sources {
+        let Some(&owner) = placement.owners.get(source.index as usize) else { continue };
+        let is_remote = |holder: &Peer| *holder != members[owner as usize];
+        source.extents_mut().for_each(|extent| extent.holders.sort_by_key(is_remote));
+        by_rank[owner as usize].push(source);
+    }
+    by_rank
+}
+
+/// The hosts on which a chunk's log can go on. They have all of it, and are as many, in as many failure domains, as those
+/// of a `copyset` of its owner. `writable` has the domain of each host that the generation writes to.
+fn log_holders(
+    source: &Source,
+    writable: &BTreeMap<&Peer, &str>,
+    copyset: &[usize],
+    sites: &[&str],
+) -> Option<Vec<Peer>> {
+    let mut domains = BTreeSet::new();
+    let candidates = source.holders().filter(|holder| writable.contains_key(holder));
+    let (mut holders, others): (Vec<Peer>, Vec<Peer>) =
+        candidates.cloned().partition(|holder| domains.insert(writable[holder]));
+    holders.extend(others);
+    holders.truncate(copyset.len());
+    let domains_wanted = BTreeSet::from_iter(copyset.iter().map(|&site| sites[site])).len();
+    (holders.len() == copyset.len() && domains.len() >= domains_wanted).then_some(holders)
+}
+
+/// A job whose saved step can be loaded.
+pub(crate) struct Restored {
+    pub record: JobRecord,
+    pub inventory: Inventory,
+    /// `None` before the first step.
+    pub manifest: Option<Manifest>,
+    /// The records of the next steps, if clients have seen those and their files are out of reach.
+    pub shown_records: Vec<Bytes>,
+}

@@ -1,0 +1,236 @@
+//! What follows from a saved step, and from the end of a generation, for the job and for its hosts. No I/O.
+//!
+//! Invariant: every ending but a dismissal is noted as an interruption, and makes the next generation wait longer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_job::StepRecord;
+use trimtab_protocol as protocol;
+use trimtab_protocol::{CommitAck, Fault};
+
+use crate::cause;
+use crate::record::Recovery;
+use crate::state::health::backoff::DISK_IS_HUNG;
+use crate::state::jobs::blame::{self, Suspicion, Verdict};
+use crate::state::jobs::generation::{Ending, Generation};
+use crate::state::jobs::hung_data::Occasion;
+use crate::state::jobs::recoveries::{self, push_bounded};
+use crate::state::jobs::{full_disks, own_code, suitability};
+use crate::state::{Duty, Interruption, JobEntry, Live, Order, State, health};
+
+/// A job is called stalled once this many generations in a row have failed without saving a step.
+const STALLED_AFTER_GENERATIONS: u32 = 3;
+/// A job fails if it passes a limit twice within this time.
+const OVER_LIMIT_FORGIVEN_AFTER: Duration = Duration::from_secs(24 * 3600);
+/// A failure of a job's own code is forgotten with the first step that is saved this long after it.
+const STRIKES_FORGIVEN_AFTER: Duration = Duration::from_secs(3600);
+const UNLISTED_PENALTY: Duration = Duration::from_secs(5);
+const RECENT_RECORDS: usize = 128;
+
+/// What to tell the job's owner, and whether it is the end of the job.
+type Outcome = (String, bool);
+
+impl Live {
+    /// When the job passed a limit, if that still counts against it.
+    pub fn recently_over_limit_at(&self) -> Option<Instant> {
+        self.over_limit_at.filter(|at| at.elapsed() < OVER_LIMIT_FORGIVEN_AFTER)
+    }
+}
+
+impl State {
+    pub fn note_commit(
+        &mut self,
+        generation: &Generation,
+        steps: Vec<Arc<StepRecord>>,
+        recovery: Option<Recovery>,
+    ) {
+        let (now, step) = (Instant::now(), self.jobs[&generation.id.job].record.saved_step());
+        for id in generation.sessions.keys() {
+            self.hosts.entry(id.clone()).and_modify(|host| host.backoff.served(now));
+        }
+        self.show_saved_output(&generation.id.job);
+        let entry = self.job(&generation.id.job);
+        let (commit_ack, live) =
+            (CommitAck { step, pinned: entry.pinned_steps().collect() }, &mut entry.live);
+        live.health.note_commit(now, &steps, &entry.record.submission.job.spec.save);
+        (live.failures, live.suspicion.refusals, live.strikes.kills, live.trail, live.trouble) =
+            Default::default();
+        live.awaits_first_step = false;
+        if live.struck_at.take_if(|at| now - *at > STRIKES_FORGIVEN_AFTER).is_some() {
+            live.strikes.hosts.clear();
+        }
+        live.suspicion.unconfirmed.take_if(|(unconfirmed_step, _)| *unconfirmed_step <= step);
+        if let Some(recovery) = recovery {
+            live.interruption = None;
+            push_bounded(&mut live.recoveries, recovery, recoveries::REMEMBERED_MAX);
+        }
+        if live.recent.back().is_some_and(|last| last.step + 1 != steps[0].step) {
+            live.recent.clear();
+        }
+        steps.into_iter().for_each(|record| push_bounded(&mut live.recent, record, RECENT_RECORDS));
+        let committed = protocol::Order::Committed(generation.id.clone(), commit_ack);
+        self.order([Order::Tell(generation.members[0].clone(), committed), Order::ShowProgress]);
+    }
+
+    /// Stops the generation's hosts, if it had begun, and applies the consequences of its ending.
+    pub fn conclude(&mut self, job: &JobId, generation: Option<&Generation>, ending: Ending) {
+        generation.into_iter().for_each(|generation| self.dismiss(generation));
+        self.end_output(job, &ending);
+        let began_at = recoveries::began_at(self, job, &ending);
+        let outcome = match ending {
+            Ending::Dismissed => return,
+            Ending::Unformed(why) | Ending::Deadlock(why) => (why, false),
+            Ending::Unlisted(hosts) => {
+                let why = DISK_IS_HUNG;
+                for host in self.jobs[job].live.grant.clone().into_iter().filter(|id| hosts.contains(id)) {
+                    self.apply(job, Verdict::SetAside { host, penalty: UNLISTED_PENALTY, why: why.into() });
+                }
+                (format!("host {} does not say what its disk holds", hosts[0]), false)
+            }
+            Ending::Lost(hosts) => (self.count_losses(job, &hosts), false),
+            Ending::Tested(reference) => return self.order([Order::Next(Duty::SetReference(reference))]),
+            Ending::Faults(faults) if full_disks::leave_out(self, job, &faults) => {
+                (faults.iter().find_map(|(_, fault)| full_disks::cause(fault)).unwrap_or_default(), false)
+            }
+            Ending::Faults(faults) => match (self.judge_own_code(job, &faults), &faults[..]) {
+                (Some(outcome), _) => outcome,
+                (_, [(_, Fault::WrongResult(culprit, what))]) => self.quarantine(job, culprit, what),
+                _ => return self.investigate_or_judge(job, faults, began_at),
+            },
+        };
+        self.interrupt(job, outcome, began_at);
+    }
+
+    fn interrupt(&mut self, job: &JobId, (mut cause, is_fatal): Outcome, began_at: Instant) {
+        cause::shorten(&mut cause, cause::BYTES_MAX);
+        tracing::warn!(%job, "the generation ended: {cause}");
+        let live = &mut self.job(job).live;
+        live.failures += 1;
+        let first = || Interruption { began_at, ..Interruption::now(cause.clone()) };
+        live.interruption.get_or_insert_with(first).serving_seconds = None;
+        if is_fatal {
+            return self.order([Order::Next(Duty::Fail(cause))]);
+        }
+        if live.failures >= STALLED_AFTER_GENERATIONS {
+            live.trouble = Some(cause);
+        }
+        self.order([Order::Announce]);
+    }
+
+    fn count_losses(&mut self, job: &JobId, lost: &[HostId]) -> String {
+        lost.iter().for_each(|id| self.job(job).live.health.note_loss(id));
+        // A process that has died closes its connection at once, and that is no reason to give up other hosts.
+        let was_silent = |id: &&HostId| {
+            let heard_at = self.hosts.get(*id).and_then(|host| host.lost_at);
+            heard_at.is_none_or(|at| at.elapsed() >= trimtab_protocol::HostInfo::DEFAULT_HEARTBEAT_TIMEOUT)
+        };
+        let silent = Vec::from_iter(lost.iter().filter(was_silent));
+        health::leave_out_if_slow(self, job, &silent);
+        for id in lost {
+            self.hosts.entry(id.clone()).and_modify(|host| {
+                host.backoff.lost();
+                if host.session.is_some() {
+                    host.backoff.arrived(Instant::now());
+                }
+            });
+        }
+        match lost {
+            [host] => format!("host {host} was lost"),
+            _ => format!("{} hosts were lost, {} among them", lost.len(), lost[0]),
+        }
+    }
+
+    fn quarantine(&mut self, job: &JobId, culprit: &HostId, what: &str) -> Outcome {
+        if !self.try_quarantine(culprit, job, format!("it computed {what} wrongly")) {
+            let why = format!(
+                "one host after another disagrees with the rest, last {culprit} about {what}, so the job's own \
+                 computation is probably not reproducible; `trimtab hosts` shows whom it has had quarantined"
+            );
+            return (why, true);
+        }
+        self.order([Duty::DiscardUncommittedStep, Duty::PublishRegister].map(Order::Next));
+        (format!("host {culprit} computed {what} wrongly, and was quarantined"), false)
+    }
+
+    /// Like [`Self::judge`], for the faults that a job's own code can cause. `None` if there are none.
+    fn judge_own_code(&mut self, id: &JobId, faults: &[(HostId, Fault)]) -> Option<Outcome> {
+        let JobEntry { record, live } = &self.jobs[id];
+        let can_spare_a_host = suitability::hosts_to_spare(self, id, |_| true) > Some(0);
+        let (job, mut strikes) = (&record.submission.job, live.strikes.clone());
+        let judgement =
+            own_code::judge(faults, can_spare_a_host, &mut strikes).filter(|_| job.runs_code())?;
+        for (host, why) in judgement.unsuitable {
+            if let Some(number) = self.session(&host).map(|session| session.number) {
+                self.job(id).live.unsuitable.insert(host, (number, why));
+            }
+        }
+        let live = &mut self.job(id).live;
+        if strikes.hosts != live.strikes.hosts {
+            live.struck_at = Some(Instant::now());
+        }
+        live.strikes = strikes;
+        for (_, fault) in faults {
+            if let Fault::Disputed { step, .. } = fault {
+                live.suspicion.unconfirmed = Some((*step, fault.to_string()));
+            }
+        }
+        if faults.iter().any(|(_, fault)| matches!(fault, Fault::WrongResult(..))) {
+            self.order([Order::Next(Duty::DiscardUncommittedStep)]);
+        }
+        let kills = faults.iter().filter(|(_, fault)| matches!(fault, Fault::WorkerKilled(_)));
+        let kills = Vec::from_iter(kills.cloned());
+        if !kills.is_empty() && !judgement.is_fatal {
+            self.follow_faults(id, &kills);
+        }
+        Some((judgement.cause, judgement.is_fatal))
+    }
+
+    /// Failed links are probed before anybody is blamed, unless a slow host explains them.
+    fn investigate_or_judge(&mut self, job: &JobId, faults: Vec<(HostId, Fault)>, began_at: Instant) {
+        let reported = blame::failed_links(&faults, self.jobs[job].live.failures > 0);
+        self.job(job).live.health.note_failed_links(&reported);
+        let ends = Vec::from_iter(reported.iter().flat_map(|(reporter, peer)| [reporter, peer]));
+        if reported.is_empty() {
+            return self.judge(job, &faults, began_at);
+        }
+        if health::leave_out_if_slow(self, job, &ends) {
+            self.judge(job, &faults, began_at);
+            return self.order([Order::Next(Duty::UseEarlyProbes(reported))]);
+        }
+        self.order([Order::Next(Duty::Investigate(reported, faults, began_at))]);
+    }
+
+    /// Carries out the judgement of `blame` and `following` on `faults`.
+    pub fn judge(&mut self, job: &JobId, faults: &[(HostId, Fault)], began_at: Instant) {
+        let live = &self.jobs[job].live;
+        let over_limit_at = live.recently_over_limit_at();
+        let before = Suspicion { was_over_limit: over_limit_at.is_some(), ..live.suspicion.clone() };
+        let offences = |id: &HostId| self.hosts.get(id).map_or(0, |host| host.backoff.offences());
+        let judgement = blame::judge(faults, live.grant.len(), offences, before);
+        judgement.verdicts.into_iter().for_each(|verdict| self.apply(job, verdict));
+        let live = &mut self.job(job).live;
+        live.suspicion = judgement.suspicion;
+        live.over_limit_at =
+            live.suspicion.was_over_limit.then(|| over_limit_at.unwrap_or_else(Instant::now));
+
+        let failure = self.follow_faults(job, faults);
+        for (host, fault) in faults {
+            match fault {
+                Fault::Stuck(_) => self.start_data_probe(job, host, Occasion::StuckHere),
+                Fault::Data(_) => self.start_data_probe(job, host, Occasion::RefusedHere),
+                _ => {}
+            }
+        }
+        if faults.iter().any(|(_, fault)| matches!(fault, Fault::Data(_))) {
+            self.probe_data_on_other_hosts(job);
+        }
+        self.interrupt(
+            job,
+            failure.map_or((judgement.cause, judgement.is_fatal), |why| (why, true)),
+            began_at,
+        );
+    }
+}

@@ -1,0 +1,106 @@
+//! Keeping a job off the disks that have no room for it.
+//!
+//! Invariant: a full disk never fails a job. The job goes on without that host, or stalls and says why, until an inventory
+//! shows the room that it asked for. Meanwhile the repairer moves history to whichever disks have more.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tokio::time::Instant;
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_protocol::Fault;
+
+use crate::state::{HostEntry, Order, State};
+
+/// An abandoned step frees the very room that it had taken, which must not start the job again and again.
+const LEFT_OUT_FOR_MIN: Duration = Duration::from_secs(3);
+/// A disk that is too small for the job has room again whenever the job has left it. So the time until a generation is ended
+/// for its sake doubles each time that it is full, up to about an hour.
+const RETRIED_AFTER: Duration = Duration::from_secs(30);
+const DOUBLINGS_MAX: u32 = 7;
+
+/// The hosts on which one job may neither train nor keep copies.
+#[derive(Default)]
+pub(crate) struct FullDisks {
+    shortages: BTreeMap<HostId, Shortage>,
+    /// For each disk that has been full: how many generations that has ended, and when it is worth another.
+    retries: BTreeMap<HostId, (u32, Instant)>,
+    /// Whether the hosts that no job has would be enough for it, if only they had room.
+    pub keep_it_from_idle_hosts: bool,
+}
+
+struct Shortage {
+    free_bytes_needed: u64,
+    since: Instant,
+    why: String,
+}
+
+/// Takes in the faults that ended a generation of `job`. Says whether full disks explain them all.
+pub(crate) fn leave_out(state: &mut State, job: &JobId, faults: &[(HostId, Fault)]) -> bool {
+    let mut full = BTreeSet::new();
+    for (_, fault) in faults {
+        if let Fault::DiskFull { host, free_bytes_needed, .. } = fault {
+            let shortage = Shortage {
+                free_bytes_needed: *free_bytes_needed,
+                since: Instant::now(),
+                why: fault.to_string(),
+            };
+            state.job(job).live.full_disks.shortages.insert(host.clone(), shortage);
+            state.order([Order::Repair]);
+            full.insert(host);
+        }
+    }
+    for host in full {
+        let retries = &mut state.job(job).live.full_disks.retries;
+        let times = retries.get(host).map_or(0, |(times, _)| *times).min(DOUBLINGS_MAX);
+        retries.insert(host.clone(), (times + 1, Instant::now() + RETRIED_AFTER * (1 << times)));
+    }
+    let mut causes = faults.iter().filter(|(_, fault)| !matches!(fault, Fault::Closed(_))).peekable();
+    causes.peek().is_some() && causes.all(|(_, fault)| cause(fault).is_some())
+}
+
+/// What to tell the job's owner, if `fault` is a full disk.
+pub(crate) fn cause(fault: &Fault) -> Option<String> {
+    matches!(fault, Fault::DiskFull { .. }).then(|| fault.to_string())
+}
+
+impl FullDisks {
+    /// Forgets the hosts that have room again, or have left the pool.
+    pub fn review(&mut self, hosts: &BTreeMap<HostId, HostEntry>) {
+        self.shortages.retain(|id, Shortage { free_bytes_needed, since, .. }| {
+            hosts.get(id).is_some_and(|host| {
+                host.free_bytes < Some(*free_bytes_needed) || since.elapsed() < LEFT_OUT_FOR_MIN
+            })
+        });
+    }
+
+    /// Takes in which hosts a decision has left to no job.
+    pub fn note_idle_hosts(&mut self, idle: &BTreeSet<&HostId>, hosts_needed: usize) {
+        self.keep_it_from_idle_hosts =
+            idle.len() >= hosts_needed && self.shortages.keys().any(|host| idle.contains(host));
+    }
+
+    pub fn has(&self, host: &HostId) -> bool {
+        self.shortages.contains_key(host)
+    }
+
+    /// Whether it is too soon to end a generation only to try this disk again.
+    pub fn was_recently_full(&self, host: &HostId, now: Instant) -> bool {
+        self.retries.get(host).is_some_and(|(_, retry_at)| now < *retry_at)
+    }
+
+    /// Each host, and what is wrong with it.
+    pub fn reasons(&self) -> impl Iterator<Item = (&HostId, &str)> {
+        self.shortages.iter().map(|(host, shortage)| (host, shortage.why.as_str()))
+    }
+
+    /// What to tell the owner of a job that has no hosts, if any disk is full.
+    pub fn describe(&self) -> Option<String> {
+        let others = match self.shortages.len() {
+            0 | 1 => String::new(),
+            count => format!(", and {} more are full", count - 1),
+        };
+        let remedy = "add a host, or `trimtab delete` jobs that have ended, and it goes on by itself";
+        self.reasons().next().map(|(_, why)| format!("it waits for disk space: {why}{others}; {remedy}"))
+    }
+}

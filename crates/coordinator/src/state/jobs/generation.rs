@@ -1,0 +1,195 @@
+//! The leader's side of one generation: starting it, detecting that it must end, and stopping its hosts.
+//!
+//! Invariant: any fault ends it. Unsaved work is dropped and computed again.
+
+use std::collections::BTreeMap;
+
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use trimtab_checkpoint::HostId;
+use trimtab_job::SelfTest;
+use trimtab_protocol as protocol;
+use trimtab_protocol::{Assignment, Fault, GenerationId, HostInfo, LastRank, Report};
+
+use crate::state::health::{is_too_slow_to_hold, links};
+use crate::state::jobs::assign::Restored;
+use crate::state::jobs::ranks::in_rank_order;
+use crate::state::jobs::suitability::{could_add_a_domain, must_add_a_domain, spare_holders};
+use crate::state::register::Change;
+use crate::state::{Duty, HostEntry, Order, State};
+
+/// Why a generation ended.
+pub(crate) enum Ending {
+    /// The job is done, its desired state or grant has changed, or its copies can be kept further apart.
+    Dismissed,
+    /// It could not be started, for this reason.
+    Unformed(String),
+    /// It could not be started, and these hosts did not say what their disks hold.
+    Unlisted(Vec<HostId>),
+    Lost(Vec<HostId>),
+    /// All its hosts were waiting, as these words say.
+    Deadlock(String),
+    Faults(Vec<(HostId, Fault)>),
+    /// Its hosts have tested the job's own code, and this is the result to hold all hosts to.
+    Tested(SelfTest),
+}
+
+/// A running generation.
+pub(crate) struct Generation {
+    pub id: GenerationId,
+    /// Its hosts, sorted by id. `members` has the same hosts in order of rank.
+    grant: Vec<HostId>,
+    pub members: Vec<HostId>,
+    /// The session of every host that computes or keeps copies.
+    pub sessions: BTreeMap<HostId, u64>,
+    pub inbox: mpsc::Receiver<(HostId, Report)>,
+    /// Whether its hosts only test the job's own code, because there is no reference to train by yet.
+    pub is_self_test: bool,
+    /// When the step that it starts from was saved, in Unix seconds.
+    pub saved_at: Option<f64>,
+}
+
+/// A generation that has fenced off the older ones, with its hosts as they were when it was planned.
+pub(crate) struct Plan {
+    pub id: GenerationId,
+    pub grant: Vec<HostId>,
+    /// The members by rank, and then the spares that may keep copies, each with the number of its session.
+    pub hosts: Vec<(HostId, u64)>,
+    /// By rank.
+    pub trainers: Vec<(HostInfo, Option<LastRank>)>,
+    pub confirm_step: Option<u64>,
+    pub assignments: Vec<Assignment>,
+    pub saved_at: Option<f64>,
+}
+
+impl Plan {
+    pub fn choose_hosts(
+        state: &State,
+        restored: &Restored,
+        id: GenerationId,
+        saved_at: Option<f64>,
+    ) -> Result<Self, Ending> {
+        let (live, now) = (&state.jobs[&id.job].live, Instant::now());
+        let grant = live.grant.clone();
+        let mut members = in_rank_order(&id.job, &grant, |host| state.hosts.get(host)?.last_rank.as_ref());
+        let confirm_step = live.suspicion.unconfirmed.as_ref().map(|(step, _)| *step);
+        if confirm_step.is_some() && !members.is_empty() {
+            // Optimizer updates are not cross-checked, so each must be made by another host than before.
+            members.rotate_left(1);
+        }
+        let present = members.iter().filter(|member| state.session(member).is_some());
+        let mut hosts = Vec::from_iter(present.filter_map(|member| restored.inventory.host(member)));
+        let complete = !members.is_empty() && hosts.len() == members.len();
+        let copies = restored.record.submission.job.spec.save.copies;
+        for spare in spare_holders(state, &id.job, now) {
+            let is_wanted = spare.backoff.is_none() || hosts.len() < copies;
+            if is_wanted && !is_too_slow_to_hold(state, &id.job, &spare.id) {
+                hosts.extend(restored.inventory.host(&spare.id));
+            }
+        }
+        if !complete || hosts.len() < copies {
+            let unlisted = restored.inventory.unanswered.clone();
+            return Err(if unlisted.is_empty() { Ending::Dismissed } else { Ending::Unlisted(unlisted) });
+        }
+
+        let trainer = |id| Some((state.session(id)?.info.clone(), state.hosts[id].last_rank.clone()));
+        let mut trainers: Vec<_> = members.iter().filter_map(trainer).collect();
+        if live.recently_over_limit_at().is_some() {
+            // The estimate was wrong, and a second time would fail the job. Hosts with no memory get the leanest plan.
+            trainers.iter_mut().for_each(|(info, _)| info.memory_bytes = 0);
+        }
+        let with_session = |id: &HostId| Some((id.clone(), state.session(id)?.number));
+        let hosts = hosts.iter().filter_map(|host| with_session(&host.peer.id)).collect();
+        Ok(Self { id, grant, hosts, trainers, confirm_step, assignments: Vec::new(), saved_at })
+    }
+}
+
+impl Generation {
+    /// Why the generation must end, given the current state of its hosts and its job. `None` if it can
+    /// continue.
+    pub fn reason_to_end(&self, state: &State) -> Option<Ending> {
+        let lost = state.lost_sessions(&self.sessions);
+        if !lost.is_empty() {
+            return Some(Ending::Lost(lost));
+        }
+        let entry = &state.jobs[&self.id.job];
+        if let Some(why) = &entry.live.health.deadlock {
+            return Some(Ending::Deadlock(why.clone()));
+        }
+        // A host that was moved to another job and back since the last check has abandoned this generation.
+        let on_task = |id: &HostId| state.session(id).is_some_and(|session| session.is_in(&self.id));
+        let goes_on = entry.record.generation == self.id.number
+            && entry.live.grant == self.grant
+            && entry.live.proven_step <= entry.record.saved_step()
+            && self.members.iter().all(on_task)
+            && self.sessions.keys().all(|id| !state.hosts[id].draining)
+            && !self.sessions.keys().any(|id| is_too_slow_to_hold(state, &self.id.job, id))
+            && !must_add_a_domain(state, &self.id.job, Instant::now());
+        (!goes_on).then_some(Ending::Dismissed)
+    }
+}
+
+impl State {
+    fn lost_sessions(&self, sessions: &BTreeMap<HostId, u64>) -> Vec<HostId> {
+        let is_lost = |id: &&HostId| self.session(id).is_none_or(|session| session.number != sessions[*id]);
+        sessions.keys().filter(is_lost).cloned().collect()
+    }
+
+    /// Orders the plan's hosts to start, unless they or the job's grant have changed since it was made.
+    pub fn start_generation(&mut self, plan: Plan) {
+        let Plan { id, grant, hosts, trainers, confirm_step, mut assignments, saved_at } = plan;
+        let members = Vec::from_iter(trainers.into_iter().map(|(info, _)| info.peer.id));
+        let planned_sessions = BTreeMap::from_iter(hosts);
+        assignments.iter_mut().for_each(|assignment| assignment.confirm_step = confirm_step);
+        assignments[0].times_quarantined =
+            members.iter().map(|id| self.register.quarantine().count(id)).collect();
+        let involved = assignments.iter().flat_map(Assignment::holders);
+        let sessions: BTreeMap<HostId, u64> =
+            involved.filter_map(|peer| Some((peer.id.clone(), *planned_sessions.get(&peer.id)?))).collect();
+        if self.jobs[&id.job].live.grant != grant || !self.lost_sessions(&sessions).is_empty() {
+            return;
+        }
+        let assignments = links::read_over_dead_links_last(self, assignments);
+        let Assignment { copyset, saved_step, job, reference, .. } = &assignments[0];
+        let is_self_test = job.runs_code() && reference.is_none();
+        tracing::info!(job = %id.job, generation = id.number, hosts = members.len(), "starting after step {saved_step}");
+        self.change_register(Change::RunBegins {
+            job: &id.job,
+            manifest_holders: copyset.iter().map(|peer| peer.id.clone()).collect(),
+        });
+        let live = &mut self.job(&id.job).live;
+        live.interruption.iter_mut().for_each(|it| it.began_at = it.began_at(*saved_step));
+        live.health.begin_generation(&assignments[0]);
+        (live.involved, live.awaits_first_step) = (sessions.keys().cloned().collect(), true);
+        // Room for one prepared step, and for each host to say that it serves and to report one fault.
+        let (reports, inbox) = mpsc::channel(2 * members.len() + 1);
+        for (member, assignment) in members.iter().zip(assignments) {
+            if let Some(HostEntry { session: Some(session), last_rank, .. }) = self.hosts.get_mut(member) {
+                *last_rank = Some(assignment.last_rank());
+                session.generation = Some((id.clone(), reports.clone()));
+                self.order([Order::Tell(member.clone(), protocol::Order::Start(assignment.into()))]);
+            }
+        }
+        let generation = Generation { id, grant, members, sessions, inbox, is_self_test, saved_at };
+        // The hosts load and compute while the register is published, so that adds no delay.
+        self.order([Duty::PublishRegister, Duty::Watch(generation)].map(Order::Next));
+    }
+
+    /// Orders the hosts that are still working for `generation` to stop.
+    pub(super) fn dismiss(&mut self, Generation { id, members, .. }: &Generation) {
+        if could_add_a_domain(self, &id.job, Instant::now()) {
+            let entry = self.job(&id.job);
+            entry.live.ended_for_a_domain_after = Some(entry.record.saved_step());
+        }
+        let live = &mut self.job(&id.job).live;
+        (live.involved, live.awaits_first_step) = (Vec::new(), false);
+        live.health.end_generation();
+        for member in members {
+            let session = self.hosts.get_mut(member).and_then(|host| host.session.as_mut());
+            if let Some(session) = session.filter(|session| session.is_in(id)) {
+                session.generation = None;
+                self.order([Order::Tell(member.clone(), protocol::Order::Stop(id.clone()))]);
+            }
+        }
+    }
+}

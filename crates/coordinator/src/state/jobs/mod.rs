@@ -1,0 +1,27 @@
+//! Decisions about jobs: which hosts each gets, and what follows from a commit or a fault.
+//!
+//! `schedule` orders one driver for each job that it has granted hosts, and `suitability` says which hosts a job could use, to
+//! train or to keep its copies. A `generation` is planned with the help of `assign`.
+//!
+//! `conclusion` decides what follows from a commit or from the end of a generation. It asks `blame` whom to leave out, or
+//! `health` if a link was the cause, and `own_code` before either for a job with its own code.
+//! `following` stops a job whose fault moves with it from host to host, and `hung_data` finds out when it has healed.
+//! `hung_disks` keeps all jobs from waiting twice for a host that does not list its files.
+//! `recoveries` notes what a fault has cost.
+
+pub(crate) mod adoption;
+pub(crate) mod assign;
+pub(crate) mod blame;
+mod conclusion;
+mod fence;
+pub(crate) mod following;
+pub(crate) mod full_disks;
+pub(crate) mod generation;
+pub(crate) mod hung_data;
+pub(crate) mod hung_disks;
+pub(crate) mod output;
+pub(crate) mod own_code;
+mod ranks;
+pub(crate) mod recoveries;
+mod schedule;
+pub(crate) mod suitability;

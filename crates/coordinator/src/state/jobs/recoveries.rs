@@ -1,0 +1,72 @@
+//! What each fault has cost a job.
+//!
+//! Invariants:
+//! - The cost is the time between two saved steps, as their own records give it. It so includes the time taken to
+//!   notice the fault, and does not depend on which server led.
+//! - The newest recoveries are part of the job's record, and are written by the swap that commits the step after them.
+
+use std::collections::VecDeque;
+
+use tokio::time::Instant;
+use trimtab_checkpoint::JobId;
+use trimtab_job::StepRecord;
+use trimtab_protocol::GenerationId;
+
+use crate::record::Recovery;
+use crate::state::jobs::generation::Ending;
+use crate::state::{Interruption, JobEntry, State};
+
+/// Every commit writes these again, so the store keeps fewer than a leader does.
+pub(crate) const STORED_MAX: usize = 8;
+pub(super) const REMEMBERED_MAX: usize = 100;
+
+impl Interruption {
+    /// The recovery that `record` completes. Before a job's first step there is no `previous_saved_at`.
+    pub fn ended_by(self, record: &StepRecord, previous_saved_at: Option<f64>, hosts: usize) -> Recovery {
+        // The two times may come from different hosts' clocks.
+        let gap = previous_saved_at.map(|before| (record.saved_at - before).max(0.0));
+        let seconds = gap.unwrap_or_else(|| self.began_at.elapsed().as_secs_f64());
+        // The commit may overtake a host's report.
+        let serving_seconds = self.serving_seconds.or(Some(self.began_at.elapsed().as_secs_f64()));
+        let (step, at) = (record.step, record.saved_at);
+        Recovery { step, at, cause: self.cause, seconds, serving_seconds, hosts }
+    }
+}
+
+/// When the fault behind `ending` struck, as far as the leader can tell. For a lost host that is its last heartbeat.
+pub(super) fn began_at(state: &State, job: &JobId, ending: &Ending) -> Instant {
+    let known = match ending {
+        Ending::Lost(hosts) => hosts.iter().filter_map(|id| state.hosts.get(id)?.lost_at).min(),
+        Ending::Faults(_) | Ending::Deadlock(_) => state.jobs[job].live.health.served_until(),
+        _ => None,
+    };
+    known.unwrap_or_else(Instant::now)
+}
+
+impl State {
+    /// A host says that an earlier leader's `generation` last made it work at `worked_at`.
+    pub fn date_change_of_leader(&mut self, generation: &GenerationId, worked_at: Instant) {
+        if let Some(JobEntry { record, live }) = self.jobs.get_mut(&generation.job)
+            && generation.number >= record.generation
+            && let Some(interruption) = &mut live.interruption
+        {
+            interruption.began_at = interruption.began_at.min(worked_at);
+        }
+    }
+
+    /// Every expert has processed tokens in the job's present generation.
+    pub fn note_serving(&mut self, job: &JobId) {
+        if let Some(interruption) = &mut self.job(job).live.interruption {
+            let seconds = interruption.began_at.elapsed().as_secs_f64();
+            interruption.serving_seconds = Some(seconds);
+            tracing::info!(%job, "every expert has processed tokens again, {seconds:.1} s after the fault");
+        }
+    }
+}
+
+pub(crate) fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, length_max: usize) {
+    if queue.len() >= length_max {
+        queue.pop_front();
+    }
+    queue.push_back(item);
+}

@@ -1,0 +1,215 @@
+//! Asking the policy who runs where, and ordering a driver for each job that has hosts. No I/O.
+//!
+//! Invariants, whatever the policy answers:
+//! - No host is granted to two jobs, and no job gets a host that was not offered or fewer hosts than it can run on.
+//! - No job gets a host that is left out for it, and none that lacks the hosts for its copies keeps hosts from others.
+//! - A job that can run on the hosts that it has gets a new one only after `links` has verified it.
+//! - While the pool gathers around a new leader, no job takes the hosts that another had under the last.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tokio::time::Instant;
+use trimtab_checkpoint::{HostId, JobId};
+
+use crate::policy::{Claim, Grant};
+use crate::record::JobRecord;
+use crate::state::health::links;
+use crate::state::jobs::suitability::offers;
+use crate::state::{HostEntry, JobEntry, Live, Order, State, Task};
+
+/// How long a new leader keeps a job's hosts for it while some of them are yet to report.
+const RESERVED_FOR: Duration = Duration::from_secs(15);
+
+impl State {
+    /// Brings the grants up to date, and orders a driver for each, and probes for the hosts that are to join one.
+    pub fn tick(&mut self) {
+        self.reschedule();
+        let is_due = |id: &&JobId| !self.jobs[*id].live.is_probing && !links::unverified(self, id).is_empty();
+        let to_probe = Vec::from_iter(self.jobs.keys().filter(is_due).cloned());
+        let undriven =
+            self.jobs.iter().filter(|(_, entry)| !entry.live.grant.is_empty() && !entry.live.driven);
+        for id in Vec::from_iter(undriven.map(|(id, _)| id.clone())) {
+            self.job(&id).live.driven = true;
+            self.order([Order::Start(Task::Drive(id))]);
+        }
+        self.ask_for_saves();
+        for id in to_probe {
+            self.job(&id).live.is_probing = true;
+            self.order([Order::Start(Task::ProbeJoining(id))]);
+        }
+    }
+
+    /// The order is repeated until a step is saved, since a process that is still starting misses it.
+    fn ask_for_saves(&mut self) {
+        let owing = self.jobs.values().filter(|entry| entry.live.must_save && entry.live.awaits_first_step);
+        let ask = |id: &HostId| {
+            let (generation, _) = self.session(id)?.generation.as_ref()?;
+            let is_rank_0 = self.hosts[id].last_rank.as_ref()?.rank == 0;
+            (is_rank_0 && self.jobs[&generation.job].live.must_save)
+                .then(|| Order::Tell(id.clone(), trimtab_protocol::Order::Save(generation.clone())))
+        };
+        for order in Vec::from_iter(owing.flat_map(|entry| &entry.live.grant).filter_map(ask)) {
+            self.order([order]);
+        }
+    }
+
+    pub fn driver_stopped(&mut self, job: &JobId) {
+        let live = &mut self.job(job).live;
+        (live.driven, live.failures, live.suspicion.refusals) = Default::default();
+        self.order([Order::Repair]);
+    }
+
+    /// Brings the grants up to date.
+    pub fn reschedule(&mut self) {
+        if !self.trains {
+            return;
+        }
+        let now = Instant::now();
+        let offers = offers(self, now);
+        let mut free: BTreeSet<&HostId> = offers.iter().map(|offer| &offer.id).collect();
+        let claims = claims(self, &free, now);
+        let mut grants = self.policy.decide(now - self.began, &claims, &offers);
+
+        let reserved = reserve_inherited_hosts(self, &claims, now);
+
+        let mut changed = false;
+        for (id, entry) in &mut self.jobs {
+            let Grant { mut hosts, min_hosts, memory_bytes, reason, must_save } =
+                grants.remove(id).unwrap_or_default();
+            let left_out = entry.live.left_out();
+            hosts.retain(|host| !left_out.contains_key(host));
+            hosts.retain(|host| reserved.get(host).is_none_or(|owner| owner == id) && free.remove(host));
+            hosts.sort();
+            let min_hosts = min_hosts.max(entry.record.submission.job.min_hosts());
+            if hosts.len() < min_hosts {
+                hosts.clear();
+            }
+            (entry.live.note, entry.live.hosts_needed, entry.live.memory_needed_bytes) =
+                (reason, min_hosts, memory_bytes);
+            entry.live.must_save = must_save;
+            changed |= move_toward(&mut entry.live, hosts, min_hosts);
+            if !entry.record.wants_hosts() {
+                entry.live.interruption = None;
+            }
+            if entry.live.inherited.first().is_some_and(|host| reserved.get(host) != Some(id)) {
+                entry.live.inherited.clear();
+            }
+        }
+        for JobEntry { live, .. } in self.jobs.values_mut() {
+            live.full_disks.note_idle_hosts(&free, live.hosts_needed);
+        }
+        if changed {
+            self.order([Order::Announce]);
+        }
+    }
+}
+
+/// The hosts that are still kept for the jobs that had them under the last leader. Once a job can claim all of its own,
+/// they are like any that a job holds.
+fn reserve_inherited_hosts(state: &mut State, claims: &[Claim], now: Instant) -> BTreeMap<HostId, JobId> {
+    let mut reserved = BTreeMap::new();
+    if now < *state.reserved_until.get_or_insert(now + RESERVED_FOR) {
+        for (id, entry) in state.jobs.iter().filter(|(_, entry)| entry.record.wants_hosts()) {
+            let held = claims.iter().find(|claim| claim.id == *id).map_or(&[][..], |claim| &claim.held);
+            if entry.live.inherited.iter().any(|host| held.binary_search(host).is_err()) {
+                reserved.extend(entry.live.inherited.iter().map(|host| (host.clone(), id.clone())));
+            }
+        }
+    }
+    reserved
+}
+
+/// Takes a job as far toward the sorted `hosts` as it may go now, and says whether anything changed.
+fn move_toward(live: &mut Live, hosts: Vec<HostId>, min_hosts: usize) -> bool {
+    let is_incumbent = |host: &HostId| live.incumbents().binary_search(host).is_ok();
+    let is_verified = |host: &HostId| live.joining.get(host) == Some(&true);
+    // Hosts that keep coming back must not end each generation before it has saved a step.
+    let must_wait = live.awaits_first_step && live.grant.iter().all(|host| hosts.binary_search(host).is_ok());
+    let is_ready = |host: &HostId| is_incumbent(host) || is_verified(host) && !must_wait;
+    // A job that cannot run without its new hosts has nothing to lose by trying them.
+    let can_do_without = hosts.iter().filter(|host| is_ready(host)).count() >= min_hosts;
+    let (grant, joining): (Vec<_>, Vec<_>) =
+        hosts.into_iter().partition(|host| is_ready(host) || !can_do_without);
+    let joining = joining.into_iter().map(|host| (host.clone(), is_verified(&host))).collect();
+    let changed = grant != live.grant || joining != live.joining;
+    (live.grant, live.joining) = (grant, joining);
+    changed
+}
+
+fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<Claim> {
+    let mut claims = Vec::new();
+    for (id, entry) in &mut state.jobs {
+        let (record, live) = (&entry.record, &mut entry.live);
+        live.avoid.retain(|_, (until, _)| now < *until);
+        live.full_disks.review(&state.hosts);
+        if record.submission.job.runs_code() {
+            update_unsuitable(record, live, &state.hosts);
+        }
+        let copies = record.submission.job.spec.save.copies;
+        if record.wants_hosts()
+            && offered.iter().filter(|host| !live.full_disks.has(host)).take(copies).count() == copies
+            && live.is_witnessed()
+            && live.blocked.is_none()
+            && live.trail.hold(now).is_none()
+        {
+            let left_out = live.left_out();
+            let usable = |host: &&HostId| offered.contains(host) && !left_out.contains_key(host);
+            let held: BTreeSet<&HostId> =
+                live.grant.iter().chain(live.joining.keys()).chain(&live.inherited).collect();
+            claims.push(Claim {
+                id: id.clone(),
+                user: record.submission.user.clone(),
+                job: record.submission.job.clone(),
+                submitted_at: record.submission.submitted_at,
+                saved_step: record.saved_step(),
+                failures: live.failures,
+                is_stalled: live.health.stall.is_some(),
+                has_full_disks: live.full_disks.reasons().next().is_some(),
+                held: held.into_iter().filter(usable).cloned().collect(),
+                avoid: left_out
+                    .into_keys()
+                    .chain(unproven_hosts(live, &state.hosts, offered, now))
+                    .cloned()
+                    .collect(),
+            });
+        }
+    }
+    claims
+}
+
+/// The hosts that were lost lately, if the job has had to start on one in backoff and is yet to save a step there. They would
+/// take its place as soon as they are back, and may then be lost again before any step is saved.
+fn unproven_hosts<'a>(
+    live: &'a Live,
+    hosts: &'a BTreeMap<HostId, HostEntry>,
+    offered: &BTreeSet<&HostId>,
+    now: Instant,
+) -> Vec<&'a HostId> {
+    let is_on_last_resort = live.awaits_first_step
+        && live.health.stall.is_none()
+        && live.grant.iter().all(|id| offered.contains(id) && !live.avoid.contains_key(id))
+        && live.grant.iter().any(|id| hosts[id].backoff.active(now).is_some());
+    if !is_on_last_resort {
+        return Vec::new();
+    }
+    let unproven =
+        hosts.iter().filter(|(id, host)| host.backoff.was_lost_lately() && !live.grant.contains(id));
+    unproven.map(|(id, _)| id).collect()
+}
+
+/// Adds the hosts that may not run the job's code. A host that has restarted gets another try, as do all of them when the
+/// job is resumed.
+fn update_unsuitable(record: &JobRecord, live: &mut Live, hosts: &BTreeMap<HostId, HostEntry>) {
+    if !record.wants_hosts() {
+        (live.unsuitable, live.strikes) = Default::default();
+        return;
+    }
+    let session = |id: &HostId| hosts.get(id)?.session.as_ref().filter(|session| session.info.threads > 0);
+    live.unsuitable.retain(|id, (number, _)| session(id).is_some_and(|session| session.number == *number));
+    for (id, session) in hosts.keys().filter_map(|id| Some((id, session(id)?))) {
+        if let Some(refusal) = session.info.python.refusal(&record.submission.job) {
+            live.unsuitable.entry(id.clone()).or_insert_with(|| (session.number, refusal.to_string()));
+        }
+    }
+}

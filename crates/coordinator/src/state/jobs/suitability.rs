@@ -1,0 +1,108 @@
+//! Which hosts a job could use, to train or to keep its copies. No I/O.
+//!
+//! Invariants:
+//! - The answer for one job never depends on what another job needs.
+//! - A host in backoff is a last resort. A job gets as few of them as it needs, and first those whose backoff ends first.
+//! - A host counts as a trainer for a job only if it has the memory that the policy has worked out for that job.
+//! - A generation whose copies lie in too few failure domains ends as soon as a spare holder in another domain has listed its
+//!   disk. The next is planned from the same spares, so it has that domain. A spare that keeps being lost, or whose disk has
+//!   been full, must wait longer each time.
+//! - That costs a job its unsaved work at most once for each saved step, so no host that comes and goes can stop it.
+
+use std::collections::BTreeSet;
+
+use tokio::time::Instant;
+use trimtab_checkpoint::{HostId, JobId};
+
+use crate::policy::Offer;
+use crate::state::health::is_too_slow_to_hold;
+use crate::state::{JobEntry, State};
+
+/// Every host that could train, sorted by id.
+pub(crate) fn offers(state: &State, now: Instant) -> Vec<Offer> {
+    state.trainers().into_iter().filter_map(|id| offer(state, id, now)).collect()
+}
+
+fn offer(state: &State, id: &HostId, now: Instant) -> Option<Offer> {
+    let (host, info) = (&state.hosts[id], &state.session(id)?.info);
+    let (domain, memory_bytes) = (info.domain.clone(), info.memory_bytes);
+    let backoff = host.backoff.active(now).map(|(until, _)| until - now);
+    Some(Offer { id: id.clone(), domain, memory_bytes, free_bytes: host.free_bytes, backoff })
+}
+
+/// The hosts outside the job's grant that could keep its copies, with those in backoff last. They need not be able to train.
+pub(crate) fn spare_holders(state: &State, job: &JobId, now: Instant) -> Vec<Offer> {
+    let stays = |id: &&HostId| !state.hosts[*id].draining && !state.register.quarantine().holds(id);
+    let live = &state.jobs[job].live;
+    let mut spares = Vec::from_iter(state.hosts.keys().filter(stays).filter_map(|id| offer(state, id, now)));
+    spares.retain(|offer| live.grant.binary_search(&offer.id).is_err() && !live.full_disks.has(&offer.id));
+    spares.sort_by_key(|offer| offer.backoff);
+    spares
+}
+
+/// Whether a new generation of the job would keep its copies in more failure domains than the running one does.
+pub(crate) fn could_add_a_domain(state: &State, job: &JobId, now: Instant) -> bool {
+    let JobEntry { record, live } = &state.jobs[job];
+    let domain = |id: &HostId| state.session(id).map(|session| &session.info.domain);
+    let used = BTreeSet::from_iter(live.involved.iter().filter_map(domain));
+    let adds_one = |id: &HostId| {
+        domain(id).is_some_and(|domain| !used.contains(domain))
+            && state.hosts[id].is_listed
+            && !live.full_disks.was_recently_full(id, now)
+    };
+    let is_taken = |spare: &Offer| spare.backoff.is_none() && !is_too_slow_to_hold(state, job, &spare.id);
+    used.len() < record.submission.job.spec.save.copies
+        && state.hosts.keys().any(adds_one)
+        && spare_holders(state, job, now).iter().any(|spare| adds_one(&spare.id) && is_taken(spare))
+}
+
+/// Whether the running generation must not save another step for that reason.
+pub(super) fn must_add_a_domain(state: &State, job: &JobId, now: Instant) -> bool {
+    let JobEntry { record, live } = &state.jobs[job];
+    live.ended_for_a_domain_after != Some(record.saved_step()) && could_add_a_domain(state, job, now)
+}
+
+/// The trusted hosts that could train, that no job has, and that are not left out for this one.
+pub(crate) fn idle_hosts(state: &State, job: &JobId, now: Instant) -> Vec<Offer> {
+    let (left_out, mut idle) = (state.jobs[job].live.left_out(), spare_holders(state, job, now));
+    idle.retain(|Offer { id, backoff, .. }| {
+        backoff.is_none()
+            && !left_out.contains_key(id)
+            && state
+                .session(id)
+                .is_some_and(|session| session.info.threads > 0 && session.generation.is_none())
+    });
+    idle
+}
+
+/// How many of the idle hosts could train the job.
+pub(crate) fn spare_trainers(state: &State, job: &JobId, now: Instant) -> usize {
+    idle_hosts(state, job, now).iter().filter(|offer| has_memory(state, job, &offer.id)).count()
+}
+
+/// Whether the job's other hosts and the idle ones are enough for its `min_hosts`, its memory and its copies.
+pub(crate) fn can_do_without(state: &State, job: &JobId, hosts: &[&HostId], now: Instant) -> bool {
+    let JobEntry { record, live } = &state.jobs[job];
+    let left_out = live.left_out();
+    let staying = live.grant.iter().filter(|id| !hosts.contains(id) && !left_out.contains_key(id)).count();
+    staying + spare_trainers(state, job, now) >= live.hosts_needed
+        && staying + idle_hosts(state, job, now).len() >= record.submission.job.spec.save.copies
+}
+
+/// How many more hosts than it needs could train the job, were there no other job, if only those that pass `is_allowed`
+/// may. `None` if they are too few.
+pub(crate) fn hosts_to_spare(
+    state: &State,
+    job: &JobId,
+    is_allowed: impl Fn(&HostId) -> bool,
+) -> Option<usize> {
+    let JobEntry { record, live } = &state.jobs[job];
+    let suits =
+        |id: &&HostId| is_allowed(id) && !live.unsuitable.contains_key(*id) && has_memory(state, job, id);
+    let needed = live.hosts_needed.max(record.submission.job.min_hosts());
+    state.trainers().into_iter().filter(suits).count().checked_sub(needed)
+}
+
+fn has_memory(state: &State, job: &JobId, host: &HostId) -> bool {
+    state.session(host).is_some_and(|it| it.info.memory_bytes >= state.jobs[job].live.memory_needed_bytes)
+}

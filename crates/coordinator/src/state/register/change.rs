@@ -1,0 +1,379 @@
+//! Everything that can change the register, and what follows from it for the hosts and jobs of a term. No I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use trimtab_checkpoint::files::{FileId, Kind};
+use trimtab_checkpoint::{HostId, JobId};
+
+use crate::inventory::Inventory;
+use crate::record::JobRecord;
+use crate::state::register::drains::DrainOrder;
+use crate::state::register::job_list::{CHANGES_PER_CHECKPOINT, Checkpoint};
+use crate::state::register::revision::Revision;
+use crate::state::register::run::{Doubt, Run};
+use crate::state::register::staleness::Snapshot;
+use crate::state::register::witnesses::copies_needed;
+use crate::state::register::{Account, Finding, JobRecords};
+use crate::state::{HostEntry, JobEntry, Order, State};
+
+/// A change of the register in memory. It is safe only once [`super::publish`] has returned.
+pub(crate) enum Change<'a> {
+    /// Issues the token with this hash, unless there is no room, the user has another or it was revoked.
+    AddAccount(blake3::Hash, &'a Account),
+    RevokeAccount(&'a str),
+    Readmit(&'a HostId),
+    /// The next steps of this job will have their manifests on these hosts.
+    RunBegins {
+        job: &'a JobId,
+        manifest_holders: Vec<HostId>,
+    },
+    /// This commit file is on its job's witnesses, but for these.
+    CommitWritten(&'a FileId, BTreeSet<HostId>),
+    /// The next revision must list this record, which is in the store and not yet in memory.
+    Proposed(&'a JobId, &'a JobRecord),
+    /// The next revision must list the job's saved step, and the generations that are fenced.
+    RaiseFloor(&'a JobId),
+    /// The job's record has this generation, in which nothing has run.
+    GenerationRaised(&'a JobId, u64),
+    /// A safe revision lists the job with this generation.
+    FencePublished(&'a JobId, u64),
+    /// A pass has published the fences that it could.
+    FencesTried,
+    /// Hosts may now hear of the job's generation.
+    GenerationUsed(&'a JobId),
+    /// A safe revision lists this record.
+    Witnessed(&'a JobId, &'a JobRecord),
+    /// A witness says that this manifest was committed.
+    CommitFound(&'a FileId),
+    /// The job had gone on without the step of this manifest, and the disks have all of it.
+    FoundAgain(&'a FileId),
+    /// Only the jobs that have a driver, or are in doubt, may still save steps.
+    RunsEnd,
+    ImportBegins(&'a JobId),
+    /// No import is under way, and the disks hold these files.
+    ImportsEnd(&'a Inventory),
+    /// A disk had a submission which the store lacked. That proves a loss even if no revision shows one.
+    SubmissionFound,
+    /// This submission is of another job than the record with its id, and is not to be taken up.
+    ForeignSubmission(&'a FileId),
+    /// A disk had this order.
+    DrainOrderRead(&'a FileId, DrainOrder),
+    /// A disk had this revision.
+    Read(&'a FileId, Box<Revision>),
+    /// The disks hold these files, and the newest intact revision among them has this number.
+    Listed(&'a Inventory, u64),
+    /// This term has written a revision to the store.
+    Stored(&'a FileId, Box<Revision>),
+    /// A disk had this checkpoint of the list of jobs.
+    CheckpointRead(Arc<Checkpoint>),
+    /// Most hosts have this one, so that the next revision can name it.
+    CheckpointWritten(Arc<Checkpoint>),
+    /// Clients may see so much `news`, because a revision `was_written` to the disks or none was needed.
+    Published {
+        news: u64,
+        was_written: bool,
+    },
+    /// The hosts have confirmed that no other server led during so many lapses of the lease.
+    LapsesCleared(u64),
+}
+
+impl State {
+    pub fn change_register(&mut self, change: Change<'_>) {
+        let State { register, jobs, hosts, .. } = self;
+        match change {
+            Change::AddAccount(token_hash, account) => register.accounts.add(token_hash, account),
+            Change::RevokeAccount(user) => register.accounts.revoke(user),
+            Change::Readmit(host) => {
+                register.quarantine.readmit(host);
+                self.order([Order::Announce]);
+            }
+            Change::RunBegins { job, manifest_holders } => {
+                self.job(job).live.failed_witnesses.clear();
+                let (witnesses, lists_every_commit) = self.choose_witnesses(job, &manifest_holders);
+                let (record, register) = (&self.jobs[job].record, &mut self.register);
+                let saved = record.saved.as_ref().map(|saved| saved.manifest.clone());
+                let run = Run {
+                    manifest_holders,
+                    witnesses,
+                    lists_every_commit,
+                    generation: record.generation,
+                    floor: register.runs.get(job).and_then(|run| run.floor.clone()).max(saved),
+                    submission_version: record.submission.version,
+                    saved_step: record.saved_step(),
+                    first_revision: register.head.number + 1,
+                    doubt: register.doubt(job, record).cloned(),
+                    ..Run::default()
+                };
+                register.runs.insert(job.clone(), run);
+            }
+            Change::CommitWritten(file @ FileId { job, .. }, failed) => {
+                if let Some(JobEntry { live, .. }) = jobs.get_mut(job) {
+                    (live.last_commit, live.is_fenced) = (Some(file.clone()), true);
+                }
+                let Some(run) = register.runs.get(job).cloned() else { return };
+                if !failed.is_empty() || run.lists_every_commit {
+                    let now = Instant::now();
+                    self.job(job).live.failed_witnesses.extend(failed.into_iter().map(|host| (host, now)));
+                    let chosen = self.choose_witnesses(job, &run.manifest_holders);
+                    let run = self.register.runs.entry(job.clone());
+                    run.and_modify(|run| (run.witnesses, run.lists_every_commit) = chosen);
+                    // No revision may name the new witnesses without the steps that they have missed.
+                    self.change_register(Change::RaiseFloor(job));
+                }
+            }
+            Change::Proposed(job, record) => {
+                register.runs.entry(job.clone()).and_modify(|run| run.follow(record));
+                register.proposed.insert(job.clone(), record.clone());
+            }
+            Change::RaiseFloor(job) => {
+                register.runs.entry(job.clone()).and_modify(|run| run.follow(&jobs[job].record));
+            }
+            Change::GenerationRaised(job, number) => self.job(job).live.unused_generation = Some(number),
+            Change::FencePublished(job, number) => {
+                let live = &mut self.job(job).live;
+                live.is_fenced |= live.unused_generation == Some(number);
+            }
+            Change::FencesTried => {
+                if jobs.values().any(|job| job.live.awaits_fence) {
+                    jobs.values_mut().for_each(|job| job.live.awaits_fence = false);
+                    self.order([Order::Announce]);
+                }
+            }
+            Change::GenerationUsed(job) => self.job(job).live.unused_generation = None,
+            Change::Witnessed(job, witnessed) => {
+                let JobEntry { record, live } = self.job(job);
+                live.is_unwitnessed &=
+                    record.submission != witnessed.submission || record.saved != witnessed.saved;
+                live.last_witnessed.take_if(|_| !live.is_unwitnessed);
+                self.order([Order::Announce]);
+            }
+            Change::CommitFound(manifest) => {
+                register.runs.entry(manifest.job.clone()).and_modify(|run| run.raise_floor(Some(manifest)));
+            }
+            Change::FoundAgain(manifest) => {
+                drop(register.found_again.insert(manifest.job.clone(), manifest.clone()))
+            }
+            Change::RunsEnd | Change::ImportsEnd(_) if !register.is_settled() => {}
+            Change::RunsEnd => register.runs.retain(|id, run| {
+                jobs.get(id).is_some_and(|job| job.live.driven || !job.live.is_current || run.doubt.is_some())
+            }),
+            Change::ImportBegins(job) => drop(register.imports.insert(job.clone())),
+            Change::ImportsEnd(inventory) => register.imports.retain(|id| {
+                let has_ended =
+                    jobs.contains_key(id) || inventory.files(id).any(|file| file.kind == Kind::Submission);
+                !has_ended && (inventory.jobs.contains_key(id) || inventory.hosts.len() < hosts.len())
+            }),
+            Change::SubmissionFound if register.is_rewound => {}
+            Change::SubmissionFound => {
+                (register.is_rewound, register.head.resting) = (true, None);
+                self.doubt_every_job();
+            }
+            Change::ForeignSubmission(file) => drop(register.foreign_submissions.insert(file.clone())),
+            Change::DrainOrderRead(file, order) => {
+                register.drain_files.insert(file.clone(), order.clone());
+                register.note_drain_order(order);
+                self.obey_drain_orders();
+            }
+            Change::Read(file, revision) => {
+                if register.read.insert(file.clone()) {
+                    self.learn_from(*revision);
+                }
+            }
+            Change::Listed(inventory, newest) => {
+                register.read.retain(|file| file.step >= newest || !inventory.sources(file).is_empty())
+            }
+            Change::Stored(file, revision) => {
+                register.read.insert(file.clone());
+                // A later revision may have been found on a disk meanwhile.
+                if revision.number >= register.head.number {
+                    register.set_head(*revision);
+                }
+            }
+            Change::CheckpointRead(checkpoint) => {
+                if register.unread_checkpoint() == Some(checkpoint.file.id()) {
+                    register.checkpoint = Some(checkpoint);
+                    register.list_jobs();
+                }
+            }
+            Change::CheckpointWritten(checkpoint) => {
+                register.next_checkpoint = Some(checkpoint).filter(|_| register.is_settled())
+            }
+            Change::Published { news, was_written } => {
+                (register.news_spread, register.is_spread) = (news, register.is_spread || was_written);
+                if was_written {
+                    register.safe_runs.clone_from(&register.head.running);
+                    register.safe_accounts = Some(register.head.accounts.clone());
+                }
+            }
+            Change::LapsesCleared(lapses) => {
+                register.cleared_lapses = lapses;
+                // A term that could publish no revision may still have adopted a step.
+                self.forget_fences();
+                self.order([Order::Repair]);
+            }
+        }
+    }
+
+    /// Quarantines `host`, unless `job` has accused too many hosts already. Says whether it did.
+    pub fn try_quarantine(&mut self, host: &HostId, job: &JobId, why: String) -> bool {
+        self.register.quarantine.try_add(host, job, why, self.hosts.keys())
+    }
+
+    /// Forgets a host that is gone for good, unless it has just come back.
+    pub fn forget(&mut self, id: &HostId) {
+        if self.hosts.get(id).is_none_or(|host| host.session.is_none()) {
+            self.hosts.remove(id);
+            self.forgotten.insert(id.clone(), self.register.head.number);
+        }
+        self.order([Order::Announce, Order::Repair]);
+    }
+
+    /// Adds the hosts that the head lists. A forgotten host comes back only if the head is later than the forgetting.
+    /// If the head `is_later` than the store's list of hosts, it says which are draining, but for later orders.
+    pub fn add_hosts_of_revision(&mut self, is_later: bool) {
+        let head = &self.register.head;
+        for id in head.hosts() {
+            if self.forgotten.get(id).is_none_or(|&forgotten_at| forgotten_at < head.number) {
+                self.forgotten.remove(id);
+                let host = self.hosts.entry(id.clone()).or_default();
+                if !host.has_drain_order {
+                    host.draining = head.draining.contains(id) || host.draining && !is_later;
+                }
+            }
+        }
+    }
+
+    /// Takes in a revision that did not come from the store.
+    pub fn learn_from(&mut self, revision: Revision) {
+        let listed = BTreeSet::from_iter(self.register.head.hosts().cloned());
+        let finding = self.register.learn_from(revision);
+        if finding == Finding::Behind {
+            // A host that the later revision no longer lists was forgotten in between.
+            let still_listed = BTreeSet::from_iter(self.register.head.hosts().cloned());
+            listed.difference(&still_listed).for_each(|id| self.forget(id));
+            self.add_hosts_of_revision(true);
+        }
+        self.obey_drain_orders();
+        if finding != Finding::Consistent {
+            self.doubt_every_job();
+        }
+    }
+
+    fn forget_fences(&mut self) {
+        for JobEntry { live, .. } in self.jobs.values_mut() {
+            (live.is_fenced, live.unused_generation) = (false, None);
+        }
+    }
+
+    fn doubt_every_job(&mut self) {
+        self.forget_fences();
+        for JobEntry { live, .. } in self.jobs.values_mut() {
+            live.was_current |= live.is_current;
+            (live.is_current, live.last_witnessed) = (false, None);
+        }
+    }
+
+    /// Marks the jobs that an inventory of all jobs shows to be current.
+    pub fn mark_current_jobs(&mut self, inventory: &Inventory) {
+        let expected_hosts = self.hosts_expected();
+        self.knows_every_job |= expected_hosts < self.hosts.len() + 2;
+        let pool = snapshot(&self.hosts, &self.jobs, inventory, expected_hosts);
+        if let Some(number) = self.register.lost_revision(&pool) {
+            self.learn_from(Revision { number, resting: None, ..self.register.head.clone() });
+        }
+        self.obey_drain_orders();
+        let pool = snapshot(&self.hosts, &self.jobs, inventory, expected_hosts);
+        self.register.review(&pool);
+        self.register.has_heard_every_host |= self.register.has_quorum && pool.absent.is_empty();
+        let mut current = Vec::new();
+        for (id, JobEntry { live, .. }) in self.jobs.iter().filter(|(_, entry)| !entry.live.is_current) {
+            self.register.find_old_witnesses(id, &pool);
+            if !live.awaits_adoption && self.register.job_is_current(id, &pool) {
+                current.push(id.clone());
+            }
+        }
+        let has_a_step = |id: &&JobId| inventory.files(id).any(|file| file.kind == Kind::Manifest);
+        let unclaimed = inventory.jobs.keys().filter(|id| !self.jobs.contains_key(id)).filter(has_a_step);
+        self.register.unclaimed = unclaimed.cloned().collect();
+        let has_ended_a_doubt = self.register.end_doubts(&pool);
+        let rest_is_listed = self.register.head.resting == Some(self.register.hash_of_resting(&pool.records));
+        let absent = BTreeSet::from_iter(pool.absent.into_iter().cloned());
+        for id in &current {
+            // The last leader may have died before it had witnessed its last change, and the head may be in the store alone.
+            let submission = &self.jobs[id].record.submission;
+            let copies = inventory.holders(submission.to_file(id).id()).intact.len() + absent.len();
+            let is_unwitnessed = self.register.runs.contains_key(id)
+                || !rest_is_listed
+                || copies < copies_needed(self.hosts.len(), submission);
+            self.job(id).live.is_current = true;
+            self.job(id).live.is_unwitnessed = is_unwitnessed;
+            self.job(id).live.awaits_fence = self.needs_a_fence(id, inventory);
+        }
+        for (id, JobEntry { record, live }) in self.jobs.iter_mut().filter(|(_, it)| !it.live.is_current) {
+            // What a step lacks is no loss if that step is about to be taken back.
+            if self.register.step_to_go_back_to(id, record, inventory).is_some() {
+                live.blocked = None;
+            }
+        }
+        for (id, JobEntry { record, .. }) in self.jobs.iter().filter(|(_, entry)| entry.live.is_current) {
+            let register = &mut self.register;
+            register.runs.entry(id.clone()).and_modify(|run| run.renew_witnesses(record, inventory));
+            let floor = register.floor_above(id, register.proposed.get(id).unwrap_or(record));
+            let (Some(floor), Some(run)) = (floor, register.runs.get_mut(id)) else { continue };
+            if floor.step > record.saved_step()
+                && current.contains(id)
+                && !absent.is_empty()
+                && record.wants_hosts()
+            {
+                let doubt = run.doubt.get_or_insert(Doubt { step: 0, holders: BTreeSet::new() });
+                doubt.step = doubt.step.max(floor.step);
+                doubt.holders.extend(absent.iter().cloned());
+            } else if run.doubt.is_none() {
+                // No host has the step, which the job's status now says.
+                register.heard.note(id, record, floor.step);
+                run.floor = record.saved.as_ref().map(|saved| saved.manifest.clone());
+            }
+        }
+        if has_ended_a_doubt || !current.is_empty() {
+            self.order([Order::Announce]);
+        }
+    }
+
+    /// A new checkpoint of the list of jobs, if the head lists too many changes.
+    pub fn due_checkpoint(&self) -> Option<Checkpoint> {
+        let register = &self.register;
+        (register.is_settled() && register.head.jobs.len() > CHANGES_PER_CHECKPOINT)
+            .then(|| Checkpoint::new(register.head.number, register.next_list(&records(&self.jobs))))
+    }
+
+    /// The pool as it is now, under the number of the newest revision.
+    pub fn draft_revision(&self, term_id: u128) -> Revision {
+        let (present, away) = self.hosts.keys().cloned().partition(|id| self.hosts[id].session.is_some());
+        let draining = self.hosts.keys().filter(|id| self.hosts[id].draining).cloned().collect();
+        let drain_orders_ms = self.drain_orders_ms();
+        Revision {
+            present,
+            away,
+            draining,
+            drain_orders_ms,
+            ..self.register.draft(term_id, &records(&self.jobs))
+        }
+    }
+}
+
+fn records(jobs: &BTreeMap<JobId, JobEntry>) -> JobRecords<'_> {
+    jobs.iter().map(|(id, entry)| (id, &entry.record)).collect()
+}
+
+fn snapshot<'a>(
+    hosts: &'a BTreeMap<HostId, HostEntry>,
+    jobs: &'a BTreeMap<JobId, JobEntry>,
+    inventory: &'a Inventory,
+    expected_hosts: usize,
+) -> Snapshot<'a> {
+    // Records were rebuilt by reading from the hosts again, which may have missed the files of one that was lost meanwhile.
+    let absent = hosts.keys().filter(|id| !inventory.still_has(id)).collect();
+    Snapshot { inventory, records: records(jobs), hosts: hosts.keys().collect(), absent, expected_hosts }
+}

@@ -1,0 +1,97 @@
+//! Keeps the last order to drain each host, or to stop that.
+//!
+//! Orders are ranked by their times, wherever they are found: in the store, in any revision, or in a file of their own, which a
+//! leader without a quorum writes to every present host. Forgetting a host ends its drain, like another order.
+//!
+//! Invariants:
+//! - An order's time is later than that of every order for its host which its leader knew. Clocks thus decide only between
+//!   orders of two leaders that did not hear of each other.
+//! - A file is removed only once a revision with its order, or a later one, is on the hosts' disks.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::HostId;
+
+use crate::state::register::Register;
+use crate::state::register::revision::Revision;
+use crate::state::{Order, State};
+
+/// A revision has the last orders of so many hosts that have left the pool.
+const FORGOTTEN_HOSTS_MAX: usize = 1024;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct DrainOrder {
+    pub host: HostId,
+    pub draining: bool,
+    /// Unix time.
+    pub at_ms: u64,
+}
+
+impl Register {
+    /// The latest that is known for this host.
+    pub fn drain_order(&self, host: &HostId) -> Option<&DrainOrder> {
+        self.drain_orders.get(host)
+    }
+
+    pub fn note_drain_order(&mut self, order: DrainOrder) {
+        let rank = |order: &DrainOrder| (order.at_ms, order.draining);
+        if self.drain_order(&order.host).map(rank) < Some(rank(&order)) {
+            self.drain_orders.insert(order.host.clone(), order);
+        }
+    }
+
+    /// Notes an order that comes after all that are known for its host.
+    pub fn give_drain_order(&mut self, host: &HostId, draining: bool, now_ms: u64) {
+        let at_ms = now_ms.max(self.drain_order(host).map_or(0, |last| last.at_ms) + 1);
+        self.note_drain_order(DrainOrder { host: host.clone(), draining, at_ms });
+    }
+
+    pub(super) fn note_drain_orders_of(&mut self, revision: &Revision) {
+        for (host, &at_ms) in &revision.drain_orders_ms {
+            self.note_drain_order(DrainOrder {
+                host: host.clone(),
+                draining: revision.draining.contains(host),
+                at_ms,
+            });
+        }
+    }
+}
+
+impl State {
+    /// Makes the hosts agree with their last orders. What this term was told comes after any order that it finds.
+    pub fn obey_drain_orders(&mut self) {
+        for order in Vec::from_iter(self.register.drain_orders.values().cloned()) {
+            match self.hosts.get_mut(&order.host) {
+                Some(host) if host.draining == order.draining => {}
+                Some(host) if host.has_drain_order => {
+                    self.register.give_drain_order(&order.host, host.draining, 0)
+                }
+                Some(host) => {
+                    (host.draining, host.drained) = (order.draining, false);
+                    self.order([Order::Announce]);
+                }
+                None if order.draining && self.forgotten.contains_key(&order.host) => {
+                    self.register.give_drain_order(&order.host, false, 0)
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// The times of the orders that the next revision takes in.
+    pub(super) fn drain_orders_ms(&self) -> BTreeMap<HostId, u64> {
+        let is_obeyed =
+            |order: &&DrainOrder| order.draining == self.hosts.get(&order.host).is_some_and(|it| it.draining);
+        let (known, mut gone): (Vec<_>, Vec<_>) = self
+            .register
+            .drain_orders
+            .values()
+            .filter(is_obeyed)
+            .partition(|it| self.hosts.contains_key(&it.host));
+        gone.sort_by_key(|order| Reverse(order.at_ms));
+        gone.truncate(FORGOTTEN_HOSTS_MAX);
+        known.into_iter().chain(gone).map(|order| (order.host.clone(), order.at_ms)).collect()
+    }
+}

@@ -1,0 +1,427 @@
+//! The register, which lets a leader detect a metadata store that was lost or rolled back.
+//!
+//! **The rule.** Every change that a client may rely on is witnessed on the hosts' disks before anybody learns of
+//! it. A further step of a running generation goes to that job's witnesses. Anything else creates a new numbered [`Revision`],
+//! which is written to the store and then to every connected host, so a later revision on any host proves that the store has
+//! lost changes. A new leader answers nothing until half of the hosts have reported their revisions. If none is later, the
+//! store is current. Otherwise the leader first rebuilds the job records from the disks. Running jobs are checked one by one,
+//! by asking their witnesses. No timeout takes the place of an answer.
+//!
+//! docs/architecture.md states the fault model, under "Losing the metadata store".
+//!
+//! Others change its state only through [`Change`]. `staleness` makes the decisions, and `tasks::register` does the I/O.
+
+pub(crate) mod accounts;
+mod change;
+pub(crate) mod drains;
+pub(crate) mod job_list;
+pub(crate) mod quarantine;
+pub(crate) mod revision;
+mod run;
+mod staleness;
+pub(crate) mod witnesses;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::sabotage::{Bug, planted};
+use trimtab_checkpoint::saved::proven_step;
+use trimtab_checkpoint::{HostId, JobId};
+
+pub use self::accounts::Account;
+pub(crate) use self::change::Change;
+pub(crate) use self::quarantine::CachedSuspects;
+pub use self::quarantine::SuspectSteps;
+pub(crate) use self::revision::register_id;
+use crate::inventory::Inventory;
+use crate::record::{DesiredState, JobRecord};
+use crate::state::State;
+use crate::state::register::accounts::Accounts;
+use crate::state::register::drains::DrainOrder;
+use crate::state::register::job_list::{Checkpoint, JobList, step_to_list};
+use crate::state::register::quarantine::Quarantine;
+use crate::state::register::revision::Revision;
+use crate::state::register::run::{Doubt, Run};
+
+/// What this process has seen of the register, whether or not it was the leader then.
+pub(crate) type Memory = Arc<Mutex<Remembered>>;
+
+#[derive(Default)]
+pub(crate) struct Remembered {
+    pub newest: Revision,
+    /// The hosts that an earlier revision listed, and that were thus forgotten after this process had started.
+    pub departed: BTreeSet<HostId>,
+}
+
+/// The record of every job.
+type JobRecords<'a> = BTreeMap<&'a JobId, &'a JobRecord>;
+
+/// What one term knows of the register.
+#[derive(Default)]
+pub(crate) struct Register {
+    /// The newest known revision.
+    pub head: Revision,
+    /// Every job that the head lists, once its checkpoint has been read.
+    listed: JobList,
+    /// The checkpoint of the head, once it has been read, and a later one for the next revision.
+    pub checkpoint: Option<Arc<Checkpoint>>,
+    next_checkpoint: Option<Arc<Checkpoint>>,
+    pub memory: Memory,
+    /// The running jobs that the next revision will list.
+    pub runs: BTreeMap<JobId, Run>,
+    /// Those of the newest revision that is known to be on enough disks.
+    pub safe_runs: BTreeMap<JobId, Run>,
+    /// The records that are in the store, and wait for a revision before they are shown.
+    proposed: BTreeMap<JobId, JobRecord>,
+    accounts: Accounts,
+    /// Those of the newest revision that this term knows to be on enough disks.
+    pub safe_accounts: Option<Accounts>,
+    quarantine: Quarantine,
+    imports: BTreeSet<JobId>,
+    /// Whether enough hosts have reported to be sure that `head` is the newest revision.
+    pub has_quorum: bool,
+    /// Whether the store has lost changes, and the records of the jobs at rest may not be rebuilt yet.
+    pub is_rewound: bool,
+    /// Whether this term has caught up with every known host at once.
+    has_heard_every_host: bool,
+    /// The number of lapses of the lease after which the hosts have confirmed that no other server led.
+    pub cleared_lapses: u64,
+    /// Whether `head` is known to be on the hosts' disks.
+    pub is_spread: bool,
+    /// The known hosts that this term has found without any revision, and which have thus lost their disks.
+    emptied: BTreeSet<HostId>,
+    /// The latest step of each job in the revisions that did not come from the store. One of those can have a lower
+    /// number than the head and still know more, if the numbers began again when the store was lost.
+    heard: JobList,
+    /// Counts the changes of records that clients must not see before a revision lists them.
+    pub news: u64,
+    /// How many of those are on the hosts' disks.
+    news_spread: u64,
+    /// The revision files that have been read already.
+    pub read: BTreeSet<FileId>,
+    /// The orders that were found in files of their own.
+    pub drain_files: BTreeMap<FileId, DrainOrder>,
+    /// The latest for each host, from wherever it came.
+    drain_orders: BTreeMap<HostId, DrainOrder>,
+    /// The submissions on the disks that are of another job than the record with their id.
+    foreign_submissions: BTreeSet<FileId>,
+    /// For each job, the manifest of a step that was lost, and of which every file has been found again.
+    found_again: BTreeMap<JobId, FileId>,
+    /// The ids that have a manifest on some disk, and no record.
+    unclaimed: BTreeSet<JobId>,
+}
+
+/// What a revision from outside the store shows about the store.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Finding {
+    Consistent,
+    /// The revision is later than the store's, and is now the head.
+    Behind,
+    /// It has the same number as the store's and other content, so neither says what the jobs should be.
+    Forked,
+}
+
+impl Register {
+    pub fn new(memory: Memory) -> Self {
+        Self { memory, ..Self::default() }
+    }
+
+    pub fn accounts(&self) -> &Accounts {
+        &self.accounts
+    }
+
+    pub fn safe_accounts(&self) -> Option<&Accounts> {
+        self.safe_accounts.as_ref()
+    }
+
+    /// Whether the disks have steps under this id that are all that is left of a job.
+    pub fn is_unclaimed(&self, id: &JobId) -> bool {
+        self.unclaimed.contains(id) && !self.imports.contains(id)
+    }
+
+    /// For an id without a record, the latest step that a lost job may have saved under it.
+    pub fn step_to_seek(&self, id: &JobId) -> Option<u64> {
+        let had_steps = self.is_unclaimed(id) || self.listed.saved_step(id) > 0;
+        had_steps.then(|| self.listed.step_of_loss(id).unwrap_or(u64::MAX))
+    }
+
+    /// Whether this submission is of another job than the record with its id.
+    pub fn is_foreign(&self, submission: &FileId) -> bool {
+        self.foreign_submissions.contains(submission)
+    }
+
+    pub fn quarantine(&self) -> &Quarantine {
+        &self.quarantine
+    }
+
+    /// The jobs that the newest revision lists.
+    pub fn listed_jobs(&self) -> &JobList {
+        &self.listed
+    }
+
+    /// The ids under which an import has begun and not ended.
+    pub fn imports(&self) -> &BTreeSet<JobId> {
+        &self.imports
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        self.has_quorum
+    }
+
+    /// Whether the hosts have confirmed, after so many `lapses` of the lease, that no other server led.
+    pub fn has_cleared(&self, lapses: u64) -> bool {
+        self.cleared_lapses == lapses
+    }
+
+    /// Whether the store is known to have every job.
+    pub fn is_settled(&self) -> bool {
+        self.has_quorum && !self.is_rewound
+    }
+
+    /// Whether an absent host may have an order that an earlier leader never confirmed, and that the store has lost.
+    pub fn may_lack_an_unconfirmed_order(&self) -> bool {
+        !self.has_heard_every_host
+    }
+
+    /// Whether the newest revision may name this host.
+    pub fn may_list(&self, id: &HostId) -> bool {
+        !self.has_quorum || self.head.hosts().any(|host| host == id)
+    }
+
+    /// Call this whenever a job's record changes.
+    pub fn note_change(&mut self, id: &JobId, old: Option<&JobRecord>, new: &JobRecord) {
+        self.proposed.remove(id);
+        self.news += u64::from(step_to_list(new) > old.map_or(0, step_to_list));
+    }
+
+    /// Whether a revision must be published before a client is answered.
+    pub fn has_news(&self) -> bool {
+        self.news > self.news_spread
+    }
+
+    /// The step that this job is known to have saved, if its `record` no longer reaches it.
+    pub fn lost_step(&self, id: &JobId, record: &JobRecord) -> Option<u64> {
+        let record = self.proposed(id).unwrap_or(record);
+        self.listed.lost_step(id, record).max(self.heard.lost_step(id, record))
+    }
+
+    /// The order that the job is known to have had, if its `record` lacks it.
+    pub fn lost_order(&self, id: &JobId, record: &JobRecord) -> Option<(u64, DesiredState)> {
+        self.listed.lost_order(id, self.proposed(id).unwrap_or(record))
+    }
+
+    /// The record that is being witnessed, which the newest revision may list already.
+    pub fn proposed(&self, id: &JobId) -> Option<&JobRecord> {
+        self.proposed.get(id)
+    }
+
+    pub fn number(&self) -> u64 {
+        self.head.number
+    }
+
+    /// The number of the newest revision that a disk can have, unless the store has lost changes.
+    pub fn trusted_revision(&self) -> u64 {
+        match self {
+            Self { has_quorum: true, .. } => u64::MAX,
+            Self { is_rewound: true, .. } => 0,
+            Self { head, .. } => head.number,
+        }
+    }
+
+    /// The manifest of a step that this job is known to have committed, if that is later than its `record`'s.
+    pub fn floor_above(&self, id: &JobId, record: &JobRecord) -> Option<FileId> {
+        let floor = self.runs.get(id).map_or_else(|| self.listed.manifest(id), |run| run.floor.clone());
+        floor.filter(|floor| (floor.step, floor.generation) > record.saved_position())
+    }
+
+    /// The newest generation that this job's record is known to have had.
+    pub fn generation(&self, id: &JobId) -> u64 {
+        let of_run = self.runs.get(id).map_or(0, |run| run.generation.max(run.fenced_below));
+        of_run.max(self.listed.generation(id))
+    }
+
+    /// The same, counting a job that had this id and was lost. Whatever goes on in its place must have higher numbers, so
+    /// that the lost job's record and files can be told from its own.
+    pub fn last_generation(&self, id: &JobId) -> u64 {
+        self.generation(id).max(self.listed.lost_generation(id))
+    }
+
+    /// Whether no order that `record` lacks can have cut off a step which is durable and not known to be committed.
+    pub fn may_adopt(&self, id: &JobId, record: &JobRecord) -> bool {
+        let has_every_order = |run: &Run| record.submission.version >= run.submission_version;
+        self.runs.get(id).map_or(self.listed.manifest(id).is_none(), has_every_order)
+    }
+
+    /// The step beyond `record` that this job may have shown to clients, if there is one.
+    pub fn doubt(&self, id: &JobId, record: &JobRecord) -> Option<&Doubt> {
+        self.runs
+            .get(id)?
+            .doubt
+            .as_ref()
+            .filter(|doubt| doubt.step > record.saved_step() && !record.is_done())
+    }
+
+    /// Whether some generation of the job may be running, in this term or another.
+    pub fn lists_a_run(&self, id: &JobId) -> bool {
+        self.runs.contains_key(id)
+    }
+
+    /// Whether the revisions leave it open that this job has committed a step beyond `record`.
+    pub fn allows_a_later_step(&self, id: &JobId, record: &JobRecord) -> bool {
+        self.lists_a_run(id) || self.lost_step(id, record).is_some()
+    }
+
+    /// The manifest that `record` must go back to, or `Some(None)` for the job's start, if a store that went back has a step
+    /// that a later generation had fenced. Either nobody has seen that step, and its files may have been removed, or it was
+    /// lost, and the job has gone on without it.
+    ///
+    /// A commit file shows nothing, since a leader may have died before all witnesses had it.
+    pub fn step_to_go_back_to(
+        &self,
+        id: &JobId,
+        record: &JobRecord,
+        inventory: &Inventory,
+    ) -> Option<Option<FileId>> {
+        let saved = &record.saved.as_ref()?.manifest;
+        // The store need not be rewound any more, since the commit may have landed after it was rebuilt.
+        let (before, generation) = match self.runs.get(id) {
+            Some(run) => (run.floor.clone(), run.generation.max(run.fenced_below)),
+            None => (self.listed.manifest(id), self.listed.generation(id)),
+        };
+        let step = before.as_ref().map_or(0, |manifest| manifest.step);
+        // The record's order may be earlier than the listed one, or later if its leader died before confirming it.
+        let is_fenced = self.has_quorum
+            && record.may_go_back_to(step, generation)
+            && self.listed.order(id).is_some_and(|(_, wish)| *wish != DesiredState::Delete);
+        let has_no_later_proof = || proven_step(inventory.files(id)) <= step;
+        let is_unseen = || {
+            saved.previous_saved_step() <= step
+                && self.listed.saved_step(id).max(self.heard.saved_step(id)) <= step
+                && has_no_later_proof()
+        };
+        // If its files come back, the record moves forward to it again, as it would have in the store that was replaced.
+        let was_lost = || {
+            let has_saved_since = before.as_ref().is_some_and(|it| it.generation > saved.generation);
+            let has_left_no_trace = || inventory.holders(saved).intact.is_empty() && has_no_later_proof();
+            self.listed.present_step(id).is_some_and(|listed| listed <= step)
+                && self.found_again.get(id) != Some(saved)
+                && (has_saved_since || has_left_no_trace())
+        };
+        let is_there = || before.as_ref().is_none_or(|manifest| !inventory.is_lost(manifest));
+        (is_fenced && (is_unseen() || was_lost()) && is_there()).then_some(before)
+    }
+
+    /// Makes `revision` the head.
+    pub fn adopt(&mut self, revision: Revision) {
+        assert!(revision.number >= self.head.number, "revision numbers only rise");
+        self.merge(&revision);
+        self.read.insert(revision.to_file().id().clone());
+        (self.runs, self.imports) = (revision.running.clone(), revision.imports.clone());
+        (self.has_quorum, self.safe_accounts, self.next_checkpoint) = (false, None, None);
+        self.set_head(revision);
+    }
+
+    fn set_head(&mut self, revision: Revision) {
+        let is_named = |it: &&Arc<Checkpoint>| Some(it.file.id()) == revision.checkpoint.as_ref();
+        self.checkpoint = self.next_checkpoint.iter().chain(&self.checkpoint).find(is_named).cloned();
+        (self.head, self.is_spread) = (revision, false);
+        self.list_jobs();
+    }
+
+    fn list_jobs(&mut self) {
+        let earlier = self.checkpoint.as_ref().map(|it| it.jobs.clone()).unwrap_or_default();
+        self.listed = earlier.with_changes(&self.head.jobs);
+    }
+
+    /// The checkpoint that the head names, until it has been read.
+    pub fn unread_checkpoint(&self) -> Option<&FileId> {
+        self.head.checkpoint.as_ref().filter(|_| self.checkpoint.is_none())
+    }
+
+    fn next_list(&self, records: &JobRecords<'_>) -> JobList {
+        // Records that may be out of date must not replace the list by which they are rebuilt.
+        if self.is_rewound { self.listed.clone() } else { self.listed.next(records, &self.runs, &self.heard) }
+    }
+
+    /// Takes in a revision from a disk or from this process's memory.
+    fn learn_from(&mut self, revision: Revision) -> Finding {
+        self.merge(&revision);
+        self.heard.merge(&revision.jobs);
+        if planted(Bug::TrustsAnOldStore) || revision.number < self.head.number || revision == self.head {
+            return Finding::Consistent;
+        }
+        self.is_rewound = true;
+        if revision.number == self.head.number {
+            self.head.resting = None;
+            return Finding::Forked;
+        }
+        tracing::warn!(
+            "the metadata store was lost or has gone back, from revision {} to {}",
+            revision.number,
+            self.head.number
+        );
+        self.adopt(revision);
+        Finding::Behind
+    }
+
+    /// Takes in the parts that only grow. Any revision may add to those, however old it is.
+    fn merge(&mut self, revision: &Revision) {
+        self.accounts.merge(&revision.accounts);
+        self.quarantine.merge(&revision.quarantine);
+        self.note_drain_orders_of(revision);
+    }
+
+    /// The next revision, without its lists of hosts, and still under the number of the head.
+    fn draft(&self, term_id: u128, records: &JobRecords<'_>) -> Revision {
+        // The files of a job that has a record are no leftovers, even if that and its submissions are lost before the next pass.
+        let imports = self.imports.iter().filter(|id| !records.contains_key(id)).cloned().collect();
+        let records = &records
+            .iter()
+            .map(|(id, record)| (*id, *record))
+            .chain(&self.proposed)
+            .collect::<JobRecords<'_>>();
+        let mut running = self.runs.clone();
+        for (id, run) in &mut running {
+            let Some(record) = records.get(id) else { continue };
+            run.submission_version = run.submission_version.max(record.submission.version);
+        }
+        let checkpoint = self.next_checkpoint.as_ref().or(self.checkpoint.as_ref());
+        Revision {
+            number: self.head.number,
+            term_id,
+            running,
+            // Records that may be out of date must not replace the hash that will show when they are rebuilt.
+            resting: if self.is_rewound { self.head.resting } else { Some(self.hash_of_resting(records)) },
+            jobs: match checkpoint {
+                Some(checkpoint) => self.next_list(records).changes_since(&checkpoint.jobs, records),
+                None => self.next_list(records).changes_since(&JobList::default(), records),
+            },
+            checkpoint: checkpoint.map(|it| it.file.id().clone()),
+            accounts: self.accounts.clone(),
+            quarantine: self.quarantine.clone(),
+            imports,
+            ..Revision::default()
+        }
+    }
+
+    /// Two hashes are equal exactly when the same jobs are at rest, with the same submissions and saved steps.
+    fn hash_of_resting(&self, records: &JobRecords<'_>) -> blake3::Hash {
+        let mut hasher = blake3::Hasher::new();
+        for (id, record) in records.iter().filter(|(id, _)| !self.runs.contains_key(id)) {
+            hasher.update(format!("{id} {} {}\n", record.submission.version, record.saved_step()).as_bytes());
+        }
+        hasher.finalize()
+    }
+}
+
+impl State {
+    /// `--expect-hosts`, less the hosts that have been forgotten since this process was given that number.
+    pub fn hosts_expected(&self) -> usize {
+        let memory = self.register.memory.lock();
+        let is_gone = |id: &&_| !self.hosts.contains_key(*id) && !self.forgotten.contains_key(*id);
+        self.expected_hosts
+            .saturating_sub(self.forgotten.len() + memory.departed.iter().filter(is_gone).count())
+    }
+}

@@ -1,0 +1,100 @@
+//! One revision of the register, as it is kept in the store and on every host's disk.
+//!
+//! Its size grows with the hosts, the users and the running jobs. Of the other jobs it lists a bounded number of changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_metastore::encode;
+
+use crate::record::JobRecord;
+use crate::state::register::Register;
+use crate::state::register::accounts::Accounts;
+use crate::state::register::job_list::JobList;
+use crate::state::register::quarantine::Quarantine;
+use crate::state::register::run::Run;
+
+/// Revisions that follow one which never reached enough disks are numbered within its stride.
+const STRIDE: u64 = 1_000_000;
+
+/// The id that revisions are filed under, which no job may have.
+pub(crate) fn register_id() -> JobId {
+    "_pool".parse().expect("a valid id")
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Revision {
+    /// 0 before the first.
+    pub number: u64,
+    /// The term that wrote it. Including this makes every term write at least one revision.
+    pub term_id: u128,
+    /// The hosts that were present, and so were sent this revision.
+    pub present: BTreeSet<HostId>,
+    pub away: BTreeSet<HostId>,
+    /// The hosts in either list that are draining, and so train nothing.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub draining: BTreeSet<HostId>,
+    /// The Unix time at which each was last told to drain, or to stop that. For a host in neither list, its drain ended then.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub drain_orders_ms: BTreeMap<HostId, u64>,
+    /// The jobs that may save steps without a new revision.
+    pub running: BTreeMap<JobId, Run>,
+    /// A hash of the records of all other jobs, which are *at rest*. `None` if it is not known.
+    pub resting: Option<blake3::Hash>,
+    /// The changes since the `checkpoint`.
+    #[serde(default, skip_serializing_if = "JobList::is_empty")]
+    pub jobs: JobList,
+    /// Most hosts had this file before any revision named it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checkpoint: Option<FileId>,
+    pub accounts: Accounts,
+    #[serde(default, skip_serializing_if = "Quarantine::is_empty")]
+    pub quarantine: Quarantine,
+    /// The ids under which a restore from the archive has begun and not ended.
+    pub imports: BTreeSet<JobId>,
+}
+
+impl Register {
+    /// Whether the revision in this file is no later than the head, and has no token, quarantine or saved step that is not known.
+    pub fn includes<'a>(&self, file: &[u8], record_of: impl Fn(&JobId) -> Option<&'a JobRecord>) -> bool {
+        // Nothing is ever learned from one that cannot be read.
+        let Ok(revision) = serde_json::from_slice::<Revision>(file) else { return true };
+        let (mut accounts, mut quarantine) = (self.accounts.clone(), self.quarantine.clone());
+        accounts.merge(&revision.accounts);
+        quarantine.merge(&revision.quarantine);
+        // Such a step would count as one that the pool has lost.
+        let has_new_step = revision
+            .jobs
+            .lost(&record_of)
+            .any(|(id, job)| job.saved_step > self.listed.saved_step(id).max(self.heard.saved_step(id)));
+        !has_new_step
+            && revision.number <= self.head.number
+            && accounts == self.accounts
+            && quarantine == self.quarantine
+    }
+}
+
+impl Revision {
+    /// Every host that it lists.
+    pub fn hosts(&self) -> impl Iterator<Item = &HostId> {
+        self.present.iter().chain(&self.away)
+    }
+
+    /// The number that a term gives to the revision after this one.
+    ///
+    /// Like Raft's terms, strides keep any number of attempts that few disks took from outranking a revision that a later
+    /// leader had confirmed. That leader may not know of the attempts, so it passes over the stride that they would be in.
+    pub fn next_number(&self, term_id: u128, is_spread: bool) -> u64 {
+        match (self.term_id == term_id, is_spread) {
+            (true, false) => self.number + 1,
+            (true, true) => (self.number / STRIDE + 1) * STRIDE,
+            (false, _) => (self.number / STRIDE + 2) * STRIDE,
+        }
+    }
+
+    pub fn to_file(&self) -> File {
+        File::new(register_id(), self.number, 0, Kind::Register, encode(self).into())
+    }
+}

@@ -1,0 +1,225 @@
+//! The state on its own, with no runtime, store or network: events go in, and the orders are compared.
+
+use std::sync::Arc;
+
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+use trimtab_checkpoint::HostId;
+use trimtab_checkpoint::files::Peer;
+use trimtab_protocol::vitals::FromHost;
+use trimtab_protocol::{Fault, GenerationId, HostInfo, Report};
+
+use super::*;
+use crate::FairShare;
+use crate::record::tests::record_at;
+use crate::state::jobs::generation::Ending;
+
+fn job() -> JobId {
+    "j".parse().unwrap()
+}
+
+fn host(name: &str) -> HostId {
+    name.parse().unwrap()
+}
+
+fn join(state: &mut State, name: &str, number: u64) -> CancellationToken {
+    let info = HostInfo {
+        peer: Peer { id: host(name), address: name.into() },
+        domain: name.into(),
+        memory_bytes: 1 << 40,
+        threads: 1,
+        heartbeat_timeout: HostInfo::DEFAULT_HEARTBEAT_TIMEOUT,
+        python: Default::default(),
+    };
+    let (gone, orders) = (CancellationToken::new(), mpsc::channel(1).0);
+    let session = Session { number, info, gone: gone.clone(), generation: None, orders, displaced: None };
+    assert_eq!(orders_after(state, Event::Joined(session.into(), None, None)), ["announce", "repair"]);
+    gone
+}
+
+/// The hosts `a`, `b` and `c`, and the job `j` at step 7.
+pub(crate) fn pool() -> State {
+    let mut state = State::new(Box::new(FairShare::default()), 0, true, &Default::default());
+    state.jobs.insert(job(), JobEntry::new(record_at(7)));
+    state.job(&job()).live.is_current = true;
+    ["a", "b", "c"].into_iter().zip(0..).for_each(|(name, number)| drop(join(&mut state, name, number)));
+    state
+}
+
+fn orders_after(state: &mut State, event: Event<'_>) -> Vec<&'static str> {
+    let name = |order| match order {
+        Order::Announce => "announce",
+        Order::Repair => "repair",
+        Order::Start(Task::Drive(_)) => "drive",
+        Order::Start(Task::ProbeData(..)) => "probe data",
+        Order::Next(Duty::DiscardUncommittedStep) => "discard",
+        Order::Next(Duty::PublishRegister) => "publish",
+        Order::Next(Duty::Investigate(..)) => "investigate",
+        Order::Next(Duty::Fail(_)) => "fail",
+        _ => "another",
+    };
+    state.handle(event).into_iter().map(name).collect()
+}
+
+fn orders_after_fault(state: &mut State, fault: Fault) -> Vec<&'static str> {
+    orders_after(state, Event::Ended(&job(), None, Ending::Faults(vec![(host("a"), fault)])))
+}
+
+#[test]
+fn a_job_with_hosts_has_exactly_one_driver() {
+    let state = &mut pool();
+    assert_eq!(orders_after(state, Event::Tick), ["announce", "drive"]);
+    assert!(orders_after(state, Event::Tick).is_empty());
+    state.handle(Event::DriverStopped(&job()));
+    assert_eq!(orders_after(state, Event::Tick), ["drive"]);
+}
+
+#[test]
+fn a_wrong_result_is_fenced_off_and_published_before_the_next_generation() {
+    let state = &mut pool();
+    let orders = orders_after_fault(state, Fault::WrongResult(host("b"), "an expert".into()));
+    assert_eq!(orders, ["discard", "publish", "announce"]);
+    assert!(state.register.quarantine().holds(&host("b")));
+}
+
+#[test]
+fn a_failed_link_is_probed_before_anybody_is_blamed() {
+    let state = &mut pool();
+    assert_eq!(orders_after_fault(state, Fault::Cut(host("b"))), ["investigate"]);
+    assert!(state.hosts.values().all(|host| host.backoff.active(Instant::now()).is_none()));
+}
+
+#[test]
+fn a_divergence_fails_the_job_only_when_it_is_repeated() {
+    let (state, diverged) = (&mut pool(), || Fault::Diverged { step: 8, why: "the loss is NaN".into() });
+    assert_eq!(orders_after_fault(state, diverged()), ["announce"]);
+    assert_eq!(orders_after_fault(state, diverged()), ["fail"]);
+}
+
+#[test]
+fn a_stuck_host_has_one_probe_of_the_data_at_a_time() {
+    let (state, stuck) = (&mut pool(), || Fault::Stuck("it is blocked".into()));
+    assert_eq!(orders_after_fault(state, stuck()), ["probe data", "announce"]);
+    assert_eq!(orders_after_fault(state, stuck()), ["announce"]);
+}
+
+#[test]
+fn a_host_gets_no_job_while_a_killed_process_holds_its_memory() {
+    use trimtab_protocol::vitals::{FromHost, Pulse};
+    let state = &mut pool();
+    Arc::make_mut(&mut state.job(&job()).record.submission.job).spec.min_hosts = Some(3);
+    for (memory_bytes, hosts) in [(1 << 20, 0), (1 << 40, 3)] {
+        state.handle(Event::Heard(&host("a"), FromHost::Pulse(Pulse { memory_bytes, ..Pulse::default() })));
+        state.handle(Event::Tick);
+        assert_eq!(state.jobs[&job()].live.grant.len(), hosts);
+    }
+}
+
+#[test]
+fn a_new_connection_ends_the_old_one_and_outlasts_it() {
+    let state = &mut pool();
+    let [old, new] = [10, 11].map(|number| join(state, "a", number));
+    state.handle(Event::Left(&host("a"), 10, Instant::now()));
+    assert!(old.is_cancelled() && !new.is_cancelled() && state.session(&host("a")).is_some());
+}
+
+#[test]
+fn a_pin_stays_with_its_step_while_later_ones_are_saved() {
+    let state = &mut pool();
+    let pinned = |state: &State| Vec::from_iter(state.jobs[&job()].pinned_steps());
+    let seventh = state.jobs[&job()].pin();
+    [8, 9]
+        .into_iter()
+        .for_each(|step| drop(state.handle(Event::RecordWritten(&job(), record_at(step).into(), true))));
+    let _ninth = state.jobs[&job()].pin();
+    assert_eq!(pinned(state), [7, 9]);
+    drop(seventh);
+    assert_eq!(pinned(state), [9]);
+}
+
+/// The job runs on two large hosts, and the other two have too little memory for it.
+fn pool_with_small_spares() -> State {
+    let mut state = pool();
+    join(&mut state, "d", 3);
+    for small in ["c", "d"] {
+        state.hosts.get_mut(&host(small)).unwrap().session.as_mut().unwrap().info.memory_bytes = 1;
+    }
+    Arc::make_mut(&mut state.job(&job()).record.submission.job).spec.min_hosts = Some(2);
+    state.handle(Event::Tick);
+    assert_eq!(state.jobs[&job()].live.grant, ["a", "b"].map(host));
+    state
+}
+
+#[test]
+fn spares_that_are_too_small_are_no_reason_to_give_up_a_host() {
+    let state = &pool_with_small_spares();
+    assert!(!crate::state::jobs::suitability::can_do_without(state, &job(), &[&host("a")], Instant::now()));
+}
+
+#[test]
+fn a_job_keeps_a_host_in_backoff_that_it_needs_for_its_memory() {
+    let state = &mut pool_with_small_spares();
+    state.hosts.get_mut(&host("a")).unwrap().backoff.slow = Some("it stutters".into());
+    state.handle(Event::Tick);
+    assert_eq!(state.jobs[&job()].live.grant, ["a", "b"].map(host));
+}
+
+#[test]
+fn what_a_job_prints_takes_no_room_from_other_reports_and_none_is_lost_in_silence() {
+    let (state, generation) = (&mut pool(), GenerationId { job: job(), number: 1 });
+    let (gone, (reports, _inbox)) = (join(state, "a", 10), mpsc::channel(1));
+    let session = state.hosts.get_mut(&host("a")).unwrap().session.as_mut().unwrap();
+    session.generation = Some((generation.clone(), reports));
+    let output = FromHost::Report(generation, Report::Output(vec!["forward".into()], 8));
+    assert!(state.handle(Event::Heard(&host("a"), output)).is_empty());
+
+    let is_ended_by_a_report = || {
+        state.session(&host("a")).unwrap().relay(Report::Serving);
+        gone.is_cancelled()
+    };
+    assert_eq!([is_ended_by_a_report(), is_ended_by_a_report()], [false, true]);
+}
+
+#[test]
+fn once_a_host_refuses_the_data_no_host_is_tried_until_it_has_read_some() {
+    let state = &mut pool();
+    Arc::make_mut(&mut state.job(&job()).record.submission.job).spec.hosts = Some(2);
+    join(state, "d", 3);
+    state.handle(Event::Tick);
+    let orders = orders_after_fault(state, Fault::Data("it is missing".into()));
+    assert_eq!(orders, ["probe data", "probe data", "probe data", "announce"]);
+    state.handle(Event::DataUnread(&job(), &host("a"), "it is missing".into()));
+    state.handle(Event::Tick);
+    assert_eq!(state.jobs[&job()].live.grant, []);
+
+    state.handle(Event::DataProbeEnded(&job(), &host("d")));
+    state.handle(Event::Tick);
+    assert_eq!(state.jobs[&job()].live.grant, ["b", "d"].map(host));
+}
+
+#[test]
+fn a_job_with_its_own_code_leaves_a_host_that_keeps_killing_it() {
+    let state = &mut pool();
+    state.handle(Event::Tick);
+    let spec = &mut Arc::make_mut(&mut state.job(&job()).record.submission.job).spec;
+    spec.model.code = Some("model".into());
+    for _ in 0..20 {
+        assert_eq!(orders_after_fault(state, Fault::WorkerKilled("it was killed".into())), ["announce"]);
+    }
+    assert_eq!(Vec::from_iter(state.jobs[&job()].live.left_out().into_keys()), [&host("a")]);
+}
+
+#[test]
+fn a_repair_pass_does_not_call_a_host_drained_that_was_back_in_the_pool_for_a_part_of_it() {
+    let (mut state, a) = (pool(), host("a"));
+    let unneeded = [a.clone()].into();
+    let drain = |draining| Event::Drain { host: &a, draining, now_ms: 0 };
+    for event in [drain(true), Event::RepairBegins, drain(false), drain(true), Event::Repaired(&unneeded)] {
+        state.handle(event);
+    }
+    assert!(!state.hosts[&a].drained);
+    for event in [Event::RepairBegins, drain(true), Event::Repaired(&unneeded)] {
+        state.handle(event);
+    }
+    assert!(state.hosts[&a].drained);
+}

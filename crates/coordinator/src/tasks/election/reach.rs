@@ -1,0 +1,174 @@
+//! How many hosts a server can be reached by, so that a leader which is cut off from them gives way to a standby which is not.
+//!
+//! A host calls every server for as long as it has no leader, and the standbys when its leader orders a roll call. Invariants:
+//! - A standby counts only hosts that it would accept, and that have a leader or have lacked one for some seconds.
+//! - A leader counts a lost host for longer than a standby does, so a host that dies is no reason to give way.
+//! - A leader whose hosts are still arriving does not count as cut off, so a large pool cannot keep changing its leader.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+use trimtab_checkpoint::HostId;
+use trimtab_net::{Acceptor, Purpose};
+use trimtab_numerics::NUMERICS_VERSION;
+use trimtab_protocol::{Hello, HostInfo, MESSAGE_BYTES_MAX};
+
+use crate::state::{Event, HostEntry, JobEntry, State};
+use crate::tasks::election::standing::Roster;
+use crate::tasks::term::Term;
+
+/// Hosts that can reach the leader are back sooner than this after losing their connections.
+const ABSENT_FOR: Duration = Duration::from_secs(3);
+/// A host calls about twice a second.
+const CALLS_APART_MAX: Duration = Duration::from_secs(2);
+/// A host that loses most of its packets gets single calls through to any server, but not this many in a row.
+const STEADY_CALLS_MIN: u32 = 8;
+/// A standby may go on counting a host for some seconds after the leader has last heard it.
+const LOST_HOST_COUNTS_FOR: Duration = Duration::from_secs(6);
+const COUNT_EVERY: Duration = Duration::from_millis(500);
+
+/// The hosts that are calling a standby.
+#[derive(Default)]
+pub(crate) struct Callers(Mutex<BTreeMap<HostId, LatestCall>>);
+
+struct LatestCall {
+    at: Instant,
+    /// How many calls have followed each other closely, up to this one.
+    in_a_row: u32,
+    leaderless_for: Option<Duration>,
+    info: HostInfo,
+}
+
+impl Callers {
+    /// Hangs up on every host that calls, once it has said who it is.
+    pub async fn turn_away(&self, acceptor: &mut Acceptor) -> Infallible {
+        let mut hellos = JoinSet::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(hello) = hellos.join_next() => if let Ok(Some(hello)) = hello { self.note(hello) },
+                call = acceptor.next() => if let (Purpose::Control, connection) = call {
+                    hellos.spawn(async move {
+                        let (_sender, mut receiver) = connection.split();
+                        Some(timeout(CALLS_APART_MAX, receiver.receive(MESSAGE_BYTES_MAX)).await.ok()?.ok()?.0)
+                    });
+                },
+            }
+        }
+    }
+
+    fn note(&self, Hello { numerics, info, leaderless_for, unclaimed, .. }: Hello) {
+        if numerics == NUMERICS_VERSION && unclaimed.is_none() {
+            let mut calls = self.0.lock();
+            let previous = calls.get(&info.peer.id).filter(|call| call.at.elapsed() <= CALLS_APART_MAX);
+            let in_a_row = previous.map_or(1, |call| call.in_a_row.saturating_add(1));
+            calls.insert(
+                info.peer.id.clone(),
+                LatestCall { at: Instant::now(), in_a_row, leaderless_for, info },
+            );
+        }
+    }
+
+    /// The hosts that keep calling.
+    pub fn all(&self) -> Roster {
+        self.roster(1)
+    }
+
+    /// Those that have a leader, or whose calls get through one after another.
+    pub fn steady(&self) -> Roster {
+        self.roster(STEADY_CALLS_MIN)
+    }
+
+    fn roster(&self, in_a_row_min: u32) -> Roster {
+        let mut roster = Roster::default();
+        for call in self.0.lock().values().filter(|call| call.at.elapsed() <= CALLS_APART_MAX) {
+            match call.leaderless_for {
+                None => roster.led.push(call.info.peer.id.clone()),
+                Some(time) if time >= ABSENT_FOR && call.in_a_row >= in_a_row_min => {
+                    roster.leaderless.push(call.info.clone())
+                }
+                Some(_) => {}
+            }
+        }
+        roster
+    }
+}
+
+/// What a leader knows of its hosts.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Attendance {
+    pub present: usize,
+    /// The absent hosts that a standby may still be counting.
+    pub just_lost: usize,
+    /// More than half of the pool.
+    pub majority: usize,
+    /// Whether, for some seconds, half of the hosts or more have been away, or a job has lacked hosts.
+    pub is_short: bool,
+}
+
+/// What passes between the lease's renewals and the term.
+#[derive(Default)]
+pub(crate) struct Reach {
+    pub attendance: Mutex<Attendance>,
+    pub roll_call: Notify,
+    pub term: OnceLock<Weak<Term>>,
+}
+
+/// Keeps the attendance current, and orders the roll calls.
+pub(crate) async fn count_hosts(term: &Arc<Term>, reach: &Reach) -> Infallible {
+    reach.term.get_or_init(|| Arc::downgrade(term));
+    // When the shortage began or last eased, and the most hosts that were present during it.
+    let mut shortage: Option<(Instant, usize)> = None;
+    loop {
+        sleep(COUNT_EVERY).await;
+        let (present, just_lost) = present_and_just_lost(&term.state());
+        let majority = term.known_hosts() / 2 + 1;
+        shortage = (present < majority || has_a_job_that_lacks_hosts(&term.state()))
+            .then(|| shortage.filter(|&(_, most)| present <= most).unwrap_or((Instant::now(), present)));
+        let is_short = shortage.is_some_and(|(since, _)| since.elapsed() >= ABSENT_FOR);
+        *reach.attendance.lock() = Attendance { present, just_lost, majority, is_short };
+        // If another server has taken the lease, the hosts find that out before this one does.
+        if reach.roll_call.notified().now_or_never().is_some() || term.tenure.borrow().is_lapsing() {
+            term.handle(Event::RollCall);
+        }
+    }
+}
+
+fn present_and_just_lost(state: &State) -> (usize, usize) {
+    let absent = state.hosts.values().filter(|host| host.session.is_none());
+    (state.hosts.len() - absent.clone().count(), absent.filter_map(counted_info).count())
+}
+
+/// What a leader knows of a host that it counts, which is one that is present or was just lost.
+pub(super) fn counted_info(host: &HostEntry) -> Option<&HostInfo> {
+    let is_just_lost = host.lost_at.is_some_and(|at| at.elapsed() < LOST_HOST_COUNTS_FOR);
+    host.session.as_ref().map(|session| &session.info).or(host.lost_info.as_ref().filter(|_| is_just_lost))
+}
+
+/// Whether some job could not run even if it had the pool to itself. One that merely waits for its turn is no reason to
+/// restart all others.
+fn has_a_job_that_lacks_hosts(state: &State) -> bool {
+    let trainers =
+        Vec::from_iter(state.trainers().into_iter().filter_map(|id| Some(&state.session(id)?.info)));
+    let has = |count: usize, suits: &dyn Fn(&HostInfo) -> bool| {
+        trainers.iter().filter(|info| suits(info)).take(count).count() == count
+    };
+    let mut waiting = state.jobs.values().filter(|it| it.record.wants_hosts() && it.live.grant.is_empty());
+    waiting.any(|JobEntry { record, live }| {
+        let (job, left_out) = (&record.submission.job, live.left_out());
+        let trains = |info: &HostInfo| {
+            info.memory_bytes >= live.memory_needed_bytes && !left_out.contains_key(&info.peer.id)
+        };
+        !live.is_current
+            || live.blocked.is_some()
+            || !has(job.spec.save.copies, &|info| !live.full_disks.has(&info.peer.id))
+            || !has(live.hosts_needed.max(job.min_hosts()), &trains)
+    })
+}

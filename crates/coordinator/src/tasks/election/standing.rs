@@ -1,0 +1,110 @@
+//! Whether the hosts that call a standby would serve the jobs better than those that the leader has. No I/O.
+//!
+//! Invariants:
+//! - The leader judges both sides at one instant, and counts a host that claims to have a leader only if it has that host.
+//! - A standing depends only on what hosts say of themselves and on what every leader inherits. Two servers therefore agree on
+//!   which of them is better, and do not take turns. What the leader alone knows only ever lowers a standby's standing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::HostId;
+use trimtab_job::Job;
+use trimtab_protocol::HostInfo;
+
+use crate::scheduler::fits_in_memory;
+use crate::state::{JobEntry, State};
+use crate::tasks::election::reach::counted_info;
+use crate::tasks::term::Term;
+
+/// Sizing a job takes time, in which the lease is not renewed.
+const JOBS_COMPARED_MAX: usize = 64;
+
+/// The hosts that call a standby.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Roster {
+    /// Those that say that they have a leader.
+    pub led: Vec<HostId>,
+    pub leaderless: Vec<HostInfo>,
+}
+
+impl Roster {
+    pub fn count(&self) -> usize {
+        self.led.len() + self.leaderless.len()
+    }
+}
+
+/// Greater for the better leader.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Standing {
+    /// The jobs that could each run on its hosts. `None` if those are not most of the pool, since it could not take over then.
+    pub jobs: Option<usize>,
+    hosts: usize,
+}
+
+/// The standings of the leader, and of a standby with this `roster`.
+pub(crate) fn compare(term: &Term, roster: &Roster) -> [Standing; 2] {
+    let majority = term.known_hosts() / 2 + 1;
+    let (jobs, sides, would_stop_a_job) = {
+        let state = term.state();
+        let own =
+            BTreeMap::from_iter(state.hosts.iter().filter_map(|(id, it)| Some((id, counted_info(it)?))));
+        let led = roster.led.iter().filter_map(|id| own.get(id).copied());
+        let leaderless = roster.leaderless.iter().map(|info| own.get(&info.peer.id).copied().unwrap_or(info));
+        let sides = [Vec::from_iter(own.values().copied()), led.chain(leaderless).collect()];
+        let trainers = |hosts: &[&HostInfo]| {
+            Vec::from_iter(hosts.iter().filter(|info| may_train(&state, info)).map(|&info| info.clone()))
+        };
+        let would_stop_a_job = lacks_a_running_jobs_file(&state, &sides[1]);
+        let [own, theirs] =
+            sides.each_ref().map(|hosts| BTreeSet::from_iter(hosts.iter().map(|info| &info.peer.id)));
+        let oldest = oldest_jobs(&state);
+        let jobs_except = |lacks_files: &dyn Fn(&JobEntry, u64) -> bool| {
+            let jobs = oldest.iter().filter(|entry| !lacks_files(entry, entry.record.saved_step()));
+            Vec::from_iter(jobs.map(|entry| entry.record.submission.job.clone()))
+        };
+        // The leader's own failure counts only once its successor would know of it.
+        let jobs = [
+            jobs_except(&|entry, step| {
+                entry.lacks_files() && entry.live.lacked_in_handover.rules_out(step, &own)
+            }),
+            jobs_except(&|entry, step| entry.live.lacked.rules_out(step, &theirs)),
+        ];
+        (jobs, sides.map(|hosts| (hosts.len(), trainers(&hosts))), would_stop_a_job)
+    };
+    let [own, theirs] = [0, 1].map(|side| {
+        let (hosts, trainers) = &sides[side];
+        let count = || jobs[side].iter().filter(|job| can_run(job, trainers)).count();
+        Standing { jobs: (*hosts >= majority).then(count), hosts: *hosts }
+    });
+    [own, Standing { jobs: theirs.jobs.map(|jobs| if would_stop_a_job { 0 } else { jobs }), ..theirs }]
+}
+
+/// Whether a job that is running has a file that none of these `hosts` holds.
+fn lacks_a_running_jobs_file(state: &State, hosts: &[&HostInfo]) -> bool {
+    let hosts = BTreeSet::from_iter(hosts.iter().map(|info| &info.peer.id));
+    let running = state.jobs.values().filter(|entry| !entry.live.involved.is_empty());
+    let mut holder_sets =
+        running.flat_map(|entry| entry.live.copies.iter().flat_map(|(_, sets)| sets.keys()));
+    holder_sets.any(|holders| !holders.is_empty() && !holders.iter().any(|host| hosts.contains(host)))
+}
+
+fn may_train(state: &State, info: &HostInfo) -> bool {
+    let is_draining = state.hosts.get(&info.peer.id).is_some_and(|host| host.draining);
+    info.threads > 0 && !is_draining && !state.register.quarantine().holds(&info.peer.id)
+}
+
+fn oldest_jobs(state: &State) -> Vec<&JobEntry> {
+    let mut wanting = Vec::from_iter(state.jobs.values().filter(|entry| entry.record.wants_hosts()));
+    wanting.sort_by(|one, other| {
+        one.record.submission.submitted_at.total_cmp(&other.record.submission.submitted_at)
+    });
+    wanting.truncate(JOBS_COMPARED_MAX);
+    wanting
+}
+
+fn can_run(job: &Arc<Job>, trainers: &[HostInfo]) -> bool {
+    let allowed = trainers.iter().filter(|info| info.python.refusal(job).is_none());
+    trainers.len() >= job.spec.save.copies && fits_in_memory(job, allowed.map(|info| info.memory_bytes))
+}

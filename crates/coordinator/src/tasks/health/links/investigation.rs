@@ -1,0 +1,191 @@
+//! Finding all the dead links among a job's hosts at once, when it has met one or has stopped saving steps.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, FutureExt, OptionFuture, Shared};
+use tokio::time::{Instant, sleep, timeout};
+use trimtab_checkpoint::{HostId, JobId};
+
+use crate::state::health::links::cover::{Cover, DeadLinks};
+use crate::state::health::links::round::ProbeRound;
+use crate::state::health::links::{Finding, culprits, is_implausible};
+use crate::state::{Event, Live};
+use crate::tasks::health::links::round::Timeout;
+use crate::tasks::term::Term;
+
+/// A step is overdue after twice its usual time and this much more, by when a silent host has been dropped.
+const OVERDUE_SLACK: Duration = Duration::from_secs(5);
+/// Stands in for the usual time of a job whose steps have not been timed yet.
+const STEP_TIME_UNKNOWN: Duration = Duration::from_secs(5);
+/// Hosts report a dead link after 6 s, and probes take 3 s. If they begin once all hosts have been idle this long, both end together.
+const IDLE_MIN: Duration = Duration::from_millis(1500);
+/// A job with shorter steps has time to probe after the report.
+const LONG_STEP: Duration = Duration::from_secs(3);
+/// Older probes may have missed a link that has died since.
+const EARLY_PROBES_HOLD_FOR: Duration = Duration::from_secs(7);
+/// Long transfers make healthy hosts idle too, so a generation waits twice as long before each further round.
+const EARLY_PROBES_APART_AT_FIRST: Duration = Duration::from_secs(10);
+/// A restart that needs no probes waits this long for those that are under way.
+const EARLY_PROBES_WAIT_MAX: Duration = Duration::from_secs(1);
+const POLL: Duration = Duration::from_millis(500);
+
+/// What a job's driver remembers from one investigation to the next, until a step is saved.
+#[derive(Default)]
+pub(crate) struct Investigation {
+    was_inconclusive: bool,
+    /// Those of the generation that has just ended.
+    pub early_probes: Option<EarlyProbes>,
+}
+
+/// Probes that began before any host had reported a dead link. Nobody is left out for them unless one then does.
+pub(crate) struct EarlyProbes {
+    began_at: Instant,
+    round: Arc<ProbeRound>,
+    dead: Shared<BoxFuture<'static, DeadLinks>>,
+}
+
+impl EarlyProbes {
+    /// What they have found, if that is recent and has all the `reported` links.
+    async fn confirm(self, reported: &[(HostId, HostId)]) -> Option<(Arc<ProbeRound>, DeadLinks)> {
+        let Self { round, dead, .. } =
+            Some(self).filter(|it| it.began_at.elapsed() < EARLY_PROBES_HOLD_FOR)?;
+        let dead = dead.await;
+        let is_found = |(one, other): &(HostId, HostId)| {
+            round
+                .index(one)
+                .zip(round.index(other))
+                .is_some_and(|(from, to)| dead.peers(from).any(|peer| peer == to))
+        };
+        let all_stayed = round.ids().iter().all(|id| round.index(id).is_some());
+        (all_stayed && reported.iter().all(is_found)).then_some((round, dead))
+    }
+}
+
+/// Probes the `members` of a generation with long steps when all of them have been idle for a while, and keeps that in `latest`.
+pub(crate) async fn probe_when_idle(
+    term: &Arc<Term>,
+    job: &JobId,
+    members: &[HostId],
+    latest: &mut Option<EarlyProbes>,
+) -> Infallible {
+    let is_due = || {
+        let live = &term.state().jobs[job].live;
+        usual_step_time(live) >= LONG_STEP && live.health.has_been_idle_for(IDLE_MIN)
+    };
+    let mut pause = EARLY_PROBES_APART_AT_FIRST;
+    loop {
+        while !is_due() {
+            sleep(POLL).await;
+        }
+        let round = Arc::new(ProbeRound::of(term, members, &[]));
+        let (term, probed) = (term.clone(), round.clone());
+        let dead = async move { probed.run(&term, Timeout::Short).await }.boxed().shared();
+        *latest = Some(EarlyProbes { began_at: Instant::now(), round, dead: dead.clone() });
+        dead.await;
+        sleep(pause).await;
+        pause = pause.saturating_mul(2);
+    }
+}
+
+impl Investigation {
+    /// After some links have ended a generation, probes every pair of its `hosts` and leaves out enough of them that no
+    /// dead link remains. The first failure closes all other links, so `reported` is rarely complete.
+    pub async fn run(&mut self, term: &Arc<Term>, hosts: &[HostId], reported: &[(HostId, HostId)]) {
+        let ends = reported.iter().flat_map(|(reporter, peer)| [reporter, peer]);
+        let hosts = Vec::from_iter(hosts.iter().chain(ends).cloned().collect::<BTreeSet<_>>());
+        let timeout = if self.was_inconclusive { Timeout::Long } else { Timeout::Short };
+        let early = self.early_probes.take().filter(|_| timeout == Timeout::Short);
+        let (round, mut dead) = match OptionFuture::from(early.map(|it| it.confirm(reported))).await.flatten()
+        {
+            Some(confirmed) => confirmed,
+            None => {
+                let round = Arc::new(ProbeRound::of(term, &hosts, &[]));
+                let dead = round.run(term, timeout).await;
+                (round, dead)
+            }
+        };
+
+        let indices = |(reporter, peer): &(HostId, HostId)| round.index(reporter).zip(round.index(peer));
+        let reported: Vec<(usize, usize)> = reported.iter().filter_map(indices).collect();
+        dead.extend(reported.iter().copied());
+        let mut cover = culprits(term, &round, &dead);
+        self.was_inconclusive = timeout == Timeout::Short && is_implausible(&cover, &round);
+        if self.was_inconclusive {
+            dead = DeadLinks::default();
+            dead.extend(reported.iter().copied());
+            cover = culprits(term, &round, &dead);
+        }
+        term.handle(Event::Links(Finding::Failed(&reported, &round, &cover)));
+    }
+
+    /// After a slow host has been left out for the `reported` links, does the same for the other dead links that early probes
+    /// have found. Each would otherwise end another generation.
+    pub async fn use_early_probes(&mut self, term: &Arc<Term>, reported: Vec<(HostId, HostId)>) {
+        let Some(early) = self.early_probes.take() else { return };
+        let term = term.clone();
+        let task = tokio::spawn(async move {
+            if let Some(Some((round, found))) = term.over.run_until_cancelled(early.confirm(&reported)).await
+            {
+                leave_out_for_other_links(&term, &round, &found);
+            }
+        });
+        // If they take longer, their result ends the next generation before a host has waited for one of those links.
+        let _ = timeout(EARLY_PROBES_WAIT_MAX, task).await;
+    }
+}
+
+fn leave_out_for_other_links(term: &Arc<Term>, round: &ProbeRound, found: &DeadLinks) {
+    let stays = |&host: &usize| {
+        term.state().hosts.get(round.id(host)).is_some_and(|entry| entry.backoff.slow.is_none())
+    };
+    let mut dead = DeadLinks::default();
+    for host in (0..round.host_count()).filter(stays) {
+        dead.extend(found.peers(host).filter(stays).map(|peer| (host, peer)));
+    }
+    let cover = culprits(term, round, &dead);
+    if !is_implausible(&cover, round) {
+        term.handle(Event::Links(Finding::Failed(&[], round, &cover)));
+    }
+}
+
+/// Probes a running generation's `members` once for each step that is overdue. Leaving one out ends the generation.
+///
+/// Hosts notice a link that dies in use sooner than this does. But they give one that has been idle up to a minute to
+/// open, since they cannot tell it from a network that is slow to open many at once.
+pub(crate) async fn probe_when_overdue(term: &Arc<Term>, job: &JobId, members: &[HostId]) -> Infallible {
+    let saved_step = || term.state().jobs[job].record.saved_step();
+    loop {
+        let step = saved_step();
+        let due_at = Instant::now() + 2 * usual_step_time(&term.state().jobs[job].live) + OVERDUE_SLACK;
+        while saved_step() == step && Instant::now() < due_at {
+            sleep(POLL).await;
+        }
+        if saved_step() == step {
+            let round = ProbeRound::of(term, members, &[]);
+            let cover = culprits(term, &round, &round.run(term, Timeout::Short).await);
+            if let Some((&host, peers)) = cover.first_key_value()
+                && saved_step() == step
+                && !is_implausible(&cover, &round)
+            {
+                let cause =
+                    format!("hosts {} and {} cannot reach each other", round.id(host), round.id(peers[0]));
+                tracing::warn!(%job, "its next step is overdue: {cause}");
+                term.handle(Event::Links(Finding::Overdue(job, cause, &round, &cover)));
+            }
+        }
+        while saved_step() == step {
+            sleep(POLL).await;
+        }
+    }
+}
+
+fn usual_step_time(live: &Live) -> Duration {
+    live.health.usual_step().map_or(STEP_TIME_UNKNOWN, |(step_s, _)| Duration::from_secs_f64(step_s))
+}
+
+fn culprits(term: &Term, round: &ProbeRound, dead: &DeadLinks) -> Cover {
+    culprits::choose(&term.state().hosts, &round.ids(), dead, Instant::now())
+}

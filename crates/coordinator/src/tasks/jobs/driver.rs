@@ -1,0 +1,233 @@
+//! A job's coordinator: it forms one generation after another, and commits their steps. It does the I/O, and
+//! `conclusion` decides.
+//!
+//! Invariant: a step is committed by swapping (generation, previous saved step) for (generation, step, manifest), so an older
+//! generation can commit nothing, however late it wakes.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::sabotage::{Bug, planted};
+use trimtab_job::StepRecord;
+use trimtab_protocol::{Fault, NEWEST_RECORDS, Report};
+
+use crate::error::Deposed;
+use crate::record::{DesiredState, JobRecord, Saved};
+use crate::state::health::links::unverified;
+use crate::state::jobs::generation::{Ending, Generation, Plan};
+use crate::state::jobs::recoveries::{self, push_bounded};
+use crate::state::jobs::{blame, own_code, suitability};
+use crate::state::{Duty, Event};
+use crate::tasks::health::links::{self, Investigation};
+use crate::tasks::jobs::records;
+use crate::tasks::register;
+use crate::tasks::term::Term;
+
+/// After the first report of a fault, how long to wait for others, or for the loss that explains it.
+const REPORT_WINDOW: Duration = Duration::from_millis(500);
+/// The same, while all reports are only echoes of one that a slow link may be holding up.
+const REPORT_WINDOW_FOR_ECHOES: Duration = Duration::from_secs(2);
+const RETRY_FIRST: Duration = Duration::from_millis(25);
+const RETRY_MAX: Duration = Duration::from_secs(2);
+/// Parsing more than this takes over a millisecond, which other jobs' commits must not wait for.
+const RECORD_BYTES_PARSED_IN_PLACE: usize = 256 << 10;
+/// A spare that passes its probes this soon saves the job a second restart.
+const JOINING_WAIT_MAX: Duration = Duration::from_secs(1);
+
+struct Driver<'a> {
+    term: &'a Arc<Term>,
+    job: &'a JobId,
+    investigation: Investigation,
+}
+
+/// Runs `job` for as long as it has hosts.
+pub(crate) async fn drive(term: &Arc<Term>, job: &JobId) -> Result<(), Deposed> {
+    let turn = term.state().jobs[job].live.turn.clone();
+    let _turn = turn.lock().await;
+    let mut driver = Driver { term, job, investigation: Investigation::default() };
+    loop {
+        term.handle(Event::Reschedule);
+        driver.await_joining_hosts().await;
+        if term.state().jobs[job].live.grant.is_empty() {
+            term.handle(Event::DriverStopped(job));
+            return Ok(());
+        }
+        let mut duties = VecDeque::from(match Plan::make(term, job).await? {
+            Ok(plan) => term.handle(Event::Planned(plan.into())),
+            Err(ending) => term.handle(Event::Ended(job, None, ending)),
+        });
+        while let Some(duty) = duties.pop_front() {
+            duties.extend(driver.carry_out(duty).await?);
+        }
+        let failures = term.state().jobs[job].live.failures;
+        sleep((RETRY_FIRST * (1 << failures.min(10)) / 2).min(RETRY_MAX)).await;
+    }
+}
+
+impl Driver<'_> {
+    /// Returns the duties that follow from this one.
+    async fn carry_out(&mut self, duty: Duty) -> Result<Vec<Duty>, Deposed> {
+        let Self { term, job, .. } = *self;
+        match duty {
+            Duty::Watch(mut generation) => {
+                let (members, mut early_probes) = (generation.members.clone(), None);
+                let ending = tokio::select! {
+                    biased;
+                    ending = self.watch(&mut generation) => ending?,
+                    never = links::probe_when_overdue(term, job, &members) => match never {},
+                    never = links::probe_when_idle(term, job, &members, &mut early_probes) => match never {},
+                };
+                let duties = term.handle(Event::Ended(job, Some(&generation), ending));
+                self.investigation.early_probes = early_probes
+                    .filter(|_| matches!(duties[..], [Duty::Investigate(..) | Duty::UseEarlyProbes(_)]));
+                return Ok(duties);
+            }
+            Duty::Investigate(reported, faults, began_at) => {
+                let hosts = term.state().jobs[job].live.grant.clone();
+                self.investigation.run(term, &hosts, &reported).await;
+                return Ok(term.handle(Event::Investigated(job, faults, began_at)));
+            }
+            Duty::UseEarlyProbes(reported) => self.investigation.use_early_probes(term, reported).await,
+            Duty::PublishRegister => register::publish(term).await?,
+            // The next generation copies the changed submission to the disks before it computes a step.
+            Duty::SetReference(reference) => {
+                tracing::info!(%job, "its hosts must have {}", reference.platform);
+                let set = |now: Option<&JobRecord>| {
+                    let mut next = now.filter(|now| now.wants_hosts())?.with_desired_state(DesiredState::Run);
+                    next.submission.reference = Some(reference);
+                    Some(next)
+                };
+                records::update(term, job, set).await?;
+            }
+            Duty::DiscardUncommittedStep => {
+                let fence = |now: &JobRecord| JobRecord { generation: now.generation + 1, ..now.clone() };
+                records::update(term, job, |now| now.map(fence)).await?;
+            }
+            Duty::Fail(cause) => {
+                let fail = |now: &JobRecord| now.with_desired_state(DesiredState::Fail(cause));
+                records::update(term, job, |now| now.filter(|now| now.wants_hosts()).map(fail)).await?;
+                term.announce();
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    async fn await_joining_hosts(&self) {
+        let (mut changes, deadline) = (self.term.changes(), Instant::now() + JOINING_WAIT_MAX);
+        let is_waiting = || !unverified(&self.term.state(), self.job).is_empty();
+        while is_waiting() && timeout_at(deadline, changes.changed()).await.is_ok() {}
+    }
+
+    /// Commits the generation's steps until something ends it.
+    async fn watch(&mut self, generation: &mut Generation) -> Result<Ending, Deposed> {
+        let mut changes = self.term.changes();
+        changes.mark_changed();
+        let (mut faults, mut deadline, mut serving, mut tests) = (Vec::new(), None, 0, Vec::new());
+        let mut first_fault_at = None;
+        // A self-test waits for every host, since one that fails at once must not decide for those that are still importing.
+        while !generation.is_self_test || tests.len() + faults.len() < generation.members.len() {
+            let (host, report) = tokio::select! {
+                biased;
+                Some(message) = generation.inbox.recv() => message,
+                _ = changes.changed() => match generation.reason_to_end(&self.term.state()) {
+                    Some(ending) => return Ok(ending),
+                    None => continue,
+                },
+                () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => break,
+            };
+            match report {
+                Report::SelfTested(test) if generation.is_self_test => tests.push((host, test)),
+                Report::Failed(fault) if generation.is_self_test => faults.push((host, fault)),
+                _ if generation.is_self_test => {}
+                Report::Prepared { manifest, records_json } => match self.parse_newest(&records_json).await {
+                    Ok(records) => {
+                        if !self.commit(generation, manifest, records, records_json).await? {
+                            return Ok(Ending::Dismissed);
+                        }
+                    }
+                    Err(error) => return Ok(Ending::Faults(vec![(host, Fault::Refused(error))])),
+                },
+                // A wrong result needs no other report, and another ending must not be allowed to hide it.
+                Report::Failed(fault @ Fault::WrongResult(..)) => {
+                    return Ok(Ending::Faults(vec![(host, fault)]));
+                }
+                Report::Failed(fault) => {
+                    faults.push((host, fault));
+                    let window =
+                        if blame::are_echoes(&faults) { REPORT_WINDOW_FOR_ECHOES } else { REPORT_WINDOW };
+                    deadline = Some(*first_fault_at.get_or_insert(Instant::now()) + window);
+                }
+                Report::Serving => {
+                    serving += 1;
+                    if serving == generation.members.len() {
+                        self.term.handle(Event::Serving(self.job));
+                    }
+                }
+                Report::SelfTested(_) | Report::Vitals(_) | Report::Output(..) => {}
+            }
+        }
+        if tests.is_empty() {
+            return Ok(Ending::Faults(faults));
+        }
+        Ok(own_code::choose_reference(&tests).map_or_else(Ending::Faults, Ending::Tested))
+    }
+
+    async fn parse_newest(&self, records_json: &[Bytes]) -> Result<Vec<Arc<StepRecord>>, String> {
+        let records_json = records_json[records_json.len().saturating_sub(NEWEST_RECORDS)..].to_vec();
+        if records_json.iter().map(Bytes::len).sum::<usize>() <= RECORD_BYTES_PARSED_IN_PLACE {
+            return parse_records(&records_json);
+        }
+        let parsed = self.term.config.platform.compute(async move { parse_records(&records_json) }).await;
+        parsed.map_err(|crash| crash.to_string())?
+    }
+
+    /// Commits a step by swapping the job's record. Returns whether the generation continues.
+    async fn commit(
+        &mut self,
+        generation: &Generation,
+        manifest: FileId,
+        steps: Vec<Arc<StepRecord>>,
+        records_json: Vec<Bytes>,
+    ) -> Result<bool, Deposed> {
+        let previous_step = manifest.previous_saved_step();
+        let record = steps.last().expect("a prepared step has a record").clone();
+        let interruption = self.term.state().jobs[self.job].live.interruption.clone();
+        let recovery = interruption.map(|interruption| {
+            interruption.ended_by(&record, generation.saved_at, generation.members.len())
+        });
+        let advance = |now: Option<&JobRecord>| {
+            let is_next = |now: &&JobRecord| {
+                now.generation == generation.id.number && now.saved_step() == previous_step
+            };
+            let mut next = now.filter(|now| is_next(now) || planted(Bug::NoFencing))?.clone();
+            next.saved = Some(Saved { manifest, digest: record.digest.clone() });
+            if let Some(recovery) = recovery.clone() {
+                push_bounded(&mut next.recoveries, recovery, recoveries::STORED_MAX);
+            }
+            Some(next)
+        };
+        let is_stored = records::update_or_commit(self.term, self.job, Some(records_json), advance).await?;
+        if !is_stored || self.term.state().jobs[self.job].live.is_unwitnessed {
+            return Ok(false);
+        }
+        self.investigation = Investigation::default();
+        self.term.handle(Event::Committed(generation, steps, recovery));
+        let state = self.term.state();
+        Ok(!state.jobs[self.job].record.is_done()
+            && !suitability::could_add_a_domain(&state, self.job, Instant::now()))
+    }
+}
+
+fn parse_records(records_json: &[Bytes]) -> Result<Vec<Arc<StepRecord>>, String> {
+    let parse = |json: &Bytes| serde_json::from_slice(json).map(Arc::new).map_err(|error| error.to_string());
+    if records_json.is_empty() {
+        Err("it has no record".into())
+    } else {
+        records_json.iter().map(parse).collect()
+    }
+}

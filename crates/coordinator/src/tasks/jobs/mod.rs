@@ -1,0 +1,56 @@
+//! Running jobs: forming generations, committing steps, and recovering from faults.
+//!
+//! Each job that has hosts has one `driver`. It calls `restore` to find the saved step, gets a generation from `planning`, and
+//! commits its steps through `records`. `fence` keeps a step that is passed over from coming back, and `handover` passes the
+//! grants on to the next leader.
+
+pub(crate) mod driver;
+pub(crate) mod fence;
+pub(crate) mod handover;
+pub(crate) mod hung_data;
+pub(crate) mod hung_disks;
+pub(crate) mod loadable;
+mod planning;
+pub(crate) mod records;
+pub(crate) mod restore;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use trimtab_protocol::vitals::VITALS_EVERY;
+
+use crate::state::Event;
+use crate::tasks::health::links;
+use crate::tasks::term::Term;
+
+const TICK: Duration = Duration::from_millis(250);
+/// Hosts often join or leave together, so the scheduler waits this long to handle them in one decision.
+const SETTLE: Duration = Duration::from_millis(10);
+
+/// Runs the jobs until the term ends.
+pub(crate) async fn run(term: &Arc<Term>) -> Infallible {
+    let schedule = async {
+        let mut changes = term.changes();
+        loop {
+            term.handle(Event::Tick);
+            if timeout(TICK, changes.changed()).await.is_ok() {
+                sleep(SETTLE).await;
+            }
+        }
+    };
+    let look = async {
+        loop {
+            sleep(VITALS_EVERY).await;
+            term.handle(Event::Look);
+        }
+    };
+    tokio::select! {
+        biased;
+        never = schedule => never,
+        never = look => never,
+        never = links::recheck(term) => never,
+        never = handover::keep(term) => never,
+    }
+}

@@ -1,0 +1,127 @@
+//! Fences a job's older generations, and plans a new one.
+//!
+//! Invariants:
+//! - A generation's number is written to the store, which fences all older ones, before any host hears of it.
+//! - No generation is formed, and no file is removed, while the lease has lapsed.
+//! - Planning holds no lock and runs on a thread of its own, so no job file can delay the commits of another job.
+
+use std::sync::Arc;
+
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::{FileId, Kind};
+use trimtab_checkpoint::saved::history;
+use trimtab_history::sealed;
+use trimtab_job::StepRecord;
+use trimtab_protocol::GenerationId;
+
+use crate::error::Deposed;
+use crate::state::Event;
+use crate::state::jobs::assign::{Restored, assignments};
+use crate::state::jobs::generation::{Ending, Plan};
+use crate::state::register::Change;
+use crate::tasks::jobs::fence;
+use crate::tasks::jobs::restore::restore;
+use crate::tasks::register;
+use crate::tasks::term::Term;
+
+impl Plan {
+    /// Finds the saved step, fences the old generation, and plans a new one on the granted hosts.
+    pub async fn make(term: &Arc<Term>, job: &JobId) -> Result<Result<Self, Ending>, Deposed> {
+        let Some(restored) = restore(term, job).await? else { return Ok(Err(Ending::Dismissed)) };
+        let overdue = restored.inventory.overdue.clone();
+        let plan = Self::fence_and_plan(term, job, restored).await;
+        term.handle(Event::ListingsOverdue(job, overdue));
+        plan
+    }
+
+    async fn fence_and_plan(
+        term: &Arc<Term>,
+        job: &JobId,
+        restored: Restored,
+    ) -> Result<Result<Self, Ending>, Deposed> {
+        let Restored { record, inventory, .. } = &restored;
+        if !term.state().jobs[job].live.is_witnessed() {
+            return Ok(Err(Ending::Dismissed));
+        }
+        let copies = record.submission.job.spec.save.copies;
+        // The submission goes to the disks before any step does, so that a lost store can be rebuilt from
+        // them.
+        let submission = record.submission.to_file(job);
+        let submission_holders = inventory.replicate(submission.id(), Some(&submission), copies).await;
+        if submission_holders.len() < copies {
+            let why =
+                format!("only {} of {copies} hosts could write to their disks", submission_holders.len());
+            return Ok(Err(Ending::Unformed(why)));
+        }
+
+        // What looks unsaved may be a step that another leader committed, before the store went back to this one's lease.
+        term.await_clearance().await;
+        let doubt = term.state().register.doubt(job, record).cloned();
+        if doubt.is_some() {
+            // The files that raised it are about to be removed.
+            register::publish(term).await?;
+        }
+        let Some(number) = fence::raise_generation(term, job, record, true, inventory).await? else {
+            return Ok(Err(Ending::Dismissed));
+        };
+        // The unsaved files of fenced generations can never be committed, and may be what fills a disk.
+        // A step that was committed keeps its files, even while it is computed again.
+        let floor = term.state().register.floor_above(job, record).map_or(record.saved_step(), |it| it.step);
+        let unsaved = |file: &&FileId| file.kind != Kind::Submission && file.step > floor;
+        if !term.state().jobs[job].live.is_fenced && inventory.files(job).any(|file| unsaved(&file)) {
+            // Another term's commit of these files may yet turn up in a store that goes back.
+            term.handle(Event::Register(Change::RaiseFloor(job)));
+            if register::publish_surely(term).await? {
+                term.handle(Event::Register(Change::FencePublished(job, number)));
+            }
+        }
+        let is_fenced = term.state().jobs[job].live.is_fenced;
+        // A holder that has returned keeps its manifest, because the lack of one would end the doubt.
+        let may_go = |host: usize, file: &FileId| {
+            let host = &inventory.hosts[host].peer.id;
+            file.kind != Kind::Manifest || doubt.as_ref().is_none_or(|doubt| !doubt.holders.contains(host))
+        };
+        let given_up = inventory.files(job).filter(unsaved).filter(|_| is_fenced);
+        term.unless_lapsed(inventory.remove_where(given_up.collect(), may_go)).await;
+        term.handle(Event::Register(Change::GenerationUsed(job)));
+        let saved_at = saved_at(term, job, &restored).await;
+        let name = blake3::hash(format!("{} {job} {number}", term.id).as_bytes());
+        let mesh_id = u128::from_le_bytes(*name.as_bytes().first_chunk().expect("a hash has 32 bytes"));
+        let id = GenerationId { job: job.clone(), number };
+        let plan = match Self::choose_hosts(&term.state(), &restored, id, saved_at) {
+            Ok(plan) => plan,
+            ending => return Ok(ending),
+        };
+        let data_roots = term.config.data_roots.clone();
+        let planned = term.config.platform.compute(async move {
+            let hosts = Vec::from_iter(plan.hosts.iter().filter_map(|(id, _)| restored.inventory.host(id)));
+            let trainers = Vec::from_iter(plan.trainers.iter().map(|(info, last)| (info, last.as_ref())));
+            Self {
+                assignments: assignments(&restored, &plan.id, mesh_id, &data_roots, &hosts, &trainers),
+                ..plan
+            }
+        });
+        Ok(planned.await.map_err(|crash| Ending::Unformed(format!("it could not be planned: {crash}"))))
+    }
+}
+
+/// When the step that a job resumes from was saved. Unless this leader committed it, that is read from the disks.
+pub(super) async fn saved_at(term: &Term, job: &JobId, restored: &Restored) -> Option<f64> {
+    let manifest = restored.manifest.as_ref()?;
+    let latest = term.state().jobs[job].live.recent.back().cloned();
+    if let Some(latest) = latest.filter(|latest| latest.step == manifest.step) {
+        return Some(latest.saved_at);
+    }
+    let segment = manifest.records.last()?;
+    let (content, last) =
+        (restored.inventory.fetch(&segment.file).await.ok()?.bytes().clone(), segment.steps() as usize);
+    let unseal = async |content| {
+        term.config.platform.compute(async move { sealed::records(content, last - 1..last) }).await
+    };
+    let json = match segment.index {
+        Some(_) => unseal(content).await.ok()?.ok()?.pop(),
+        None => history::entries(content).last(),
+    };
+    let record: StepRecord = serde_json::from_slice(&json?).ok()?;
+    Some(record.saved_at)
+}

@@ -1,0 +1,696 @@
+//! Finds a job's saved step on the disks, and moves its record forward if the store is behind them.
+//!
+//! Invariants:
+//! - The record only moves forward, and only to a manifest of the same job that `adoption` accepts. It goes back only
+//!   from a step that a later generation had fenced.
+//! - If the newest committed step cannot be loaded, the job is blocked with a reason that names what is
+//!   missing. It never resumes from an older step or from fresh weights.
+//! - A later step that may have been committed, and cannot be adopted yet, blocks the job and keeps it from being current.
+//! - A job that takes the place of a lost one is blocked until one inventory of every host has shown no later step.
+//! - A step in doubt is given up only if the saved one is whole without it.
+//! - The caller holds the job's `turn` lock, so no generation of this term is running.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::OptionFuture;
+use tokio::time::timeout;
+use trimtab_checkpoint::files::{BlobStoreError, FileError, FileId, Kind};
+use trimtab_checkpoint::saved::{Manifest, adoptable, drop_log, history, proven_step};
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_job::Job;
+
+use crate::cause::{NAMED_HOSTS_MAX, name_some};
+use crate::error::{Deposed, LeaderError};
+use crate::inventory::Inventory;
+use crate::record::{DesiredState, JobRecord, Saved, Submission};
+use crate::state::jobs::adoption::{self, Adoption};
+use crate::state::jobs::assign::Restored;
+use crate::state::jobs::hung_disks;
+use crate::state::register::Change;
+use crate::state::{Event, JobEntry, State, lacked};
+use crate::tasks::jobs::loadable::{
+    describe_file, loadable, prefer_whole_forms, read_manifest, with_every_chunk,
+};
+use crate::tasks::jobs::records;
+use crate::tasks::membership;
+use crate::tasks::register::witness;
+use crate::tasks::term::Term;
+
+const FRUITLESS_REMOVALS_MAX: usize = 8;
+const TURN_POLL: Duration = Duration::from_millis(100);
+
+/// Takes an inventory of a job, brings its record up to date, and blocks or unblocks it. Returns `None` if it
+/// is blocked, which it is only after every host has had the full time to list its files.
+pub(crate) async fn restore(term: &Arc<Term>, id: &JobId) -> Result<Option<Restored>, Deposed> {
+    let needed = hung_disks::worth_waiting_for(&term.state(), id);
+    let inventory = inventory_to_restore(term, id, &needed).await;
+    let (unanswered, was_hurried) = (inventory.unanswered.clone(), inventory.unanswered != inventory.overdue);
+    let mut away = lacked::away(&term.state(), &inventory);
+    let mut restored = restore_from(term, id, inventory).await?;
+    if restored.is_err() && was_hurried {
+        let inventory = inventory_to_restore(term, id, &[needed, unanswered].concat()).await;
+        away = lacked::away(&term.state(), &inventory);
+        restored = restore_from(term, id, inventory).await?;
+    }
+    term.handle(Event::Blocked(id, restored.as_ref().err().cloned(), away));
+    Ok(restored.ok())
+}
+
+/// The same, beside an inventory of `all` jobs. That serves for the rebuild of a job that has been at rest throughout,
+/// since a listing for each of thousands of such jobs would take quadratic time.
+pub(crate) async fn restore_in_pass(term: &Arc<Term>, id: &JobId, all: &Inventory) -> Result<(), Deposed> {
+    let is_untouched = {
+        let State { jobs, register, .. } = &*term.state();
+        !jobs[id].live.is_current && !jobs[id].live.was_current && !register.lists_a_run(id)
+    };
+    if is_untouched && !all.reread_marked(id).await {
+        let blocked = restore_from(term, id, all.of_job(id)).await?.err();
+        if blocked.is_none() || all.unanswered.is_empty() {
+            let away = lacked::away(&term.state(), all);
+            term.handle(Event::Blocked(id, blocked, away));
+            return Ok(());
+        }
+    }
+    restore(term, id).await.map(drop)
+}
+
+/// While the record may be behind the disks, an old mark of damage must not make a confirmed step look incomplete.
+async fn inventory_to_restore(term: &Arc<Term>, id: &JobId, needed: &[HostId]) -> Inventory {
+    let inventory = term.inventory_that_needs(id, needed).await;
+    let may_be_behind = {
+        let JobEntry { record, live } = &term.state().jobs[id];
+        !live.is_current || record.seeks_lost_steps()
+    };
+    if may_be_behind && inventory.reread_marked(id).await {
+        return term.inventory_that_needs(id, needed).await;
+    }
+    inventory
+}
+
+/// The inner error says why the saved step cannot be loaded.
+async fn restore_from(
+    term: &Arc<Term>,
+    id: &JobId,
+    inventory: Inventory,
+) -> Result<Result<Restored, String>, Deposed> {
+    adopt_submission(term, id, &inventory).await?;
+    withdraw_fenced_step(term, id, &inventory).await?;
+    witness::read_commits(term, &inventory).await;
+    adopt_floor(term, id, &inventory).await?;
+    let version = term.state().jobs[id].record.submission.version;
+    let pending = adopt_step(term, id, &inventory).await?;
+    restate_lost_order(term, id, &inventory).await?;
+    let sought = Some(term.state().jobs[id].record.clone()).filter(JobRecord::seeks_lost_steps);
+    if let Some(JobRecord { submission, .. }) = sought
+        && (pending.is_none() || another_jobs_steps(id, &submission.job, &inventory).await.is_some())
+    {
+        end_search(term, id, version, &inventory).await?;
+    }
+
+    term.handle(Event::StepsFound(&inventory));
+    pass_over_superseded_step(term, id, &inventory);
+    let proven = term.state().jobs[id].live.proven_step;
+    let record = term.state().jobs[id].record.clone();
+    let is_deleted = record.submission.desired_state == DesiredState::Delete;
+    let doubt = term.state().register.doubt(id, &record).cloned();
+    // For a record that is current and beyond doubt, such a step is only the last, unsaved work of a generation.
+    let pending = pending.filter(|_| {
+        let state = term.state();
+        let is_unsure = !state.jobs[id].live.is_current && state.register.allows_a_later_step(id, &record);
+        !is_deleted && (is_unsure || doubt.is_some() || record.seeks_lost_steps())
+    });
+    term.handle(Event::AwaitsAdoption(id, pending.is_some()));
+    let job = &record.submission.job;
+    let is_step_lost = proven > record.saved_step()
+        && !is_deleted
+        && pending.is_none()
+        && !record.seeks_lost_steps()
+        && inventory.hosts.len() >= inventory.pool_size
+        && term.state().register.is_settled()
+        && !may_have_a_later_step(id, job, record.saved_step(), &inventory).await;
+    term.handle(Event::StepLost(id, is_step_lost));
+    // Once the last parts of that step are gone, the job is like any other whose steps were lost without a trace.
+    if is_step_lost && proven_step(inventory.files(id)) <= record.saved_step() {
+        term.handle(Event::StepGivenUp(id));
+    }
+    let proven = term.state().jobs[id].live.proven_step;
+    let loadable = match (pending, &record.saved) {
+        _ if is_deleted => Ok(None),
+        (None, _) if record.seeks_lost_steps() => Err(describe_search(&term.state())),
+        (Some(step), _) => Err(format!(
+            "step {step} may have been saved, and some of its files cannot be read or given all their copies now; make \
+             room on the disks, or add a host"
+        )),
+        _ if proven > record.saved_step() => {
+            Err(why_behind(id, &record, proven, is_step_lost, &inventory).await)
+        }
+        (_, Some(saved)) => {
+            loadable(term, &record.submission.job, &saved.manifest, &inventory).await.map(Some)
+        }
+        (_, None) => Ok(None),
+    };
+    let awaits_a_holder =
+        doubt.is_some_and(|doubt| doubt.holders.iter().any(|host| may_return(term, host, &inventory)));
+    let loadable = loadable.and_then(|manifest| {
+        let merged =
+            manifest.iter().flat_map(mergeable_files).find(|file| inventory.sources(file).is_empty());
+        match merged.filter(|_| awaits_a_holder) {
+            Some(file) => Err(format!(
+                "no present host has {}, which may have been merged into the next step's files",
+                describe_file(file)
+            )),
+            None => Ok(manifest),
+        }
+    });
+    let floor = term.state().register.floor_above(id, &record);
+    let shown_records = match floor.filter(|floor| awaits_a_holder && floor.step > record.saved_step()) {
+        None => Ok(Vec::new()),
+        Some(floor) => {
+            let records = witness::shown_records(&inventory, &floor).await;
+            let records = records.filter(|_| floor.previous_saved_step() <= record.saved_step());
+            records.ok_or_else(|| inventory.describe_missing(&floor, &describe_file(&floor)))
+        }
+    };
+    let loadable = loadable.and_then(|manifest| Ok((manifest, shown_records?)));
+    Ok(loadable.map(|(manifest, shown_records)| Restored { record, inventory, manifest, shown_records }))
+}
+
+/// Lets a job go on in the place of a lost one, if every host has listed its files. Its submission had this `version` when it
+/// adopted what they have.
+///
+/// The lost job's generations are fenced, so that a store from before the loss gives way. Nothing has run in the new one, so a
+/// step that returns after all can still be adopted.
+async fn end_search(
+    term: &Arc<Term>,
+    id: &JobId,
+    version: u64,
+    inventory: &Inventory,
+) -> Result<(), Deposed> {
+    let end = |now: Option<&JobRecord>| {
+        let (now, state) = (now.filter(|now| now.submission.version == version)?, term.state());
+        let is_complete = state.jobs[id].live.is_witnessed()
+            && state.register.is_settled()
+            && inventory.hosts.len() >= inventory.pool_size
+            && state.hosts.keys().all(|host| inventory.still_has(host));
+        let mut next = now.with_order_repeated().filter(|_| is_complete)?;
+        (next.submission.sought_step, next.submission.revision) = (None, state.register.number());
+        next.generation = now.generation.max(state.register.last_generation(id)) + 1;
+        next.idle_generations = Some(now.oldest_unfenced(state.register.generation(id))..next.generation);
+        Some(next)
+    };
+    records::update(term, id, end).await.map(drop)
+}
+
+/// Why a job that [seeks lost steps](JobRecord::seeks_lost_steps) waits.
+pub(crate) fn describe_search(state: &State) -> String {
+    let away = Vec::from_iter(state.hosts.iter().filter_map(|(id, host)| match host.session {
+        None => Some(format!("host {id}")),
+        Some(_) => {
+            (!host.is_listed).then(|| format!("host {id} (which is up, but has not listed its files)"))
+        }
+    }));
+    if away.is_empty() {
+        return "it takes the place of a lost job, and waits for every host to say if it has a later step of that".into();
+    }
+    format!(
+        "it takes the place of a lost job, of which {} may have a later step; start or repair those hosts, or forget those that are \
+         gone for good",
+        name_some(away.into_iter(), NAMED_HOSTS_MAX)
+    )
+}
+
+/// A disk may return with parts of a step that was lost, after the job has gone on from an earlier one. Those do not block it.
+/// They stay while the job is at rest, and the step is still adopted if the rest of it returns too.
+fn pass_over_superseded_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) {
+    let (generation, is_superseded) = {
+        let JobEntry { record, live } = &term.state().jobs[id];
+        let (step, generation) = record.saved_position();
+        let is_proved_by_old_files = (step + 1..=inventory.proven_since(id, 0)).contains(&live.proven_step)
+            && inventory.proven_since(id, generation) <= step;
+        (generation, live.is_current && is_proved_by_old_files)
+    };
+    if is_superseded {
+        term.handle(Event::StepSuperseded(id, generation));
+        term.handle(Event::StepsFound(inventory));
+    }
+}
+
+/// Takes back a step that was committed or adopted in a store which knew nothing of the generation that had fenced it.
+async fn withdraw_fenced_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<(), Deposed> {
+    let target = |record: &JobRecord| {
+        let state = term.state();
+        state.register.step_to_go_back_to(id, record, inventory).filter(|_| !state.jobs[id].live.is_current)
+    };
+    let record = term.state().jobs[id].record.clone();
+    if let (Some(Some(before)), Some(Saved { manifest: name, .. })) = (target(&record), &record.saved)
+        && before.generation > name.generation
+        && has_every_file(name, inventory).await
+    {
+        term.handle(Event::Register(Change::FoundAgain(name)));
+    }
+    let Some(before) = target(&record) else { return Ok(()) };
+    let saved = match (before.clone(), record.stopped_at()) {
+        (None, _) => None,
+        (Some(manifest), Some(stopped)) if stopped.manifest == manifest => Some(stopped.clone()),
+        (Some(manifest), _) => {
+            let Ok(read) = read_manifest(inventory, &manifest).await else { return Ok(()) };
+            Some(Saved { manifest, digest: read.digest().to_string() })
+        }
+    };
+    if records::withdraw(term, id, saved, |now| target(now) == Some(before)).await? {
+        tracing::info!(job = %id, "took back step {}, which a later generation had fenced", record.saved_step());
+        term.handle(Event::Adopted(id));
+    }
+    Ok(())
+}
+
+/// Moves the record to the step that the register or a witness names, unless its own or a later generation has proved a later one.
+async fn adopt_floor(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<(), Deposed> {
+    let record = term.state().jobs[id].record.clone();
+    let floor = term.state().register.floor_above(id, &record);
+    let Some(floor) = floor.filter(|it| it.step >= inventory.proven_since(id, it.generation)) else {
+        return Ok(());
+    };
+    let Ok(manifest) = read_manifest(inventory, &floor).await else { return Ok(()) };
+    let is_its_own = manifest.fingerprint == record.submission.job.fingerprint();
+    let adopt = |now: Option<&JobRecord>| {
+        let is_alive = record.submission.desired_state != DesiredState::Delete;
+        let mut next = now.filter(|now| **now == record && is_alive && is_its_own)?.clone();
+        next.generation = next.generation.max(floor.generation);
+        next.saved = Some(Saved { manifest: floor.clone(), digest: manifest.digest().to_string() });
+        Some(next)
+    };
+    if records::update(term, id, adopt).await? {
+        tracing::info!(job = %id, "moved the record from step {} to step {}, which was committed", record.saved_step(), floor.step);
+        term.handle(Event::Adopted(id));
+    }
+    Ok(())
+}
+
+/// Whether the present hosts have the state and the history of the step `name`, and the state of its kept steps.
+async fn has_every_file(name: &FileId, inventory: &Inventory) -> bool {
+    let is_there = |file: &FileId| !inventory.holders(file).intact.is_empty();
+    let Ok(newest) = read_manifest(inventory, name).await else { return false };
+    let kept = newest.kept.clone();
+    if !prefer_whole_forms(newest, name, inventory).files().all(is_there) {
+        return false;
+    }
+    for name in &kept {
+        let read = read_manifest(inventory, name).await;
+        if !read.is_ok_and(|it| prefer_whole_forms(it, name, inventory).shard_files().all(is_there)) {
+            return false;
+        }
+    }
+    true
+}
+
+fn may_return(term: &Term, host: &HostId, inventory: &Inventory) -> bool {
+    inventory.host(host).is_none() && term.state().hosts.contains_key(host)
+}
+
+/// The files that the next saved step may merge into its own, and that the hosts remove once it is committed. If one is gone,
+/// giving that step up would lose what it held.
+fn mergeable_files(manifest: &Manifest) -> impl Iterator<Item = &FileId> {
+    let segments =
+        history::still_unsealed(&manifest.records).iter().chain(history::still_open(&manifest.drops));
+    segments
+        .map(|segment| &segment.file)
+        .chain(manifest.drop_logs.iter().flat_map(|log| drop_log::still_open(log)))
+}
+
+/// What to say if the newest manifest under this id is not of `job`.
+async fn another_jobs_steps(id: &JobId, job: &Job, inventory: &Inventory) -> Option<String> {
+    let newest = inventory.files(id).rfind(|file| file.kind == Kind::Manifest)?;
+    (read_manifest(inventory, newest).await.ok()?.fingerprint != job.fingerprint())
+        .then(|| id_of_another_job(id))
+}
+
+fn id_of_another_job(id: &JobId) -> String {
+    format!("the hosts' disks hold steps of another job that had the id {id}; submit under a new id")
+}
+
+/// Whether the present hosts may have the whole state of a step after `step`, to which a record of `job` could move.
+pub(crate) async fn may_have_a_later_step(id: &JobId, job: &Job, step: u64, inventory: &Inventory) -> bool {
+    let files = Vec::from_iter(inventory.files(id));
+    let proven = proven_step(files.iter().copied());
+    for name in adoptable(files.iter().copied(), step, 0) {
+        let is_whole = |manifest: Manifest| {
+            let is_skipped = name.step > proven
+                && adoption::files_to_commit(job, step, name, &manifest, inventory, inventory.pool_size)
+                    .is_none();
+            manifest.fingerprint == job.fingerprint()
+                && !is_skipped
+                && has_its_shards(manifest, name, inventory)
+        };
+        if read_manifest(inventory, name).await.map_or(!inventory.holders(name).intact.is_empty(), is_whole) {
+            return true;
+        }
+    }
+    false
+}
+
+/// Whether the present hosts list every shard of the step `name`.
+pub(crate) fn has_its_shards(manifest: Manifest, name: &FileId, inventory: &Inventory) -> bool {
+    prefer_whole_forms(manifest, name, inventory)
+        .shard_files()
+        .all(|file| !inventory.sources(file).is_empty())
+}
+
+/// Why the record cannot be moved to the step that the disks prove.
+async fn why_behind(
+    id: &JobId,
+    record: &JobRecord,
+    proven: u64,
+    is_lost: bool,
+    inventory: &Inventory,
+) -> String {
+    if let Some(why) = another_jobs_steps(id, &record.submission.job, inventory).await {
+        return why;
+    }
+    if is_lost {
+        let lost = format!(
+            "data was lost: a job with this id had saved step {proven} or the next, and no host has all of that"
+        );
+        return format!(
+            "{lost}. Bring back a disk that has the rest; or `trimtab resume id:{id}` removes what is left of it, if no manifest is, and goes on from \
+             step {}; or `trimtab delete id:{id} --force` removes the job. `export` and `fork` still take a kept step, with --step",
+            record.saved_step()
+        );
+    }
+    format!(
+        "the metadata store has gone back: step {proven} or the next was saved, and the present hosts lack part of it; \
+         bring back the hosts that ran the job, or forget those that are gone for good and lower --expect-hosts"
+    )
+}
+
+/// Removes what is left of a step that is lost, so that the job can go on from its record. Takes the job's turn itself.
+pub(crate) async fn give_up_lost_step(term: &Arc<Term>, id: &JobId) -> Result<(), String> {
+    let (turn, is_lost) =
+        (term.state().jobs[id].live.turn.clone(), || term.state().jobs[id].has_lost_its_step());
+    // The job may have gone on since the request was judged. Its driver then keeps the turn, and its later files are new ones.
+    let _turn = loop {
+        let turn = timeout(TURN_POLL, turn.lock()).await;
+        match turn {
+            _ if !is_lost() => return Ok(()),
+            Ok(turn) => break turn,
+            Err(_) => {}
+        }
+    };
+    let inventory = term.inventory(Some(id)).await;
+    let record = term.state().jobs[id].record.clone();
+    let (job, step) = (&record.submission.job, record.saved_step());
+    another_jobs_steps(id, job, &inventory).await.map_or(Ok(()), Err)?;
+    // An earlier step that the record does not know may be whole, or may be made so.
+    let is_later_manifest = |file: &&FileId| file.kind == Kind::Manifest && file.step > step;
+    if let Some(manifest) = inventory.files(id).rfind(is_later_manifest) {
+        return Err(format!(
+            "job {id} is not resumed, since that would remove step {}, of which the disks still have the manifest; bring \
+             back a disk that has the rest of its newest step, or restore or submit the job under another id",
+            manifest.step
+        ));
+    }
+    if let Some(saved) = &record.saved {
+        let nothing_to_go_on_from =
+            |why| format!("job {id} is not resumed, since it cannot go on from step {step}: {why}");
+        let manifest = read_manifest(&inventory, &saved.manifest).await.map_err(nothing_to_go_on_from)?;
+        with_every_chunk(term, job, manifest, &saved.manifest, &inventory)
+            .await
+            .map_err(nothing_to_go_on_from)?;
+    }
+    // A disk may have come back meanwhile.
+    if inventory.hosts.len() >= inventory.pool_size && !may_have_a_later_step(id, job, step, &inventory).await
+    {
+        let later = inventory.files(id).filter(|file| file.kind != Kind::Submission && file.step > step);
+        remove_surely(term, id, later.cloned().collect(), inventory).await?;
+        term.handle(Event::StepGivenUp(id));
+    }
+    Ok(())
+}
+
+/// The job's submissions that are newer than `age`, newest first. While the store is being rebuilt, they include one that a slow
+/// host has only named, if the register lists its version. Any other may be neither durable nor confirmed.
+pub(crate) fn readable_submissions<'a>(
+    term: &Term,
+    id: &JobId,
+    inventory: &'a Inventory,
+    age: Option<(u64, u64)>,
+) -> Vec<&'a FileId> {
+    let register = &term.state().register;
+    let listed =
+        register.listed_jobs().order(id).filter(|_| !register.is_settled()).map(|(version, _)| *version);
+    let lacked = listed.filter(|&version| age.is_none_or(|(known, _)| known < version));
+    let named =
+        inventory.named_files(id).filter(|file| file.kind == Kind::Submission && Some(file.step) == lacked);
+    BTreeSet::from_iter(inventory.submissions_after(id, age).chain(named)).into_iter().rev().collect()
+}
+
+/// Any repair pass fences a removal off, and no sweep would take these `files` afterwards.
+async fn remove_surely(
+    term: &Arc<Term>,
+    id: &JobId,
+    mut files: Vec<FileId>,
+    mut inventory: Inventory,
+) -> Result<(), String> {
+    let mut fruitless = 0;
+    while let Some(file) = files.first() {
+        if fruitless == FRUITLESS_REMOVALS_MAX {
+            return Err(format!(
+                "job {id} is not resumed, since the hosts have not removed {file}; try again"
+            ));
+        }
+        let count = files.len();
+        term.unless_lapsed(inventory.remove(files.iter().collect())).await;
+        inventory = term.inventory(Some(id)).await;
+        files.retain(|file| !inventory.sources(file).is_empty());
+        fruitless += usize::from(files.len() == count);
+    }
+    Ok(())
+}
+
+/// Creates or updates the job's record from a newer submission on the disks, if there is one.
+///
+/// Two jobs can have one id if a disk returns that no leader knew of. The one that has saved steps keeps it.
+pub(crate) async fn adopt_submission(
+    term: &Arc<Term>,
+    id: &JobId,
+    inventory: &Inventory,
+) -> Result<(), Deposed> {
+    let record = || term.state().jobs.get(id).map(|entry| entry.record.clone());
+    let age = || term.state().jobs.get(id).map(|entry| entry.record.submission.age());
+    if inventory.submissions_after(id, age()).next().is_some() {
+        // It may be of an order that is being witnessed.
+        records::settle(term, id).await;
+    }
+    let (age, old) = (age(), record());
+    let has_no_step = |record: &JobRecord| {
+        record.saved.is_none() && record.submission.desired_state != DesiredState::Delete
+    };
+    let manifests = inventory.files(id).filter(|file| file.kind == Kind::Manifest);
+    let rivals_manifest = manifests.max().filter(|_| old.as_ref().is_some_and(has_no_step));
+    for file in readable_submissions(term, id, inventory, age.filter(|_| rivals_manifest.is_none())) {
+        let Ok(content) = inventory.fetch(file).await else { continue };
+        let Ok(submission) = serde_json::from_slice::<Submission>(content.bytes()) else { continue };
+        let is_foreign = old.as_ref().is_some_and(|old| !old.submission.is_same_job(&submission));
+        if is_foreign {
+            let manifest = OptionFuture::from(rivals_manifest.map(|it| read_manifest(inventory, it))).await;
+            if !manifest.is_some_and(|it| it.is_ok_and(|it| it.fingerprint == submission.job.fingerprint())) {
+                term.handle(Event::Register(Change::ForeignSubmission(file)));
+                continue;
+            }
+        } else if Some(submission.age()) <= age {
+            continue;
+        }
+        term.handle(Event::Register(Change::SubmissionFound));
+        // A leader that finds this record in a store with no revision must know which hosts to wait for.
+        membership::store(term, false).await?;
+        let rebuilt = |submission: Submission| JobRecord::new(submission.clone()).with_submission(submission);
+        let adopt = |record: Option<&JobRecord>| match record {
+            None => Some(rebuilt(submission)),
+            Some(record) if !record.submission.is_same_job(&submission) => {
+                let version = submission.version.max(record.submission.version) + 1;
+                let next = rebuilt(Submission { version, ..submission });
+                let generation = next.generation.max(record.generation + 1);
+                (is_foreign && has_no_step(record)).then_some(JobRecord { generation, ..next })
+            }
+            Some(record) if record.submission.age() >= submission.age() => None,
+            Some(record) => Some(record.clone().with_submission(submission)),
+        };
+        if records::update(term, id, adopt).await? {
+            tracing::warn!(job = %id, "the metadata store was lost or has gone back; took the job from the hosts' disks");
+            term.handle(Event::Adopted(id));
+        }
+        break;
+    }
+    Ok(())
+}
+
+/// Gives the job the order that the register lists, if every host has answered and none has that submission.
+async fn restate_lost_order(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<(), Deposed> {
+    let restate = |record: Option<&JobRecord>| {
+        let (record, state) = (record?, term.state());
+        let (version, desired_state) = state.register.lost_order(id, record)?;
+        let mut newer = inventory.submissions_after(id, Some(record.submission.age()));
+        let is_lost = state.register.has_quorum()
+            && state.hosts.keys().all(|host| inventory.still_has(host))
+            && newer.all(|file| inventory.holders(file).intact.is_empty() || state.register.is_foreign(file));
+        let mut next = record.with_desired_state(match desired_state {
+            DesiredState::Fail(_) => DesiredState::Fail("it had failed, for a reason that was lost".into()),
+            other => other,
+        });
+        // With the lowest revision, it gives way to the true submission if a disk with that returns.
+        (next.submission.version, next.submission.revision, next.submission.is_restated) = (version, 0, true);
+        is_lost.then_some(next)
+    };
+    if !term.state().jobs[id].live.is_current && records::update(term, id, restate).await? {
+        tracing::warn!(job = %id, "every copy of its newest submission is lost; took its state from the register");
+    }
+    Ok(())
+}
+
+fn may_have_steps_but_no_record(term: &Term, id: &JobId) -> bool {
+    let State { register, jobs, .. } = &*term.state();
+    let has_record = jobs.contains_key(id) || register.proposed(id).is_some();
+    !has_record && register.step_to_seek(id).is_some()
+}
+
+/// That of the newest manifest which can be read, if the job `id` has lost its record.
+pub(crate) async fn fingerprint_of_lost_job(term: &Arc<Term>, id: &JobId) -> Option<blake3::Hash> {
+    if !may_have_steps_but_no_record(term, id) {
+        return None;
+    }
+    let inventory = term.inventory(Some(id)).await;
+    for name in Vec::from_iter(inventory.files(id).rev().filter(|file| file.kind == Kind::Manifest)) {
+        if let Ok(manifest) = read_manifest(&inventory, name).await {
+            return Some(manifest.fingerprint);
+        }
+    }
+    None
+}
+
+/// Fails if the disks hold the steps of a job that has lost its record, and `job` would not go on from them, or if only a
+/// host that is away, or that cannot read a manifest now, could tell.
+pub(crate) async fn check_replaces_nothing(
+    term: &Arc<Term>,
+    id: &JobId,
+    job: &Job,
+) -> Result<(), LeaderError> {
+    if !may_have_steps_but_no_record(term, id) {
+        return Ok(());
+    }
+    let inventory = term.inventory(Some(id)).await;
+    let mut unread = None;
+    for name in Vec::from_iter(inventory.files(id).rev().filter(|file| file.kind == Kind::Manifest)) {
+        for holder in inventory.readable_from(name) {
+            match term.files.fetch(name, &[holder]).await.map(|file| Manifest::from_file(&file)) {
+                Ok(Ok(manifest)) if manifest.fingerprint == job.fingerprint() => return Ok(()),
+                Ok(_) => return Err(LeaderError::Conflict(id_of_another_job(id))),
+                Err(FileError::Refused(_, BlobStoreError::Damaged)) => {}
+                Err(error) => unread = Some(error),
+            }
+        }
+    }
+    if let Some(error) = unread {
+        return Err(LeaderError::Unavailable(format!(
+            "a job that had the id {id} was lost, and no manifest of its steps can be read now: {error}; or choose another id"
+        )));
+    }
+    let away = term.state().hosts.keys().find(|host| !inventory.still_has(host)).cloned();
+    away.map_or(Ok(()), |host| {
+        Err(LeaderError::Unavailable(format!(
+            "a job that had the id {id} was lost, and host {host} may have its steps; start that host, forget it, or choose \
+             another id"
+        )))
+    })
+}
+
+/// Moves the record forward as far as it can. Returns the step that has to wait, if there is one.
+async fn adopt_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<Option<u64>, Deposed> {
+    let record = term.state().jobs[id].record.clone();
+    let (file, manifest) = match newest_step(term, id, &record, inventory).await {
+        Newest::Ready(file, manifest) => (file, manifest),
+        Newest::Pending(step) => return Ok(Some(step)),
+        Newest::None => return Ok(None),
+    };
+    let adopt = |now: Option<&JobRecord>| {
+        let mut next = now
+            .filter(|now| **now == record && record.submission.desired_state != DesiredState::Delete)?
+            .clone();
+        next.generation = next.generation.max(file.generation);
+        next.saved = Some(Saved { manifest: file.clone(), digest: manifest.digest().to_string() });
+        Some(next)
+    };
+    if records::update(term, id, adopt).await? {
+        tracing::info!(job = %id, "moved the record from step {} to step {}, which the disks hold", record.saved_step(), file.step);
+        term.handle(Event::Adopted(id));
+    }
+    Ok(None)
+}
+
+/// The step that a record should move forward to.
+enum Newest<'a> {
+    Ready(&'a FileId, Box<Manifest>),
+    /// No file proves that it was committed, or that it was not, and it cannot be made safe now.
+    Pending(u64),
+    /// There is none, or it is proved and cannot be loaded, which blocks the job by itself.
+    None,
+}
+
+/// This carries out what `adoption` decides.
+async fn newest_step<'a>(
+    term: &Term,
+    id: &JobId,
+    record: &JobRecord,
+    inventory: &'a Inventory,
+) -> Newest<'a> {
+    let (job, known_hosts) = (&record.submission.job, term.known_hosts());
+    let (proven, copies) = (proven_step(inventory.files(id)), job.spec.save.copies);
+    let (generation, may_adopt) = {
+        let state = term.state();
+        let has_every_order = state.jobs[id].live.is_current || state.register.may_adopt(id, record);
+        let may_adopt = has_every_order && record.submission.stop_marker.is_none();
+        let newest = record.generation.max(state.register.generation(id));
+        let is_behind_its_floor = state.register.floor_above(id, record).is_some();
+        match state.jobs[id].live.is_current {
+            // It would have a fenced step taken back again.
+            false => (newest, may_adopt),
+            // A step that was lost has returned. The record's fences and stops were set without it, and say nothing of it.
+            true if record.saved_step() < proven && !is_behind_its_floor => (0, true),
+            true => (record.oldest_unfenced(newest), may_adopt),
+        }
+    };
+    let candidates = adoptable(inventory.files(id), record.saved_step(), generation);
+    for candidate in candidates.into_iter().filter(|candidate| may_adopt || candidate.step <= proven) {
+        let manifest = read_manifest(inventory, candidate).await.ok();
+        // The job has saved steps without this one since, and must not exchange those for less.
+        if candidate.generation < record.saved_position().1 && !has_every_file(candidate, inventory).await {
+            continue;
+        }
+        let is_ready = match adoption::decide(record, candidate, manifest.as_ref(), inventory, known_hosts) {
+            Adoption::Skip => continue,
+            Adoption::Wait => false,
+            // A step with other arithmetic cannot be trained on, but it can be exported and forked.
+            Adoption::IfLoadable => match manifest.clone() {
+                Some(manifest) => with_every_chunk(term, job, manifest, candidate, inventory).await.is_ok(),
+                None => false,
+            },
+            Adoption::OnceReplicated(files) => replicate_all(inventory, &files, copies).await,
+        };
+        return match manifest {
+            Some(manifest) if is_ready => Newest::Ready(candidate, manifest.into()),
+            _ if candidate.step > proven => Newest::Pending(candidate.step),
+            _ => Newest::None,
+        };
+    }
+    Newest::None
+}
+
+async fn replicate_all(inventory: &Inventory, files: &[FileId], copies: usize) -> bool {
+    for file in files {
+        if inventory.replicate(file, None, copies).await.len() < copies {
+            return false;
+        }
+    }
+    true
+}

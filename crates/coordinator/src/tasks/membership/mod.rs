@@ -1,0 +1,220 @@
+//! Tracks the hosts of the pool, and serves the control connection of each.
+//!
+//! Invariants:
+//! - A host is present exactly while its session is open. A new connection with the same id ends the old
+//!   session, so a restart is always noticed. If the old process then connects again, two processes share the
+//!   id, and it is refused.
+//! - The store records only which hosts exist, which are draining and by what order, and which are forgotten while the register
+//!   still lists them. Its record ends with the term that wrote it, so no earlier leader's swap can follow an order.
+
+mod unclaimed;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio_util::sync::CancellationToken;
+use trimtab_checkpoint::HostId;
+use trimtab_checkpoint::files::Peer;
+use trimtab_metastore::{MetaStoreError, decode, encode};
+use trimtab_net::{Acceptor, Connection, Purpose};
+use trimtab_numerics::NUMERICS_VERSION;
+use trimtab_protocol::{Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, send_with_beats};
+
+use crate::error::Deposed;
+use crate::state::register::drains::DrainOrder;
+use crate::state::{Event, HostEntry, Session, State};
+use crate::store::TermStore;
+use crate::tasks::term::Term;
+
+const KEY: &str = "hosts";
+/// A new leader stops waiting for hosts once none has connected for this long.
+const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
+const ARRIVAL_WAIT_MAX: Duration = Duration::from_secs(60);
+const REMEMBER_EVERY: Duration = Duration::from_millis(500);
+
+/// Serves the connection of every host that calls.
+pub(crate) async fn admit(term: &Arc<Term>, acceptor: &mut Acceptor) {
+    let mut sessions = JoinSet::new();
+    for number in 0.. {
+        if let (Purpose::Control, connection) = acceptor.next().await {
+            while sessions.try_join_next().is_some() {}
+            sessions.spawn(serve_host(term.clone(), number, connection));
+        }
+    }
+}
+
+/// Serves one host's connection until it ends.
+async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
+    let (mut sender, mut receiver) = connection.split();
+    let Ok((Hello { numerics, info, last_rank, leaderless_for, idle_for, unclaimed }, _)) =
+        receiver.receive(MESSAGE_BYTES_MAX).await
+    else {
+        return;
+    };
+    if leaderless_for.is_none() {
+        // It answers the roll call of a server that still believes that it leads, and leaves that one if it is welcome here.
+        if !term.tenure.borrow().is_lapsing() && term.state().session(&info.peer.id).is_none() {
+            let greeting = greet(&term, numerics, &info.peer);
+            let _ = timeout(info.heartbeat_timeout, sender.send(&greeting, Bytes::new())).await;
+        }
+        return;
+    }
+    let worked_at = idle_for.and_then(|idle_for| Instant::now().checked_sub(idle_for));
+    let heartbeat_timeout = info.heartbeat_timeout;
+    sender.set_timeout(Some(heartbeat_timeout));
+    receiver.set_timeout(Some(heartbeat_timeout));
+    let mut greeting = Ok(());
+    if let Some(files) = unclaimed {
+        // The host must still be waiting for the answer. It calls again if it gets none.
+        let Ok(verdict) = timeout(heartbeat_timeout / 2, unclaimed::check(&term, &info.peer, &files)).await
+        else {
+            return;
+        };
+        greeting = verdict;
+    }
+    let greeting = greet(&term, numerics, &info.peer).and(greeting);
+    if sender.send(&greeting, Bytes::new()).await.is_err() || greeting.is_err() {
+        return;
+    }
+
+    let (id, gone) = (info.peer.id.clone(), CancellationToken::new());
+    let (orders, outbox) = mpsc::channel(OUTBOX_MESSAGES);
+    let session = Session { number, info, gone: gone.clone(), generation: None, orders, displaced: None };
+    tracing::debug!(host = %id, "joined");
+    term.handle(Event::Joined(session.into(), last_rank, worked_at));
+
+    let mut heard_at = Instant::now();
+    let listen = async {
+        while let Ok((message, _)) = receiver.receive(MESSAGE_BYTES_MAX).await {
+            heard_at = Instant::now();
+            term.handle(Event::Heard(&id, message));
+        }
+    };
+    tokio::select! {
+        biased;
+        () = gone.cancelled() => {}
+        () = send_with_beats(sender, outbox, heartbeat_timeout) => {}
+        () = listen => {}
+    }
+    tracing::info!(host = %id, "lost");
+    term.handle(Event::Left(&id, number, heard_at));
+}
+
+fn greet(term: &Term, numerics: u32, peer: &Peer) -> Greeting {
+    if numerics != NUMERICS_VERSION {
+        return Err(format!(
+            "it computes with arithmetic version {numerics} and the server with {NUMERICS_VERSION}, so their bits \
+             would differ; run the same version of trimtab on both"
+        ));
+    }
+    // A host that restarted at another address leaves no process that could reconnect, so this must be a
+    // duplicate id.
+    match term.state().session(&peer.id) {
+        Some(twin) if twin.displaced.as_ref() == Some(&peer.address) => Err(format!(
+            "the host at {} also calls itself {}; give each host an --id of its own",
+            twin.info.peer.address, peer.id
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// Waits until every known and expected host is here, or they have stopped coming.
+pub(crate) async fn await_hosts(term: &Term) {
+    let mut changes = term.changes();
+    let (mut most_present, mut last_arrival) = (0, Instant::now());
+    loop {
+        let present = term.state().hosts.values().filter(|host| host.session.is_some()).count();
+        // A store with no hosts may have been lost, and then only `expected_hosts` says how many there are.
+        let count_is_known =
+            term.config.expected_hosts > 0 || term.store.lock(KEY).await.last_seen().is_some();
+        if count_is_known && present >= term.known_hosts() {
+            return;
+        }
+        if present > most_present {
+            (most_present, last_arrival) = (present, Instant::now());
+        }
+        let deadline = (last_arrival + ARRIVAL_TIMEOUT).min(term.state().began + ARRIVAL_WAIT_MAX);
+        if timeout_at(deadline, changes.changed()).await.is_err() {
+            return;
+        }
+    }
+}
+
+/// The store's record.
+type Listing = BTreeMap<HostId, Listed>;
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Listed {
+    Draining(bool),
+    ForgottenAtRevision(u64),
+    Ordered(DrainOrder),
+}
+
+/// A stored record without its term, which earlier versions did not add.
+fn first_line(stored: &[u8]) -> &[u8] {
+    stored.split(|&byte| byte == b'\n').next().unwrap_or_default()
+}
+
+/// Reads the store's record into `state`.
+pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), MetaStoreError> {
+    let stored = store.inner.get(KEY).await?;
+    for (id, listed) in decode::<Listing>(stored.as_deref().map(first_line)).unwrap_or_default() {
+        match listed {
+            Listed::Draining(draining) => {
+                drop(state.hosts.insert(id, HostEntry { draining, ..HostEntry::default() }))
+            }
+            Listed::Ordered(order) => {
+                state.hosts.insert(id, HostEntry { draining: order.draining, ..HostEntry::default() });
+                state.register.note_drain_order(order);
+            }
+            Listed::ForgottenAtRevision(number) => drop(state.forgotten.insert(id, number)),
+        }
+    }
+    store.expect(KEY, stored);
+    Ok(())
+}
+
+impl State {
+    fn listing(&self) -> Listing {
+        let known = self.hosts.iter().map(|(id, host)| {
+            let order = self.register.drain_order(id).cloned();
+            (id.clone(), order.map_or(Listed::Draining(host.draining), Listed::Ordered))
+        });
+        let forgotten = self.forgotten.iter().filter(|(id, _)| self.register.may_list(id));
+        known
+            .chain(forgotten.map(|(id, &number)| (id.clone(), Listed::ForgottenAtRevision(number))))
+            .collect()
+    }
+}
+
+/// Keeps the store's list of hosts current.
+pub(crate) async fn remember(term: &Arc<Term>) -> Result<Infallible, Deposed> {
+    loop {
+        store(term, false).await?;
+        sleep(REMEMBER_EVERY).await;
+    }
+}
+
+/// Writes the list of hosts to the store, if it has changed or an order is to be confirmed.
+pub(crate) async fn store(term: &Arc<Term>, is_ordered: bool) -> Result<(), Deposed> {
+    let term = term.clone();
+    // The swap runs in its own task, so that it cannot be cancelled halfway.
+    let write = tokio::spawn(async move {
+        let mut stored = term.store.lock(KEY).await;
+        let listing = term.state().listing();
+        let new = encode(&listing);
+        if !is_ordered && stored.last_seen().map_or(listing.is_empty(), |stored| first_line(stored) == new) {
+            return Ok(());
+        }
+        stored.swap([new, format!("\n{}", term.id).into_bytes()].concat()).await
+    });
+    write.await.unwrap_or(Err(Deposed))
+}

@@ -1,0 +1,176 @@
+//! Reads and writes the register, in the metadata store and on the hosts' disks.
+//!
+//! Invariants:
+//! - A revision is written to the store before it is written anywhere else.
+//! - [`publish`] returns only once the revision is on most hosts, or has been tried on all of them.
+//! - A term writes no revision until it has a quorum.
+
+use std::convert::Infallible;
+use std::io::Read;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flate2::Compression;
+use flate2::read::{GzDecoder, GzEncoder};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+use trimtab_metastore::{MetaStore, MetaStoreError, decode, encode};
+
+use crate::error::Deposed;
+use crate::state::register::revision::Revision;
+use crate::state::register::{Change, Memory, Register, Remembered};
+use crate::state::{Event, State};
+use crate::store::TermStore;
+use crate::tasks::term::Term;
+
+const KEY: &str = "register";
+/// The longest wait for most hosts to store a revision. It is longer than a frozen host stays connected, so
+/// it only expires if the disks of half of the hosts hang.
+const SPREAD_TIMEOUT: Duration = Duration::from_secs(5);
+const OBSERVE_EVERY: Duration = Duration::from_millis(500);
+/// etcd takes 1.5 MiB in a request, and a swap carries the old value and the new. So a longer record is compressed.
+const PLAIN_BYTES_MAX: usize = 512 << 10;
+
+/// The register's record in the store.
+#[derive(Default, Serialize, Deserialize)]
+struct Stored {
+    #[serde(rename = "edition")]
+    revision: Revision,
+    is_rewound: bool,
+}
+
+impl Stored {
+    fn encode(&self) -> Vec<u8> {
+        let (plain, mut packed) = (encode(self), Vec::new());
+        if plain.len() <= PLAIN_BYTES_MAX {
+            return plain;
+        }
+        GzEncoder::new(&plain[..], Compression::new(2)).read_to_end(&mut packed).expect("it is in memory");
+        packed
+    }
+
+    fn decode(entry: Option<&[u8]>) -> Option<Self> {
+        decode(entry).or_else(|| {
+            let mut plain = Vec::new();
+            GzDecoder::new(entry?).read_to_end(&mut plain).ok()?;
+            decode(Some(&plain))
+        })
+    }
+}
+
+/// Reads the store's record into `state`.
+pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), MetaStoreError> {
+    let bytes = store.inner.get(KEY).await?;
+    let Stored { revision, is_rewound } = Stored::decode(bytes.as_deref()).unwrap_or_default();
+    state.register.adopt(revision);
+    state.register.is_rewound = is_rewound;
+    state.add_hosts_of_revision(false);
+    let remembered = state.register.memory.lock().newest.clone();
+    state.learn_from(remembered);
+    store.expect(KEY, bytes);
+    Ok(())
+}
+
+/// Records that the store is a restored copy, so that every leader treats it as a known loss. Call it before any server
+/// uses the store.
+pub async fn note_restored_store(store: &dyn MetaStore) -> Result<(), MetaStoreError> {
+    loop {
+        let old = store.get(KEY).await?;
+        let Some(stored) = Stored::decode(old.as_deref()) else { return Ok(()) };
+        if store.swap(KEY, old.as_deref(), Some(&Stored { is_rewound: true, ..stored }.encode())).await? {
+            tracing::info!("the metadata store may be a restored copy, so the hosts must confirm it");
+            return Ok(());
+        }
+    }
+}
+
+/// Keeps `memory` up to date on a server that is not the leader.
+pub(crate) async fn observe(store: &dyn MetaStore, memory: &Memory) -> Infallible {
+    loop {
+        if let Ok(bytes) = store.get(KEY).await {
+            remember(memory, &Stored::decode(bytes.as_deref()).unwrap_or_default().revision);
+        }
+        sleep(OBSERVE_EVERY).await;
+    }
+}
+
+fn remember(memory: &Memory, revision: &Revision) {
+    let Remembered { newest, departed } = &mut *memory.lock();
+    if revision.number >= newest.number {
+        departed.extend(newest.hosts().cloned());
+        departed.retain(|id| !revision.present.contains(id) && !revision.away.contains(id));
+        newest.clone_from(revision);
+    }
+}
+
+/// Publishes a revision that describes the pool as it is now, and returns once it is safe. Without a quorum
+/// it does nothing.
+pub(crate) async fn publish(term: &Arc<Term>) -> Result<(), Deposed> {
+    publish_surely(term).await.map(drop)
+}
+
+/// Also says whether the revision is on two disks, or on all if the pool has fewer.
+pub(crate) async fn publish_surely(term: &Arc<Term>) -> Result<bool, Deposed> {
+    let (term, (safe, is_safe)) = (term.clone(), oneshot::channel());
+    // The write runs in its own task, so that it cannot be cancelled halfway and the caller need not wait for
+    // slow disks.
+    tokio::spawn(async move { term.over.run_until_cancelled(write(&term, safe)).await });
+    is_safe.await.map_err(|_| Deposed)
+}
+
+async fn write(term: &Arc<Term>, safe: oneshot::Sender<bool>) -> Result<(), Deposed> {
+    let mut stored = term.store.lock(KEY).await;
+    // A lapse is cleared by the hosts of the revision before it, so no new one may be written until then.
+    term.await_clearance().await;
+    let (mut next, number, voters, has_quorum, is_spread, news) = {
+        let state = term.state();
+        let Register { ref head, has_quorum, is_spread, is_rewound, news, .. } = state.register;
+        let next = Stored { revision: state.draft_revision(term.id), is_rewound };
+        (next, head.next_number(term.id, is_spread), head.present.clone(), has_quorum, is_spread, news)
+    };
+    let is_stored = stored.last_seen() == Some(&next.encode());
+    if !has_quorum || is_stored && is_spread {
+        term.handle(Event::Register(Change::Published { news, was_written: has_quorum }));
+        let _ = safe.send(has_quorum);
+        return Ok(());
+    }
+    if !is_stored {
+        next.revision.number = number;
+        stored.swap(next.encode()).await?;
+    }
+    let file = next.revision.to_file();
+    remember(&term.state().register.memory, &next.revision);
+    term.handle(Event::Register(Change::Stored(file.id(), next.revision.into())));
+
+    let (file, hosts) = (&file, &term.present_hosts());
+    let put = |host| async move { hosts.write(host, file.id(), Some(file)).await.then_some(host) };
+    let mut puts: FuturesUnordered<_> = hosts.hosts.iter().map(put).collect();
+    // Wait for most of the previous revision's hosts, since a leader may start from that one, and most of
+    // this one's.
+    let (mut copies, mut votes) = (0, 0);
+    let most = async {
+        while (2 * votes <= voters.len() || 2 * copies <= hosts.hosts.len())
+            && let Some(outcome) = puts.next().await
+        {
+            copies += usize::from(outcome.is_some());
+            votes += usize::from(outcome.is_some_and(|host| voters.contains(&host.peer.id)));
+        }
+    };
+    let _ = timeout(SPREAD_TIMEOUT, most).await;
+    // Disks that are all slow must still be able to confirm something. Each put has a timeout of its own.
+    let needed = term.state().hosts.len().min(2);
+    while copies < needed
+        && let Some(outcome) = puts.next().await
+    {
+        copies += usize::from(outcome.is_some());
+    }
+    let was_written = copies >= needed && term.state().register.has_quorum;
+    term.handle(Event::Register(Change::Published { news, was_written }));
+    drop(stored);
+    let _ = safe.send(was_written);
+    puts.count().await;
+    Ok(())
+}

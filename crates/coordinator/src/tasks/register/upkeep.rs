@@ -1,0 +1,123 @@
+//! Reads the revisions on the hosts' disks, and keeps each disk up to date.
+//!
+//! Invariant: a revision is removed from a disk only after it has been read, and that disk holds a later one. The newest one
+//! with two copies stays, since it is all that a leader can rely on while no second disk takes a revision.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use trimtab_checkpoint::files::FileId;
+
+use crate::error::Deposed;
+use crate::inventory::Inventory;
+use crate::state::Event;
+use crate::state::register::Change;
+use crate::state::register::job_list::Checkpoint;
+use crate::state::register::revision::register_id;
+use crate::tasks::register::{drains, publish, witness};
+use crate::tasks::term::Term;
+
+/// Compares the store's revision with those on the disks. Where they agree, as is usual, nothing is read.
+pub(crate) async fn examine(term: &Arc<Term>, inventory: &Inventory) {
+    let number = term.state().register.head.number;
+    read(term, inventory, |file| file.step >= number).await;
+    drains::read(term, inventory).await;
+    let Some(unread) = term.state().register.unread_checkpoint().cloned() else { return };
+    if let Ok(file) = inventory.fetch(&unread).await
+        && let Ok(jobs) = serde_json::from_slice(file.bytes())
+    {
+        term.handle(Event::Register(Change::CheckpointRead(Checkpoint { file, jobs }.into())));
+    }
+}
+
+/// Reads every revision that has not been read yet, however old it is.
+pub(crate) async fn examine_all(term: &Arc<Term>, inventory: &Inventory) {
+    read(term, inventory, |_| true).await;
+}
+
+/// After each lapse of the lease, ends the term unless half of the hosts confirm that no other term has
+/// begun.
+pub(crate) async fn clear_lapses(term: &Arc<Term>) -> Result<Infallible, Deposed> {
+    let mut tenure = term.tenure.clone();
+    loop {
+        let cleared = term.state().register.cleared_lapses;
+        let lapses =
+            tenure.wait_for(|tenure| tenure.past_lapses > cleared).await.map_err(|_| Deposed)?.past_lapses;
+        let inventory = term.inventory(Some(&register_id())).await;
+        if !term.state().register.no_other_term_began(&inventory) {
+            return Err(term.depose());
+        }
+        term.handle(Event::Register(Change::LapsesCleared(lapses)));
+    }
+}
+
+/// Learns from the `wanted` revisions that have not been read yet, oldest first.
+async fn read(term: &Arc<Term>, inventory: &Inventory, wanted: impl Fn(&FileId) -> bool) {
+    let unread: Vec<&FileId> = {
+        let register = &term.state().register;
+        inventory.files(&register_id()).filter(|file| wanted(file) && !register.read.contains(file)).collect()
+    };
+    let fetched = join_all(unread.into_iter().map(|file| inventory.fetch(file))).await;
+    for file in fetched.into_iter().flatten() {
+        if let Ok(revision) = serde_json::from_slice(file.bytes()) {
+            term.handle(Event::Register(Change::Read(file.id(), revision)));
+        }
+    }
+}
+
+/// Publishes what has changed, gives the newest revision to the hosts that lack it or a seal, and clears away older ones.
+pub(crate) async fn refresh(term: &Arc<Term>, inventory: &Inventory) -> Result<(), Deposed> {
+    // Even an old revision may come from a history that the store has lost, and contain a revoked token.
+    examine_all(term, inventory).await;
+    if !term.state().register.has_quorum {
+        return Ok(());
+    }
+    term.handle(Event::Register(Change::RunsEnd));
+    refresh_checkpoint(term, inventory).await;
+    let before = term.state().register.head.number;
+    publish(term).await?;
+    drains::remove_spent(term, inventory).await;
+
+    let head = term.state().register.head.to_file();
+    let mut newest = vec![0; inventory.hosts.len()];
+    for file in inventory.files(&register_id()) {
+        inventory.holders(file).intact.into_iter().for_each(|host| newest[host] = file.step);
+    }
+    if head.id().step == before {
+        let behind = inventory.hosts.iter().zip(&newest).filter(|(host, number)| {
+            **number < before || !host.is_sealed || !host.continuity.remembers_a_revision
+        });
+        join_all(behind.map(|(host, _)| inventory.write(host, head.id(), Some(&head)))).await;
+    }
+    term.handle(Event::Register(Change::Listed(inventory, newest.iter().copied().max().unwrap_or(0))));
+    let spent: Vec<&FileId> = {
+        let read = &term.state().register.read;
+        let is_spent = |file: &&FileId| read.contains(file) || inventory.holders(file).intact.is_empty();
+        let safe = witness::newest_safe_file(inventory);
+        inventory.files(&register_id()).filter(is_spent).filter(|file| Some(*file) != safe).collect()
+    };
+    inventory.remove_where(spent, |host, file| file.step < newest[host]).await;
+    Ok(())
+}
+
+/// Gives every host the checkpoint of the list of jobs, or a new one if that is due, and clears away older ones.
+async fn refresh_checkpoint(term: &Arc<Term>, inventory: &Inventory) {
+    let (due, named, is_spread) = {
+        let state = term.state();
+        (state.due_checkpoint().map(Arc::new), state.register.checkpoint.clone(), state.register.is_spread)
+    };
+    if let Some(named) = named.as_ref().filter(|_| is_spread) {
+        let is_older = |file: &&FileId| file.step < named.file.id().step;
+        inventory.remove(inventory.job_lists.keys().filter(is_older).collect()).await;
+    }
+    let Some(Checkpoint { file, .. }) = due.as_deref().or(named.as_deref()) else { return };
+    let holders = inventory.holders(file.id()).intact;
+    let lacking = inventory.hosts.iter().enumerate().filter(|(index, _)| !holders.contains(index));
+    let written = join_all(lacking.map(|(_, host)| inventory.write(host, file.id(), Some(file)))).await;
+    let copies = holders.len() + written.into_iter().filter(|&is_written| is_written).count();
+    let asked = inventory.hosts.len() + inventory.unanswered.len();
+    if let Some(due) = due.filter(|_| 2 * copies > asked && copies >= inventory.pool_size.min(2)) {
+        term.handle(Event::Register(Change::CheckpointWritten(due)));
+    }
+}

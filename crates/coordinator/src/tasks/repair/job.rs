@@ -1,0 +1,223 @@
+//! One job in one pass of the repairer: which files it needs, who holds each, and what its owner is told of that.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_checkpoint::saved::{Manifest, Shard};
+
+use crate::inventory::Inventory;
+use crate::record::DesiredState;
+use crate::state::{Copies, Event, JobEntry};
+use crate::tasks::jobs::loadable::{describe_chunks, describe_file, read_manifest};
+use crate::tasks::jobs::restore::has_its_shards;
+use crate::tasks::repair::Snapshot;
+use crate::tasks::repair::needs::{Manifests, Needs, Wanted};
+use crate::tasks::term::Term;
+
+/// The files that name all others of a job.
+pub(super) struct JobFiles {
+    pub id: JobId,
+    pub snapshot: Snapshot,
+    pub submission: File,
+    manifests: Manifests,
+    copies: usize,
+    /// The newest step and the kept ones, as far as they have a gradient log.
+    pub logged_steps: Vec<LoggedStep>,
+}
+
+/// A step that takes a replay to read.
+pub(super) struct LoggedStep {
+    pub manifest: Arc<Manifest>,
+    pub whole_forms: Vec<Shard>,
+    /// A kept step has a log only if `save.keep_every` was changed after it had been saved.
+    pub is_kept: bool,
+}
+
+pub(super) struct JobRepair<'a> {
+    pub files: &'a JobFiles,
+    pub needs: Needs<'a>,
+    /// For each wanted file, the hosts that have it and are not draining.
+    pub holders: Vec<Vec<usize>>,
+}
+
+impl JobFiles {
+    pub fn new(id: JobId, snapshot: Snapshot, manifests: Manifests, inventory: &Inventory) -> Self {
+        let kept = manifests.first().and_then(|(_, newest)| newest.as_ref()).map_or(&[][..], |it| &it.kept);
+        let logged = |(id, manifest): &(FileId, Option<Arc<Manifest>>)| {
+            let is_kept = kept.binary_search(id).is_ok();
+            let is_wanted = is_kept || id.step == snapshot.record.saved_step();
+            let manifest = manifest.clone().filter(|it| is_wanted && !it.log.files.is_empty())?;
+            Some(LoggedStep { whole_forms: manifest.whole_forms(id), manifest, is_kept })
+        };
+        let logged_steps = manifests.iter().filter_map(logged).collect();
+        let submission = snapshot.record.submission.to_file(&id);
+        let record = &snapshot.record;
+        let mut copies = record.submission.job.spec.save.copies;
+        // Anybody can ask for more copies than the pool has hosts, and a deleted job's submission stays for good. Where no step is
+        // at stake, that must not keep hosts from being drained.
+        if record.submission.desired_state == DesiredState::Delete {
+            copies = copies.min(2);
+        } else if record.saved.is_none() {
+            copies = copies.min(inventory.hosts.iter().filter(|host| !host.draining).count().max(2));
+        }
+        Self { submission, id, snapshot, manifests, copies, logged_steps }
+    }
+
+    pub fn whole_forms(&self) -> impl Iterator<Item = &FileId> {
+        self.logged_steps.iter().flat_map(|step| &step.whole_forms).map(|shard| &shard.file)
+    }
+
+    pub fn copies(&self) -> usize {
+        self.copies
+    }
+
+    pub fn newest(&self) -> Option<&Manifest> {
+        self.manifests.first()?.1.as_deref()
+    }
+}
+
+impl<'a> JobRepair<'a> {
+    pub fn new(files: &'a JobFiles, inventory: &Inventory) -> Self {
+        let JobFiles { snapshot, submission, manifests, .. } = files;
+        let mut needs = Needs::new(&snapshot.record, submission.id(), manifests, snapshot.is_short_lived);
+        needs.keep(files.whole_forms());
+        let holders =
+            Vec::from_iter(needs.wanted.iter().map(|wanted| inventory.lasting_holders(wanted.file)));
+        for (wanted, holders) in needs.wanted.iter_mut().zip(&holders) {
+            // What replaces such a file may lie in the same rack, and the job may stop at any step.
+            wanted.is_short_lived =
+                wanted.is_short_lived && !inventory.are_too_close(holders, files.copies());
+        }
+        Self { files, needs, holders }
+    }
+
+    fn short(&self) -> impl Iterator<Item = (&Wanted<'a>, &Vec<usize>)> {
+        self.needs.wanted.iter().zip(&self.holders).filter(|(_, holders)| holders.len() < self.files.copies())
+    }
+
+    /// Whether the wanted file with this index lacks a copy or a failure domain, or has a damaged copy.
+    pub fn needs_repair(&self, index: usize, inventory: &Inventory) -> bool {
+        let (holders, copies) = (&self.holders[index], self.files.copies());
+        holders.len() < copies
+            || inventory.are_too_close(holders, copies)
+            || !inventory.holders(self.needs.wanted[index].file).damaged.is_empty()
+    }
+
+    /// Whether it is running, and some of its files are in fewer failure domains than they could be.
+    pub fn saves_too_close(&self, inventory: &Inventory) -> bool {
+        self.files.snapshot.is_short_lived
+            && self.holders.iter().any(|holders| inventory.are_too_close(holders, self.files.copies()))
+    }
+
+    /// Tells of missing copies before they are made. A file that has none may yet be salvaged, so that verdict waits.
+    pub fn publish_if_short(&self, term: &Arc<Term>, inventory: &Inventory) {
+        if self.short().next().is_some() && self.lost(inventory).is_none() {
+            self.publish(term, inventory);
+        }
+    }
+
+    /// Whether its files are those of a step which has been replaced or taken back since.
+    pub fn is_outdated(&self, term: &Term) -> bool {
+        term.state().jobs[&self.files.id].live.adoptions != self.files.snapshot.adoptions
+    }
+
+    /// Says whether the job is current, and has all its copies.
+    pub fn publish(&self, term: &Arc<Term>, inventory: &Inventory) -> bool {
+        if self.is_outdated(term) {
+            return false;
+        }
+        let mut holder_sets = BTreeMap::new();
+        for holders in &self.holders {
+            let ids = holders.iter().map(|&host| inventory.hosts[host].peer.id.clone());
+            *holder_sets.entry(Vec::from_iter(BTreeSet::from_iter(ids))).or_default() += 1;
+        }
+        let domain_of = |id: &_| Some(inventory.host(id)?.domain.as_str());
+        let copies = Copies::count(self.files.copies(), &holder_sets, domain_of, self.lost(inventory));
+        let is_safe = copies.files_short == 0 && term.state().jobs[&self.files.id].live.is_witnessed();
+        term.handle(Event::Counted(&self.files.id, (copies, holder_sets)));
+        is_safe
+    }
+
+    fn lost(&self, inventory: &Inventory) -> Option<String> {
+        // The record has the submission too.
+        let is_gone = |(wanted, holders): &(&Wanted<'_>, &Vec<usize>)| {
+            holders.is_empty()
+                && wanted.file.kind != Kind::Submission
+                && !inventory.holders(wanted.file).have_its_content()
+        };
+        let (Wanted { file, shard, .. }, _) = self.short().find(is_gone)?;
+        let job = &self.files.snapshot.record.submission.job;
+        let chunks = shard.map(|shard| shard.chunks.iter().map(|chunk| chunk.index).collect());
+        let what = chunks.map_or_else(|| describe_file(file), |it| describe_chunks(job, file.step, it));
+        Some(inventory.describe_missing(file, &what))
+    }
+
+    pub fn garbage<'b>(&'b self, inventory: &'b Inventory) -> impl Iterator<Item = &'b FileId> {
+        let Snapshot { record, in_use, may_be_given_up, may_be_behind, .. } = &self.files.snapshot;
+        let is_of_a_later_generation =
+            |file: &FileId| file.kind != Kind::Submission && file.generation > record.saved_position().1;
+        let may_be_replaced = *may_be_behind
+            && record.submission.desired_state != DesiredState::Delete
+            && inventory.files(&self.files.id).any(is_of_a_later_generation);
+        let keeps_all = *in_use || *may_be_given_up || may_be_replaced;
+        // If the disks have a step and the record none, an older submission may be that of the job which saved it.
+        let is_behind = record.saved.is_none()
+            && record.submission.desired_state != DesiredState::Delete
+            && inventory.files(&self.files.id).any(|file| file.kind == Kind::Manifest);
+        let submission_is_safe = self.holders[0].len() >= self.files.copies() && !is_behind;
+        inventory
+            .files(&self.files.id)
+            .filter(move |file| !keeps_all && self.needs.is_garbage(file, submission_is_safe))
+    }
+
+    /// The files in doubt that are to have all their copies. Whole kept steps may be among them.
+    pub async fn stranded<'b>(&self, term: &Term, inventory: &'b Inventory) -> Vec<&'b FileId> {
+        let (id, saved_step) = (&self.files.id, self.files.snapshot.record.saved_step());
+        // The later files of a job that is not blocked are its driver's to copy or to remove.
+        let known_step = {
+            let JobEntry { record, live } = &term.state().jobs[id];
+            let is_stuck = live.blocked.is_some() && record.saved_step() == saved_step;
+            if is_stuck { live.proven_step.max(saved_step) } else { saved_step }
+        };
+        let in_doubt =
+            Vec::from_iter(inventory.files(id).filter(|it| self.needs.is_in_doubt(it, known_step)));
+        let mut stranded = Vec::new();
+        for file in in_doubt {
+            // With all its copies, the manifest of an abandoned step would pass for that of a committed one.
+            // A lost job's files had all their copies before a record took its place, and keep them while that waits.
+            let is_unproved = file.kind == Kind::Manifest
+                && file.step > known_step
+                && !self.files.snapshot.record.seeks_lost_steps();
+            if !is_unproved
+                || read_manifest(inventory, file).await.is_ok_and(|it| has_its_shards(it, file, inventory))
+            {
+                stranded.push(file);
+            }
+        }
+        stranded
+    }
+
+    /// The files of which no holder may leave the pool.
+    pub fn needing_every_copy<'b>(
+        &'b self,
+        term: &Term,
+        inventory: &'b Inventory,
+    ) -> impl Iterator<Item = &'b FileId> {
+        let id = &self.files.id;
+        let known_step = term.state().jobs[id].known_step();
+        // Only an absent host can still settle the doubt. Once there is none, the copies are all that can be done.
+        let is_safe = move |file: &FileId| {
+            inventory.hosts.len() >= inventory.pool_size
+                && inventory.lasting_holders(file).len() >= self.files.copies()
+        };
+        let in_doubt = inventory
+            .files(id)
+            .filter(move |file| self.needs.is_in_doubt(file, known_step) && !is_safe(file));
+        // A submission alone is no reason to wait for a third disk, which may be full.
+        let has_steps = self.files.snapshot.record.saved.is_some();
+        let short = self.short().filter(move |(_, holders)| has_steps || holders.len() < 2);
+        short.map(|(wanted, _)| wanted.file).chain(in_doubt)
+    }
+}

@@ -1,0 +1,405 @@
+//! Re-replicates and garbage collects the files of every job, whether it is running, waiting or finished.
+//!
+//! Invariants:
+//! - Only files that [`Needs`] calls garbage are removed, which is safe however stale this leader's view is,
+//!   provided that the saved step stays saved. While it [may be given up](may_be_given_up), nothing of the job is removed.
+//!   Nor is anything while a later generation may have saved that step again, with other files.
+//! - Only `spread` removes a copy of a file that is needed.
+//! - A pass counts the copies before it makes any, and stops making them after a while, so it soon sees a new loss.
+//! - A host is drained only once each of its files has enough copies elsewhere, or belongs to no saved step.
+//! - Steps are pinned before the inventory is taken, so a file that the inventory lacks is really missing.
+
+mod job;
+pub(crate) mod log_copies;
+mod needs;
+mod orphans;
+mod queue;
+mod returned;
+mod spread;
+mod spread_plan;
+mod sweep;
+pub(crate) mod whole_forms;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::saved::{Manifest, adoptable};
+use trimtab_checkpoint::{HostId, JobId};
+use trimtab_job::placement::SavePlan;
+
+use crate::error::Deposed;
+use crate::inventory::{FailedRoutes, Inventory};
+use crate::record::{DesiredState, JobRecord, Saved};
+use crate::state::register::{Change, register_id};
+use crate::state::{Event, JobEntry, Pin};
+use crate::tasks::jobs::fence::fence_idle_jobs;
+use crate::tasks::jobs::loadable::read_manifest;
+use crate::tasks::jobs::records::confirm_last_writes;
+use crate::tasks::jobs::restore::{adopt_submission, readable_submissions, restore_in_pass};
+use crate::tasks::register::{upkeep, witness};
+use crate::tasks::repair::job::{JobFiles, JobRepair};
+use crate::tasks::repair::log_copies::Listing;
+use crate::tasks::repair::needs::Manifests;
+use crate::tasks::repair::queue::RepairQueue;
+use crate::tasks::repair::spread::Spread;
+use crate::tasks::term::Term;
+
+const PASS_EVERY: Duration = Duration::from_secs(10);
+const PASS_EVERY_WHILE_UNSAFE: Duration = Duration::from_secs(1);
+/// This gives a crashed process time to come back with its disk, which avoids copying its files.
+const PAUSE_BEFORE_PASS: Duration = Duration::from_millis(700);
+/// A host that arrives may be the first in a second rack, and until it has its copies one rack holds them all.
+const PAUSE_AFTER_ARRIVAL: Duration = Duration::from_millis(100);
+/// A running job replaces its state sooner than repair could copy it, unless its steps take this long.
+const STATE_IS_STALE_AFTER: Duration = Duration::from_secs(5);
+/// Or unless they take as long as repair would, at about this rate, to copy what one host has of a job with a gradient log.
+const REPAIR_BYTES_PER_S: f64 = 50e6;
+/// After this long without a step a job's records are read from the disks, so old jobs cost no memory.
+const RECORDS_CACHED_FOR: Duration = Duration::from_secs(3600);
+
+/// A job as it was just before the inventory.
+struct Snapshot {
+    record: JobRecord,
+    adoptions: u64,
+    /// Whether its state is about to be replaced.
+    is_short_lived: bool,
+    /// Whether somebody is reading an older step.
+    in_use: bool,
+    may_be_given_up: bool,
+    /// Whether a later generation may have committed steps that the record lacks.
+    may_be_behind: bool,
+    pin: Option<Pin>,
+}
+
+/// What a pass has left to do.
+#[derive(Clone, Copy)]
+enum Outlook {
+    /// Every file has all its copies, and every drain is complete.
+    Safe,
+    /// Something waits for hosts or for room.
+    Unsafe,
+    /// The pass ran out of time.
+    Unfinished,
+}
+
+/// Whether a job whose saved step is `age` old will soon save another. That one gets all its copies: a chunk whose log has
+/// lost one gets a new snapshot.
+fn is_about_to_save(JobEntry { record, live }: &JobEntry, age: Duration) -> bool {
+    if live.grant.is_empty() && live.involved.is_empty() {
+        return false;
+    }
+    let plan = SavePlan::new(&record.submission.job, live.grant.len());
+    match plan.has_log() {
+        // Between two generations too, since copying a lost host's logs would take the links from its recovery.
+        true => {
+            age < STATE_IS_STALE_AFTER
+                .max(Duration::from_secs_f64(plan.state_bytes as f64 / REPAIR_BYTES_PER_S))
+        }
+        false => !live.involved.is_empty() && age < STATE_IS_STALE_AFTER,
+    }
+}
+
+/// Whether a record that is rebuilt after a loss of the store could stop short of the saved step.
+///
+/// A leader may adopt a step that a pause had cut off, if the hosts with that submission are away. A rebuilt record starts at
+/// the pause's stop marker instead, and needs the segments that the adopted step has merged into its own.
+fn may_be_given_up(JobEntry { record, live }: &JobEntry) -> bool {
+    record.submission.desired_state != DesiredState::Delete
+        && live.proven_step < record.saved_step()
+        && (!live.is_witnessed() || record.is_past_its_stop_marker())
+}
+
+pub(crate) struct Repairer {
+    term: Arc<Term>,
+    /// The manifests that the last pass read. They never change.
+    manifests: BTreeMap<FileId, Arc<Manifest>>,
+    /// Each job's saved step, and when it was first seen to be that.
+    seen: BTreeMap<JobId, (u64, Instant)>,
+    queue: RepairQueue,
+    failed_routes: FailedRoutes,
+    next_whole_form: Option<whole_forms::Position>,
+}
+
+impl Repairer {
+    pub fn new(term: Arc<Term>) -> Self {
+        let (manifests, seen, queue, failed_routes, next_whole_form) = Default::default();
+        Self { term, manifests, seen, queue, failed_routes, next_whole_form }
+    }
+
+    /// Moves the store forward to whatever the disks prove.
+    pub async fn reconcile(&self) -> Result<(), Deposed> {
+        let listing = Listing::begin(&self.term);
+        let inventory = self.term.inventory(None).await;
+        listing.end(&self.term, &inventory);
+        self.catch_up(&inventory).await
+    }
+
+    pub async fn run(&mut self) -> Result<Infallible, Deposed> {
+        loop {
+            let arrivals = self.term.state().arrivals;
+            let pause = match self.pass().await? {
+                Outlook::Safe => PASS_EVERY,
+                Outlook::Unsafe => PASS_EVERY_WHILE_UNSAFE,
+                Outlook::Unfinished => {
+                    sleep(PAUSE_AFTER_ARRIVAL).await;
+                    continue;
+                }
+            };
+            let _ = timeout(pause, self.term.repair.notified()).await;
+            let has_arrivals = self.term.state().arrivals > arrivals;
+            sleep(if has_arrivals { PAUSE_AFTER_ARRIVAL } else { PAUSE_BEFORE_PASS }).await;
+        }
+    }
+
+    async fn catch_up(&self, inventory: &Inventory) -> Result<(), Deposed> {
+        let term = &self.term;
+        if !term.state().has_confirmed_every_job() {
+            // Every job that is restored or started next would wait for these hosts again.
+            let slow = [&inventory.overdue[..], &inventory.late].concat();
+            term.handle(Event::ListingsOverdue(&register_id(), slow));
+        }
+        upkeep::examine(term, inventory).await;
+        let unknown: Vec<&JobId> = {
+            let state = term.state();
+            let ids = inventory.jobs.keys().chain(inventory.jobs_only_named());
+            ids.filter(|id| !state.jobs.contains_key(id)).collect()
+        };
+        if unknown.iter().any(|id| !readable_submissions(term, id, inventory, None).is_empty()) {
+            // Before the job can be shown, since any revision may say how far it had come.
+            upkeep::examine_all(term, inventory).await;
+        }
+        for id in unknown {
+            adopt_submission(term, id, inventory).await?;
+        }
+        witness::read_commits(term, inventory).await;
+        term.handle(Event::StepsFound(inventory));
+        let mut suspects = Vec::new();
+        {
+            let state = term.state();
+            for (id, JobEntry { record, live }) in &state.jobs {
+                let alive = record.submission.desired_state != DesiredState::Delete;
+                let behind = live.proven_step > record.saved_step()
+                    || state.register.floor_above(id, record).is_some()
+                    || !adoptable(inventory.files(id), record.saved_step(), record.oldest_unfenced(0))
+                        .is_empty();
+                if alive && (behind || live.blocked.is_some())
+                    || live.awaits_adoption
+                    || record.seeks_lost_steps()
+                    || state.register.step_to_go_back_to(id, record, inventory).is_some()
+                    || state.register.lost_order(id, record).is_some()
+                    || inventory.submissions_after(id, Some(record.submission.age())).next().is_some()
+                {
+                    suspects.push((id.clone(), live.turn.clone()));
+                }
+            }
+        }
+        for (id, turn) in suspects {
+            match turn.try_lock() {
+                Ok(_turn) => restore_in_pass(term, &id, inventory).await?,
+                Err(_driven) => adopt_submission(term, &id, inventory).await?,
+            }
+        }
+        term.handle(Event::CaughtUp(inventory));
+        fence_idle_jobs(term, inventory).await?;
+        witness::witness_again(term, inventory, None).await?;
+        term.handle(Event::Register(Change::FencesTried));
+        Ok(())
+    }
+
+    /// Runs one pass over all jobs.
+    async fn pass(&mut self) -> Result<Outlook, Deposed> {
+        confirm_last_writes(&self.term).await?;
+        self.term.handle(Event::RepairBegins);
+        let (snapshots, mut drained) = self.snapshot();
+        let term = self.term.clone();
+        let no_import = term.imports.try_write().ok().filter(|_| !term.state().register.imports().is_empty());
+        let listing = Listing::begin(&term);
+        let mut inventory = term.fencing_inventory(None).await;
+        self.failed_routes.lock().retain(|_, until| Instant::now() < *until);
+        inventory.failed_routes = self.failed_routes.clone();
+        listing.end(&term, &inventory);
+        self.catch_up(&inventory).await?;
+        if let Some(_no_import) = no_import {
+            sweep::sweep(&term, &inventory).await?;
+        }
+        upkeep::refresh(&self.term, &inventory).await?;
+
+        let mut known = std::mem::take(&mut self.manifests);
+        let mut all_safe = self.term.state().register.is_settled();
+        drained.retain(|host| inventory.host(host).is_some());
+        // Before the next look at the records, so that a job which gets one meanwhile is covered by either.
+        let mut orphans = orphans::find(&term, &inventory);
+        let logs = log_copies::review(&term, &inventory);
+        let needed = self.unclaimed(&inventory, &snapshots).into_iter().chain(logs.stranded);
+        for peer in needed.flat_map(|file| inventory.sources(file)) {
+            drained.remove(&peer.id);
+        }
+        let mut files = Vec::new();
+        for (id, mut snapshot) in snapshots {
+            let manifests = self.read_manifests(&snapshot.record, &inventory, &mut known).await;
+            // Its state is not copied, and the pin would make its hosts keep old steps for as long as the pass lasts.
+            snapshot.pin.take_if(|_| snapshot.is_short_lived);
+            files.push(JobFiles::new(id, snapshot, manifests, &inventory));
+        }
+        let mut jobs = Vec::from_iter(files.iter().map(|files| JobRepair::new(files, &inventory)));
+        // A job that has just saved a step in too few racks may have saved the next there too.
+        all_safe &= !jobs.iter().any(|job| job.saves_too_close(&inventory));
+        jobs.iter().for_each(|job| job.publish_if_short(&term, &inventory));
+        let linked = returned::link(&jobs, &inventory).await;
+        // First, since the copies may need the space, and a job that has lost a host is writing new steps beside the old.
+        // A step that was adopted since the snapshot may come from a lost history, and name files that the snapshot's does not.
+        let garbage = jobs
+            .iter()
+            .filter(|job| !job.is_outdated(&term))
+            .flat_map(|job| job.garbage(&inventory))
+            .filter(|file| !linked.contains(file))
+            .chain(logs.garbage);
+        inventory.remove(garbage.chain(witness::spent_commits(&term, &inventory)).collect()).await;
+        let is_finished = self.queue.run(&mut jobs, &inventory).await;
+        for job in &jobs {
+            all_safe &= job.publish(&term, &inventory);
+            for peer in job.needing_every_copy(&term, &inventory).flat_map(|file| inventory.sources(file)) {
+                drained.remove(&peer.id);
+            }
+        }
+        for job in &jobs {
+            let stranded = job.stranded(&term, &inventory).await;
+            orphans.extend(stranded.into_iter().map(|file| (file, job.files.copies())));
+        }
+        let (orphans_short, has_tried_all) = orphans::repair(orphans, &inventory).await;
+        all_safe &= has_tried_all;
+        for peer in orphans_short.into_iter().flat_map(|file| inventory.sources(file)) {
+            drained.remove(&peer.id);
+        }
+        let spread = is_finished.then(|| Spread::plan(&term, &jobs, &inventory));
+        drop(jobs);
+        // Every step is safe without what follows.
+        let inventory = inventory.sparing_reserves();
+        if is_finished {
+            self.next_whole_form =
+                whole_forms::store(&term, &inventory, &files, self.next_whole_form.take()).await;
+        }
+        drop(files);
+        term.handle(Event::Repaired(&drained));
+        all_safe &=
+            term.state().hosts.values().all(|host| host.drained == host.draining || host.session.is_none());
+        let Some(spread) = spread else { return Ok(Outlook::Unfinished) };
+        let has_moved = spread.carry_out(&term, &inventory).await;
+        if self.next_whole_form.is_some() {
+            return Ok(Outlook::Unfinished);
+        }
+        let awaits_room = |entry: &JobEntry| {
+            entry.record.wants_hosts()
+                && entry.live.grant.is_empty()
+                && entry.live.full_disks.reasons().next().is_some()
+        };
+        let is_idle = all_safe && !has_moved && !term.state().jobs.values().any(awaits_room);
+        Ok(if is_idle { Outlook::Safe } else { Outlook::Unsafe })
+    }
+
+    /// The files of jobs that had no record when the `snapshots` were taken, and have one now or may get one: from an
+    /// import that is under way, or from a submission on an absent host.
+    fn unclaimed<'a>(&self, inventory: &'a Inventory, snapshots: &[(JobId, Snapshot)]) -> Vec<&'a FileId> {
+        // Before the records are looked at, since an import ends only after it has written one.
+        let is_importing = self.term.imports.try_write().is_err();
+        let state = self.term.state();
+        let may_turn_up = |id: &&JobId| {
+            (is_importing || state.jobs.contains_key(id) || !state.register.is_settled())
+                && snapshots.binary_search_by_key(id, |(known, _)| known).is_err()
+                && **id != register_id()
+        };
+        inventory.jobs.keys().filter(may_turn_up).flat_map(|id| inventory.files(id)).collect()
+    }
+
+    /// Pins every job. Also returns the draining hosts that no generation is writing to.
+    fn snapshot(&mut self) -> (Vec<(JobId, Snapshot)>, BTreeSet<HostId>) {
+        let (state, now) = (self.term.state(), Instant::now());
+        let mut idle: BTreeSet<HostId> =
+            state.hosts.iter().filter(|(_, host)| host.draining).map(|(id, _)| id.clone()).collect();
+        let (mut snapshots, mut dormant) = (Vec::new(), Vec::new());
+        for (id, entry) in &state.jobs {
+            idle.retain(|host| !entry.live.involved.contains(host));
+            let step = entry.record.saved_step();
+            let seen = self.seen.entry(id.clone()).or_insert((step, now));
+            if seen.0 > step {
+                // The manifest of what was an earlier step is cached without its history.
+                self.manifests.retain(|file, _| file.job != *id);
+            }
+            if seen.0 != step {
+                *seen = (step, now);
+            }
+            if now - seen.1 > RECORDS_CACHED_FOR && !entry.live.recent.is_empty() {
+                dormant.push(id.clone());
+            }
+            let in_use = entry.pinned_steps().any(|pinned| pinned < step);
+            let snapshot = Snapshot {
+                record: entry.record.clone(),
+                adoptions: entry.live.adoptions,
+                is_short_lived: is_about_to_save(entry, now - seen.1),
+                in_use,
+                may_be_given_up: may_be_given_up(entry),
+                may_be_behind: !entry.live.is_current
+                    || state.register.floor_above(id, &entry.record).is_some(),
+                pin: Some(entry.pin()),
+            };
+            snapshots.push((id.clone(), snapshot));
+        }
+        drop(state);
+        dormant.iter().for_each(|id| drop(self.term.handle(Event::EvictRecords(id))));
+        (snapshots, idle)
+    }
+
+    async fn read_manifests(
+        &mut self,
+        record: &JobRecord,
+        inventory: &Inventory,
+        known: &mut BTreeMap<FileId, Arc<Manifest>>,
+    ) -> Manifests {
+        let newest =
+            record.saved.as_ref().filter(|_| record.submission.desired_state != DesiredState::Delete);
+        let Some(Saved { manifest: id, .. }) = newest else { return Vec::new() };
+        let newest = match known.remove(id) {
+            None => read_manifest(inventory, id).await.ok().map(Arc::new),
+            known => known,
+        };
+        let mut manifests = vec![(id.clone(), newest.clone())];
+        for id in newest.iter().flat_map(|newest| newest.earlier()) {
+            // Only the state of an earlier step matters, and keeping its lists would take quadratic memory.
+            let (records, drops, kept, contributors) = Default::default();
+            let slim = |manifest| Arc::new(Manifest { records, drops, kept, contributors, ..manifest });
+            let manifest = match known.remove(id) {
+                None => read_manifest(inventory, id).await.ok().map(slim),
+                known => known,
+            };
+            manifests.push((id.clone(), manifest));
+        }
+        self.manifests.extend(manifests.iter().filter_map(|(id, read)| Some((id.clone(), read.clone()?))));
+        manifests
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::tests::record_at;
+
+    #[test]
+    fn a_step_that_a_pause_may_have_cut_off_replaces_nothing() {
+        let judge = |record: &JobRecord, proven_step, is_current| {
+            let mut entry = JobEntry::new(record.clone());
+            (entry.live.proven_step, entry.live.is_current) = (proven_step, is_current);
+            may_be_given_up(&entry)
+        };
+        let (adopted, paused) = (record_at(18), record_at(17).with_desired_state(DesiredState::Pause));
+        assert!(judge(&adopted, 17, false), "the pause may be on an absent host");
+        assert!(judge(&adopted.clone().with_submission(paused.submission.clone()), 17, true));
+        assert!(!judge(&adopted, 18, false), "a later file proves the commit");
+        assert!(!judge(&adopted, 17, true));
+        assert!(!judge(&paused, 16, true));
+        assert!(!judge(&adopted.with_desired_state(DesiredState::Delete), 17, false));
+    }
+}

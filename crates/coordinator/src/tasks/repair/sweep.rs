@@ -1,0 +1,50 @@
+//! Removing the files of an import that was cut short.
+//!
+//! Invariants:
+//! - Files with no record and no submission are removed only if the register says that an import or a fork wrote them.
+//!   Any others may be the last of a job whose store and submissions were lost.
+//! - The leader that wrote them is fenced first, since it may be only frozen, and about to write the job's record.
+//! - No removal is sent while the lease has lapsed, since the next leader may have written the same files again.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use trimtab_checkpoint::sabotage::{Bug, planted};
+
+use crate::error::Deposed;
+use crate::inventory::Inventory;
+use crate::state::Event;
+use crate::state::register::Change;
+use crate::tasks::jobs::records;
+use crate::tasks::term::Term;
+
+/// The caller must have held [`Term::imports`] for writing since before it took the `inventory`.
+pub(super) async fn sweep(term: &Arc<Term>, inventory: &Inventory) -> Result<(), Deposed> {
+    term.handle(Event::Register(Change::ImportsEnd(inventory)));
+    term.own_imports.lock().retain(|id| term.state().register.imports().contains(id));
+    let mut leftovers = match &term.state().register {
+        // An import may have succeeded, and the store may have lost its record.
+        register if !register.is_settled() => return Ok(()),
+        register => Vec::from_iter(register.imports().iter().flat_map(|id| inventory.files(id))),
+    };
+    if !term.holds_lease().await {
+        return Ok(());
+    }
+    for id in BTreeSet::from_iter(leftovers.iter().map(|file| &file.job)) {
+        // A fence stays in the store for good, and any user can make forks fail.
+        if term.own_imports.lock().contains(id) {
+            records::settle(term, id).await;
+        } else if !planted(Bug::SweepsUnfenced) {
+            records::fence(term, id).await?;
+        }
+    }
+    // A record may have been on its way to the store.
+    leftovers.retain(|file| !term.state().jobs.contains_key(&file.job));
+    let removal = inventory.remove(leftovers);
+    if planted(Bug::SweepsWithALapsedLease) {
+        removal.await
+    } else {
+        term.unless_lapsed(removal).await
+    }
+    Ok(())
+}
