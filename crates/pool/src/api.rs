@@ -6,6 +6,7 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+pub use trimtab_archive::Archived;
 pub use trimtab_balance::{DropRecord, RerouteRecord};
 pub use trimtab_coordinator::{
     Copies, HostState, JobState, Recovering, Recovery, SuspectSteps, Verification,
@@ -487,22 +488,6 @@ pub struct Ticket {
     /// Any text that this user has not recently used for this kind of task.
     #[param(max_length = 64)]
     pub ticket: String,
-}
-
-/// What the archive holds of a job.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Archived {
-    /// The job's id, by which it is restored.
-    pub id: String,
-    /// Its newest archived step.
-    pub step: u64,
-    /// The files that it consists of.
-    pub files: usize,
-    /// How much of them had to be copied this time.
-    pub copied_bytes: u64,
-    /// The files of its history or of its earlier steps that the pool has lost, and that the archive therefore lacks.
-    #[serde(default)]
-    pub lost_files: usize,
 }
 
 /// How to delete a job.

@@ -2,13 +2,11 @@
 //!
 //! - `server` serves the API, the dashboard and the metrics. [`api`] has the request and response types, and
 //!   [`Client`] is the client.
-//! - `archive` copies jobs to a folder or to S3, and restores them.
 //! - `job_log` records what has happened to each job.
 //!
 //! Only a job's owner or an administrator can change it. Every answer about a job covers saved steps only.
 
 pub mod api;
-mod archive;
 mod client;
 mod job_log;
 mod printable;

@@ -3,6 +3,7 @@
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
+use trimtab_archive::{Archive, ArchiveError};
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{DesiredState, HostState, JobView, Leader, LeaderError};
 
@@ -11,17 +12,13 @@ use super::admission::admit_restored;
 use super::error::{ApiError, Path, Query};
 use super::lookup::OwnJob;
 use crate::api::{Archived, JobStatus, RestoreQuery, Ticket, User, by_id};
-use crate::archive::{Archive, ArchiveError};
 
 impl From<ArchiveError> for ApiError {
     fn from(error: ArchiveError) -> Self {
         match error {
             ArchiveError::Pool(error) => error.into(),
-            ArchiveError::Store(object_store::Error::NotFound { .. })
-            | ArchiveError::Damaged(_)
-            | ArchiveError::Ahead { .. }
-            | ArchiveError::Format(_) => Self::conflict(error),
-            ArchiveError::Store(_) => Self::unavailable(error),
+            ArchiveError::Store(_) if !error.is_missing_or_damaged() => Self::unavailable(error),
+            _ => Self::conflict(error),
         }
     }
 }

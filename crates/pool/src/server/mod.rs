@@ -44,6 +44,7 @@ pub use tls::TlsFiles;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
+use trimtab_archive::Archive;
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{Leader, Role};
 use trimtab_data::DataRoots;
@@ -54,7 +55,6 @@ use self::error::ApiError;
 use self::long_tasks::LongTasks;
 use self::tls::Tls;
 use crate::Token;
-use crate::archive::Archive;
 use crate::job_log::JobLogs;
 
 /// Less than a client waits for an answer.

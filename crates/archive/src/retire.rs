@@ -24,7 +24,6 @@ use trimtab_coordinator::{LeaderError, SavedStep};
 
 use super::publish::announced_manifest;
 use super::{Archive, ArchiveError, FILES, Files, file_path, index_path, keeps};
-use crate::client::fresh_job_id;
 
 pub(super) const LEFTOVERS_STAY: Duration = Duration::from_secs(24 * 3600);
 /// Nobody waits for an older notice, whose writer has died or is stopped. One that runs posts it again well before that.
@@ -208,7 +207,7 @@ fn lines_of<'a>(paths: impl IntoIterator<Item = &'a Path>) -> String {
 }
 
 pub(super) fn fresh_notice(id: &JobId) -> Path {
-    Path::from(format!("{id}/removals/{}", fresh_job_id()))
+    Path::from(format!("{id}/removals/{:016x}", getrandom::u64().expect("the system has randomness")))
 }
 
 /// The first step whose history may be in `file`.

@@ -43,6 +43,7 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::RwLock;
 use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
@@ -50,12 +51,12 @@ use trimtab_checkpoint::files::{File, FileId, Kind, Source};
 use trimtab_checkpoint::saved::{Manifest, ManifestError};
 use trimtab_coordinator::{DesiredState, JobView, Leader, LeaderError, SavedStep};
 use trimtab_metastore::MetaStore;
+use utoipa::ToSchema;
 
 use self::check::ReadRate;
 use self::index::Index;
 use self::marker::Marker;
 use self::publish::Published;
-use crate::api::Archived;
 
 const FILES: &str = "files";
 const SPARES: &str = "spares";
@@ -66,9 +67,26 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 const TRANSFER_BYTES_PER_SECOND_MIN: u64 = 25_000;
 const DELETION_POLL: Duration = Duration::from_secs(1);
 
+/// What the archive holds of a job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Archived {
+    /// The job's id, by which it is restored.
+    pub id: String,
+    /// Its newest archived step.
+    pub step: u64,
+    /// The files that it consists of.
+    pub files: usize,
+    /// How much of them had to be copied this time.
+    pub copied_bytes: u64,
+    /// The files of its history or of its earlier steps that the pool has lost, and that the archive therefore lacks.
+    #[serde(default)]
+    pub lost_files: usize,
+}
+
 /// Why a job could not be archived or restored.
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum ArchiveError {
+#[expect(missing_docs, reason = "each has its message")]
+pub enum ArchiveError {
     #[error("the archive cannot be used: {0}")]
     Store(#[from] object_store::Error),
     #[error("the archive's copy of {0} is damaged")]
@@ -86,14 +104,14 @@ pub(crate) enum ArchiveError {
 
 impl ArchiveError {
     /// Whether the archive answered, and has no good copy of what was asked for.
-    fn is_missing_or_damaged(&self) -> bool {
+    pub fn is_missing_or_damaged(&self) -> bool {
         matches!(self, Self::Damaged(_) | Self::Store(object_store::Error::NotFound { .. }))
     }
 }
 
 /// Cheap to clone.
 #[derive(Clone)]
-pub(crate) struct Archive {
+pub struct Archive {
     objects: Arc<dyn ObjectStore>,
     /// The same, with no limit on the time of a request. It carries the files, whose limits follow from their sizes.
     unhurried: Arc<dyn ObjectStore>,
@@ -110,7 +128,7 @@ pub(crate) struct Archive {
 
 impl Archive {
     /// Opens `s3://BUCKET/PREFIX`, with the usual `AWS_*` variables, or a folder.
-    pub(crate) fn open(place: &str, store: Arc<dyn MetaStore>) -> Result<Self, Box<dyn std::error::Error>> {
+    pub fn open(place: &str, store: Arc<dyn MetaStore>) -> Result<Self, Box<dyn std::error::Error>> {
         if let Some(rest) = place.strip_prefix("s3://") {
             let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
             let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
@@ -186,7 +204,7 @@ impl Archive {
 
     /// Brings the archive up to the job's newest saved step, with its kept steps and all its history.
     /// Reads back what is there already, and replaces what is damaged.
-    pub(crate) async fn store(&self, leader: &Leader, id: &JobId) -> Result<Archived, ArchiveError> {
+    pub async fn store(&self, leader: &Leader, id: &JobId) -> Result<Archived, ArchiveError> {
         let damaged = self.damaged_files(id, ReadRate::Unlimited).await?;
         let _writing = self.lock(id).write_owned().await;
         // The job may be about to be deleted, and then no later update would remove any leftovers.
@@ -194,7 +212,7 @@ impl Archive {
     }
 
     /// Likewise, but fails if the archive then lacks any file. A disk may yet return with that, or read it again.
-    pub(crate) async fn store_to_delete(&self, leader: &Leader, id: &JobId) -> Result<(), ArchiveError> {
+    pub async fn store_to_delete(&self, leader: &Leader, id: &JobId) -> Result<(), ArchiveError> {
         // It may be mounted or unmounted meanwhile.
         self.check_is_mounted().await?;
         let archived = self.store(leader, id).await?;

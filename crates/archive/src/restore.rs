@@ -21,7 +21,7 @@ impl Archive {
     /// Adds the archived job to the pool as `id`. An unfinished job is added paused, because its data may be
     /// at another path in this pool. If the pool has the job already, this puts back the files that it has lost.
     /// `admit` may change the keys that do not change the result. If it `skips_damaged` files, those are lost to the job.
-    pub(crate) async fn restore(
+    pub async fn restore(
         &self,
         leader: &Leader,
         archived: &JobId,

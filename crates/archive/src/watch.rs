@@ -27,7 +27,7 @@ type Findings = Mutex<BTreeMap<JobId, BTreeSet<FileId>>>;
 
 impl Archive {
     /// Keeps the archive current and intact whenever this server leads. Training never waits for it.
-    pub(crate) async fn keep_current(&self, role: watch::Receiver<Role>) {
+    pub async fn keep_current(&self, role: watch::Receiver<Role>) {
         let findings = Findings::default();
         tokio::join!(
             self.keep_updating(&role, &findings),
