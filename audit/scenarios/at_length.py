@@ -71,7 +71,7 @@ def long_history_is_quick_to_read_in_a_small_pool(cluster):
     (path := cluster.folder / "job.toml").write_text(
         job_file(cluster.pool / "data", "eval = { tokens = 64, every = 0 }", "save.snapshot_every = 1")
     )
-    cluster.flags = [flag for flag in cluster.flags if not flag.startswith("--archive")]
+    cluster.flags = [flag for flag in cluster.flags if not flag.startswith("--archive")] + ["--no-archive"]
     assert cluster("submit", path, "--id=job", "--no-wait")[0] == 0
     cluster.until("job", lambda status: status["saved_step"] >= 3)
     paused_at = cluster("pause", "job")[1][0]["saved_step"]

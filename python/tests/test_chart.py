@@ -33,7 +33,7 @@ MOST = {
     "data": {"s3Roots": ["s3://lab/data"]},
     "s3": {"existingSecret": "keys"},
     "archive": "s3://lab/archive",
-    "encrypt": True,
+    "encrypt": False,
     "existingSecret": "mine",
     "service": {"type": "LoadBalancer", "annotations": {"a": "b"}},
     "serviceAccountName": "trainer",

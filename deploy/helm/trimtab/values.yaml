@@ -66,10 +66,8 @@ s3:
 archive: ""
 
 # Whether to encrypt the connections of hosts. The API and etcd always use TLS.
-# It keeps whoever is on the network from reading or altering the traffic. It is off because it took a step's
-# exchanges from 78 to 104 ms at 8 processes, and costs about 0.65 s of processor time for each gigabyte. Turn
-# it on in any network that you share. See journal/exchange.md.
-encrypt: false
+# Without it a step's exchanges took 78 and not 104 ms at 8 processes. Turn it off only in a network of your own.
+encrypt: true
 
 # A Secret with `secret`, `token`, `ca.crt`, `tls.crt` and `tls.key`. If empty, the first install makes one.
 # Tools that only render the chart, such as Argo CD, cannot read that one back, and need this.

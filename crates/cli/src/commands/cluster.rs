@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use serde_json::json;
-use trimtab_launcher::cluster::{ClusterLock, Folder, Layout, Lifetime, Settings, supervisor};
+use trimtab_launcher::cluster::{ClusterLock, Flags, Folder, Layout, Lifetime, supervisor};
 use trimtab_launcher::failure::{Failure, Outcome};
 
 use crate::output::Output;
@@ -15,12 +15,13 @@ pub enum Command {
     /// Start a pool, and return once it is ready
     ///
     /// If it is running already, this starts what is missing: more hosts, or processes that are dead. Any
-    /// other change of flags restarts the pool, which costs its jobs a few seconds.
+    /// other change of flags restarts the pool, which costs its jobs a few seconds. The pool remembers its flags,
+    /// but for --no-restart and --pin, so give only those that change.
     Up {
         #[command(flatten)]
         place: Place,
         #[command(flatten)]
-        settings: Box<Settings>,
+        flags: Box<Flags>,
     },
     /// Stop every process of a pool. Its queue and saved steps remain
     Down(Place),
@@ -38,7 +39,7 @@ pub struct Place {
 impl Command {
     pub async fn run(self, output: Output) -> Outcome {
         match self {
-            Self::Up { place, settings } => up(Folder::at(&place.dir)?, *settings, output).await,
+            Self::Up { place, flags } => up(Folder::at(&place.dir)?, &flags, output).await,
             Self::Down(place) => down(&Folder::existing(&place.dir)?, output),
             Self::Supervise(place) => {
                 supervisor::supervise(Folder::existing(&place.dir)?, memory::job_limit_bytes()).await
@@ -47,22 +48,21 @@ impl Command {
     }
 }
 
-async fn up(folder: Folder, settings: Settings, output: Output) -> Outcome {
-    let check = || Layout::read(&folder)?.next(&folder, settings.clone(), Lifetime::UntilDown);
+async fn up(folder: Folder, flags: &Flags, output: Output) -> Outcome {
+    let check = || {
+        let last = Layout::read(&folder)?;
+        last.next(&folder, flags.apply_to(last.remembered())?, Lifetime::UntilDown)
+    };
     // Once before the folder is made, and again when no other command can change it.
     check()?;
     let lock = ClusterLock::open(&folder)?;
     let layout = check()?;
-    let dir = folder.path().display();
+    let (dir, settings) = (folder.path().display(), layout.settings.clone());
     let running = lock.running()?;
     if running.as_ref().is_some_and(|running| running.layout.lifetime == Lifetime::Run) {
         return Err(Failure::bad_input(format!(
             "{dir} is in use by `trimtab run`; stop that, or give another --dir"
         )));
-    }
-    if let (Some(archive), None) = (Layout::read(&folder)?.settings.archive, &settings.archive) {
-        output
-            .note(format_args!("warning: jobs will no longer be archived; add --archive {archive} to go on"));
     }
     let is_new = running.is_none() || !lock.grow(&layout)?;
     let mut cluster = match running {

@@ -36,7 +36,7 @@ pub async fn run(args: Args) -> Outcome {
         )));
     };
     let me = others.remove(position);
-    let endpoint = args.daemon.endpoint(false)?;
+    let endpoint = args.daemon.endpoint(true)?;
     let claim = args.daemon.claim_id(&me.client_address())?;
     let (dir, tls, flags) = (args.daemon.dir, args.tls.files(), args.flags);
     if tls.is_none() && !me.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()) {

@@ -12,7 +12,7 @@ use rustix::thread::{CpuSet, sched_setaffinity};
 use trimtab_checkpoint::files::{BlobStore, FileId, FolderWatch, ForeignWrite, LocalDisk, Owner, Peer};
 use trimtab_host as host;
 use trimtab_host::{HostConfig, Machine, PythonConfig};
-use trimtab_launcher::cluster::{NamedPython, find_program};
+use trimtab_launcher::cluster::{Encryption, NamedPython, find_program};
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 use trimtab_launcher::process::machine_name;
 use trimtab_protocol::HostInfo;
@@ -87,12 +87,8 @@ pub struct Args {
     // two. See journal/bug-n810-a-new-host-takes-anothers-room.md.
     #[arg(long, hide = true)]
     yield_machine: bool,
-    /// Encrypt every connection to and from this host
-    // It keeps whoever is on the network from reading or altering the traffic. It is off because it took a step's
-    // exchanges from 78 to 104 ms at 8 processes, and costs about 0.65 s of processor time for each gigabyte. Turn it
-    // on in any network that you share. See journal/exchange.md.
-    #[arg(long)]
-    encrypt: bool,
+    #[command(flatten)]
+    encryption: Encryption,
     /// A Python that jobs with `model.code` may name in `torch.environment` [default: default=python3]
     #[arg(long, value_name = "NAME=PATH", env = "TRIMTAB_PYTHONS", value_delimiter = ',')]
     python: Vec<NamedPython>,
@@ -136,7 +132,8 @@ async fn serve(args: Args) -> Outcome {
         None => interface_towards(&args.servers)?.to_string(),
     };
     check_reachable(args.advertise.as_ref().unwrap_or(&address), "--advertise")?;
-    let endpoint = args.daemon.endpoint(args.encrypt)?;
+    let addresses = [&address].into_iter().chain(&args.advertise).chain(&args.servers);
+    let endpoint = args.daemon.endpoint(args.encryption.is_on(addresses))?;
     let claim = args.daemon.claim_id(&address)?;
     let identity = args.daemon.claim_folder(Owner::Host(args.daemon.id()?))?;
     let acceptor = listen(&endpoint, &address).await?;

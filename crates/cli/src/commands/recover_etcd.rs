@@ -19,10 +19,8 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
-#[command(
-    after_help = "Every member must be running, and needs `etcdctl`. Each takes a snapshot of its disk, and the \
-    newest becomes the new cluster. If the cluster has a majority, nothing is changed."
-)]
+#[command(after_help = "Every member must be running. Each takes a snapshot of its disk, and the \
+    newest becomes the new cluster. If the cluster has a majority, nothing is changed.")]
 pub struct Args {
     /// The folder of any one member, or of a cluster from `trimtab cluster up`
     #[arg(long)]

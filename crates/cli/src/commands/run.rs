@@ -112,16 +112,12 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         return output.result(&estimate, describe_estimate(&estimate));
     }
     let folder = Folder::at(&args.dir.unwrap_or_else(|| default_folder(&job.spec.name)))?;
-    let settings = Settings {
-        hosts: job.spec.hosts.unwrap_or(DEFAULT_HOSTS),
-        local: args.cluster,
-        ..Settings::default()
-    };
     let check = || {
         check_same_job(&folder, &job)?;
-        // This command has no flags for these, so it does not turn the folder's off.
         let last = Layout::read(&folder)?;
-        let Settings { archive, mut data_roots, .. } = last.settings.clone();
+        let mut settings =
+            last.remembered().for_run(job.spec.hosts.unwrap_or(DEFAULT_HOSTS), args.cluster.clone());
+        let Settings { data_roots, .. } = &mut settings;
         // Without any root, every folder could be read.
         let is_gone =
             |root: &PathBuf| !root.starts_with("s3://") && root.try_exists().is_ok_and(|exists| !exists);
@@ -131,7 +127,6 @@ pub async fn run(args: Args, output: Output) -> Outcome {
             ));
         }
         data_roots.retain(|root| !is_gone(root));
-        let settings = Settings { archive, data_roots, ..settings.clone() };
         last.next(&folder, settings, Lifetime::Run)
     };
     // Once before the folder is made, and again when no other command can change it.

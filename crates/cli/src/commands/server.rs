@@ -11,7 +11,7 @@ use trimtab_checkpoint::files::{Identity, Owner};
 use trimtab_checkpoint::saved::history::SEAL_BYTES;
 use trimtab_coordinator as coordinator;
 use trimtab_coordinator::{CoordinatorConfig, FairShare, Role};
-use trimtab_launcher::cluster::{ApiTlsArgs, EtcdTlsArgs, Store};
+use trimtab_launcher::cluster::{ApiTlsArgs, Encryption, EtcdTlsArgs, Store};
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 use trimtab_metastore::{Embedded, Etcd, EtcdMember, MetaStore};
 use trimtab_net::Platform;
@@ -68,12 +68,8 @@ pub struct Args {
     // journal entry covers it.
     #[arg(long)]
     no_training: bool,
-    /// Encrypt every connection with a host
-    // It keeps whoever is on the network from reading or altering the traffic. It is off because it took a step's
-    // exchanges from 78 to 104 ms at 8 processes, and costs about 0.65 s of processor time for each gigabyte. Turn it
-    // on in any network that you share. See journal/exchange.md.
-    #[arg(long)]
-    encrypt: bool,
+    #[command(flatten)]
+    encryption: Encryption,
     #[command(flatten)]
     tls: ApiTlsArgs,
     /// On loopback, serve plain HTTP beside TLS, as a local cluster does for browsers and scripts
@@ -115,7 +111,7 @@ async fn serve(args: Args) -> Outcome {
         authority,
         is_optional,
     });
-    let endpoint = args.daemon.endpoint(args.encrypt)?;
+    let endpoint = args.daemon.endpoint(args.encryption.is_on([&args.listen]))?;
     let pool_id = args.daemon.pool_id()?;
     let _claim = args.daemon.claim_id(advertised)?;
     let (store, identity) = open_store(&args).await?;

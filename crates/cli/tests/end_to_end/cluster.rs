@@ -253,3 +253,26 @@ fn a_cluster_with_etcd_takes_back_the_ballast_that_its_start_has_freed() {
         cat /dev/zero >> disk/fill || $1 cluster down --dir disk/run";
     on_a_full_disk_after(lines, 1000, &["status small"]);
 }
+
+#[test]
+fn a_pool_keeps_its_flags_until_they_are_dropped() {
+    let workspace = Workspace::new();
+    let flags = || {
+        let server = workspace.process("pool", "s0");
+        ["--archive", "--data-root", "--encrypt"].map(|flag| server.argv.iter().any(|word| word == flag))
+    };
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive --data-root data --encrypt");
+    let server = workspace.process("pool", "s0");
+    workspace.run("cluster up --dir pool --hosts 3");
+    assert!(is_alive(server.pid) && workspace.process("pool", "h2").argv.contains(&"--encrypt".into()));
+
+    workspace.run("cluster down --dir pool");
+    workspace.run("hosts --dir pool");
+    workspace.run("run job.toml --dir pool --hosts 2 --no-encrypt");
+    workspace.run("cluster up --dir pool --hosts 3");
+    assert_eq!(flags(), [true; 3]);
+    workspace.run("cluster up --dir pool --hosts 3 --no-archive");
+    assert_eq!(flags(), [false, true, true]);
+    workspace.run("cluster up --dir pool --hosts 3 --no-data-root --no-encrypt");
+    assert_eq!(flags(), [false; 3]);
+}

@@ -584,12 +584,39 @@ fn a_member_keeps_its_id_only_if_its_disk_is_beyond_doubt() {
 
 /// Has the workspace's members run these shell `commands` before each etcd, with its arguments.
 fn before_each_etcd(workspace: &mut Workspace, commands: &str) {
+    install_program(workspace, "etcd", commands, "etcd");
+}
+
+/// Puts a program on the workspace's PATH, which runs these shell `commands` and then the `real` one.
+fn install_program(workspace: &mut Workspace, name: &str, commands: &str, real: &str) {
     let path = std::env::var("PATH").unwrap();
-    let script = format!("#!/bin/sh\n{commands}\nPATH={path:?} exec etcd \"$@\"\n");
+    let script = format!("#!/bin/sh\n{commands}\nPATH={path:?} exec {real} \"$@\"\n");
     fs::write(workspace.path("script"), script).unwrap();
     // A file that this process has written may still be open in another test's child, and could not be run.
-    assert!(workspace.command("install", "-D script bin/etcd").status().unwrap().success());
+    assert!(workspace.command("install", &format!("-D script bin/{name}")).status().unwrap().success());
     workspace.environment.insert("PATH", format!("{}:{path}", workspace.path("bin").display()));
+}
+
+/// The installed tools stand in for those of 3.6, whose `etcdctl` answers a command that has moved with its help.
+#[test]
+fn recovery_takes_etcdutl_if_etcdctl_restores_nothing_and_a_start_checks_for_it() {
+    let mut workspace = Workspace::new();
+    let moved = r#"case "$*" in *"snapshot status"*|*"snapshot restore"*) echo "snapshot save"; exit;; esac"#;
+    install_program(&mut workspace, "etcdctl", moved, "etcdctl");
+    install_program(&mut workspace, "etcdutl", "", "false");
+    let refused = workspace.try_run(UP);
+    assert!(refused.status == Some(2) && refused.stderr.contains("etcdutl"), "{refused:?}");
+
+    let has_real_one = workspace.command("etcdutl", "version").env_remove("PATH").output().is_ok();
+    install_program(&mut workspace, "etcdutl", "", if has_real_one { "etcdutl" } else { "etcdctl" });
+    workspace.run(UP);
+    workspace.run("user add first --dir pool");
+    workspace.run("cluster down --dir pool");
+    copy(&workspace.path("pool/etcd"), &workspace.path("backup"));
+    copy(&workspace.path("backup"), &workspace.path("pool/etcd"));
+    workspace.run("recover-etcd --dir pool --no-wait");
+    workspace.run(UP);
+    assert_eq!(users(&workspace), ["first"]);
 }
 
 #[test]

@@ -256,14 +256,14 @@ fn submitted_and_expected(workspace: &Workspace) -> (Vec<String>, String) {
 }
 
 #[test]
-fn a_start_that_leaves_out_the_backend_does_not_take_hosts_from_their_machines() {
+fn a_start_on_this_machine_does_not_take_hosts_from_their_machines() {
     let mut workspace = Workspace::new();
     imitate_slurm(&mut workspace);
     workspace.run("cluster up --dir pool --hosts 3 --on slurm --host-disks disks");
     let host = workspace.process("pool", "h1");
     workspace.run("cluster down --dir pool");
     move_to_a_dead_machine(&workspace, &host);
-    for line in ["cluster up --dir pool --hosts 3", "run job.toml --dir pool --hosts 3"] {
+    for line in ["cluster up --dir pool --hosts 3 --on local", "run job.toml --dir pool --hosts 3"] {
         let refusal = workspace.try_run(line).stderr;
         assert!(refusal.contains("h1 has its disk on the machine gone"), "{refusal}");
     }
@@ -302,15 +302,31 @@ fn hosts_whose_machines_are_no_longer_known_do_not_start_here_with_empty_disks()
     workspace.run("cluster down --dir pool");
     fs::rename(workspace.path("disks"), workspace.path("elsewhere")).unwrap();
     fs::remove_dir_all(workspace.path("pool/control/live")).unwrap();
-    let refusal = workspace.try_run("cluster up --dir pool --hosts 2").stderr;
+    let refusal = workspace.try_run("cluster up --dir pool --hosts 2 --on local").stderr;
     assert!(refusal.contains("which machine") && refusal.contains("--on"), "{refusal}");
+}
+
+#[test]
+fn hosts_share_one_file_system_only_by_consent_and_a_visit_forgets_no_backend() {
+    let mut workspace = Workspace::new();
+    imitate_slurm(&mut workspace);
+    let refused = workspace.try_run("cluster up --dir pool --hosts 2 --on slurm");
+    assert!(refused.status == Some(2) && refused.stderr.contains("--host-disks"), "{refused:?}");
+    assert!(!workspace.path("pool").exists());
+
+    workspace.run("cluster up --dir pool --hosts 2 --on slurm --shared-disks");
+    workspace.run("cluster down --dir pool");
+    workspace.run("hosts --dir pool");
+    fs::write(workspace.path("placed"), "").unwrap();
+    workspace.run("cluster up --dir pool --hosts 2");
+    assert_eq!(submitted_and_expected(&workspace).0, ["h0", "h1"]);
 }
 
 #[test]
 fn hosts_that_were_never_placed_are_not_awaited_once_fewer_are_asked_for() {
     let mut workspace = Workspace::new();
     imitate_slurm(&mut workspace);
-    let up = "cluster up --dir pool --hosts 2 --on slurm";
+    let up = "cluster up --dir pool --hosts 2 --on slurm --shared-disks";
     workspace.run(up);
     workspace.run("cluster down --dir pool");
     // As it is after a start with five hosts, for which Slurm had no room.

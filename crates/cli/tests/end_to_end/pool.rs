@@ -268,15 +268,6 @@ fn a_damaged_archive_index_is_repaired_unless_the_files_are_another_jobs() {
     assert_eq!(workspace.ask("restore old --id again")["digest"], workspace.ask("status old")["digest"]);
 }
 
-#[test]
-fn a_pool_that_is_started_again_without_its_archive_says_so() {
-    let workspace = Workspace::new();
-    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
-    let warns = |line| workspace.try_run(line).stderr.contains("no longer be archived");
-    assert!(!warns("cluster up --dir pool --hosts 3 --archive archive"));
-    assert!(warns("cluster up --dir pool --hosts 3"));
-}
-
 /// N864.
 #[test]
 fn a_run_in_a_pools_folder_keeps_its_archive() {

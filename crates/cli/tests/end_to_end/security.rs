@@ -359,3 +359,36 @@ fn certificates_that_are_renewed_are_used_without_a_restart() {
     workspace.run(up);
     assert!(servers.iter().all(|server| workspace.process("pool", &server.id).pid == server.pid));
 }
+
+#[test]
+fn a_host_that_others_reach_beyond_loopback_encrypts_unless_told_not_to() {
+    let (workspace, secret) = (Workspace::new(), trimtab_net::Secret::generate());
+    fs::write(workspace.path("secret"), secret.expose()).unwrap();
+    let shows_its_name = async |flags: &str| {
+        let server = trimtab_net::Endpoint::new(std::sync::Arc::new(trimtab_net::Tcp), secret.clone(), false);
+        let mut acceptor = server.listen("127.0.0.1:0").await.unwrap();
+        let relay = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let line = format!(
+            "host --id a-telling-name --dir host --secret-file secret --servers {} {flags}",
+            relay.local_addr().unwrap()
+        );
+        let (host, address) = (workspace.start(&line), acceptor.address().to_owned());
+        let sent = std::thread::spawn(move || {
+            let (near, far) = (relay.accept().unwrap().0, std::net::TcpStream::connect(address).unwrap());
+            let (mut back, mut forth) = (near.try_clone().unwrap(), far.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut forth, &mut back));
+            let bytes = std::io::Read::bytes(std::io::BufReader::new(near)).map_while(Result::ok);
+            Vec::from_iter(bytes.inspect(|&byte| drop(std::io::Write::write_all(&mut &far, &[byte]))))
+        });
+        let (_sender, mut receiver) = acceptor.next().await.1.split();
+        receiver.receive::<trimtab_protocol::Hello>(trimtab_protocol::MESSAGE_BYTES_MAX).await.unwrap();
+        drop(host);
+        String::from_utf8_lossy(&sent.join().unwrap()).contains("a-telling-name")
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        assert!(shows_its_name("").await);
+        // Nobody calls the address that it advertises.
+        assert!(!shows_its_name("--advertise host.invalid:1").await);
+        assert!(shows_its_name("--advertise host.invalid:1 --no-encrypt").await);
+    });
+}

@@ -53,8 +53,11 @@ pub struct Layout {
     pub name: String,
     /// What ends it.
     pub lifetime: Lifetime,
-    /// Its flags.
+    /// Those of this start.
     pub settings: Settings,
+    /// Those of the last `cluster up`, if this start is another command's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pool_settings: Option<Box<Settings>>,
     /// No host from this number on trains or has a disk.
     pub disks: usize,
     /// The hosts below that number that are not started, since they train nothing and have never run or have been released.
@@ -214,6 +217,16 @@ impl Layout {
         write_private(&folder.layout(), serde_json::to_vec_pretty(self)?)
     }
 
+    /// The settings that `cluster up` goes on from.
+    pub fn remembered(&self) -> &Settings {
+        self.pool_settings.as_deref().unwrap_or(&self.settings)
+    }
+
+    fn with_lifetime(&self, lifetime: Lifetime) -> Self {
+        let pool_settings = (lifetime != Lifetime::UntilDown).then(|| self.remembered().clone().into());
+        Self { lifetime, pool_settings, ..self.clone() }
+    }
+
     /// The layout for the next start, or why these settings will not do. Changes nothing on disk.
     pub fn next(&self, folder: &Folder, mut settings: Settings, lifetime: Lifetime) -> Outcome<Self> {
         let resolve = |flag: &str, path: &mut PathBuf, how: fn(&Path) -> io::Result<PathBuf>| -> Outcome {
@@ -240,7 +253,7 @@ impl Layout {
         settings.host_disks = settings.host_disks.or_else(|| before.host_disks.clone());
         let outside = settings.host_disks.as_ref().map_or(0, |root| disks_in(&root.join(&self.name)));
         let disks = self.disks.max(settings.hosts).max(outside).max(disks_in(&folder.presences()));
-        let mut next = Self { lifetime, disks, settings, ..self.clone() };
+        let mut next = Self { disks, settings, ..self.with_lifetime(lifetime) };
         next.leave_out_hosts_without_disks(folder);
         next.disks = next.indices(Role::Host).max().map_or(0, |last| last + 1);
         next.left_out.retain(|index| *index < next.disks);
@@ -258,6 +271,15 @@ impl Layout {
         }
         next.check_keeps_its_machines(folder, before.on)?;
         next.check_needs()?;
+        if !next.is_local(Role::Host) && next.settings.host_disks.is_none() && !next.settings.shared_disks {
+            let can_choose = before.hosts == 0;
+            return Err(Failure::bad_input(format!(
+                "every copy of a saved step would be in {}, and be lost with that one file system; give {}--shared-disks to \
+                 accept that",
+                folder.path().display(),
+                if can_choose { "--host-disks FOLDER to use each machine's own disk, or " } else { "" }
+            )));
+        }
         Ok(next)
     }
 
@@ -268,7 +290,7 @@ impl Layout {
                 "this folder has neither a layout nor a host's disk; run `trimtab cluster up` with the flags that it had",
             ));
         }
-        let mut visit = Self { lifetime: Lifetime::Visit, ..self.clone() };
+        let mut visit = self.with_lifetime(Lifetime::Visit);
         visit.settings.local.no_restart = false;
         if visit.settings.host_disks.is_none() {
             // Every disk can be read from here, so there is no need to queue for machines.
@@ -306,7 +328,10 @@ impl Layout {
     fn check_needs(&self) -> Outcome {
         match self.store() {
             Store::Embedded => {}
-            Store::Etcd => require_program("etcd", "--store etcd", "apt-get install etcd-server")?,
+            Store::Etcd => {
+                require_program("etcd", "--store etcd", "apt-get install etcd-server")?;
+                crate::etcd::snapshot::find_tool()?;
+            }
             Store::Urls(urls) => {
                 for url in urls {
                     EtcdMember::new(&url, self.settings.local.etcd_tls.files().as_ref()).bad_input()?;
@@ -362,7 +387,7 @@ pub fn find_program(name: &str) -> Option<PathBuf> {
     env::split_paths(&env::var_os("PATH")?).map(|folder| folder.join(name)).find(|file| file.is_file())
 }
 
-pub(crate) fn require_program(name: &str, flag: &str, remedy: &str) -> Outcome {
+fn require_program(name: &str, flag: &str, remedy: &str) -> Outcome {
     let missing = || Failure::bad_input(format!("{flag} needs `{name}` on PATH; install it with `{remedy}`"));
     find_program(name).map(drop).ok_or_else(missing)
 }

@@ -212,7 +212,7 @@ impl Layout {
         }
         argv.switch("--yield-machine", self.settings.host_disks.is_some() && !self.is_local(Role::Host));
         argv.switch("--storage-only", index >= self.settings.hosts);
-        argv.switch("--encrypt", self.settings.local.encrypt);
+        argv.0.extend(self.settings.local.encryption.flag().map(Into::into));
     }
 
     fn server_flags(&self, index: usize, folder: &Folder, argv: &mut Argv) {
@@ -255,7 +255,7 @@ impl Layout {
         }
         argv.value("--expect-hosts", self.indices(Role::Host).count());
         argv.switch("--no-training", self.lifetime == Lifetime::Visit);
-        argv.switch("--encrypt", self.settings.local.encrypt);
+        argv.0.extend(self.settings.local.encryption.flag().map(Into::into));
     }
 
     fn etcd_flags(&self, folder: &Folder, argv: &mut Argv) {

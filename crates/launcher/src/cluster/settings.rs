@@ -1,7 +1,7 @@
 //! The settings of a cluster. The same types are parsed from flags and saved in the cluster's folder.
 
 use std::fmt;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -38,12 +38,10 @@ pub struct LocalSettings {
     #[arg(long)]
     pub pin: bool,
 
-    /// Encrypt the traffic between hosts. They prove their membership to each other either way
-    // It keeps whoever is on the network from reading or altering the traffic. It is off because it took a step's
-    // exchanges from 78 to 104 ms at 8 processes, and costs about 0.65 s of processor time for each gigabyte. Turn it
-    // on in any network that you share. See journal/exchange.md.
-    #[arg(long)]
-    pub encrypt: bool,
+    /// Of the traffic between hosts.
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub encryption: Encryption,
 
     /// A Python that jobs with `model.code` may name in `torch.environment` [default: default=python3]
     #[arg(long, value_name = "NAME=PATH")]
@@ -52,6 +50,39 @@ pub struct LocalSettings {
     /// For the operator's own etcd.
     #[command(flatten)]
     pub etcd_tls: EtcdTlsArgs,
+}
+
+/// Whether the connections of hosts are encrypted. Their ends prove their membership to each other either way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
+#[serde(default)]
+pub struct Encryption {
+    /// Encrypt the hosts' traffic even on loopback [default: on any other address]
+    // On loopback it gains nothing, unless a tunnel carries the traffic on or another account may capture packets. Turn it
+    // on then. It costs about 0.65 s of processor time for each gigabyte. See journal/safe-defaults.md.
+    #[arg(long)]
+    encrypt: bool,
+
+    /// Do not encrypt it, in a network that nobody else can read or write to
+    // It took a step's exchanges from 104 to 78 ms at 8 processes. It is off because whoever is on the network could then
+    // read and alter weights and tokens. Turn it on in a network of your own. See journal/safe-defaults.md.
+    #[arg(long, conflicts_with = "encrypt")]
+    no_encrypt: bool,
+}
+
+impl Encryption {
+    pub(super) fn flag(self) -> Option<&'static str> {
+        self.encrypt.then_some("--encrypt").or(self.no_encrypt.then_some("--no-encrypt"))
+    }
+
+    /// Whether a process asks for encryption if it listens on these `HOST:PORT` addresses, or calls them.
+    pub fn is_on<'a>(self, addresses: impl IntoIterator<Item = &'a String>) -> bool {
+        // No name is looked up, since it may mean another machine later.
+        let is_loopback = |address: &String| {
+            address.starts_with("localhost:")
+                || address.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback())
+        };
+        self.encrypt || !self.no_encrypt && !addresses.into_iter().all(is_loopback)
+    }
 }
 
 /// A Python environment that hosts offer to jobs.
@@ -84,8 +115,8 @@ pub struct Settings {
     #[arg(long, value_name = "N", value_parser = clap::builder::RangedU64ValueParser::<usize>::from(1..=10_000))]
     pub hosts: usize,
 
-    /// What places the hosts. Servers and etcd stay on this machine
-    #[arg(long, value_enum, default_value_t)]
+    /// What places the hosts.
+    #[arg(skip)]
     pub on: Backend,
 
     /// Jobs may read only under these folders
@@ -113,10 +144,16 @@ pub struct Settings {
     /// Keep hosts' disks under this folder of their own machines, and not in DIR. A host then always
     /// restarts on the machine where it began
     // It puts each host's copies on a disk of its own, in place of a shared file system. The gain was not measured. It
-    // is off because it ties each host to one machine. Set it on Slurm or Ray if the machines have local disks that
-    // last. No journal entry weighs it; journal/bug-c1-c5-copied-clusters.md covers such disks.
+    // is off because only the operator can name the folder. Slurm and Ray need it, or --shared-disks.
+    // No journal entry weighs it; journal/bug-c1-c5-copied-clusters.md covers such disks.
     #[arg(long, value_name = "FOLDER", help_heading = "Many machines")]
     pub host_disks: Option<PathBuf>,
+
+    /// On Slurm or Ray, keep every host's disk in DIR, although the loss of that file system loses every job
+    // It lets hosts start on any machine, and needs no local disk. It is off because all copies of a step are then on one
+    // file system. Turn it on if that is replicated itself. See journal/safe-defaults.md.
+    #[arg(long, conflicts_with = "host_disks", help_heading = "Many machines")]
+    pub shared_disks: bool,
 
     /// One more argument for each host's srun, as in --srun-arg=--partition=cpu
     #[arg(long = "srun-arg", value_name = "ARG", allow_hyphen_values = true, help_heading = "Many machines")]
@@ -129,7 +166,7 @@ pub struct Settings {
     /// Serve the API and the dashboard to other machines, under this name. Needs TLS [default: loopback]
     // It lets other machines submit and watch jobs. There is no gain to measure. It is off because it exposes the API,
     // and needs a certificate. Set it for a pool with remote users. No journal entry covers it.
-    #[arg(long, value_name = "NAME", requires = "tls_certificate", help_heading = "Many machines")]
+    #[arg(long, value_name = "NAME", help_heading = "Many machines")]
     pub api_name: Option<String>,
 
     /// The operator's certificate for the API.

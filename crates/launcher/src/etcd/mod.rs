@@ -12,7 +12,7 @@
 //!    new cluster. If any disk has data, the majority is lost, and the members wait for `trimtab recover-etcd`.
 //!    The newest disk's `snapshot` then becomes the new cluster. The other members follow rule 2.
 //!
-//! Only etcd's flags, its gRPC API and `etcdctl` are used. Its files are moved, copied and listed, but never interpreted.
+//! Only etcd's flags, its gRPC API and its own tools are used. Its files are moved, copied and listed, but never interpreted.
 
 mod alone;
 mod disk;
@@ -21,7 +21,7 @@ mod member;
 mod process;
 mod raft_index;
 pub(crate) mod room;
-mod snapshot;
+pub(crate) mod snapshot;
 mod standby;
 mod unlisted;
 
@@ -37,7 +37,6 @@ use self::disk::{Age, Disk};
 pub use self::member::Member;
 use self::process::{Etcd, Start, check_can_run, check_nothing_is_refused};
 use self::standby::{Contents, Next, Standby, Status};
-use crate::cluster::require_program;
 use crate::failure::{BadInput, Failure, Outcome};
 use crate::process::presence::Claim;
 
@@ -89,6 +88,7 @@ pub async fn run(config: Config) -> Outcome {
     let turn = room::take_turn(&config).await;
     check_can_run(&config)?;
     drop(turn);
+    snapshot::find_tool()?;
     let mut join_pause = JOIN_PAUSE_FIRST;
     loop {
         let Some(start) = wrapper.prepare().await? else { continue };
@@ -180,7 +180,7 @@ impl Wrapper<'_> {
                 }
                 Next::AwaitOperator | Next::AwaitOthers => {}
                 Next::TakeSnapshot => {
-                    require_program("etcdctl", "recovery", "apt-get install etcd-client")?;
+                    snapshot::find_tool()?;
                     check_can_run(self.config)?;
                     // A seal that names an earlier address would hold again if the member moved back.
                     self.disk.unseal()?;

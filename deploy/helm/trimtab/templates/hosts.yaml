@@ -19,8 +19,8 @@
             - --listen=$(POD_IP):7402
             - --rack=$(NODE_NAME)
             - --threads={{ $hosts.cpus }}
-            {{- if .Values.encrypt }}
-            - --encrypt
+            {{- if not .Values.encrypt }}
+            - --no-encrypt
             {{- end }}
             {{- range $hosts.extraArgs }}
             - {{ quote . }}

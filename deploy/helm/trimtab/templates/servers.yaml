@@ -32,8 +32,8 @@
             {{- with .Values.archive }}
             - --archive={{ . }}
             {{- end }}
-            {{- if .Values.encrypt }}
-            - --encrypt
+            {{- if not .Values.encrypt }}
+            - --no-encrypt
             {{- end }}
             {{- range $servers.extraArgs }}
             - {{ quote . }}
