@@ -21,7 +21,7 @@ use trimtab_checkpoint::files::{
     Continuity, DiskLimit, File, FileClient, FileError, FileId, Kind, Peer, Source, disk_reserve,
 };
 use trimtab_checkpoint::sabotage::{Bug, planted};
-use trimtab_checkpoint::saved::{Manifest, repair_targets};
+use trimtab_checkpoint::saved::{Manifest, Site, Spread, repair_targets};
 use trimtab_checkpoint::{HostId, JobId};
 
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
@@ -62,6 +62,7 @@ pub(crate) type FailedRoutes = Arc<Mutex<BTreeMap<(Vec<HostId>, HostId), Instant
 pub(crate) struct HostInventory {
     pub peer: Peer,
     pub domain: String,
+    pub is_spot: bool,
     pub draining: bool,
     pub in_backoff: bool,
     /// The free space that it reported.
@@ -86,6 +87,12 @@ pub(crate) struct Holders {
     pub damaged: Vec<usize>,
     /// Whether one of the `damaged` is so only because its disk cannot sync.
     pub has_unsynced: bool,
+}
+
+impl HostInventory {
+    pub fn site(&self) -> Site<'_> {
+        Site { domain: &self.domain, is_spot: self.is_spot }
+    }
 }
 
 impl Holders {
@@ -406,12 +413,14 @@ impl Inventory {
         self.holders(file).intact.into_iter().filter(|&host| !self.hosts[host].draining).collect()
     }
 
-    /// Whether `holders` are enough for so many `copies`, and yet in fewer failure domains than trusted hosts allow.
+    /// Whether `holders` are enough for so many `copies`, and yet in fewer failure domains, or on fewer stable hosts, than
+    /// trusted hosts allow.
     pub fn are_too_close(&self, holders: &[usize], copies: usize) -> bool {
-        let domains = BTreeSet::from_iter(holders.iter().map(|&host| &self.hosts[host].domain));
-        let adds_one =
-            |host: &HostInventory| !host.draining && !host.in_backoff && !domains.contains(&host.domain);
-        holders.len() >= copies && domains.len() < copies && self.hosts.iter().any(adds_one)
+        let spread = Spread::of(holders.iter().map(|&host| self.hosts[host].site()), copies);
+        let helps = |(index, host): (usize, &HostInventory)| {
+            !host.draining && !host.in_backoff && !holders.contains(&index) && spread.gains_from(host.site())
+        };
+        holders.len() >= copies && self.hosts.iter().enumerate().any(helps)
     }
 
     /// Replicates `file` until `copies` hosts that are not draining have it, if possible, and replaces
@@ -435,7 +444,7 @@ impl Inventory {
         if intact.is_empty() && content.is_none() {
             return holders;
         }
-        let sites: Vec<&str> = self.hosts.iter().map(|host| host.domain.as_str()).collect();
+        let sites: Vec<Site<'_>> = self.hosts.iter().map(HostInventory::site).collect();
         let (mut tried, first_began) = (Vec::new(), Instant::now());
         let sources = if content.is_none() { &intact[..] } else { &[] };
         let has_failed = |target: usize| self.has_failed(sources, target);
@@ -456,7 +465,7 @@ impl Inventory {
             // A whole rack may be out of reach, and a missing copy must not wait until each of its hosts has been tried.
             let is_cut_off = |host: usize| {
                 holders.len() < copies
-                    && failed.iter().filter(|&&other| sites[other] == sites[host]).count() > 1
+                    && failed.iter().filter(|&&other| sites[other].domain == sites[host].domain).count() > 1
             };
             let open = |host: usize| !self.hosts[host].draining && !tried.contains(&host);
             let trusted = |host: usize| {
@@ -618,6 +627,7 @@ impl Inventory {
         let host = |name: char| HostInventory {
             peer: Peer { id: name.to_string().parse().unwrap(), address: "".into() },
             domain: name.to_string(),
+            is_spot: false,
             draining: false,
             in_backoff: false,
             free_bytes: 0,

@@ -70,6 +70,7 @@ async fn listing_counting_and_scrubbing_many_files_leave_the_thread_of_the_heart
             python: Default::default(),
             peer: peer.clone(),
             domain: "rack".into(),
+            is_spot: false,
             memory_bytes: u64::MAX,
             threads: 1,
         },

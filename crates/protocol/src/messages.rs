@@ -13,7 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use trimtab_checkpoint::files::{FileId, Peer, Source};
-use trimtab_checkpoint::saved::Manifest;
+use trimtab_checkpoint::saved::{Manifest, Site};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::placement::Placement;
 use trimtab_job::{DataRoots, Job, SelfTest};
@@ -36,6 +36,8 @@ pub struct HostInfo {
     pub peer: Peer,
     /// Its failure domain: the rack if one is configured, and otherwise the machine.
     pub domain: String,
+    /// Whether the machine and its disk can be taken back at any time. Otherwise the host is *stable*.
+    pub is_spot: bool,
     /// The memory that a job may use on it.
     pub memory_bytes: u64,
     /// The threads that it computes with. With none it only serves its files.
@@ -49,6 +51,11 @@ pub struct HostInfo {
 impl HostInfo {
     /// The default, which suits a host that has a processor to itself.
     pub const DEFAULT_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(4);
+
+    /// What the placement of copies knows of it.
+    pub fn site(&self) -> Site<'_> {
+        Site { domain: &self.domain, is_spot: self.is_spot }
+    }
 
     /// Links between hosts have a longer timeout. The leader thus notices a frozen host before its peers
     /// report their links to it as cut.

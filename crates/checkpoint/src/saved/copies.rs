@@ -1,7 +1,9 @@
-//! Decides which hosts store the copies of a file. A *site* is a host that could take one, given by its failure domain.
+//! Decides which hosts store the copies of a file. A *site* is a host that could take one.
 //!
 //! Invariants:
 //! - The copies of a file are on different hosts, and in as many failure domains as possible.
+//! - All spot hosts may vanish at once, so together they count for one copy at most. The others, and always at least one, are on
+//!   stable hosts as far as there are any. A file may need more holders than `copies` to meet both rules.
 //! - Hosts form few distinct copysets. Data is lost only if a whole copyset fails, so few combinations of
 //!   failures lose any (Cidon et al., "Copysets", 2013).
 //! - Copysets lie within blocks of ranks whose width is a power of two, so adding or removing a host changes
@@ -9,11 +11,84 @@
 
 use std::collections::BTreeSet;
 
+/// A host that could take a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Site<'a> {
+    /// Its rack or machine.
+    pub domain: &'a str,
+    /// Whether it can vanish with its disk, together with all others that can.
+    pub is_spot: bool,
+}
+
+/// How well a set of holders protects a file. No count goes above what is wanted.
+#[derive(Clone, Debug)]
+pub struct Spread<'a> {
+    copies: usize,
+    hosts: usize,
+    stable_hosts: usize,
+    domains: BTreeSet<&'a str>,
+}
+
+impl<'a> Spread<'a> {
+    /// That of different `holders`, for a file that should have so many `copies`.
+    pub fn of(holders: impl IntoIterator<Item = Site<'a>>, copies: usize) -> Self {
+        let mut spread = Self { copies, hosts: 0, stable_hosts: 0, domains: BTreeSet::new() };
+        holders.into_iter().for_each(|site| spread.add(site));
+        spread
+    }
+
+    /// Whether the file outlasts the loss of every spot host.
+    pub fn survives_without_spot(&self) -> bool {
+        self.stable_hosts > 0
+    }
+
+    /// Whether this is in no way less safe than `other`.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.hosts >= other.hosts
+            && self.stable_hosts >= other.stable_hosts
+            && self.domains.len() >= other.domains.len()
+    }
+
+    /// Whether the file lacks something that a copy on this further `site` would give it.
+    pub fn gains_from(&self, site: Site<'_>) -> bool {
+        self.hosts < self.copies || self.gains_a_domain(site) || self.gains_a_stable_host(site)
+    }
+
+    fn is_complete(&self) -> bool {
+        self.domains.len() == self.copies && !self.lacks_a_stable_host()
+    }
+
+    fn lacks_a_stable_host(&self) -> bool {
+        self.stable_hosts < stable_copies(self.copies)
+    }
+
+    fn gains_a_stable_host(&self, site: Site<'_>) -> bool {
+        !site.is_spot && self.lacks_a_stable_host()
+    }
+
+    fn gains_a_domain(&self, site: Site<'_>) -> bool {
+        self.domains.len() < self.copies && !self.domains.contains(site.domain)
+    }
+
+    fn add(&mut self, site: Site<'a>) {
+        self.hosts = self.copies.min(self.hosts + 1);
+        self.stable_hosts += usize::from(self.gains_a_stable_host(site));
+        if self.gains_a_domain(site) {
+            self.domains.insert(site.domain);
+        }
+    }
+}
+
+/// How many of a file's `copies` belong on stable hosts.
+pub fn stable_copies(copies: usize) -> usize {
+    copies.saturating_sub(1).max(1)
+}
+
 /// For each of the first `members` sites, the sites that hold its files, itself first.
 ///
-/// The other sites take a copy only where no member could add a domain, or a host. A set is shorter
-/// than `copies` only if there are too few sites.
-pub fn copysets(sites: &[&str], members: usize, copies: usize) -> Vec<Vec<usize>> {
+/// The other sites take a copy only where no member could add a domain, or a host. The stable copies of
+/// spot hosts, however, are spread evenly over all stable sites. A set is shorter than `copies` only if there are too few sites.
+pub fn copysets(sites: &[Site<'_>], members: usize, copies: usize) -> Vec<Vec<usize>> {
     copysets_beside(sites, copies, &vec![Vec::new(); members])
 }
 
@@ -22,7 +97,7 @@ pub fn copysets(sites: &[&str], members: usize, copies: usize) -> Vec<Vec<usize>
 /// A lost host's state can then be read, and copied again, over so many links at once. The price is that as many times
 /// more combinations of simultaneous failures lose data.
 pub fn scattered_copysets(
-    sites: &[&str],
+    sites: &[Site<'_>],
     members: usize,
     copies: usize,
     count: usize,
@@ -36,7 +111,7 @@ pub fn scattered_copysets(
 }
 
 /// One more copyset for each member, beside the `earlier` ones that it has.
-fn copysets_beside(sites: &[&str], copies: usize, earlier: &[Vec<Vec<usize>>]) -> Vec<Vec<usize>> {
+fn copysets_beside(sites: &[Site<'_>], copies: usize, earlier: &[Vec<Vec<usize>>]) -> Vec<Vec<usize>> {
     let members = earlier.len();
     let mut sets: Vec<Vec<usize>> = vec![Vec::new(); members];
     let mut load = vec![0_usize; sites.len()];
@@ -49,24 +124,33 @@ fn copysets_beside(sites: &[&str], copies: usize, earlier: &[Vec<Vec<usize>>]) -
         if !sets[founder].is_empty() {
             continue;
         }
-        let mut set = vec![founder];
-        while set.len() < copies {
+        let (mut set, mut spread) = (vec![founder], Spread::of([sites[founder]], copies));
+        while !spread.is_complete() {
             // Hosts with adjacent names often share a switch or a rack, even if their failure domains do not
             // say so.
             let far_away = (founder + set.len() * stride + earlier[founder].len()) % sites.len();
             let preference = |&site: &usize| {
-                let repeats_domain = set.iter().any(|&taken| sites[taken] == sites[site]);
+                let adds_stable = spread.gains_a_stable_host(sites[site]);
+                let is_last_resort = site >= members && !(adds_stable && sites[founder].is_spot);
                 let times_met = earlier[founder].iter().filter(|set| set.contains(&site)).count();
                 let distance = (site + sites.len() - far_away) % sites.len();
-                (repeats_domain, site >= members, load[site], times_met, distance)
+                (
+                    !adds_stable,
+                    !spread.gains_a_domain(sites[site]),
+                    is_last_resort,
+                    load[site],
+                    times_met,
+                    distance,
+                )
             };
-            let Some(best) = (0..sites.len()).filter(|site| !set.contains(site)).min_by_key(preference)
-            else {
-                break;
-            };
+            let helps = |site: &usize| !set.contains(site) && spread.gains_from(sites[*site]);
+            let Some(best) = (0..sites.len()).filter(helps).min_by_key(preference) else { break };
+            spread.add(sites[best]);
             set.push(best);
         }
-        for (place, &site) in set.iter().enumerate() {
+        // The others may do with fewer holders than a set that is longer than `copies`.
+        let sharers = if set.len() > copies { 1 } else { set.len() };
+        for (place, &site) in set.iter().enumerate().take(sharers) {
             if site < members && sets[site].is_empty() {
                 sets[site] = [&set[place..], &set[..place]].concat();
                 set.iter().for_each(|&holder| load[holder] += 1);
@@ -76,26 +160,36 @@ fn copysets_beside(sites: &[&str], copies: usize, earlier: &[Vec<Vec<usize>>]) -
     sets
 }
 
-/// Chooses the sites that should receive a file which `holders` have, to bring it back to enough copies.
+/// Chooses the sites that should receive a file which `holders` have, to make it as safe as it should be. There are
+/// none exactly if no writable site would make it safer.
 ///
 /// `writable` says which sites can take it. Sites are tried in order from the first holder, so that files
 /// which shared their hosts before a loss share them after it.
 pub fn repair_targets(
-    sites: &[&str],
+    sites: &[Site<'_>],
     holders: &[usize],
     writable: impl Fn(usize) -> bool,
     copies: usize,
 ) -> Vec<usize> {
     let start = holders.first().copied().unwrap_or(0);
-    let candidates =
-        || (start..sites.len()).chain(0..start).filter(|site| writable(*site) && !holders.contains(site));
-    let mut domains: BTreeSet<&str> = holders.iter().map(|&site| sites[site]).collect();
-    let missing_domains = copies.saturating_sub(domains.len());
-    let mut targets: Vec<usize> =
-        candidates().filter(|&site| domains.insert(sites[site])).take(missing_domains).collect();
-    let missing_hosts = copies.saturating_sub(holders.len() + targets.len());
-    let more: Vec<usize> = candidates().filter(|site| !targets.contains(site)).take(missing_hosts).collect();
-    targets.extend(more);
+    let mut spread = Spread::of(holders.iter().map(|&site| sites[site]), copies);
+    let mut targets = Vec::new();
+    // Sites that serve both rules come first, so that no more copies are made than must be.
+    for (must_add_stable, must_add_domain) in [(true, true), (true, false), (false, true), (false, false)] {
+        for index in (start..sites.len()).chain(0..start) {
+            if spread.is_complete() {
+                return targets;
+            }
+            let site = sites[index];
+            let helps = spread.gains_from(site)
+                && (!must_add_stable || spread.gains_a_stable_host(site))
+                && (!must_add_domain || spread.gains_a_domain(site));
+            if helps && !holders.contains(&index) && !targets.contains(&index) && writable(index) {
+                spread.add(site);
+                targets.push(index);
+            }
+        }
+    }
     targets
 }
 
@@ -105,8 +199,8 @@ mod tests {
 
     use super::*;
 
-    fn sites(domains: &[String]) -> Vec<&str> {
-        domains.iter().map(String::as_str).collect()
+    fn sites(domains: &[String]) -> Vec<Site<'_>> {
+        domains.iter().map(|domain| Site { domain, is_spot: false }).collect()
     }
 
     fn assert_safe(domains: &[String], set: &[usize], copies: usize) {
@@ -152,7 +246,35 @@ mod tests {
         }
     }
 
+    #[test]
+    fn stable_hosts_share_the_copies_of_spot_hosts_evenly_whether_or_not_they_train() {
+        let domains: Vec<String> = (0..130).map(|machine| machine.to_string()).collect();
+        let (mut sites, stable) = (sites(&domains), [0, 1, 128, 129]);
+        sites[2..128].iter_mut().for_each(|site| site.is_spot = true);
+        let sets = copysets(&sites, 128, 2);
+        let shares = stable.map(|site| sets.iter().filter(|set| set.contains(&site)).count());
+        assert!(sets.iter().all(|set| set.len() == 2));
+        assert_eq!(shares, [32; 4]);
+    }
+
     proptest! {
+        #[test]
+        fn spot_hosts_count_for_one_copy_at_most(
+            hosts in prop::collection::vec(("[a-c]", any::<bool>()), 1..20), members in 1..20_usize, copies in 1..5_usize,
+        ) {
+            let domains = Vec::from_iter(hosts.iter().map(|(domain, _)| domain.clone()));
+            let sites = Vec::from_iter(hosts.iter().map(|(domain, is_spot)| Site { domain, is_spot: *is_spot }));
+            let wanted = stable_copies(copies).min(sites.iter().filter(|site| !site.is_spot).count());
+            for set in copysets(&sites, members.min(sites.len()), copies) {
+                let repaired = [&set[..1], &repair_targets(&sites, &set[..1], |_| true, copies)].concat();
+                for set in [set, repaired] {
+                    assert_safe(&domains, &set, copies);
+                    prop_assert!(set.iter().filter(|&&site| !sites[site].is_spot).count() >= wanted);
+                    prop_assert!(repair_targets(&sites, &set, |_| true, copies).is_empty());
+                }
+            }
+        }
+
         #[test]
         fn copies_span_hosts_and_domains(
             domains in prop::collection::vec("[a-d]", 1..20), members in 1..20_usize, copies in 1..5_usize,

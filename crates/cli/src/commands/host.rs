@@ -42,6 +42,11 @@ pub struct Args {
     /// Hosts that may fail together. Copies of a shard go to different ones [default: the machine's name]
     #[arg(long, value_name = "NAME")]
     rack: Option<String>,
+    /// This machine and its disk can vanish. Stable hosts keep a copy of all that it saves, and it has no vote
+    // With it, no saved step is lost when any number of such machines go at once. It is off because a job then needs stable
+    // hosts with room for a whole copy. Turn it on for every machine that can be taken back. See journal/spot-hosts.md.
+    #[arg(long)]
+    spot: bool,
     /// Threads to train on [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -146,6 +151,7 @@ async fn serve(args: Args) -> Outcome {
     let info = HostInfo {
         peer: Peer { id: args.daemon.id()?, address: address.into() },
         domain: args.rack.clone().unwrap_or_else(machine_name),
+        is_spot: args.spot,
         memory_bytes: if args.overstate_memory { 1 << 50 } else { args.memory_bytes() },
         threads: if args.storage_only { 0 } else { threads },
         heartbeat_timeout: Duration::from_secs(args.heartbeat_timeout),

@@ -27,6 +27,7 @@ fn start_faulty_host(workspace: &Workspace, tamper: Tamper) -> Runtime {
         info: HostInfo {
             peer: Peer { id: FAULTY.parse().unwrap(), address: acceptor.address().into() },
             domain: FAULTY.into(),
+            is_spot: false,
             memory_bytes: 1 << 32,
             threads: 1,
             heartbeat_timeout: HostInfo::DEFAULT_HEARTBEAT_TIMEOUT,

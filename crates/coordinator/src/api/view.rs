@@ -140,6 +140,8 @@ pub struct HostView {
     pub is_current: bool,
     /// What it said of itself, if it is connected.
     pub info: Option<HostInfo>,
+    /// Whether it is a spot host.
+    pub is_spot: bool,
     /// The job that it trains.
     pub job: Option<JobId>,
     /// Its free disk space at the last inventory.
@@ -317,6 +319,7 @@ pub(crate) fn host(state: &State, id: &HostId) -> HostView {
         },
         is_current,
         info: session.map(|session| session.info.clone()),
+        is_spot: host.is_spot(),
         job,
         free_bytes: host.free_bytes,
         stored_bytes: host.stored_bytes,

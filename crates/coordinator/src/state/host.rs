@@ -40,6 +40,13 @@ pub(crate) struct HostEntry {
     pub incarnation: Option<u64>,
 }
 
+impl HostEntry {
+    /// Whether it has called itself a spot host in its latest session.
+    pub fn is_spot(&self) -> bool {
+        self.session.as_ref().map(|it| &it.info).or(self.lost_info.as_ref()).is_some_and(|info| info.is_spot)
+    }
+}
+
 /// One connection of a host, which ends when this is dropped.
 pub(crate) struct Session {
     /// Tells a host that has come back from one that never left.

@@ -26,6 +26,7 @@ fn join(state: &mut State, name: &str, number: u64) -> CancellationToken {
     let info = HostInfo {
         peer: Peer { id: host(name), address: name.into() },
         domain: name.into(),
+        is_spot: false,
         memory_bytes: 1 << 40,
         threads: 1,
         heartbeat_timeout: HostInfo::DEFAULT_HEARTBEAT_TIMEOUT,

@@ -144,6 +144,7 @@ impl Term {
             Some(HostInventory {
                 peer: session.info.peer.clone(),
                 domain: session.info.domain.clone(),
+                is_spot: session.info.is_spot,
                 draining: host.draining,
                 in_backoff: host.backoff.active(now).is_some(),
                 free_bytes: u64::MAX,

@@ -139,6 +139,7 @@ impl Cluster {
                 python: Default::default(),
                 peer,
                 domain: format!("rack{}", index % 2),
+                is_spot: false,
                 memory_bytes: u64::MAX,
                 threads: 1,
             },

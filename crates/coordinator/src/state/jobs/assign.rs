@@ -1,12 +1,14 @@
 //! Builds the assignment of each host of a new generation. No I/O.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{Peer, Source};
-use trimtab_checkpoint::saved::{Manifest, drop_log, history, scattered_copysets};
+use trimtab_checkpoint::saved::{
+    Manifest, Site, Spread, drop_log, history, repair_targets, scattered_copysets,
+};
 use trimtab_job::placement::{HostShape, OwnerHint, Placement, SavePlan};
 use trimtab_protocol::{Assignment, DropLogEnd, GenerationId, Head, HostInfo, LastRank};
 
@@ -27,7 +29,7 @@ pub(crate) fn assignments(
     let size = trainers.len();
     let job = &record.submission.job;
     let members: Arc<[Peer]> = hosts[..size].iter().map(|host| host.peer.clone()).collect();
-    let sites: Vec<&str> = hosts.iter().map(|host| host.domain.as_str()).collect();
+    let sites: Vec<Site<'_>> = hosts.iter().map(|host| host.site()).collect();
     let sources = manifest.iter().flat_map(|it| inventory.chunk_sources(it));
     let (sources, plan) = (Vec::from_iter(sources), SavePlan::new(job, size));
     let hints = owner_hints(&generation.job, trainers, &sources);
@@ -35,7 +37,7 @@ pub(crate) fn assignments(
     let placement = Arc::new(Placement::new(job, host_shapes(trainers.iter().map(|&(info, _)| info)), hint));
     let mut sources = sources_by_rank(sources, &placement, &members);
     let copysets = scattered_copysets(&sites, size, job.spec.save.copies, plan.copysets);
-    let writable: BTreeMap<&Peer, &str> =
+    let writable: BTreeMap<&Peer, Site<'_>> =
         copysets.iter().flatten().flatten().map(|&site| (&hosts[site].peer, sites[site])).collect();
     let peers = |copyset: &Vec<usize>| copyset.iter().map(|&site| hosts[site].peer.clone()).collect();
     let mut head = record.saved.as_ref().zip(manifest.as_ref()).map(|(saved, manifest)| {
@@ -129,22 +131,20 @@ fn sources_by_rank(sources: Vec<Source>, placement: &Placement, members: &[Peer]
     by_rank
 }
 
-/// The hosts on which a chunk's log can go on. They have all of it, and are as many, in as many failure domains, as those
-/// of a `copyset` of its owner. `writable` has the domain of each host that the generation writes to.
+/// The hosts on which a chunk's log can go on. They have all of it, and keep it as safe as a `copyset` of its owner would.
+/// `writable` has each host that the generation writes to.
 fn log_holders(
     source: &Source,
-    writable: &BTreeMap<&Peer, &str>,
+    writable: &BTreeMap<&Peer, Site<'_>>,
     copyset: &[usize],
-    sites: &[&str],
+    sites: &[Site<'_>],
 ) -> Option<Vec<Peer>> {
-    let mut domains = BTreeSet::new();
-    let candidates = source.holders().filter(|holder| writable.contains_key(holder));
-    let (mut holders, others): (Vec<Peer>, Vec<Peer>) =
-        candidates.cloned().partition(|holder| domains.insert(writable[holder]));
-    holders.extend(others);
-    holders.truncate(copyset.len());
-    let domains_wanted = BTreeSet::from_iter(copyset.iter().map(|&site| sites[site])).len();
-    (holders.len() == copyset.len() && domains.len() >= domains_wanted).then_some(holders)
+    let (peers, candidates): (Vec<&Peer>, Vec<Site<'_>>) =
+        source.holders().filter_map(|holder| Some((holder, *writable.get(holder)?))).unzip();
+    let chosen = repair_targets(&candidates, &[], |_| true, copyset.len());
+    let [found, planned] = [(&chosen[..], &candidates[..]), (copyset, sites)]
+        .map(|(set, sites)| Spread::of(set.iter().map(|&site| sites[site]), copyset.len()));
+    found.covers(&planned).then(|| chosen.iter().map(|&holder| peers[holder].clone()).collect())
 }
 
 /// A job whose saved step can be loaded.

@@ -136,8 +136,8 @@ fn targets(hosts: &Inventory, key: Key) -> Vec<&HostInventory> {
     let mut open = Vec::from_iter(hosts.hosts.iter().filter(|host| !host.draining));
     let first = key.0.checked_rem(open.len() as u64).unwrap_or(0);
     open.rotate_left(first as usize);
-    let domains = Vec::from_iter(open.iter().map(|host| host.domain.as_str()));
-    let best = repair_targets(&domains, &[], |host| !open[host].in_backoff, COPIES);
+    let sites = Vec::from_iter(open.iter().map(|host| host.site()));
+    let best = repair_targets(&sites, &[], |host| !open[host].in_backoff, COPIES);
     let mut order = Vec::from_iter(0..open.len());
     order.sort_by_key(|host| (!best.contains(host), open[*host].in_backoff));
     order.into_iter().take(TARGETS_MAX).map(|host| open[host]).collect()

@@ -53,7 +53,7 @@ impl Spread {
         // Their disks stay the emptiest, and moves there would take the time of every pass.
         let failed = inventory.failed_targets();
         let mut sites = Vec::from_iter(inventory.hosts.iter().enumerate().map(|(index, host)| Site {
-            domain: &host.domain,
+            place: host.site(),
             is_open: !host.draining && !host.in_backoff && !failed.contains(&host.peer.id),
             history_bytes: 0,
             room_bytes: inventory.room_bytes(index),

@@ -4,13 +4,13 @@
 //! more, and a disk that runs out of room gives its history away for as long as any other has some.
 //!
 //! Invariants:
-//! - A move never leaves a file with fewer copies than it should have, or in fewer failure domains than it needs.
+//! - A move never leaves a file with fewer copies than it should have, or in fewer failure domains or on fewer stable hosts than it needs.
 //! - At most one copy of a file moves in one plan, so a reader with a list of its holders still finds the others.
 //! - Each move lowers the higher of two loads, so moving ends.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use trimtab_checkpoint::saved::copysets;
+use trimtab_checkpoint::saved::{self, Spread, copysets};
 
 /// A move must leave its target's load this far below the source's, or the shards that come and go would push history about.
 const LOAD_RATIO_MIN: f64 = 1.1;
@@ -18,7 +18,7 @@ const LOAD_RATIO_MIN: f64 = 1.1;
 /// A host's disk.
 #[derive(Clone, Debug)]
 pub(crate) struct Site<'a> {
-    pub domain: &'a str,
+    pub place: saved::Site<'a>,
     /// Whether it may be given a copy.
     pub is_open: bool,
     pub history_bytes: u64,
@@ -55,7 +55,7 @@ impl Site<'_> {
 
 /// Moves that copy little more than `bytes_max` in all.
 pub(crate) fn plan(mut sites: Vec<Site<'_>>, contents: &[Content], bytes_max: u64) -> Vec<Move> {
-    let domains = Vec::from_iter(sites.iter().map(|site| site.domain));
+    let places = Vec::from_iter(sites.iter().map(|site| site.place));
     let (mut moves, mut moved_bytes, mut partners) = (Vec::new(), 0, BTreeMap::new());
     let emptiest = |sites: &[Site<'_>]| {
         sites.iter().filter(|site| site.is_open).map(|site| site.load_with(0)).fold(f64::INFINITY, f64::min)
@@ -63,12 +63,12 @@ pub(crate) fn plan(mut sites: Vec<Site<'_>>, contents: &[Content], bytes_max: u6
     let mut load_min = emptiest(&sites);
     for (content, Content { bytes, holders, copies, is_closed_history }) in contents.iter().enumerate().rev()
     {
-        let domains_of = |holders: &mut dyn Iterator<Item = &usize>| {
-            BTreeSet::from_iter(holders.map(|&site| domains[site])).len().min(*copies)
+        let spread_of = |holders: &mut dyn Iterator<Item = &usize>| {
+            Spread::of(holders.map(|&site| places[site]), *copies)
         };
         let stays_apart = |from: usize, to: Option<usize>| {
-            domains_of(&mut holders.iter().filter(|&&site| site != from).chain(&to))
-                >= domains_of(&mut holders.iter())
+            spread_of(&mut holders.iter().filter(|&&site| site != from).chain(&to))
+                .covers(&spread_of(&mut holders.iter()))
         };
         let by_load =
             |one: &usize, other: &usize| sites[*one].load_with(0).total_cmp(&sites[*other].load_with(0));
@@ -97,7 +97,7 @@ pub(crate) fn plan(mut sites: Vec<Site<'_>>, contents: &[Content], bytes_max: u6
                 let emptiest = (0..sites.len()).filter(suits).min_by(by_load)?;
                 // The fewer sets of hosts share files, the fewer double failures lose one.
                 let sets =
-                    partners.entry(*copies).or_insert_with(|| copysets(&domains, domains.len(), *copies));
+                    partners.entry(*copies).or_insert_with(|| copysets(&places, places.len(), *copies));
                 let mut partners = holders.iter().filter(|&&site| site != from).flat_map(|&site| &sets[site]);
                 Some((from, Some(partners.find(|to| suits(to)).copied().unwrap_or(emptiest))))
             })
@@ -122,6 +122,8 @@ pub(crate) fn plan(mut sites: Vec<Site<'_>>, contents: &[Content], bytes_max: u6
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use proptest::prelude::*;
 
     use super::*;
@@ -135,7 +137,7 @@ mod tests {
                 |site| contents.iter().filter(|it| it.holders.contains(&site)).map(|it| it.bytes).sum();
             let held = Vec::from_iter((0..domains.len()).map(held));
             let site = |((domain, &capacity), &history_bytes): ((_, &u64), &u64)| Site {
-                domain: String::as_str(domain),
+                place: saved::Site { domain: String::as_str(domain), is_spot: false },
                 is_open: true,
                 history_bytes,
                 room_bytes: capacity.saturating_sub(history_bytes),
