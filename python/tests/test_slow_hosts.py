@@ -59,7 +59,7 @@ def loading_tests(folder, host):
 
 @pytest.fixture
 def pool(tmp_path, monkeypatch):
-    monkeypatch.setenv("TRIMTAB_LOG", "warn,trimtab=info,trimtab_coordinator::state::health::loading=debug")
+    monkeypatch.setenv("TRIMTAB_LOG", "warn,trimtab=info,trimtab_coordinator::tasks::health::comparisons=debug")
     words = ["--dir", tmp_path / "pool", "--json"]
     call("cluster", "up", "--hosts=4", "--threads=1", *words)
     yield words
