@@ -64,8 +64,18 @@ def wait_until(job, holds):
     return status
 
 
-def same_files(first, second):
-    return filecmp.cmpfiles(first, second, FILES, shallow=False)[0] == FILES
+def same_files(first, second, files=FILES):
+    return filecmp.cmpfiles(first, second, files, shallow=False)[0] == files
+
+
+def same_but_for_the_keys_of(source, first, second):
+    """`second` was imported from `source`, whose config.json has more keys than that of `first` if transformers saved it."""
+    declared, before, after = (json.loads((it / "config.json").read_text()) for it in (source, first, second))
+    declared.pop("transformers_version", None)
+    # An export has no layers for multi-token prediction.
+    declared |= {key: 0 for key in ["num_nextn_predict_layers"] if declared.get(key)}
+    assert after == before | declared
+    return same_files(first, second, FILES if source == first else FILES[1:])
 
 
 @pytest.mark.parametrize("gate", ["softmax", "sigmoid"])
@@ -108,7 +118,7 @@ def test_export_import_export_is_bit_identical(cluster, spec, root, tmp_path, re
         model.save_pretrained(source := root / f"{gate}-resaved", max_shard_size="100KB")
         assert (source / "model.safetensors.index.json").exists()
     cluster.submit(spec, hosts=2, set={**FROZEN, "init.path": source}).wait(timeout=600).export(tmp_path)
-    assert same_files(exported, tmp_path)
+    assert same_but_for_the_keys_of(source, exported, tmp_path)
 
 
 @pytest.mark.parametrize("name, kind", [("glm-4.5", "muon"), ("ernie-4.5", "adamw")])
@@ -227,7 +237,7 @@ def test_a_folder_that_was_written_twice_loads_as_in_transformers_or_is_refused(
     for shard in folder.glob("model-*"):
         shard.unlink()
     cluster.submit(spec, set=keys).wait(timeout=600).export(tmp_path)
-    assert same_files(root / "trained", tmp_path)
+    assert same_but_for_the_keys_of(folder, root / "trained", tmp_path)
     (folder / "adapter_config.json").write_text("{}")
     is_refused("merge the adapter")
 

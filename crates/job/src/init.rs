@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 use trimtab_data::{Dataset, Opener};
 use trimtab_model::ModelConfig;
-use trimtab_model::weights::{ModelFolder, OpenFile, with_twin_experts};
+use trimtab_model::weights::{BaseModel, ModelFolder, OpenFile, with_twin_experts};
 
 use crate::{JobError, JobSpec};
 
@@ -26,6 +26,21 @@ pub struct InitConfig {
     pub path: PathBuf,
     /// The digest that the weights must have. Binding fills it in.
     pub digest: Option<String>,
+}
+
+impl JobSpec {
+    /// Reads the folder of `[init]`. A spec that goes on with `earlier` keeps what the folder had declared by then.
+    pub(crate) fn bind_init(&mut self, data: &Dataset, earlier: Option<&Self>) -> Result<(), JobError> {
+        self.base = self.base.take().or_else(|| earlier?.base.clone());
+        let Some(init) = &self.init else { return Ok(()) };
+        let is_admitted = earlier.is_some_and(|spec| spec.init.is_some());
+        let folder = init.open(self, data.vocab(), data.opener())?;
+        self.init = Some(init.bind(self, &folder, data, is_admitted)?);
+        if !is_admitted {
+            self.base = Some(BaseModel::read(&folder, data.special_tokens().chat_template.is_some())?);
+        }
+        Ok(())
+    }
 }
 
 impl InitConfig {
@@ -101,8 +116,13 @@ impl InitConfig {
     }
 
     /// What a folder means is in doubt only for a new job. For one that `is_admitted`, its keys and digest settle it.
-    pub(crate) fn bind(&self, spec: &JobSpec, data: &Dataset, is_admitted: bool) -> Result<Self, JobError> {
-        let folder = self.open(spec, data.vocab(), data.opener())?;
+    fn bind(
+        &self,
+        spec: &JobSpec,
+        folder: &ModelFolder,
+        data: &Dataset,
+        is_admitted: bool,
+    ) -> Result<Self, JobError> {
         if !is_admitted {
             folder.check_unambiguous()?;
             if spec.torch.is_none() {
@@ -119,18 +139,18 @@ impl InitConfig {
         let own_model = spec.own_model()?;
         match &own_model {
             Some(_) if is_admitted => {}
-            Some(model) => model.check_config_of(&folder)?,
+            Some(model) => model.check_config_of(folder)?,
             None => self.check_native_config(&spec.model, data.opener())?,
         }
         if let Some(model) = &own_model {
-            model.check_format_of(&folder)?;
+            model.check_format_of(folder)?;
             let added: BTreeSet<_> =
                 model.parts().filter(|(_, it)| it.is_added).map(|(_, it)| it.name).collect();
             tensors.retain(|(name, _)| folder.has(name) || !added.contains(name));
         }
         let digest = folder.digest(tensors.clone())?;
         match &own_model {
-            Some(model) => model.check_tensors_of(&folder)?,
+            Some(model) => model.check_tensors_of(folder)?,
             None => {
                 let mut used: BTreeSet<_> = tensors.into_iter().map(|(name, _)| name).collect();
                 // Some programs save a tied matrix under both its names.

@@ -47,8 +47,7 @@ impl Job {
         spec.check_model_size(data.vocab())?;
         spec.own_model()?;
         spec.data.check_sources(data)?;
-        let is_admitted = earlier.is_some_and(|job| job.spec.init.is_some());
-        spec.init = spec.init.as_ref().map(|init| init.bind(&spec, data, is_admitted)).transpose()?;
+        spec.bind_init(data, earlier.map(|job| &job.spec))?;
         if spec.expects_tiny_gradients() {
             spec.numerics.tiny_gradients.get_or_insert(true);
         }

@@ -8,7 +8,7 @@ use toml::{Table, Value};
 
 use crate::{JobError, JobSpec};
 
-const FILLED_IN: [&str; 3] = ["model.digest", "torch.probe", "init.digest"];
+const FILLED_IN: [&str; 4] = ["base", "model.digest", "torch.probe", "init.digest"];
 const ONLY_MARGINS: &str = "`steer` has one update rule, which needs no gains";
 const EXPORT_INSTEAD: &str = "use `trimtab fork`, or `trimtab export` with init.path";
 /// Each key, the value that this version always behaves as, in TOML, and what to do instead.
@@ -40,8 +40,11 @@ pub(crate) fn refuse_in(job_file: &mut Table) -> Result<(), JobError> {
     }
 }
 
-/// Takes what was found in a model's own code out of a fork's job file as a report gives it. A fork has no other job file.
+/// Takes what submission has filled in out of a fork's job file as a report gives it. A fork has no other job file.
 pub(crate) fn unbind_fork(job_file: &mut Table) {
+    if job_file.contains_key("fork") {
+        take(job_file, "base");
+    }
     if job_file.contains_key("fork") && take(job_file, "torch.probe").is_some() {
         for key in ["digest", "layers", "hidden", "experts", "top_k", "heads", "gate"] {
             take(job_file, &format!("model.{key}"));

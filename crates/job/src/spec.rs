@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use trimtab_balance::BalanceConfig;
 use trimtab_data::DataConfig;
 use trimtab_model::torch::TorchConfig;
+use trimtab_model::weights::BaseModel;
 use trimtab_model::{ModelConfig, OptimizerConfig};
 use trimtab_numerics::{Precision, RowPrecision};
 
@@ -63,6 +64,8 @@ pub struct JobSpec {
     pub eval: EvalConfig,
     /// Weights to start from; without it, they are drawn from the seed.
     pub init: Option<InitConfig>,
+    /// What that folder declared beside its weights, for exports. Binding fills it in, and forks inherit it.
+    pub base: Option<BaseModel>,
     /// The saved step that this job goes on from. Only [`Job::fork`](crate::Job::fork) sets it.
     pub fork: Option<ForkPoint>,
     /// By dotted key, what an earlier version saved this job with and this one no longer offers.
@@ -98,6 +101,7 @@ impl JobSpec {
             priority: 0,
             save: SaveConfig::default(),
             eval: EvalConfig::default(),
+            base: None,
             torch: self.torch.as_ref().map(TorchConfig::result_keys),
             ..self.clone()
         };

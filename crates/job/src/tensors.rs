@@ -38,7 +38,8 @@ impl Job {
         {
             keys.insert("unmasks_gates".into(), true.into());
         }
-        Ok(trimtab_model::weights::config_json(config, stop_tokens))
+        let (base, stop_tokens) = (self.spec.base.clone().unwrap_or_default(), Vec::from_iter(stop_tokens));
+        Ok(trimtab_model::weights::config_json(config, &base, self.spec.model.seq_len, &stop_tokens))
     }
 
     /// Opens the folder of `[init]`, if the job has one. No weights are read yet.

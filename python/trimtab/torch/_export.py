@@ -16,6 +16,8 @@ from ._layers import StackedLayer
 from ._model import Model
 from ._unsaved import differing
 
+_CONTEXT = "max_position_embeddings"
+
 
 def from_pretrained(folder: str | Path) -> nn.Module:
     """Returns the exported model in evaluation mode. It routes with the saved bias, as the job's evaluations did.
@@ -72,10 +74,15 @@ def from_pretrained(folder: str | Path) -> nn.Module:
                     for name in names
                 ]
                 _fill((it.part_of(it.source.detach()) for it in layer.weights(number)), tensors)
+    settings = folder / "generation_config.json"
+    declared = json.loads(settings.read_text()) if settings.exists() else {}
     for module in model.module.modules():
         # `model()` has given it the token of the class's own tokenizer.
         if hasattr(generation := getattr(module, "generation_config", None), "eos_token_id"):
             setattr(generation, "eos_token_id", job.get("end_of_text", config.get("eos_token_id")))
+            vars(generation).update(declared)
+            if _CONTEXT in config and hasattr(built := getattr(module, "config", None), _CONTEXT):
+                setattr(built, _CONTEXT, config[_CONTEXT])
     keep_files_with(model.module, code, model.files)
     if opened:
         run_in(model.module, code, model.files)

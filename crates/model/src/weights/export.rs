@@ -1,14 +1,15 @@
 //! The files of an export.
 //!
-//! They depend on the weights, the model's sizes and the tokenizer alone: no step, time or job is
-//! written into them.
+//! They depend on the weights, the model's sizes, its base model's settings and the tokenizer alone: no step, time or
+//! job is written into them.
 
 use safetensors::Dtype;
 use safetensors::tensor::{Metadata, TensorInfo};
 use serde_json::{Value, json};
 
-use crate::weights::TensorList;
+use crate::weights::base::EOS;
 use crate::weights::same_config::computes_with_eos;
+use crate::weights::{BaseModel, TensorList};
 
 /// For these model types `AutoTokenizer` ignores `tokenizer_class`, and splits text in the family's own way, unless the
 /// folder brings a class of its own.
@@ -29,6 +30,8 @@ pub enum ExportFile {
     Weights,
     /// The model's sizes.
     Config,
+    /// How to generate text. It exists if the base model had it, or if `config.json` cannot hold the stop tokens.
+    GenerationConfig,
     /// The data set's tokenizer.
     Tokenizer,
     /// What `AutoTokenizer` needs beside it.
@@ -43,7 +46,7 @@ impl ExportFile {
 
     /// The file with this [`name`](Self::name).
     pub fn named(name: &str) -> Option<Self> {
-        Self::ALL.into_iter().chain([Self::Code]).find(|file| file.name() == name)
+        Self::ALL.into_iter().chain([Self::GenerationConfig, Self::Code]).find(|file| file.name() == name)
     }
 
     /// The name under which transformers looks for it.
@@ -51,6 +54,7 @@ impl ExportFile {
         match self {
             Self::Weights => "model.safetensors",
             Self::Config => "config.json",
+            Self::GenerationConfig => "generation_config.json",
             Self::Tokenizer => "tokenizer.json",
             Self::TokenizerConfig => "tokenizer_config.json",
             Self::Code => "code",
@@ -76,27 +80,58 @@ pub fn safetensors_header(tensors: TensorList) -> (Vec<u8>, u64) {
     (header, file_bytes)
 }
 
-/// The contents of [`ExportFile::Config`], given the model's keys and the tokens at which generation stops.
+/// The contents of [`ExportFile::Config`], given the model's keys, the length of the job's sequences, and the tokens at
+/// which its data stops generation.
 ///
 /// The class of a job's own model may compute with `eos_token_id`, or take only one. They are then `trimtab.end_of_text`.
-pub fn config_json(mut json: Value, stop_tokens: impl IntoIterator<Item = u32>) -> Vec<u8> {
-    let tokens = Vec::from_iter(stop_tokens);
-    let (first, are_several) = (json!(tokens.first()), tokens.len() > 1);
-    let all = if are_several { json!(tokens) } else { first.clone() };
+pub fn config_json(mut json: Value, base: &BaseModel, seq_len: usize, stop_tokens: &[u32]) -> Vec<u8> {
+    base.add_to_config(&mut json, seq_len);
+    let declared = base.stop_tokens();
+    let all = with_stop_tokens(&declared, stop_tokens);
     let is_own = json.get("trimtab").is_some_and(Value::is_object);
     let keeps_eos = is_own && json.as_object().is_some_and(computes_with_eos);
+    let first_of_several = all.get(0).filter(|_| is_own && !declared.is_array());
     if !keeps_eos {
-        json["eos_token_id"] = if is_own { first } else { all.clone() };
+        json[EOS] = first_of_several.unwrap_or(&all).clone();
     }
-    if keeps_eos || is_own && are_several {
+    if keeps_eos || first_of_several.is_some() {
         json["trimtab"]["end_of_text"] = all;
     }
     pretty(&json)
 }
 
+/// The contents of [`ExportFile::GenerationConfig`], if the export has one, given those of [`ExportFile::Config`].
+pub fn generation_config_json(config_json: &[u8], base: &BaseModel, stop_tokens: &[u32]) -> Option<Vec<u8>> {
+    let config: Value = serde_json::from_slice(config_json).unwrap_or_default();
+    let set_aside = config.pointer("/trimtab/end_of_text");
+    let mut json = base.generation_config().or(set_aside.map(|_| json!({})))?;
+    // Where this file exists, transformers takes no stop token from `config.json`.
+    let declared = json.get(EOS).filter(|it| !it.is_null()).or(set_aside).unwrap_or(&config[EOS]);
+    let all = with_stop_tokens(declared, stop_tokens);
+    if !all.is_null() {
+        json[EOS] = all;
+    }
+    Some(pretty(&json))
+}
+
+/// A value of `eos_token_id` that has `tokens` too. It is `declared` itself if that lacks none.
+fn with_stop_tokens(declared: &Value, tokens: &[u32]) -> Value {
+    let old = declared.as_array().map_or(std::slice::from_ref(declared), Vec::as_slice);
+    let new = Vec::from_iter(tokens.iter().map(|token| json!(token)));
+    if new.iter().all(|token| old.contains(token)) {
+        return declared.clone();
+    }
+    let others = old.iter().filter(|token| !token.is_null() && !new.contains(token));
+    match Vec::from_iter(new.iter().chain(others))[..] {
+        [only] => only.clone(),
+        ref all => json!(all),
+    }
+}
+
 /// The contents of [`ExportFile::TokenizerConfig`], given the keys that name special tokens and the contents of
 /// [`ExportFile::Config`].
-pub fn tokenizer_config_json(mut special_tokens: Value, config_json: &[u8]) -> Vec<u8> {
+pub fn tokenizer_config_json(mut special_tokens: Value, config_json: &[u8], base: &BaseModel) -> Vec<u8> {
+    base.add_to_tokenizer_config(&mut special_tokens);
     let config: Value = serde_json::from_slice(config_json).unwrap_or_default();
     if TYPES_WITH_OWN_TOKENIZER.iter().any(|name| config["model_type"] == *name) {
         special_tokens["auto_map"] = json!({ "AutoTokenizer": [null, "plain_tokenizer.PlainTokenizer"] });

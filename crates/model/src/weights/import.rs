@@ -16,8 +16,8 @@ use half::{bf16, f16};
 use safetensors::Dtype;
 use safetensors::tensor::{Metadata, TensorInfo};
 use serde::Deserialize;
-use serde_json::Value;
 use serde_json::value::RawValue;
+use serde_json::{Map, Value};
 
 use crate::weights::twin::{has_a_row_for_each_expert, twin_of};
 use crate::weights::{ExportFile, FolderError, TensorList, TensorSum};
@@ -164,6 +164,18 @@ impl ModelFolder {
     pub(crate) fn config(&self) -> Result<Value, FolderError> {
         let path = self.path.join(ExportFile::Config.name());
         Ok(read_if_present(&path, &self.open, read_json)?.unwrap_or_default())
+    }
+
+    /// The keys of one of its JSON files, if it has that.
+    pub(super) fn keys_in(&self, file: ExportFile) -> Result<Option<Map<String, Value>>, FolderError> {
+        let read = |file| Ok(serde_json::from_value(read_json(file)?)?);
+        read_if_present(&self.path.join(file.name()), &self.open, read)
+    }
+
+    /// The text of one of its files, if it has that.
+    pub(super) fn text_in(&self, name: &str) -> Result<Option<String>, FolderError> {
+        let read = |file| String::from_utf8(read_text(file)?).map_err(io::Error::other);
+        read_if_present(&self.path.join(name), &self.open, read)
     }
 
     /// The CRC-32 of the bytes of a tensor that the folder has.

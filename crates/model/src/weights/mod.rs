@@ -2,6 +2,7 @@
 //!
 //! Neither direction holds a whole model in memory. Exporting what was imported gives the same bytes.
 
+mod base;
 mod digest;
 mod export;
 mod import;
@@ -12,8 +13,12 @@ mod twin;
 use std::path::{Path, PathBuf};
 
 use crate::{Gate, Layout, ModelConfig, ModelLayout, Role, hugging_face};
+pub use base::BaseModel;
 pub use digest::TensorSum;
-pub use export::{ExportFile, TOKENIZER_MODULE, config_json, safetensors_header, tokenizer_config_json};
+pub use export::{
+    ExportFile, TOKENIZER_MODULE, config_json, generation_config_json, safetensors_header,
+    tokenizer_config_json,
+};
 pub use import::{ModelFolder, OpenFile};
 pub use own_model::{OwnModel, OwnModelSizes, TensorPart, Vector};
 pub use twin::{twin_tensors, with_twin_experts};

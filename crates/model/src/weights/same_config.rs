@@ -5,6 +5,8 @@
 
 use serde_json::{Map, Value};
 
+use crate::weights::base::EOS;
+
 type Keys = Map<String, Value>;
 
 /// These describe the file, generation, initialisation or training, or choose among kernels.
@@ -29,7 +31,6 @@ const IGNORED: [&str; 16] = [
     "max_position_embeddings",
 ];
 const ROPE_TABLES: [&str; 2] = ["rope_scaling", "rope_parameters"];
-const EOS: &str = "eos_token_id";
 const TOKEN_ID: &str = "_token_id";
 const IGNORED_PARTS: [&str; 6] = [TOKEN_ID, "dropout", "pdrop", "jitter", "aux_loss", "z_loss"];
 
@@ -73,8 +74,7 @@ pub(crate) fn first_difference(
     // A class with several kinds of layers has a table of RoPE's keys for each.
     let our_rope = of_rope(model);
     let our_tables = || our_rope.values().filter_map(Value::as_object);
-    let scales_rope =
-        our_tables().chain([&ours]).any(|keys| keys.get("rope_type").is_some_and(|it| it != "default"));
+    let scales_rope = scales_rope(model);
     let counts = |key: &str| !is_ignored(key) || (scales_rope && key == "max_position_embeddings");
     let undeclared = undeclared_keys().into_iter().filter_map(|(key, neutral)| {
         let their = theirs.get(key).filter(|it| !ours.contains_key(key) && !it.is_null())?;
@@ -118,6 +118,13 @@ fn other_token(folder: &Keys, model: &Keys) -> Option<(String, Value, Value)> {
         (Value::Object(theirs), Value::Object(ours)) => other_token(theirs, ours),
         _ => None,
     })
+}
+
+/// Whether any kind of layer has another RoPE than the plain one.
+pub(super) fn scales_rope(config: &Keys) -> bool {
+    let (rope, top) = (of_rope(config), with_rope_at_top(config));
+    let mut tables = rope.values().filter_map(Value::as_object).chain([&top]);
+    tables.any(|keys| keys.get("rope_type").is_some_and(|it| it != "default"))
 }
 
 /// Older files have RoPE's keys at the top and in `rope_scaling`.

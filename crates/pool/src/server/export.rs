@@ -24,7 +24,7 @@ use trimtab_data::{DataError, DataRoots, Dataset};
 use trimtab_job::Job;
 use trimtab_job::export::{Runs, exported_bytes, exported_tensors};
 use trimtab_job::placement::Chunks;
-use trimtab_model::weights::{ExportFile, safetensors_header, tokenizer_config_json};
+use trimtab_model::weights::{ExportFile, generation_config_json, safetensors_header, tokenizer_config_json};
 
 use super::Server;
 use super::budget::Work;
@@ -50,7 +50,7 @@ struct Extent {
     get, path = "/v1/jobs/{job}/export/{file}",
     params(
         ("job" = String, Path),
-        ("file" = String, Path, description = "model.safetensors, config.json, tokenizer.json, tokenizer_config.json or code"),
+        ("file" = String, Path, description = "model.safetensors, config.json, generation_config.json, tokenizer.json, tokenizer_config.json or code"),
         ExportQuery,
     ),
     responses((
@@ -69,7 +69,7 @@ pub(super) async fn export(
     let id = find_own(&leader, &caller, &job)?.id;
     let file = ExportFile::named(&name).ok_or_else(|| {
         ApiError::not_found(format!(
-            "an export has only {} and code",
+            "an export has only {}, generation_config.json and code",
             ExportFile::ALL.map(ExportFile::name).join(", ")
         ))
     })?;
@@ -144,19 +144,27 @@ async fn contents(
 ) -> Result<(Extent, Contents), ApiError> {
     let job = saved.job();
     let once = |bytes: Vec<u8>| stream::once(future::ok(bytes.into()));
+    let base = job.spec.base.clone().unwrap_or_default();
     let whole = match file {
-        ExportFile::Config => {
+        ExportFile::Config | ExportFile::GenerationConfig => {
             saved.check_job_file()?;
             // The weights stay usable when the data is gone. The tokenizer's files then report that.
             let stop_tokens = from_data(job, roots, Dataset::stop_tokens).unwrap_or_default();
-            job.config_json(stop_tokens, saved.manifest().numerics).map_err(ApiError::internal)?
+            let config = job
+                .config_json(stop_tokens.clone(), saved.manifest().numerics)
+                .map_err(ApiError::internal)?;
+            match file {
+                ExportFile::Config => config,
+                _ => generation_config_json(&config, &base, &stop_tokens)
+                    .ok_or_else(|| ApiError::not_found("the model has no settings for generation"))?,
+            }
         }
         ExportFile::Tokenizer => from_data(job, roots, Dataset::exported_tokenizer_json)?,
         ExportFile::TokenizerConfig => {
             saved.check_job_file()?;
             let keys = |data: &Dataset| Ok(data.special_tokens().tokenizer_config(&data.tokenizer_json()?));
             let config = job.config_json(None, saved.manifest().numerics).map_err(ApiError::internal)?;
-            tokenizer_config_json(from_data(job, roots, keys)?, &config)
+            tokenizer_config_json(from_data(job, roots, keys)?, &config, &base)
         }
         ExportFile::Code => {
             let upload =

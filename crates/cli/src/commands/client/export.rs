@@ -52,6 +52,10 @@ pub async fn run(Args { target, out, step }: Args, output: Output) -> Outcome {
         }
         fetched => fetched?,
     };
+    match fetch(ExportFile::GenerationConfig).await {
+        Ok(_) | Err(ClientError::Refused { status: 404, .. }) => {}
+        Err(error) => return Err(error.into()),
+    }
     match fetch(ExportFile::Tokenizer).await {
         // Data gets moved and deleted. That must not lock the weights in.
         Err(ClientError::Refused { status: 409, message }) => {
@@ -73,10 +77,6 @@ pub async fn run(Args { target, out, step }: Args, output: Output) -> Outcome {
         fs::remove_file(&path)?;
         code.unpack(&path)?;
         loader = "trimtab.torch";
-        if let Some(end_of_text) = own_model.get("end_of_text") {
-            let generation = json!({ "eos_token_id": end_of_text });
-            fs::write(staged.path().join("generation_config.json"), format!("{generation:#}\n"))?;
-        }
         if own_model["adds_bias"] == true {
             output.note(format_args!(
                 "warning: this model's class has no place for the router's bias, which is exported as \

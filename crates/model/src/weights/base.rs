@@ -1,0 +1,109 @@
+//! What the folder of a job's initial weights declared beside them, such as its context length and how to generate text.
+//!
+//! Invariants:
+//! - It is read once, when the job is submitted, and is stored with the job. No export needs the folder.
+//! - An export keeps every key, except those that describe the folder's own files and those that the job has changed.
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, json};
+
+use crate::weights::same_config::scales_rope;
+use crate::weights::{ExportFile, FolderError, ModelFolder};
+
+type Keys = Map<String, Value>;
+
+/// A quarter of what a stored job file may hold.
+const BYTES_MAX: usize = 64 << 10;
+const TEMPLATE_FILE: &str = "chat_template.jinja";
+const TEMPLATE: &str = "chat_template";
+const CONTEXT: &str = "max_position_embeddings";
+pub(super) const EOS: &str = "eos_token_id";
+/// These describe the files of a folder, and not its model.
+const FILE_KEYS: [&str; 6] =
+    ["architectures", "auto_map", "dtype", "tie_word_embeddings", "transformers_version", "trimtab"];
+/// These count the layers for multi-token prediction, which a job does not load.
+const PREDICTION_KEYS: [&str; 3] = ["num_nextn_predict_layers", "num_mtp_layers", "mtp_num_hidden_layers"];
+/// The keys of `tokenizer_config.json` that change no token of a text. The others come from the job's data.
+const TOKENIZER_KEYS: [&str; 4] = ["model_max_length", "padding_side", "truncation_side", TEMPLATE];
+
+/// The settings of the model that a job starts from. Each is the text of a JSON object, since TOML has no null.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BaseModel {
+    config: Option<String>,
+    generation_config: Option<String>,
+    tokenizer_config: Option<String>,
+}
+
+impl BaseModel {
+    /// The folder's chat template is kept only if the job's data has none.
+    pub fn read(folder: &ModelFolder, data_has_template: bool) -> Result<Self, FolderError> {
+        let mut tokenizer = folder.keys_in(ExportFile::TokenizerConfig)?.unwrap_or_default();
+        tokenizer.retain(|key, value| TOKENIZER_KEYS.contains(&key.as_str()) && !value.is_null());
+        if data_has_template {
+            tokenizer.remove(TEMPLATE);
+        } else if let Some(template) = folder.text_in(TEMPLATE_FILE)? {
+            tokenizer.insert(TEMPLATE.into(), template.into());
+        }
+        // transformers writes 10^30 for a tokenizer without a limit.
+        tokenizer.retain(|_, value| !value.is_f64());
+        let texts = [
+            folder.keys_in(ExportFile::Config)?,
+            folder.keys_in(ExportFile::GenerationConfig)?,
+            Some(tokenizer).filter(|keys| !keys.is_empty()),
+        ]
+        .map(|keys| keys.map(|keys| Value::Object(keys).to_string()));
+        let bytes: usize = texts.iter().flatten().map(String::len).sum();
+        if bytes > BYTES_MAX {
+            return Err(folder.error(format!(
+                "has {bytes} bytes in its config.json, generation_config.json and chat template, and a job keeps at \
+                 most {BYTES_MAX} for its exports; shorten them"
+            )));
+        }
+        let [config, generation_config, tokenizer_config] = texts;
+        Ok(Self { config, generation_config, tokenizer_config })
+    }
+
+    /// Adds to the `config.json` of a job that trains on sequences of `seq_len`. Submission has checked that the two
+    /// compute the same, if they are of one class.
+    pub(super) fn add_to_config(&self, config: &mut Value, seq_len: usize) {
+        let declared = keys(&self.config);
+        let is_same_class = declared.get("model_type") == config.get("model_type");
+        // A scaled RoPE may derive its frequencies from the context length.
+        let trained_len = if scales_rope(&declared) { 0 } else { seq_len as u64 };
+        for (key, value) in declared {
+            let is_ours = FILE_KEYS.contains(&key.as_str())
+                || key.starts_with('_')
+                || config.pointer("/trimtab/args").is_some_and(|args| args.get(&key).is_some());
+            if is_ours || !(is_same_class || key == CONTEXT || key.ends_with("_token_id")) {
+                continue;
+            }
+            config[&key] = match key.as_str() {
+                CONTEXT => value.as_u64().map_or(value, |length| json!(length.max(trained_len))),
+                "torch_dtype" => json!("float32"),
+                key if PREDICTION_KEYS.contains(&key) && !value.is_null() => {
+                    config.get(key).cloned().unwrap_or(json!(0))
+                }
+                _ => value,
+            };
+        }
+    }
+
+    /// The keys of its `generation_config.json`, if it has that file.
+    pub(super) fn generation_config(&self) -> Option<Value> {
+        self.generation_config.is_some().then(|| keys(&self.generation_config).into())
+    }
+
+    /// The value of `eos_token_id` in its `config.json`.
+    pub(super) fn stop_tokens(&self) -> Value {
+        keys(&self.config).remove(EOS).unwrap_or_default()
+    }
+
+    pub(super) fn add_to_tokenizer_config(&self, config: &mut Value) {
+        keys(&self.tokenizer_config).into_iter().for_each(|(key, value)| config[key] = value);
+    }
+}
+
+fn keys(text: &Option<String>) -> Keys {
+    text.as_ref().and_then(|text| serde_json::from_str(text).ok()).unwrap_or_default()
+}
