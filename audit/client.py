@@ -18,7 +18,7 @@ from contextlib import suppress
 
 from common import Log, fingerprint
 
-NO_ANSWER = (0, 429, 503)
+NO_ANSWER = (0, 412, 429, 503)
 
 
 class Client:
@@ -33,12 +33,19 @@ class Client:
         server, sent = server or random.choice(self.servers), time.time()
         connection = http.client.HTTPSConnection(server, 7400, timeout=2, context=self.trust)
         headers = {"Authorization": f"Bearer {self.tokens[user]}", "Content-Type": "application/json"}
+
+        def exchange(method, path, body=None):
+            connection.request(method, f"/v1/{path}", body, headers)
+            response = connection.getresponse()
+            return response.status, json.loads(response.read() or "null")
+
         try:
             connection.connect()
             connection.sock.settimeout(timeout)
-            connection.request(method, f"/v1/{path}", body and json.dumps(body), headers)
-            response = connection.getresponse()
-            code, answer = response.status, json.loads(response.read() or "null")
+            code, answer = (200, None) if method == "GET" else exchange("GET", "sequencer")
+            if code == 200:
+                headers |= {"Trimtab-Sequencer": answer["sequencer"]} if answer else {}
+                code, answer = exchange(method, path, body and json.dumps(body))
         except (OSError, http.client.HTTPException) as error:
             code, answer = 0, {"error": repr(error)}
         finally:

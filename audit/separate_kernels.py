@@ -122,6 +122,11 @@ class Clients:
 
     def ask(self, user, path, body=None, method=None):
         headers = {"Authorization": f"Bearer {self.tokens[user]}", "Content-Type": "application/json"}
+        if body or method not in (None, "GET"):
+            code, issued = self.ask(user, "sequencer")
+            if code != 200:
+                return code, None
+            headers["Trimtab-Sequencer"] = issued["sequencer"]
         request = urllib.request.Request(f"{self.url}/v1/{path}", body and json.dumps(body).encode(), headers, method=method)
         try:
             return 200, json.loads(urllib.request.urlopen(request, timeout=15).read() or "null")

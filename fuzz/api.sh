@@ -19,7 +19,9 @@ before=$(pids)
 
 # A valid request may still name a job that cannot run, which no schema can express.
 fuzz() {
-  schemathesis "$@" "$(listed url)/v1/openapi.json" --header "Authorization: Bearer $(listed token)" \
+  local token="Authorization: Bearer $(listed token)" sequencer
+  sequencer=$(curl -sS --noproxy '*' -H "$token" "$(listed url)/v1/sequencer" | cut -d'"' -f4)
+  schemathesis "$@" "$(listed url)/v1/openapi.json" --header "$token" --header "Trimtab-Sequencer: $sequencer" \
     --checks all --exclude-checks positive_data_acceptance --request-timeout 30
 }
 # First with names that exist, so that requests get past "no such job"; then with any.

@@ -182,7 +182,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [G2](bug-g2-lull-without-a-microbatch.md) | A job with a gradient log deadlocked when a slow group of hosts got no microbatch. |
 | [G3, G4](bug-g3-g4-long-entries.md) | With a gradient log and a high `save.every`, a large job never saved a step. |
 | [K1](bug-k1-late-removal.md) | A late removal took the files of a fork that was confirmed. |
-| [K2](bug-k2-restore-and-power-cut.md) | Files that a restore has put back are lost in a power cut (narrowed; the rest cannot be fixed). |
+| [K2](bug-k2-restore-and-power-cut.md) | Files that a restore has put back are lost in a power cut (narrowed, and then closed by refusing it). |
 | [K3](bug-k3-recent-backup-of-a-member.md) | A backup of an etcd member's last two seconds could vote (fixed for folders; single files remain). |
 | [K4](bug-k4-only-256-jobs.md) | Only the 256 newest jobs were remembered when the store was lost. |
 | [K5](bug-k5-lines-of-an-unsaved-step.md) | A job's log showed what an unsaved step had printed. |

@@ -51,7 +51,7 @@ def N1182():
     need(until(lambda: status(old).get("saved_step"), 120), "the job saved no step")
     pool.cut([pair for host in pool.hosts for pair in ((old, host), (host, old))])
     new.start()
-    need(until(lambda: pool.send(new, "POST", "jobs/job/cancel")[0] == 200, 120), "the cancel was not confirmed")
+    need(until(lambda: pool.send_in_sequence(new, "POST", "jobs/job/cancel")[0] == 200, 120), "the cancel was not confirmed")
     if state := until(lambda: status(old).get("state"), 30):
         return [f"after the cancel, the old server says that the job is {state}"]
 

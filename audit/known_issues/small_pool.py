@@ -42,6 +42,8 @@ class SmallPool:
         """Returns the answer, or nothing if the request failed."""
         connection = http.client.HTTPConnection("127.0.0.1", API_PORT, timeout=seconds)
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        if body:
+            headers["Trimtab-Sequencer"] = self.ask("sequencer", token=token).get("sequencer", "0-0")
         try:
             connection.request("POST" if body else "GET", f"/v1/{path}", body and json.dumps(body), headers)
             answer = connection.getresponse()

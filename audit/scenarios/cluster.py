@@ -54,6 +54,11 @@ class Cluster:
             self.layout["url"].split(",")[0],
             {"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
         )
+        if method != "GET":
+            code, issued = self.ask(token, "sequencer", timeout=timeout)
+            if code != 200:
+                return code, None
+            headers["Trimtab-Sequencer"] = issued["sequencer"]
         request = urllib.request.Request(
             f"{url}/v1/{path}", body and json.dumps(body).encode(), headers, method=method
         )

@@ -84,6 +84,7 @@ def diverged_step_is_never_saved(cluster):
 def submission(cluster, token, job_file):
     """The status and the error. The command would look at the paths itself."""
     headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+    headers["Trimtab-Sequencer"] = cluster.ask(token, "sequencer", timeout=60)[1]["sequencer"]
     body = json.dumps({"job_file": job_file}).encode()
     try:
         return urlopen(Request(f"{cluster.layout['url']}/v1/jobs", body, headers), timeout=60).status, None

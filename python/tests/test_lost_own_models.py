@@ -24,6 +24,8 @@ def call(pool, path, body=None):
     with open(f"{pool.dir}/cluster.json") as file:
         cluster = json.load(file)
     headers = {"Authorization": f"Bearer {cluster['token']}", "Content-Type": "application/json"}
+    if body is not None:
+        headers["Trimtab-Sequencer"] = json.loads(call(pool, "sequencer"))["sequencer"]
     with urllib.request.urlopen(urllib.request.Request(f"{cluster['url']}/v1/{path}", body, headers)) as response:
         return response.read().decode()
 

@@ -197,6 +197,8 @@ def test_a_job_with_an_earlier_versions_probe_and_its_fork_are_submitted_again(p
     def call(path, body=None):
         cluster = json.loads(Path(pool.dir, "cluster.json").read_text())
         headers = {"Authorization": f"Bearer {cluster['token']}", "Content-Type": "application/json"}
+        if body is not None:
+            headers["Trimtab-Sequencer"] = json.loads(call("sequencer"))["sequencer"]
         request = urllib.request.Request(f"{cluster['url']}/v1/{path}", body, headers)
         with urllib.request.urlopen(request) as response:
             return response.read().decode()

@@ -158,6 +158,8 @@ class Lab:
         request = urllib.request.Request(self.listing()["url"] + path, data, headers)
 
         def answer():
+            if body:
+                request.add_header("Trimtab-Sequencer", self.request(pool, "/v1/sequencer")[1]["sequencer"])
             try:
                 with urllib.request.urlopen(request) as response:
                     return response.status, json.load(response)

@@ -1,12 +1,15 @@
 //! A request acts on the job that was named, when one job's id is another's name and however often it is sent.
 
+use crate::security::sequencer;
 use crate::support::Workspace;
 
 fn delete(workspace: &Workspace, job: &str) -> String {
     let pool = workspace.listing("pool");
     let (token, url) = (pool.token, pool.url);
+    let sequencer = sequencer(&workspace.process("pool", "s0").address, &token);
     let request = format!(
-        "-s --retry 100 --retry-delay 1 --noproxy * -X DELETE -o answer -w %{{http_code}} --oauth2-bearer {token} {url}/v1/jobs/{job}"
+        "-s --retry 100 --retry-delay 1 --noproxy * -X DELETE -H Trimtab-Sequencer:{sequencer} \
+         -o answer -w %{{http_code}} --oauth2-bearer {token} {url}/v1/jobs/{job}"
     );
     String::from_utf8(workspace.command("curl", &request).output().unwrap().stdout).unwrap()
 }

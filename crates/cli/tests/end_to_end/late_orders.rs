@@ -9,7 +9,7 @@ use std::{fs, thread};
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::security::{add_user, claim_id, next_status, open_request, status_of};
+use crate::security::{add_user, claim_id, headers, next_status, open_request, status_of};
 use crate::support::{Workspace, signal, wait_for};
 
 /// It asks for more hosts than there are, so it stays as the orders leave it.
@@ -122,7 +122,7 @@ fn every_server_keeps_a_plain_clients_request_that_was_held_up_from_undoing_its_
         submit(2);
         // If the leader has changed meanwhile, the refusal has come already.
         let _ = held.write_all(body(1).as_bytes());
-        assert_eq!(next_status(&mut held), 503, "{}", server.id);
+        assert!([412, 503].contains(&next_status(&mut held)), "{}", server.id);
         assert_eq!(workspace.ask(&format!("status {}", server.id))["priority"], 2);
     }
 }
@@ -168,7 +168,7 @@ fn a_plain_clients_request_that_is_held_up_between_a_standby_and_the_leader_undo
     let order = |address: &str, order: &str| {
         // A server that is starting may refuse or reset the connection.
         let (mut stream, mut start) = (TcpStream::connect(address).ok()?, [0; "HTTP/1.1 200".len()]);
-        let headers = format!("Host: pool\r\nAuthorization: Bearer {}\r\nContent-Length: 0", pool.token);
+        let headers = headers(address, "POST", &pool.token);
         write!(stream, "POST /v1/jobs/a/{order} HTTP/1.1\r\n{headers}\r\n\r\n").ok()?;
         stream.read_exact(&mut start).ok()?;
         str::from_utf8(&start[9..]).ok()?.parse::<u16>().ok()
@@ -196,7 +196,6 @@ fn a_plain_clients_request_that_a_frozen_server_had_not_read_undoes_no_later_ord
     workspace.ask(&format!("{SUBMIT} --id a"));
     let (token, servers) =
         (workspace.listing("pool").token, ["s0", "s1"].map(|id| workspace.process("pool", id)));
-    let request = |line| format!("{line} HTTP/1.1\r\nHost: pool\r\nAuthorization: Bearer {token}\r\n\r\n");
     let order = |server: &str, order| {
         let status = || status_of(server, "POST", &format!("/v1/jobs/a/{order}"), &token, "");
         wait_for("a leader", || (status() == 200).then_some(()));
@@ -205,6 +204,8 @@ fn a_plain_clients_request_that_a_frozen_server_had_not_read_undoes_no_later_ord
     for (frozen, other, is_used) in [(0, 1, false), (0, 1, false), (0, 1, true), (1, 0, true)] {
         let (frozen, other) = (&servers[frozen], &servers[other]);
         order(&frozen.address, "resume");
+        let headers = headers(&frozen.address, "POST", &token);
+        let request = |line| format!("{line} HTTP/1.1\r\n{headers}\r\n\r\n");
         let used = is_used.then(|| {
             let mut stream = TcpStream::connect(&frozen.address).unwrap();
             stream.write_all(request("HEAD /v1/health").as_bytes()).unwrap();
@@ -367,9 +368,7 @@ fn a_store_that_has_gone_back_refuses_no_order_for_the_state_that_a_job_once_had
     assert_eq!(hosts.matches(r#""may_be_stale":true"#).count(), 3, "{hosts}");
 }
 
-/// Known issue N343. The attempt is what the program of an earlier version sends.
 #[test]
-#[should_panic(expected = "the pause was undone")]
 fn an_attempt_without_a_sequencer_that_no_server_had_read_undoes_no_later_order() {
     let mut workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 2");
@@ -377,8 +376,19 @@ fn an_attempt_without_a_sequencer_that_no_server_had_read_undoes_no_later_order(
     let attempt = String::from_utf8(hold_first_attempt(&mut workspace, "resume a")).unwrap();
     let lines = attempt.split_inclusive("\r\n").filter(|line| !line.starts_with("trimtab-sequencer"));
     workspace.ask("pause a");
-    deliver(&workspace, String::from_iter(lines).as_bytes());
+    assert_eq!(deliver(&workspace, String::from_iter(lines).as_bytes()), 428);
     assert_eq!(workspace.ask("status a")["state"], "paused", "the pause was undone");
+
+    let pool = workspace.listing("pool");
+    let resume = || {
+        workspace.command(
+            "curl",
+            &format!("-s --noproxy * -X POST --oauth2-bearer {} {}/v1/jobs/a/resume", pool.token, pool.url),
+        )
+    };
+    let refusal = String::from_utf8(resume().output().unwrap().stdout).unwrap();
+    resume().args(["-H", refusal.split('\'').nth(1).unwrap()]).output().unwrap();
+    assert_ne!(workspace.ask("status a")["state"], "paused", "{refusal}");
 }
 
 /// N1071: a job that waits in the place of a lost one has no status.
@@ -392,10 +402,13 @@ fn a_forced_deletion_by_id_does_not_ask_for_the_jobs_status() {
         for connection in pool.incoming() {
             let mut client = BufReader::new(connection.unwrap());
             let request = String::from_utf8(read_request(&mut client)).unwrap();
-            let status = if request.starts_with("DELETE") { "204 No Content" } else { "404 Not Found" };
+            let (status, body) = match &request {
+                it if it.starts_with("DELETE") => ("204 No Content", ""),
+                it if it.starts_with("GET /v1/sequencer") => ("200 OK", r#"{"sequencer": "1-1"}"#),
+                _ => ("404 Not Found", ""),
+            };
             tell.send(request).unwrap();
-            write!(client.get_mut(), "HTTP/1.1 {status}\r\ncontent-length: 0\r\nconnection: close\r\n\r\n")
-                .unwrap();
+            write!(client.get_mut(), "HTTP/1.1 {status}\r\nconnection: close\r\n\r\n{body}").unwrap();
         }
     });
     assert_eq!(workspace.run("delete id:waiting --force")[0]["deleted"], true);

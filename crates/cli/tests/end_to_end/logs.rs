@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::process::Stdio;
 
+use crate::security::sequencer;
 use crate::support::{Background, Workspace, wait_until};
 
 /// The leader logs each start of a generation under its own lock, and a reader of the log needs that lock too.
@@ -22,7 +23,11 @@ fn readers_of_a_log_never_stop_the_leader() {
     let read = format!("{}/v1/jobs/j/logs#[1-10000000]", pool.url);
     let mut readers = [(); 4].map(|()| Background(curl(&read).spawn().unwrap()));
     for action in ["pause", "resume"].repeat(100) {
-        let status = curl(&format!("-X POST {}/v1/jobs/j/{action}", pool.url)).status().unwrap();
+        let sequencer = sequencer(&workspace.process("pool", "s0").address, &pool.token);
+        let status =
+            curl(&format!("-X POST -H Trimtab-Sequencer:{sequencer} {}/v1/jobs/j/{action}", pool.url))
+                .status()
+                .unwrap();
         assert!(status.success(), "the leader did not answer a {action}: {status}");
     }
     assert!(readers.iter_mut().all(|reader| reader.0.try_wait().unwrap().is_none()));

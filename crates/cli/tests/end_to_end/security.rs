@@ -9,10 +9,37 @@ use serde_json::Value;
 
 use crate::support::{Background, PROGRAM, Workspace, wait_for, wait_until};
 
-/// The status of one HTTP request.
-pub fn status_of(address: &str, method: &str, path: &str, token: &str, body: &str) -> u16 {
-    let mut stream = TcpStream::connect(address).unwrap();
+/// A new sequencer, or one that no leader takes if this server gives the token none.
+pub fn sequencer(address: &str, token: &str) -> String {
+    let ask = || {
+        let (mut stream, mut answer) = (TcpStream::connect(address).ok()?, String::new());
+        write!(stream, "GET /v1/sequencer HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").ok()?;
+        stream.read_to_string(&mut answer).ok()?;
+        let body: Value = serde_json::from_str(answer.split_once("\r\n\r\n")?.1).ok()?;
+        Some(body["sequencer"].as_str()?.to_owned())
+    };
+    ask().unwrap_or("0-0".into())
+}
+
+/// Those of a request with this method, as docs/api.md asks for them.
+pub fn headers(address: &str, method: &str, token: &str) -> String {
     let headers = format!("Host: pool\r\nAuthorization: Bearer {token}\r\nContent-Type: application/json");
+    if method == "GET" {
+        headers
+    } else {
+        format!("{headers}\r\nTrimtab-Sequencer: {}", sequencer(address, token))
+    }
+}
+
+/// The status of an HTTP request, which is repeated only if its sequencer was overtaken.
+pub fn status_of(address: &str, method: &str, path: &str, token: &str, body: &str) -> u16 {
+    wait_for("a sequencer that holds", || {
+        Some(attempt(address, method, path, token, body)).filter(|&it| it != 412)
+    })
+}
+
+fn attempt(address: &str, method: &str, path: &str, token: &str, body: &str) -> u16 {
+    let (headers, mut stream) = (headers(address, method, token), TcpStream::connect(address).unwrap());
     // A server that has refused may stop reading.
     let _ = write!(
         stream,
@@ -202,8 +229,7 @@ fn links_to_another_jobs_initial_weights_give_nothing() {
 
 /// Sends the headers of a request, and returns once the server has asked for its body or has answered.
 pub fn open_request(address: &str, path: &str, token: &str, body_bytes: usize) -> (TcpStream, u16) {
-    let mut stream = TcpStream::connect(address).unwrap();
-    let headers = format!("Host: pool\r\nAuthorization: Bearer {token}\r\nContent-Type: application/json");
+    let (headers, mut stream) = (headers(address, "POST", token), TcpStream::connect(address).unwrap());
     write!(
         stream,
         "POST {path} HTTP/1.1\r\n{headers}\r\nContent-Length: {body_bytes}\r\nExpect: 100-continue\r\n\r\n"

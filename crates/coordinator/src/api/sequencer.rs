@@ -12,7 +12,6 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
-use std::time::Duration;
 
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
@@ -32,20 +31,11 @@ pub struct Sequencer {
     term_id: u128,
     /// By the leader's clock. No two are equal.
     issued_us: u64,
-    /// How long a server had held the request before.
-    held_us: u64,
-}
-
-impl Sequencer {
-    /// The same, for a request that a server has held for so long, and whose client may have left unnoticed since.
-    pub fn held_for(self, time: Duration) -> Self {
-        Self { held_us: time.as_micros() as u64, ..self }
-    }
 }
 
 impl fmt::Display for Sequencer {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "{:x}-{}-{}", self.term_id, self.issued_us, self.held_us)
+        write!(formatter, "{:x}-{}", self.term_id, self.issued_us)
     }
 }
 
@@ -54,10 +44,9 @@ impl FromStr for Sequencer {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let parse = || {
-            let (term_id, rest) = text.split_once('-')?;
-            let (issued_us, held_us) = rest.split_once('-')?;
+            let (term_id, issued_us) = text.split_once('-')?;
             let term_id = u128::from_str_radix(term_id, 16).ok()?;
-            Some(Self { term_id, issued_us: issued_us.parse().ok()?, held_us: held_us.parse().ok()? })
+            Some(Self { term_id, issued_us: issued_us.parse().ok()? })
         };
         parse().ok_or("that is no sequencer; `GET /v1/sequencer` gives one")
     }
@@ -113,7 +102,7 @@ impl Sequence {
 
     pub fn issue(&mut self) -> Sequencer {
         self.issued_us = self.now_us() + 1;
-        Sequencer { term_id: self.term_id, issued_us: self.issued_us, held_us: 0 }
+        Sequencer { term_id: self.term_id, issued_us: self.issued_us }
     }
 
     /// Fails unless this term may have issued it. One from the future would refuse everybody else's orders.
@@ -139,10 +128,7 @@ impl Sequence {
         match self.check(&subject, attempt) {
             Err(refusal) if is_a_change() => {
                 // If a later order of the same administrator has come, nobody waits to repeat this one.
-                if attempt.is_admin
-                    && self.own_us(&subject, &attempt.user) < attempt.sequencer.issued_us
-                    && refusal == LeaderError::Overtaken
-                {
+                if attempt.is_admin && self.own_us(&subject, &attempt.user) < attempt.sequencer.issued_us {
                     self.reservations.insert(subject, (attempt.user.clone(), now_us + RESERVATION_US));
                 }
                 Err(refusal)
@@ -166,16 +152,9 @@ impl Sequence {
 
     /// Fails if `attempt` could undo a later order.
     fn check(&self, subject: &Subject, Attempt { user, sequencer, .. }: &Attempt) -> Result<(), LeaderError> {
-        let Sequencer { issued_us, held_us, .. } = *sequencer;
+        let issued_us = sequencer.issued_us;
         let (age_us, newest) = (self.now_us() - issued_us, self.newest_us.get(subject));
-        // A server repeats an overtaken attempt for a client that seems to wait. This one has most likely given up, and
-        // tried elsewhere. An earlier term may have taken that order.
         let own_us = self.own_us(subject, user);
-        if own_us.saturating_add(held_us) > issued_us && age_us.saturating_add(held_us) >= PROMPT_US {
-            return Err(LeaderError::Unavailable(
-                "this request was held up, and could undo a later one of yours; send it again if you still want it".into(),
-            ));
-        }
         let overtakes =
             |(other, &us): (&String, &u64)| us > issued_us && (other == user || age_us >= PROMPT_US);
         if own_us > issued_us || newest.into_iter().flatten().any(overtakes) {
@@ -207,6 +186,8 @@ impl Sequence {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tokio::time::advance;
 
     use super::*;
@@ -231,26 +212,9 @@ mod tests {
         assert_eq!(sequence.check(&job("a"), &admins), Ok(()));
 
         advance(2 * SECOND).await;
-        assert!(matches!(sequence.check(&job("a"), &adas), Err(LeaderError::Unavailable(_))));
+        assert_eq!(sequence.check(&job("a"), &adas), Err(LeaderError::Overtaken));
         assert_eq!(sequence.check(&job("a"), &admins), Err(LeaderError::Overtaken));
         assert_eq!((sequence.check(&job("a"), &later), sequence.check(&job("b"), &adas)), (Ok(()), Ok(())));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_new_sequencer_does_not_hide_how_long_a_server_has_held_the_request() {
-        let mut sequence = Sequence::new(7);
-        advance(9 * SECOND).await;
-        let repeat = attempt(&mut sequence, "ada");
-        sequence.note(job("a"), &repeat);
-        advance(2 * SECOND).await;
-        let mut passes = |id, seconds| {
-            let held = Attempt { sequencer: sequence.issue().held_for(seconds * SECOND), ..repeat.clone() };
-            sequence.check(&job(id), &held).is_ok()
-        };
-        assert_eq!(
-            [passes("a", 1), passes("a", 3), passes("b", 3), passes("b", 12)],
-            [true, false, true, false]
-        );
     }
 
     #[tokio::test(start_paused = true)]

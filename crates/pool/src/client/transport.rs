@@ -227,10 +227,8 @@ impl Transport {
             let server = self.preferred.load(Ordering::Relaxed);
             let attempt = async {
                 let mut request = self.request(server, call.method.clone(), call.path);
-                if !call.method.is_safe()
-                    && let Some(sequencer) = self.sequencer(server, limit).await?
-                {
-                    request = request.header(SEQUENCER_HEADER, sequencer);
+                if !call.method.is_safe() {
+                    request = request.header(SEQUENCER_HEADER, self.sequencer(server, limit).await?);
                 }
                 match try_once(complete(request), limit).await? {
                     response if response.status() == StatusCode::ACCEPTED => Ok(None),
@@ -278,14 +276,10 @@ impl Transport {
         self.http.request(method, url).bearer_auth(self.token.expose())
     }
 
-    /// `None` if the server is of an earlier version, and issues none.
-    async fn sequencer(&self, server: usize, limit: Duration) -> Result<Option<String>, AttemptError> {
-        let response = match try_once(self.request(server, Method::GET, &["sequencer"]), limit).await {
-            Err(AttemptError::Final(ClientError::Refused { status: 404, .. })) => return Ok(None),
-            response => response?,
-        };
+    async fn sequencer(&self, server: usize, limit: Duration) -> Result<String, AttemptError> {
+        let response = try_once(self.request(server, Method::GET, &["sequencer"]), limit).await?;
         let issued = serde_json::from_slice::<NewSequencer>(&within(limit, response.bytes()).await?);
-        Ok(Some(issued.map_err(|error| AttemptError::Final(error.into()))?.sequencer))
+        Ok(issued.map_err(|error| AttemptError::Final(error.into()))?.sequencer)
     }
 }
 

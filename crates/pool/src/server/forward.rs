@@ -10,7 +10,7 @@ use trimtab_coordinator::Role;
 use super::BODY_BYTES_MAX;
 use super::Server;
 use super::error::ApiError;
-use super::sequencer::{self, Arrival};
+use super::sequencer;
 use crate::client::transport::{root_cause, safe_url};
 
 /// Marks a request that has been forwarded once, so that two servers cannot pass it back and forth.
@@ -36,15 +36,12 @@ pub(crate) async fn to_the_leader(
                 role.wait_for(|role| !matches!(role, Role::Following { api_url: now } if *now == api_url));
             let http = server.tls.borrow().http.clone();
             tokio::select! {
-                response = forward(&http, &api_url, request) => response,
+                response = relay(&http, &api_url, request) => response,
                 _ = replaced => Err(ApiError::unavailable("the leading server has changed")),
             }
         }
         _ => {
             let leader = server.leader()?;
-            if let Some(&arrival) = request.extensions().get::<Arrival>() {
-                arrival.add_to(&mut request, leader.sequencer());
-            }
             // A deposed leader's sequencer does no harm, since no other takes it.
             let needs_confirming = request.uri().path() != sequencer::PATH;
             let response = next.run(request).await;
@@ -55,28 +52,6 @@ pub(crate) async fn to_the_leader(
             Ok(response)
         }
     }
-}
-
-/// Relays a request. If it is an order without a sequencer, this first asks the leader for one.
-async fn forward(
-    http: &reqwest::Client,
-    leader_url: &str,
-    mut request: Request,
-) -> Result<Response, ApiError> {
-    if let Some(&arrival) = request.extensions().get::<Arrival>() {
-        let mut question = Request::get(sequencer::PATH).body(Body::empty()).map_err(ApiError::internal)?;
-        question.headers_mut().extend(
-            request.headers().get(header::AUTHORIZATION).map(|token| (header::AUTHORIZATION, token.clone())),
-        );
-        let answer = relay(http, leader_url, question).await?;
-        match answer.status() {
-            StatusCode::OK => arrival.add_to(&mut request, sequencer::read(answer).await?),
-            // The leader is of an earlier version.
-            StatusCode::NOT_FOUND => {}
-            _ => return Ok(answer),
-        }
-    }
-    relay(http, leader_url, request).await
 }
 
 async fn relay(http: &reqwest::Client, leader_url: &str, request: Request) -> Result<Response, ApiError> {

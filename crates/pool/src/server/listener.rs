@@ -7,18 +7,14 @@
 //! - The number of connections is bounded, and one that stalls in its handshake or its headers is closed.
 //! - A connection whose client has stopped reading is closed too, because its response holds memory and may
 //!   pin a saved step.
-//! - Each request says when it was [`Received`], which is long before it is read if the process was frozen.
 
-use std::os::fd::{AsRawFd, RawFd};
 use std::pin::Pin;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::Router;
 use hyper::server::conn::http1;
-use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -28,7 +24,6 @@ use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 
-use super::sequencer::Received;
 use super::tls::Tls;
 
 const CONNECTIONS_MAX: usize = 2048;
@@ -88,34 +83,16 @@ async fn accept(listener: TcpListener, tls: watch::Receiver<Tls>, allows_plain: 
 
 async fn open(stream: TcpStream, mut tls: Option<TlsAcceptor>, allows_plain: bool, router: Router) {
     let _ = stream.set_nodelay(true);
-    // A TLS client's first request waits for the handshake, so it is as late as the handshake was read.
-    let socket = stream.as_raw_fd();
-    let first_wait = Mutex::new(since_last_data(socket));
-    let unread_for = move || since_last_data(socket).max(std::mem::take(&mut *first_wait.lock()));
     if tls.is_some() && allows_plain {
         let mut first = [0];
         let Ok(Ok(1)) = timeout(OPENING_TIMEOUT, stream.peek(&mut first)).await else { return };
         tls = tls.filter(|_| first == [TLS_HANDSHAKE]);
     }
     let stream = with_write_timeout(stream);
-    let Some(tls) = tls else { return serve_http(stream, router, unread_for).await };
+    let Some(tls) = tls else { return serve_http(stream, router).await };
     if let Ok(Ok(stream)) = timeout(OPENING_TIMEOUT, tls.accept(stream)).await {
-        serve_http(stream, router, unread_for).await;
+        serve_http(stream, router).await;
     }
-}
-
-/// How long ago the kernel last received data for `socket`, or zero if it does not say.
-#[allow(unsafe_code)]
-fn since_last_data(socket: RawFd) -> Duration {
-    /// The place of `tcpi_last_data_recv` among the words of `struct tcp_info`, which the kernel only ever extends.
-    const LAST_DATA_RECV_MS: usize = 13;
-    let mut info = [0_u32; LAST_DATA_RECV_MS + 1];
-    let mut bytes = size_of_val(&info) as libc::socklen_t;
-    // SAFETY: The kernel writes at most `bytes` bytes, which `info` has, and any of them are valid integers.
-    unsafe {
-        libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &mut bytes)
-    };
-    Duration::from_millis(info[LAST_DATA_RECV_MS].into())
 }
 
 fn with_write_timeout<Stream: AsyncRead + AsyncWrite>(stream: Stream) -> Pin<Box<TimeoutStream<Stream>>> {
@@ -124,25 +101,14 @@ fn with_write_timeout<Stream: AsyncRead + AsyncWrite>(stream: Stream) -> Pin<Box
     Box::pin(stream)
 }
 
-/// `unread_for` tells how long the request that has just been read was waiting.
-async fn serve_http(
-    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    router: Router,
-    unread_for: impl Fn() -> Duration,
-) {
-    let router = TowerToHyperService::new(router);
-    let service = service_fn(move |mut request: hyper::Request<_>| {
-        let now = Instant::now();
-        request.extensions_mut().insert(Received(now.checked_sub(unread_for()).unwrap_or(now)));
-        router.call(request)
-    });
+async fn serve_http(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router) {
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(OPENING_TIMEOUT)
         .max_buf_size(HEADER_BYTES_MAX)
         // One read can fill the buffer beyond its size, so that alone is no exact limit.
         .max_header_size(HEADER_BYTES_MAX)
-        .serve_connection(TokioIo::new(stream), service);
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
     if let Err(error) = connection.await {
         tracing::debug!("an API connection ended: {error}");
     }
@@ -177,9 +143,7 @@ mod tests {
         let router = Router::new().route("/", axum::routing::get(async || vec![0_u8; 1 << 20]));
         let ((mut client, server), start) = (tokio::io::duplex(1024), Instant::now());
         client.write_all(b"GET / HTTP/1.1\r\nHost: pool\r\n\r\n").await.unwrap();
-        timeout(2 * WRITE_TIMEOUT, serve_http(with_write_timeout(server), router, Duration::default))
-            .await
-            .unwrap();
+        timeout(2 * WRITE_TIMEOUT, serve_http(with_write_timeout(server), router)).await.unwrap();
         assert!(start.elapsed() >= WRITE_TIMEOUT);
     }
 
@@ -192,7 +156,7 @@ mod tests {
             let start = "GET / HTTP/1.1\r\nHost: pool\r\nConnection: close\r\nPadding: ";
             let request = format!("{start}{}\r\n\r\n", "a".repeat(bytes - start.len() - 4));
             client.write_all(request.as_bytes()).await.unwrap();
-            serve_http(server, router, Duration::default).await;
+            serve_http(server, router).await;
             let mut answer = String::new();
             client.read_to_string(&mut answer).await.unwrap();
             assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{bytes} bytes got {answer}");

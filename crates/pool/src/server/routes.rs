@@ -10,8 +10,9 @@ use axum::routing::get;
 use axum::{Json, Router};
 use trimtab_coordinator::Role;
 use utoipa::OpenApi;
+use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa::openapi::{Content, Object, Ref, Required, ResponseBuilder, Type};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -20,12 +21,12 @@ use super::{
     BODY_BYTES_MAX, Server, archive, dashboard, export, fork, forward, history, hosts, jobs, metrics, pace,
     sequencer, users,
 };
-use crate::api::{Health, Problem};
+use crate::api::{Health, Problem, SEQUENCER_HEADER};
 
 /// The time from a request's headers to the response's headers, including the arrival of the request's body.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
-const PROBLEMS: [(&str, &str); 12] = [
+const PROBLEMS: [(&str, &str); 13] = [
     ("400", "The request cannot be parsed"),
     ("401", "The token is missing, wrong or revoked"),
     ("403", "The user may not do that"),
@@ -36,6 +37,7 @@ const PROBLEMS: [(&str, &str); 12] = [
     ("413", "The request is too large"),
     ("415", "The body is not marked as JSON"),
     ("422", "A value cannot be used; the message names it"),
+    ("428", "The order has no sequencer, and nothing has changed; the message offers one"),
     ("429", "The user has too many long tasks running; send it again later"),
     ("503", "No answer for now. The request may have taken effect, and is safe to send again"),
 ];
@@ -86,8 +88,8 @@ fn local_routes() -> OpenApiRouter<Server> {
 
 pub(super) fn router(server: Server) -> Router {
     let forwarded = Router::from(leader_routes())
-        .route_layer(from_fn_with_state(server.clone(), forward::to_the_leader))
-        .route_layer(from_fn(sequencer::add_if_missing));
+        .route_layer(from_fn_with_state(server.clone(), sequencer::require))
+        .route_layer(from_fn_with_state(server.clone(), forward::to_the_leader));
     let description = bytes::Bytes::from(serde_json::to_vec(&openapi()).expect("its keys are strings"));
     Router::from(local_routes())
         .merge(forwarded)
@@ -112,7 +114,19 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
     let mut description = local_routes().merge(leader_routes()).into_openapi();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", bearer);
-    for item in description.paths.paths.values_mut() {
+    let sequencer = ParameterBuilder::new()
+        .name(SEQUENCER_HEADER)
+        .parameter_in(ParameterIn::Header)
+        .required(Required::True)
+        .description(Some("A new one for each attempt, from `GET /v1/sequencer`"))
+        .schema(Some(Object::with_type(Type::String)))
+        .build();
+    for (path, item) in &mut description.paths.paths {
+        if !sequencer::QUESTIONS.contains(&path.as_str()) {
+            for order in [&mut item.post, &mut item.put, &mut item.delete].into_iter().flatten() {
+                order.parameters.get_or_insert_default().push(sequencer.clone().into());
+            }
+        }
         for operation in
             [&mut item.get, &mut item.post, &mut item.put, &mut item.delete].into_iter().flatten()
         {
