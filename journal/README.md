@@ -109,6 +109,7 @@ when the code moves on, so their figures belong to the commits that they name, a
 | [launching](launching.md) | A supervisor of its own starts, restarts and stops a cluster's processes. |
 | [deployment](deployment.md) | trimtab ships as a wheel that is linked with Zig, an image and a Helm chart. |
 | [safe-defaults](safe-defaults.md) | A cluster remembers its flags, and a protection is dropped only by a flag that says so. |
+| [tokens-only-over-tls](tokens-only-over-tls.md) | A client learns the pool's authority from an answer that is signed with its token. |
 
 ## Testing
 

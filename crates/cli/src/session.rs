@@ -51,7 +51,7 @@ pub async fn connect(dir: Option<&Path>) -> Outcome<Session> {
 /// A client with the administrator's token.
 pub fn client_of(cluster: &Running) -> Outcome<Client> {
     let (token, Access { urls, authority }) = (Token::read(&cluster.folder.token())?, cluster.access());
-    Client::new(ClientConfig { urls, token, authority }).bad_input()
+    Client::new(ClientConfig { urls, token, authority, sends_plain_http: false }).bad_input()
 }
 
 /// Asks each server once, for [`Running::ready`]. Fails if waiting cannot help.

@@ -16,9 +16,6 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::{ConnectionError, Secret, Stream};
 
-/// What precedes the seed in an Ed25519 private key in PKCS #8 (RFC 8410).
-const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
-
 pub(super) struct Encryption {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
@@ -32,7 +29,7 @@ impl Encryption {
     fn configure(secret: &Secret) -> Result<Self, Error> {
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds in seconds anywhere")]
         let provider = Arc::new(ring::default_provider());
-        let pkcs8 = [PKCS8_PREFIX, &secret.derive("trimtab tls key")].concat();
+        let pkcs8 = secret.derive_private_key("trimtab tls key");
         let key = ring::sign::any_eddsa_type(&pkcs8.into())?;
         let public_key = key.public_key().ok_or(Error::NoCertificatesPresented)?.into_owned();
         let identity = CertifiedKey::new(vec![public_key.to_vec().into()], key);

@@ -32,6 +32,12 @@ impl Secret {
     pub fn derive(&self, usage: &str) -> [u8; 32] {
         blake3::derive_key(usage, &self.0)
     }
+
+    /// The same, as an Ed25519 private key in PKCS #8 (RFC 8410).
+    pub fn derive_private_key(&self, usage: &str) -> Vec<u8> {
+        const BEFORE_THE_SEED: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+        [BEFORE_THE_SEED, &self.derive(usage)].concat()
+    }
 }
 
 impl FromStr for Secret {

@@ -17,6 +17,24 @@ use trimtab_job::placement::MachineSpeeds;
 use trimtab_model::torch::{Code, Probe};
 use utoipa::{IntoParams, ToSchema};
 
+/// Which token a client has, in a form that does not give it away.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct AuthorityQuery {
+    /// 64 hexadecimal digits that are derived from the token.
+    #[serde(default)]
+    pub token_id: String,
+}
+
+/// How a client knows the pool's servers from whoever else has their address.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SignedAuthority {
+    /// The certificate that has signed theirs (PEM).
+    pub authority: String,
+    /// Its keyed hash, which only the token's holder and the pool can compute.
+    pub signature: String,
+}
+
 /// The header in which an attempt at an order carries its [`NewSequencer`].
 pub const SEQUENCER_HEADER: &str = "trimtab-sequencer";
 

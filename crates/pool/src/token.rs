@@ -69,6 +69,16 @@ impl fmt::Debug for Token {
     }
 }
 
+/// Names the token with this hash to a server that knows it, and tells anybody else nothing.
+pub(crate) fn id_of(token_hash: &blake3::Hash) -> blake3::Hash {
+    blake3::derive_key("trimtab API token id", token_hash.as_bytes()).into()
+}
+
+/// Shows the holder of a token that its pool vouches for an authority.
+pub(crate) fn sign(token_hash: &blake3::Hash, authority: &str) -> blake3::Hash {
+    blake3::keyed_hash(token_hash.as_bytes(), authority.as_bytes())
+}
+
 /// `count` bytes from the operating system's generator, in hexadecimal.
 pub(crate) fn random_hex(count: usize) -> String {
     let mut bytes = vec![0; count];

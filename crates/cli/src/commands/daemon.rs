@@ -115,7 +115,7 @@ impl Daemon {
         Ok(pool_id(&self.secret()?))
     }
 
-    fn secret(&self) -> Outcome<Secret> {
+    pub fn secret(&self) -> Outcome<Secret> {
         let read = || anyhow::Ok(fs::read_to_string(&self.secret_file)?.parse::<Secret>()?);
         read().with_context(|| format!("--secret-file {}", self.secret_file.display())).bad_input()
     }

@@ -112,7 +112,7 @@ async fn serve(args: Args) -> Outcome {
         is_optional,
     });
     let endpoint = args.daemon.endpoint(args.encryption.is_on([&args.listen]))?;
-    let pool_id = args.daemon.pool_id()?;
+    let secret = args.daemon.secret()?;
     let _claim = args.daemon.claim_id(advertised)?;
     let (store, identity) = open_store(&args).await?;
     let keeper = async {
@@ -124,7 +124,7 @@ async fn serve(args: Args) -> Outcome {
     let data_roots = trimtab_data::DataRoots::new(&args.data_roots).map_err(Failure::bad_input)?;
     let coordinator = CoordinatorConfig {
         server_id: args.daemon.id()?.to_string(),
-        api_url: format!("{}://{advertised}", if tls.is_some() { "https" } else { "http" }),
+        api_url: format!("https://{advertised}"),
         nonce: getrandom::u64()?,
         expected_hosts: expected_hosts.get(),
         trains: !args.no_training,
@@ -136,15 +136,15 @@ async fn serve(args: Args) -> Outcome {
         seal_bytes: SEAL_BYTES,
     };
     tracing::info!(
-        "server {} serves {}, and hosts on {}",
+        "server {} serves {}://{advertised}, and hosts on {}",
         coordinator.server_id,
-        coordinator.api_url,
+        if tls.is_some() { "https" } else { "http" },
         args.listen
     );
     let (role, roles) = watch::channel(Role::default());
     let listen = args.api.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
     let listen = listen.ok_or_else(|| Failure::bad_input(format!("--api {} names no address", args.api)))?;
-    let api = ApiConfig { listen, tls, pool_id, admin_token, data_roots, archive: args.archive, store };
+    let api = ApiConfig { listen, tls, secret, admin_token, data_roots, archive: args.archive, store };
     tokio::select! {
         outcome = trimtab_pool::serve(api, roles) => match outcome {
             Err(ServeError::Settings(message)) => Err(Failure::bad_input(message)),

@@ -166,17 +166,22 @@ fn a_restored_machine_with_half_of_the_hosts_answers_nothing_until_the_others_ar
 
 #[test]
 fn whoever_takes_the_port_of_a_server_is_sent_no_token() {
-    let workspace = Workspace::new();
+    let mut workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 2 --no-restart");
     let (server, token) = (workspace.process("pool", "s0"), workspace.listing("pool").token);
     server.kill();
     let squatter = wait_for("the port", || std::net::TcpListener::bind(&server.address).ok());
-    let (command, _) = workspace.start("queue --dir pool");
-    let (mut received, mut call) = (Vec::new(), squatter.accept().unwrap().0);
-    call.shutdown(std::net::Shutdown::Write).unwrap();
-    let _ = std::io::Read::read_to_end(&mut call, &mut received);
-    assert!(!received.is_empty() && !String::from_utf8_lossy(&received).contains(&token));
-    drop(command);
+    workspace
+        .environment
+        .extend([("TRIMTAB_URL", workspace.listing("pool").url), ("TRIMTAB_TOKEN", token.clone())]);
+    for line in ["queue", "queue --dir pool"] {
+        let _command = workspace.start(line);
+        let (mut received, mut call) = (Vec::new(), squatter.accept().unwrap().0);
+        call.peek(&mut [0]).unwrap();
+        call.shutdown(std::net::Shutdown::Write).unwrap();
+        let _ = std::io::Read::read_to_end(&mut call, &mut received);
+        assert!(!received.is_empty() && !String::from_utf8_lossy(&received).contains(&token), "{line}");
+    }
 
     workspace.run("cluster down --dir pool");
     workspace.run("queue --dir pool");

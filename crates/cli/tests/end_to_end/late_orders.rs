@@ -1,7 +1,7 @@
 //! An attempt at an order that is held up undoes no later order, and orders that are merely concurrent all succeed.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::mpsc;
 use std::time::Duration;
 use std::{fs, thread};
@@ -29,12 +29,16 @@ fn hold_first_attempt(workspace: &mut Workspace, line: &str) -> Vec<u8> {
             let request = read_request(&mut client);
             if !request.starts_with(b"GET") {
                 hold.send(request).unwrap();
-                return client.get_ref().shutdown(std::net::Shutdown::Both);
+                return client.get_ref().shutdown(Shutdown::Both);
             }
             server.write_all(&request).unwrap();
         }
     });
-    workspace.environment.extend([("TRIMTAB_URL", url), ("TRIMTAB_TOKEN", pool.token)]);
+    workspace.environment.extend([
+        ("TRIMTAB_URL", url),
+        ("TRIMTAB_PLAIN_HTTP", "1".into()),
+        ("TRIMTAB_TOKEN", pool.token),
+    ]);
     workspace.run(line);
     held.recv().unwrap()
 }
@@ -127,64 +131,77 @@ fn every_server_keeps_a_plain_clients_request_that_was_held_up_from_undoing_its_
     }
 }
 
-/// Starts a link to a server, which passes on every question, and hands over each order in place of delivering it.
-fn link_that_holds_orders(address: String, hold: mpsc::Sender<(String, Vec<u8>)>) -> String {
+/// Starts a link to a server. It hands over what a client sends, with the connection on which to deliver that.
+fn link_to(address: String, hand_over: mpsc::Sender<(Vec<u8>, TcpStream)>) -> String {
     let link = TcpListener::bind("127.0.0.1:0").unwrap();
     let entrance = link.local_addr().unwrap().to_string();
     thread::spawn(move || {
         for mut client in link.incoming().flatten() {
-            // A standby may hang up on a connection that it has not used.
-            if !client.peek(&mut [0]).is_ok_and(|bytes| bytes > 0) {
-                continue;
-            }
-            let request = String::from_utf8(read_request(&mut BufReader::new(&client))).unwrap();
-            if !request.starts_with("GET") {
-                let _ = hold.send((address.clone(), request.into_bytes()));
-            } else if let Ok(mut server) = TcpStream::connect(&address) {
-                let _ = server.write_all(request.replacen("\r\n", "\r\nconnection: close\r\n", 1).as_bytes());
-                let _ = std::io::copy(&mut server, &mut client);
-            }
+            let (Ok(server), hand_over) = (TcpStream::connect(&address), hand_over.clone()) else { continue };
+            let (mut answers, mut back) = (server.try_clone().unwrap(), client.try_clone().unwrap());
+            thread::spawn(move || std::io::copy(&mut answers, &mut back).and(back.shutdown(Shutdown::Both)));
+            thread::spawn(move || {
+                let mut buffer = [0; 1 << 15];
+                while let Ok(count @ 1..) = client.read(&mut buffer) {
+                    let _ = hand_over.send((buffer[..count].to_vec(), server.try_clone().unwrap()));
+                }
+            });
         }
     });
     entrance
 }
 
 #[test]
-fn a_plain_clients_request_that_is_held_up_between_a_standby_and_the_leader_undoes_no_later_one() {
+fn a_request_that_is_held_up_between_a_standby_and_the_leader_shows_no_token_and_undoes_no_later_one() {
+    /// No other request is as long.
+    const PADDING: usize = 8000;
     let mut workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 2 --store etcd --no-restart");
     workspace.ask(&format!("{SUBMIT} --id a"));
-    let (pool, (hold, held)) = (workspace.listing("pool"), mpsc::channel());
+    let (pool, (hand_over, passing)) = (workspace.listing("pool"), mpsc::channel());
     let mut servers = Vec::from_iter(pool.processes.into_iter().filter(|process| process.role == "server"));
     for server in &mut servers {
         server.kill();
-        let link = link_that_holds_orders(server.address.clone(), hold.clone());
-        // Without its certificate, key and authority, it speaks plain HTTP to the other server.
+        let link = link_to(server.address.clone(), hand_over.clone());
+        // As a server that was started by hand, it has no certificate, key or authority.
         let tls = server.argv.iter().position(|flag| flag == "--tls-certificate").unwrap();
         let end = server.argv.iter().position(|flag| flag == "--tls-optional").unwrap();
         server.argv.splice(tls..=end, [format!("--advertise-api={link}")]);
     }
-    let _servers = Vec::from_iter(servers.iter().map(|server| server.start_by_hand(&workspace)));
-    let order = |address: &str, order: &str| {
-        // A server that is starting may refuse or reset the connection.
-        let (mut stream, mut start) = (TcpStream::connect(address).ok()?, [0; "HTTP/1.1 200".len()]);
-        let headers = headers(address, "POST", &pool.token);
-        write!(stream, "POST /v1/jobs/a/{order} HTTP/1.1\r\n{headers}\r\n\r\n").ok()?;
-        stream.read_exact(&mut start).ok()?;
-        str::from_utf8(&start[9..]).ok()?.parse::<u16>().ok()
-    };
-    let (leader, attempt) = wait_for("a standby to pass an order on", || {
-        servers.iter().for_each(|server| _ = order(&server.address, "resume"));
-        held.try_recv().ok()
+    let (token, (hold, held)) = (pool.token.clone(), mpsc::channel());
+    thread::spawn(move || {
+        for (bytes, mut server) in passing {
+            assert!(!String::from_utf8_lossy(&bytes).contains(&token));
+            if bytes.len() > PADDING {
+                drop(hold.send((bytes, server)))
+            } else {
+                drop(server.write_all(&bytes))
+            }
+        }
     });
-    wait_for("a pause", || servers.iter().find(|server| order(&server.address, "pause") == Some(200)));
+    let _servers = Vec::from_iter(servers.iter().map(|server| server.start_by_hand(&workspace)));
+    let follows = |address: &&String| {
+        let health =
+            workspace.command("curl", &format!("-s --noproxy * http://{address}/v1/health")).output();
+        String::from_utf8_lossy(&health.unwrap().stdout).contains("following")
+            && status_of(address, "GET", "/v1/jobs/a", &pool.token, "") == 200
+    };
+    let standby = wait_for("a standby", || servers.iter().map(|server| &server.address).find(follows));
 
-    let mut stream = TcpStream::connect(&leader).unwrap();
-    stream.write_all(&attempt).unwrap();
-    assert!([412, 503].contains(&next_status(&mut stream)));
+    let (headers, mut client) = (headers(standby, "POST", &pool.token), TcpStream::connect(standby).unwrap());
+    write!(
+        client,
+        "POST /v1/jobs/a/resume HTTP/1.1\r\n{headers}\r\nPadding: {}\r\n\r\n",
+        "a".repeat(PADDING)
+    )
+    .unwrap();
+    let (attempt, mut leader) = held.recv_timeout(Duration::from_secs(120)).unwrap();
     workspace
         .environment
-        .extend([("TRIMTAB_URL", format!("http://{leader}")), ("TRIMTAB_TOKEN", pool.token)]);
+        .extend([("TRIMTAB_URL", format!("http://{standby}")), ("TRIMTAB_TOKEN", pool.token)]);
+    workspace.run("pause a");
+    leader.write_all(&attempt).unwrap();
+    assert!([412, 503].contains(&next_status(&mut client)));
     assert_eq!(workspace.run("status a")[0]["state"], "paused");
 }
 
@@ -304,7 +321,11 @@ fn an_owner_cannot_starve_the_cancel_of_an_administrator_on_a_slow_link() {
             let _ = std::io::copy(&mut server, &mut client);
         }
     });
-    workspace.environment.extend([("TRIMTAB_URL", url), ("TRIMTAB_TOKEN", pool.token)]);
+    workspace.environment.extend([
+        ("TRIMTAB_URL", url),
+        ("TRIMTAB_PLAIN_HTTP", "1".into()),
+        ("TRIMTAB_TOKEN", pool.token),
+    ]);
     assert_eq!(workspace.run("cancel a")[0]["state"], "cancelled");
 }
 
@@ -397,7 +418,11 @@ fn a_forced_deletion_by_id_does_not_ask_for_the_jobs_status() {
     let mut workspace = Workspace::new();
     let (pool, (tell, requests)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
     let url = format!("http://{}", pool.local_addr().unwrap());
-    workspace.environment.extend([("TRIMTAB_URL", url), ("TRIMTAB_TOKEN", "token".into())]);
+    workspace.environment.extend([
+        ("TRIMTAB_URL", url),
+        ("TRIMTAB_PLAIN_HTTP", "1".into()),
+        ("TRIMTAB_TOKEN", "token".into()),
+    ]);
     thread::spawn(move || {
         for connection in pool.incoming() {
             let mut client = BufReader::new(connection.unwrap());

@@ -55,8 +55,11 @@ fn attempt(address: &str, method: &str, path: &str, token: &str, body: &str) -> 
 fn operations(job: &str) -> Vec<(String, String)> {
     let description = serde_json::to_value(trimtab_pool::openapi()).unwrap();
     let mut operations = Vec::new();
-    for (path, item) in
-        description["paths"].as_object().unwrap().iter().filter(|(path, _)| *path != "/v1/health")
+    for (path, item) in description["paths"]
+        .as_object()
+        .unwrap()
+        .iter()
+        .filter(|(path, _)| !["/v1/health", "/v1/authority"].contains(&path.as_str()))
     {
         let names = [("{job}", job), ("{host}", "h0"), ("{user}", "ada"), ("{file}", "config.json")];
         let path = names.iter().fold(path.clone(), |path, (name, value)| path.replace(name, value));

@@ -20,6 +20,14 @@ impl Leader {
         is_witnessed.then(|| account.cloned()).ok_or_else(too_few_disks)
     }
 
+    /// The hashes of the tokens that [`Leader::account`] may accept.
+    pub fn token_hashes(&self) -> Result<Vec<blake3::Hash>, LeaderError> {
+        self.check_quorum()?;
+        let register = &self.term.state().register;
+        let unconfirmed = Some(register.accounts()).filter(|&it| Some(it) != register.safe_accounts());
+        Ok(register.safe_accounts().into_iter().chain(unconfirmed).flat_map(|it| it.token_hashes()).collect())
+    }
+
     /// Every token that is in force, by user. A change shows only once it is on the hosts' disks.
     pub fn accounts(&self) -> Result<Vec<Account>, LeaderError> {
         self.check_quorum()?;

@@ -49,7 +49,7 @@ impl Client {
         Ok(Self { transport: Transport::new(config, TIMEOUT)? })
     }
 
-    /// Uses `TRIMTAB_URL` (one or more, with commas between), `TRIMTAB_TOKEN` and `TRIMTAB_CA`.
+    /// Uses `TRIMTAB_URL` (one or more, with commas between), `TRIMTAB_TOKEN`, `TRIMTAB_CA` and `TRIMTAB_PLAIN_HTTP`.
     pub fn from_env() -> Answer<Self> {
         let required = |name| {
             env::var(name).ok().filter(|value| !value.is_empty()).ok_or_else(|| {
@@ -62,6 +62,7 @@ impl Client {
             urls: required("TRIMTAB_URL")?.split(',').map(str::to_owned).collect(),
             token: required("TRIMTAB_TOKEN")?.into(),
             authority: env::var_os("TRIMTAB_CA").filter(|path| !path.is_empty()).map(Into::into),
+            sends_plain_http: env::var_os("TRIMTAB_PLAIN_HTTP").is_some_and(|value| value == "1"),
         })
     }
 
@@ -290,7 +291,12 @@ mod tests {
             StatusCode::from_u16(status(attempts.fetch_add(1, Ordering::Relaxed))).unwrap()
         };
         tokio::spawn(async { axum::serve(listener, axum::Router::new().fallback(answer)).await });
-        let config = ClientConfig { urls, token: crate::Token::from("secret".to_owned()), authority: None };
+        let config = ClientConfig {
+            urls,
+            token: crate::Token::from("secret".to_owned()),
+            authority: None,
+            sends_plain_http: true,
+        };
         Client::new(config).unwrap().with_timeout(Duration::from_millis(100))
     }
 

@@ -5,7 +5,7 @@
 //!   until the timeout expires. A download that has moved gets the whole timeout again, and goes on where it was.
 //! - A request that gets 202 is repeated for as long as its task runs, but not for ever if that keeps failing.
 //! - Each attempt at an order carries a new sequencer, so one that was given up cannot undo a later order.
-//! - A token is never sent unencrypted except to loopback, and redirects are never followed.
+//! - A token is sent only over TLS, unless the user asks for plain HTTP on loopback. Redirects are never followed.
 
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -18,11 +18,12 @@ use parking_lot::Mutex;
 use reqwest::header::{ETAG, HeaderMap, HeaderValue, IF_RANGE, RANGE};
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use rustls::crypto::CryptoProvider;
+use serde::de::DeserializeOwned;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Token;
-use crate::api::{NewSequencer, Problem, SEQUENCER_HEADER};
+use crate::api::{AuthorityQuery, NewSequencer, Problem, SEQUENCER_HEADER, SignedAuthority};
+use crate::{Token, token};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A frozen leader is replaced in about this time, so the client does not wait longer if it has another
@@ -47,6 +48,10 @@ pub struct ClientConfig {
     pub token: Token,
     /// The PEM certificate of a private authority, trusted in place of the system's.
     pub authority: Option<PathBuf>,
+    /// Whether a server with an `http://` URL is sent the token without TLS.
+    // It lets requests pass a proxy on loopback that reads HTTP. It is off because the token would go to whoever has the
+    // port. Turn it on only for such a proxy. See journal/tokens-only-over-tls.md.
+    pub sends_plain_http: bool,
 }
 
 /// Why a request got no useful answer.
@@ -94,6 +99,9 @@ impl ClientError {
 #[derive(Clone)]
 pub(super) struct Transport {
     http: reqwest::Client,
+    /// It trusts the authority that a server with a plain URL has named.
+    pool_http: Arc<Mutex<Option<reqwest::Client>>>,
+    sends_plain_http: bool,
     urls: Arc<[Url]>,
     /// The server that answered last, as an index into `urls`.
     preferred: Arc<AtomicUsize>,
@@ -134,8 +142,14 @@ impl Transport {
             return Err(ClientError::Settings("TRIMTAB_TOKEN is not a token; copy it again".into()));
         }
         let needs_tls = urls.iter().any(|url| url.scheme() == "https");
-        let http = http_client(config.authority.as_deref(), needs_tls)?;
-        Ok(Self { http, urls, preferred: Arc::default(), token: config.token, timeout })
+        let http = http_client(if needs_tls {
+            Trust::in_file(config.authority.as_deref())?
+        } else {
+            Trust::Nobody
+        })?;
+        let (ClientConfig { token, sends_plain_http, .. }, (pool_http, preferred)) =
+            (config, Default::default());
+        Ok(Self { http, pool_http, sends_plain_http, urls, preferred, token, timeout })
     }
 
     /// The body of the first successful answer to `call`, which `complete` gives its query or body.
@@ -226,7 +240,7 @@ impl Transport {
         loop {
             let server = self.preferred.load(Ordering::Relaxed);
             let attempt = async {
-                let mut request = self.request(server, call.method.clone(), call.path);
+                let mut request = self.request(server, call.method.clone(), call.path, limit).await?;
                 if !call.method.is_safe() {
                     request = request.header(SEQUENCER_HEADER, self.sequencer(server, limit).await?);
                 }
@@ -250,6 +264,8 @@ impl Transport {
                 }
             };
             let last = format!("{}: {why}", self.urls[server].origin().ascii_serialization());
+            // The pool may come back with another certificate.
+            *self.pool_http.lock() = None;
             self.preferred.store((server + 1) % self.urls.len(), Ordering::Relaxed);
             if std::mem::take(&mut is_task_running) {
                 task_failures += 1;
@@ -270,17 +286,57 @@ impl Transport {
         }
     }
 
-    fn request(&self, server: usize, method: Method, path: &[&str]) -> RequestBuilder {
+    /// A request with the token. A server with a plain URL is asked over TLS too, once it has shown that it is the token's.
+    async fn request(
+        &self,
+        server: usize,
+        method: Method,
+        path: &[&str],
+        limit: Duration,
+    ) -> Result<RequestBuilder, AttemptError> {
+        let (mut url, mut http) = (self.url(server, path), self.http.clone());
+        if url.scheme() == "http" && !self.sends_plain_http {
+            let known = self.pool_http.lock().clone();
+            http = match known {
+                Some(http) => http,
+                None => self.learn_authority(server, limit).await?,
+            };
+            // The scheme's default port would change with it.
+            let port = url.port_or_known_default();
+            url.set_scheme("https").and_then(|()| url.set_port(port)).expect("it is an HTTP URL");
+        }
+        Ok(http.request(method, url).bearer_auth(self.token.expose()))
+    }
+
+    fn url(&self, server: usize, path: &[&str]) -> Url {
         let mut url = self.urls[server].clone();
         url.path_segments_mut().expect("HTTP URLs have paths").pop_if_empty().push("v1").extend(path);
-        self.http.request(method, url).bearer_auth(self.token.expose())
+        url
+    }
+
+    /// As in kubeadm's discovery, the answer is signed with the token, so it does not matter who passes it on.
+    async fn learn_authority(&self, server: usize, limit: Duration) -> Result<reqwest::Client, AttemptError> {
+        let query = AuthorityQuery { token_id: token::id_of(&self.token.hash()).to_string() };
+        let SignedAuthority { authority, signature } =
+            get_json(self.http.get(self.url(server, &["authority"])).query(&query), limit).await?;
+        if signature.parse().ok() != Some(token::sign(&self.token.hash(), &authority)) {
+            return Err(AttemptError::Transient(
+                "whoever listens there does not know this token, and is not sent it".into(),
+            ));
+        }
+        let http = http_client(Trust::Pool(&authority)).map_err(AttemptError::Final)?;
+        Ok(self.pool_http.lock().insert(http).clone())
     }
 
     async fn sequencer(&self, server: usize, limit: Duration) -> Result<String, AttemptError> {
-        let response = try_once(self.request(server, Method::GET, &["sequencer"]), limit).await?;
-        let issued = serde_json::from_slice::<NewSequencer>(&within(limit, response.bytes()).await?);
-        Ok(issued.map_err(|error| AttemptError::Final(error.into()))?.sequencer)
+        let request = self.request(server, Method::GET, &["sequencer"], limit).await?;
+        Ok(get_json::<NewSequencer>(request, limit).await?.sequencer)
     }
+}
+
+async fn get_json<T: DeserializeOwned>(request: RequestBuilder, limit: Duration) -> Result<T, AttemptError> {
+    let body = within(limit, try_once(request, limit).await?.bytes()).await?;
+    serde_json::from_slice(&body).map_err(|error| AttemptError::Final(error.into()))
 }
 
 async fn within<T>(
@@ -335,19 +391,39 @@ pub(crate) fn cryptography() -> Arc<CryptoProvider> {
     CryptoProvider::get_default().expect("one was just installed").clone()
 }
 
+/// Which servers a client believes.
+pub(crate) enum Trust<'a> {
+    /// None, since it speaks no TLS. Loading the system's certificates takes longer than a request, and some machines have none.
+    Nobody,
+    /// Those for whose names a public authority vouches.
+    System,
+    /// Those for whose names one of these does.
+    Private(Vec<Certificate>),
+    /// Any whose certificate the pool's own authority has signed (PEM), by whatever name a tunnel reaches it.
+    Pool(&'a str),
+}
+
+impl Trust<'_> {
+    pub fn in_file(authority: Option<&Path>) -> Result<Self, ClientError> {
+        authority.map_or(Ok(Self::System), |path| read_authority(path).map(Self::Private))
+    }
+}
+
 /// An HTTP client that uses no proxy and follows no redirect.
-pub(crate) fn http_client(authority: Option<&Path>, needs_tls: bool) -> Result<reqwest::Client, ClientError> {
+pub(crate) fn http_client(trust: Trust<'_>) -> Result<reqwest::Client, ClientError> {
     // reqwest uses the process's provider.
     cryptography();
     let builder = reqwest::Client::builder()
         .no_proxy()
         .redirect(reqwest::redirect::Policy::none())
         .connect_timeout(CONNECT_TIMEOUT);
-    let builder = match authority {
-        // Loading the system's certificates takes longer than a request, and some machines have none.
-        _ if !needs_tls => builder.tls_certs_only([]),
-        Some(path) => builder.tls_certs_only(read_authority(path)?),
-        None => builder,
+    let builder = match trust {
+        Trust::Nobody => builder.tls_certs_only([]),
+        Trust::System => builder,
+        Trust::Private(authorities) => builder.tls_certs_only(authorities),
+        Trust::Pool(pem) => builder
+            .tls_certs_only(Certificate::from_pem_bundle(pem.as_bytes()).unwrap_or_default())
+            .tls_danger_accept_invalid_hostnames(true),
     };
     builder
         .build()
@@ -411,7 +487,12 @@ mod tests {
                 lines.get_mut().write_all(&answer).await.unwrap();
             }
         });
-        let config = ClientConfig { urls, token: Token::from("secret".to_owned()), authority: None };
+        let config = ClientConfig {
+            urls,
+            token: Token::from("secret".to_owned()),
+            authority: None,
+            sends_plain_http: true,
+        };
         let call = Call { method: Method::GET, path: &[], timeout: Duration::from_secs(60) };
         let file = tempfile::NamedTempFile::new().unwrap();
         Transport::new(config, Duration::ZERO)?.save(call, |request| request, file.path()).await?;

@@ -81,15 +81,14 @@ async fn accept(listener: TcpListener, tls: watch::Receiver<Tls>, allows_plain: 
     }
 }
 
-async fn open(stream: TcpStream, mut tls: Option<TlsAcceptor>, allows_plain: bool, router: Router) {
+async fn open(stream: TcpStream, tls: TlsAcceptor, allows_plain: bool, router: Router) {
     let _ = stream.set_nodelay(true);
-    if tls.is_some() && allows_plain {
-        let mut first = [0];
-        let Ok(Ok(1)) = timeout(OPENING_TIMEOUT, stream.peek(&mut first)).await else { return };
-        tls = tls.filter(|_| first == [TLS_HANDSHAKE]);
-    }
+    let mut first = [0];
+    let Ok(Ok(1)) = timeout(OPENING_TIMEOUT, stream.peek(&mut first)).await else { return };
     let stream = with_write_timeout(stream);
-    let Some(tls) = tls else { return serve_http(stream, router).await };
+    if allows_plain && first != [TLS_HANDSHAKE] {
+        return serve_http(stream, router).await;
+    }
     if let Ok(Ok(stream)) = timeout(OPENING_TIMEOUT, tls.accept(stream)).await {
         serve_http(stream, router).await;
     }
@@ -131,7 +130,12 @@ mod tests {
         let router = Router::new().route("/", axum::routing::get(waits_for_a_task));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        tokio::spawn(serve(listener, watch::channel(Tls::load(None).unwrap()).1, true, router));
+        tokio::spawn(serve(
+            listener,
+            watch::channel(Tls::derive(&trimtab_net::Secret::generate()).unwrap()).1,
+            true,
+            router,
+        ));
         client.write_all(b"GET / HTTP/1.1\r\nHost: pool\r\nConnection: close\r\n\r\n").await.unwrap();
         let mut answer = String::new();
         client.read_to_string(&mut answer).await.unwrap();

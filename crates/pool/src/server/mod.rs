@@ -46,9 +46,11 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_archive::Archive;
 use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::pool_id;
 use trimtab_coordinator::{Leader, Role};
 use trimtab_data::DataRoots;
 use trimtab_metastore::MetaStore;
+use trimtab_net::Secret;
 
 use self::budget::Budgets;
 use self::error::ApiError;
@@ -68,7 +70,7 @@ pub struct ApiConfig {
     /// The server's certificate.
     pub tls: Option<TlsFiles>,
     /// The same on every server of a pool, and on no other.
-    pub pool_id: String,
+    pub secret: Secret,
     /// The token of the user `admin`; the same on every server of a pool.
     pub admin_token: Token,
     /// The folders that jobs may read under. With none, a server on loopback lets every user name any
@@ -137,7 +139,8 @@ pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(),
         )));
     }
     let cannot_listen = |error| ServeError::Listen(config.listen, error);
-    let (renewals, tls) = watch::channel(Tls::load(config.tls.as_ref())?);
+    let (renewals, tls) =
+        watch::channel(config.tls.as_ref().map_or_else(|| Tls::derive(&config.secret), Tls::load)?);
     if let Some(files) = config.tls.clone() {
         std::thread::Builder::new().spawn(|| files.keep_current(renewals)).map_err(cannot_listen)?;
     }
@@ -152,7 +155,7 @@ pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(),
     });
     let server = Server {
         role,
-        pool_id: config.pool_id.into(),
+        pool_id: pool_id(&config.secret).into(),
         admin_token_hash: config.admin_token.hash(),
         data_roots: Arc::new(config.data_roots),
         is_on_loopback,
@@ -172,6 +175,6 @@ pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(),
     let _logging = AbortOnDropHandle::new(tokio::spawn(async move { logs.keep_current(role).await }));
     let _following = AbortOnDropHandle::new(tokio::spawn(dashboard::keep_current(server.clone())));
     let listener = TcpListener::bind(config.listen).await.map_err(cannot_listen)?;
-    let allows_plain = is_on_loopback && config.tls.is_some_and(|tls| tls.is_optional);
+    let allows_plain = is_on_loopback && config.tls.is_none_or(|tls| tls.is_optional);
     Err(cannot_listen(listener::serve(listener, tls, allows_plain, routes::router(server)).await))
 }

@@ -19,7 +19,7 @@ use utoipa_axum::routes;
 use super::error::ApiError;
 use super::{
     BODY_BYTES_MAX, Server, archive, dashboard, export, fork, forward, history, hosts, jobs, metrics, pace,
-    sequencer, users,
+    sequencer, tls, users,
 };
 use crate::api::{Health, Problem, SEQUENCER_HEADER};
 
@@ -79,6 +79,7 @@ fn leader_routes() -> OpenApiRouter<Server> {
         .routes(routes!(users::list, users::add))
         .routes(routes!(users::revoke))
         .routes(routes!(sequencer::issue))
+        .routes(routes!(tls::authority))
 }
 
 /// The routes that any server answers.

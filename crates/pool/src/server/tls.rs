@@ -1,4 +1,4 @@
-//! A server's certificate, and the authority by which it knows the other servers.
+//! A server's certificate, and the authority by which other servers and clients know it.
 //!
 //! Invariants:
 //! - Files that are replaced take effect for new connections, without a restart.
@@ -10,13 +10,21 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Json;
+use axum::extract::State;
+use rcgen::{CertificateParams, KeyPair};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
+use trimtab_net::Secret;
 
-use super::ServeError;
-use crate::client::transport::{cryptography, http_client};
+use super::error::{ApiError, Query, Reply};
+use super::users::stranger;
+use super::{ServeError, Server};
+use crate::api::{AuthorityQuery, SignedAuthority};
+use crate::client::transport::{Trust, cryptography, http_client};
+use crate::{ClientError, token};
 
 const READ_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -35,16 +43,36 @@ pub struct TlsFiles {
 
 /// What a server makes of its [`TlsFiles`].
 pub(super) struct Tls {
-    pub acceptor: Option<TlsAcceptor>,
+    pub acceptor: TlsAcceptor,
+    /// Unless it is a public one (PEM).
+    authority: Option<String>,
     /// For forwarding to the leader.
     pub http: reqwest::Client,
 }
 
 impl Tls {
-    pub fn load(files: Option<&TlsFiles>) -> Result<Self, ServeError> {
-        let http = http_client(files.and_then(|files| files.authority.as_deref()), files.is_some())
-            .map_err(|error| ServeError::Settings(error.to_string()))?;
-        Ok(Self { http, acceptor: files.map(TlsFiles::acceptor).transpose()? })
+    pub fn load(files: &TlsFiles) -> Result<Self, ServeError> {
+        let http = http_client(Trust::in_file(files.authority.as_deref())?)?;
+        let authority = files.authority.as_ref().and_then(|path| fs::read_to_string(path).ok());
+        Ok(Self { http, acceptor: files.acceptor()?, authority })
+    }
+
+    /// For a server on loopback that was given no certificate. Every server of the pool derives the same one.
+    pub fn derive(secret: &Secret) -> Result<Self, ServeError> {
+        let key = PrivateKeyDer::Pkcs8(secret.derive_private_key("trimtab API key").into());
+        let sign = || CertificateParams::new(["localhost".into()])?.self_signed(&KeyPair::try_from(&key)?);
+        let certificate = sign().expect("any 32 bytes are an Ed25519 seed");
+        Ok(Self {
+            http: http_client(Trust::Pool(&certificate.pem()))?,
+            authority: Some(certificate.pem()),
+            acceptor: acceptor(vec![certificate.into()], key).expect("the key is the certificate's"),
+        })
+    }
+}
+
+impl From<ClientError> for ServeError {
+    fn from(error: ClientError) -> Self {
+        Self::Settings(error.to_string())
     }
 }
 
@@ -60,7 +88,7 @@ impl TlsFiles {
             if contents == tried {
                 continue;
             }
-            match Tls::load(Some(&self)) {
+            match Tls::load(&self) {
                 Ok(new) => {
                     tls.send_replace(new);
                     if tried.is_some() {
@@ -81,9 +109,37 @@ impl TlsFiles {
             .and_then(Iterator::collect)
             .map_err(|error| unusable(&self.certificate, &error))?;
         let key = PrivateKeyDer::from_pem_file(&self.key).map_err(|error| unusable(&self.key, &error))?;
-        let config = rustls::ServerConfig::builder_with_provider(cryptography())
-            .with_safe_default_protocol_versions()
-            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key));
-        Ok(Arc::new(config.map_err(|error| unusable(&self.certificate, &error))?).into())
+        acceptor(chain, key).map_err(|error| unusable(&self.certificate, &error))
     }
+}
+
+fn acceptor(
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+) -> Result<TlsAcceptor, rustls::Error> {
+    let builder =
+        rustls::ServerConfig::builder_with_provider(cryptography()).with_safe_default_protocol_versions()?;
+    Ok(Arc::new(builder.with_no_client_auth().with_single_cert(chain, key)?).into())
+}
+
+/// Get the servers' authority, signed for a token that is not sent (needs no token)
+#[utoipa::path(get, path = "/v1/authority", security(()), params(AuthorityQuery), responses((status = OK, body = SignedAuthority)))]
+pub(super) async fn authority(
+    State(server): State<Server>,
+    Query(query): Query<AuthorityQuery>,
+) -> Reply<SignedAuthority> {
+    let id = blake3::Hash::from_hex(query.token_id).map_err(|_| stranger())?;
+    let token_hash = match server.admin_token_hash {
+        hash if token::id_of(&hash) == id => hash,
+        _ => server
+            .leader()?
+            .token_hashes()?
+            .into_iter()
+            .find(|hash| token::id_of(hash) == id)
+            .ok_or_else(stranger)?,
+    };
+    let authority = server.tls.borrow().authority.clone();
+    let authority = authority
+        .ok_or_else(|| ApiError::not_found("this server has no private authority; use its https:// URL"))?;
+    Ok(Json(SignedAuthority { signature: token::sign(&token_hash, &authority).to_string(), authority }))
 }

@@ -41,12 +41,13 @@ impl FromRequestParts<Server> for User {
     }
 }
 
+pub(super) fn stranger() -> ApiError {
+    let message =
+        "the token is missing, wrong or revoked; an administrator makes one with `trimtab user add`";
+    ApiError::new(StatusCode::UNAUTHORIZED, message)
+}
+
 pub(super) fn authenticate(headers: &HeaderMap, server: &Server) -> Result<User, ApiError> {
-    let stranger = || {
-        let message =
-            "the token is missing, wrong or revoked; an administrator makes one with `trimtab user add`";
-        ApiError::new(StatusCode::UNAUTHORIZED, message)
-    };
     let bearer =
         headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
     let token = Token::from(bearer.ok_or_else(stranger)?.to_owned());

@@ -26,6 +26,15 @@ impl Accounts {
         self.0.get(token_hash.to_hex().as_str())?.as_ref()
     }
 
+    /// Of the tokens that are in force.
+    pub fn token_hashes(&self) -> Vec<blake3::Hash> {
+        self.0
+            .iter()
+            .filter(|(_, account)| account.is_some())
+            .filter_map(|(hash, _)| hash.parse().ok())
+            .collect()
+    }
+
     pub fn all(&self) -> impl Iterator<Item = &Account> {
         self.0.values().flatten()
     }
