@@ -6,7 +6,8 @@ A job on the new data was exported with a copy of a cache that had seen only the
 **Cause.** Since [N1234](bug-n1234-two-digests-of-one-data-set.md), both data sets have one digest, and `Job::open_data` takes the cached manifest by digest without asking S3.
 Opening either address from S3 replaces that manifest. The server that took the submission is therefore right until its machine opens the earlier data set, and one that leads later may not be.
 
-**What was tried.** No fix was tried, and the bug is open. The key cannot return to the digest without N1234, and a job with a full cache must go on while S3 is down.
-An export could ask S3 first, as `Dataset::open_again` does.
+**Fix.** Binding writes the stop tokens into the job as `data.stop_tokens`, outside its fingerprint, and a fork inherits them. An export takes them from there, so its
+`config.json` also has them once the data is gone. A job that was saved without the key still asks its data set. The key cannot return to the digest without N1234,
+and asking S3 first would still be wrong while S3 is down.
 
-**Test.** `test_an_export_has_its_stop_tokens_although_an_earlier_data_set_is_cached` in `python/tests/test_s3_prepare.py` is expected to fail.
+**Test.** `test_an_export_has_its_stop_tokens_although_an_earlier_data_set_is_cached` in `python/tests/test_s3_prepare.py`.

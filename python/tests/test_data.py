@@ -136,7 +136,8 @@ def test_conversations_get_the_tokens_and_the_mask_that_transformers_gives(
     tokens, mask = (np.concatenate([it[key] for it in expected]) for key in ("input_ids", "assistant_masks"))
     # So few tokens are held out only at the end, and these are the first of the others.
     job = {"steps": 1, "tokens_per_step": 2048, "model": {"seq_len": 64}}
-    batches = trimtab.Batches(job | {"data": {"path": str(tmp_path / "data"), "order": "sequential"}})
+    data = {"path": str(tmp_path / "data"), "order": "sequential", "packing": "wrapped"}
+    batches = trimtab.Batches(job | {"data": data})
     assert np.array_equal(batches.train(1).tokens[:, :-1].ravel(), tokens[:2048])
     assert np.array_equal(batches.targets(1).ravel(), np.where(mask, tokens, -100)[1:2049])
     assert 0.1 < mask.mean() < 0.5
@@ -209,7 +210,7 @@ def test_a_step_with_no_targets_has_no_gradient(tmp_path):
     data = trimtab.prepare(
         tmp_path / "data", {"chat": chat}, chat_template=ROOT / "examples/chat_template.jinja"
     )
-    records = train_and_export(tmp_path, data["path"], "data.order='sequential'")
+    records = train_and_export(tmp_path, data["path"], "data.order='sequential'", "data.packing='wrapped'")
     assert [(it["loss"] > 0, it["gradient_norm"] > 0) for it in records] == [(False, False)] * 2 + [
         (True, True)
     ]

@@ -91,6 +91,8 @@ BASE = {
     "optimizer.weight_decay": 0.0,
     "optimizer.muon_momentum": 0.0,
     "eval.tokens": 256,
+    # Most prompts are longer than a sequence, so that a step has few targets.
+    "data.packing": "wrapped",
     "save.keep_every": 1,
 }
 MUON = {"tokens_per_step": 32_768, "optimizer.kind": "muon", "data.mixture": mixture(text=1), "steps": 3}

@@ -107,7 +107,6 @@ def test_an_outage_while_a_later_source_is_listed_is_waited_out(bucket, fault):
     assert failures and list(summary["sources"]) == ["a", "b"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N1251 in the README's known issues")
 def test_an_export_has_its_stop_tokens_although_an_earlier_data_set_is_cached(bucket, tmp_path):
     tokenizer = qwen_style_tokenizer(tmp_path / "tokenizer", ["<user>", "<assistant>"])
     answer = "<assistant>{% generation %}{{ m.content }}<user>{% endgeneration %}"
@@ -137,10 +136,7 @@ def test_an_export_has_its_stop_tokens_although_an_earlier_data_set_is_cached(bu
         return json.loads((tmp_path / prefix / "config.json").read_text())["eos_token_id"]
 
     wanted = tokenizer.convert_tokens_to_ids(["</s>", "<user>"])
-    after_old, after_new = stop_tokens_after_opening("old"), stop_tokens_after_opening("new")
-    if after_new != wanted:
-        pytest.fail(f"the README's remedy gave {after_new}")
-    assert after_old == wanted
+    assert stop_tokens_after_opening("old") == stop_tokens_after_opening("new") == wanted
 
 
 def read_before_and_after_a_fork():

@@ -75,6 +75,13 @@ class Batches:
         """The same for `heldout()`."""
         return self._native.targets(None)
 
+    def document_starts(self, step: int | None = None) -> NDArray[np.int64]:
+        """For each input of a step, or else of `heldout()`, where its document or conversation starts.
+
+        Under `model.document_mask`, a position attends to nothing before that.
+        """
+        return self._native.document_starts(step)
+
     def mixture(self, step: int) -> dict[str, float]:
         """Each source's share at a step. `heldout_loss` weighs the sources' losses by these.
 

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DataError, Dataset};
+use crate::{DataError, Dataset, PackedSource};
 
 const PHASES_MAX: usize = 1024;
 
@@ -21,6 +22,26 @@ pub struct DataConfig {
     /// Shares of the sources over time. Empty means in proportion to their sizes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mixture: Vec<Phase>,
+    /// How conversations become sequences. Binding sets it for a new job that has any. A job that was saved without it
+    /// wraps them.
+    pub packing: Option<Packing>,
+    /// Binding fills it in: the largest [`PackedSource::truncated_share`] among the sources that are trained on.
+    pub truncated_share: Option<f64>,
+    /// Binding fills in the data set's [`Dataset::stop_tokens`], which its digest does not cover.
+    pub stop_tokens: Option<Vec<u32>>,
+}
+
+/// How conversations become sequences. Documents are always wrapped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Packing {
+    /// A sequence holds whole conversations, or the start of one that is longer, and then padding.
+    Whole,
+    /// Conversations lie end to end, and are cut wherever a sequence ends.
+    // It needs no padding, which is usually a few percent, and leaves out no token. It is off because it trains many
+    // answers without their prompts. Choose it to repeat the batches of a job that has it, or for conversations
+    // that are far longer than any sequence can be. See journal/packing-conversations.md.
+    Wrapped,
 }
 
 /// The order in which a source is read. A source that runs out starts again.
@@ -78,6 +99,49 @@ impl DataConfig {
         let weights =
             sizes.map(|(source, name)| (name.to_owned(), data.train_tokens(source) as f64)).collect();
         vec![Phase { from_step: 1, weights, sequences_per_step: None }]
+    }
+
+    /// For each source whose conversations are kept whole, its sequences. Fails if the mixture draws on one without any.
+    pub(crate) fn packed_sources(
+        &self,
+        data: &Dataset,
+        seq_len: usize,
+    ) -> Result<Vec<Option<Arc<PackedSource>>>, DataError> {
+        let pack = |(source, name)| {
+            if self.packing != Some(Packing::Whole) || !data.is_chat(source) {
+                return Ok(None);
+            }
+            if data.conversations(source).is_none() {
+                let problem = format!(
+                    "({}) does not say where its conversations end, since an earlier version prepared it; prepare it \
+                     again in a new folder, or set data.packing = \"wrapped\", which cuts many answers from their prompts",
+                    data.path().display()
+                );
+                return Err(DataError::invalid("data.path", problem));
+            }
+            let packed = data.packed(source, seq_len)?;
+            if packed.train_sequences() == 0 && self.draws_on(name) {
+                let problem = format!(
+                    "is {seq_len}, and no training conversation of the source {name} reaches an answer within so many \
+                     tokens; raise it"
+                );
+                return Err(DataError::invalid("model.seq_len", problem));
+            }
+            Ok(Some(packed))
+        };
+        data.source_names().into_iter().enumerate().map(pack).collect()
+    }
+
+    /// Packs the conversations, and fills in [`Self::truncated_share`].
+    pub fn measure_truncation(&mut self, data: &Dataset, seq_len: usize) -> Result<(), DataError> {
+        let named = self.packed_sources(data, seq_len)?.into_iter().zip(data.source_names());
+        let trained = named.filter_map(|(packed, name)| packed.filter(|_| self.draws_on(name)));
+        self.truncated_share = trained.map(|it| it.truncated_share()).filter(|it| *it > 0.0).reduce(f64::max);
+        Ok(())
+    }
+
+    fn draws_on(&self, source: &str) -> bool {
+        self.mixture.is_empty() || self.mixture.iter().any(|phase| phase.weights.get(source) > Some(&0.0))
     }
 
     /// Checks that the data set has every source that the mixture names.

@@ -1,15 +1,16 @@
 //! A prepared folder or S3 prefix, open for reading. Opening reads no tokens, so its cost does not grow with the data.
 
+use std::collections::BTreeMap;
 use std::io::Read;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
-use crate::manifest::{Manifest, TOKENIZER_BYTES_MAX, TOKENIZER_FILE, check_tokenizer_size};
+use crate::manifest::{Array, Manifest, TOKENIZER_BYTES_MAX, TOKENIZER_FILE, check_tokenizer_size};
 use crate::s3::{Bucket, S3Dataset, is_s3};
 use crate::special_tokens::PostProcessor;
 use crate::split::{Part, Split};
 use crate::token_file::TokenFile;
-use crate::{DataError, Opener, SpecialTokens};
+use crate::{DataError, Opener, PackedSource, Sequence, SpecialTokens};
 
 /// A data set. Sources are numbered in the order of their names.
 #[derive(Debug)]
@@ -19,6 +20,8 @@ pub struct Dataset {
     digest: blake3::Hash,
     files: Files,
     opener: Opener,
+    /// By source and `seq_len`.
+    packed: Mutex<BTreeMap<(usize, usize), Arc<PackedSource>>>,
 }
 
 #[derive(Debug)]
@@ -41,12 +44,9 @@ impl Dataset {
         }
         let manifest = Manifest::read(path, &opener)?;
         let path = opener.canonicalize(path).map_err(DataError::io(path))?;
-        let open = |source| {
-            TokenFile::open(&path, source, manifest.encoding(source), &opener)
-                .map(TokenFile::expect_scattered_reads)
-        };
-        let files = Files::Local(manifest.sources.iter().map(open).collect::<Result<_, _>>()?);
-        Ok(Self { path, digest: manifest.digest(), manifest, files, opener })
+        let open = |array| TokenFile::open(&path, &array, &opener).map(TokenFile::expect_scattered_reads);
+        let files = Files::Local(manifest.arrays().into_iter().map(open).collect::<Result<_, _>>()?);
+        Ok(Self { path, digest: manifest.digest(), manifest, files, opener, packed: Mutex::default() })
     }
 
     /// Like [`Self::open_with`], but needs no S3 server if this machine has cached a data set with `digest`. The caller
@@ -80,6 +80,7 @@ impl Dataset {
             manifest,
             files: Files::S3(Arc::new(data)),
             opener: Opener::default(),
+            packed: Mutex::default(),
         }
     }
 
@@ -121,6 +122,16 @@ impl Dataset {
     /// Whether any target can be [`NO_LOSS`](crate::NO_LOSS).
     pub fn has_loss_mask(&self) -> bool {
         self.manifest.sources.iter().any(|source| source.loss_mask)
+    }
+
+    /// Whether a source holds conversations.
+    pub fn is_chat(&self, source: usize) -> bool {
+        self.manifest.sources[source].loss_mask
+    }
+
+    /// How many conversations a source has. Data sets before format 3 do not say.
+    pub fn conversations(&self, source: usize) -> Option<u64> {
+        self.manifest.sources[source].index.as_ref().map(|index| index.conversations)
     }
 
     /// The token that follows each document, if there is one.
@@ -183,10 +194,7 @@ impl Dataset {
 
     fn first_token(&self, source: usize) -> Result<u32, DataError> {
         let mut token = [0];
-        match &self.files {
-            Files::Local(files) => files[source].read(0, &mut token)?,
-            Files::S3(data) => data.read_without_prefetching(source, 0, &mut token)?,
-        }
+        self.read_array(source, 0, &mut token)?;
         crate::encoding::remove_mask(&mut token, self.vocab());
         Ok(token[0])
     }
@@ -230,27 +238,68 @@ impl Dataset {
             .install(|| self.verify_all())
     }
 
-    /// Fills `out` with stored values from `position` of one part of a source, starting again whenever it runs out.
-    pub(crate) fn read(
+    /// The sequence from `position` of one part of a source, which starts again whenever it runs out.
+    pub(crate) fn read_stream(
         &self,
         source: usize,
         part: Part,
         mut position: u64,
-        mut out: &mut [u32],
-    ) -> Result<(), DataError> {
-        let split = self.split(source);
+        seq_len: usize,
+    ) -> Result<Sequence, DataError> {
+        let (split, mut stored) = (self.split(source), vec![0; seq_len + 1]);
+        let mut out = stored.as_mut_slice();
         while !out.is_empty() {
             position %= split.tokens(part);
             let (first, contiguous) = split.locate(part, position);
             let (now, later) = out.split_at_mut(out.len().min(contiguous as usize));
-            match &self.files {
-                Files::Local(files) => files[source].read(first, now)?,
-                Files::S3(data) => data.read(source, first, now)?,
-            }
+            self.read_array(source, first, now)?;
             position += now.len() as u64;
             out = later;
         }
+        Ok(Sequence::new(source, stored, self.vocab(), Vec::new()))
+    }
+
+    /// The layout of a source's conversations, which is worked out once.
+    pub(crate) fn packed(&self, source: usize, seq_len: usize) -> Result<Arc<PackedSource>, DataError> {
+        let mut known = self.packed.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(packed) = known.get(&(source, seq_len)) {
+            return Ok(packed.clone());
+        }
+        let packed = Arc::new(PackedSource::new(self, source, seq_len)?);
+        known.insert((source, seq_len), packed.clone());
+        Ok(packed)
+    }
+
+    /// Fills `entries` from a source's index, from the conversation `first` on, which starts at `first_token`.
+    pub(crate) fn read_index(
+        &self,
+        source: usize,
+        first: u64,
+        first_token: u64,
+        entries: &mut [[u32; 2]],
+    ) -> Result<(), DataError> {
+        self.read_array(self.manifest.index_array(source), 2 * first, entries.as_flattened_mut())?;
+        let source = &self.manifest.sources[source];
+        if first_token + entries.iter().map(|&[tokens, _]| u64::from(tokens)).sum::<u64>() > source.tokens {
+            let path = self.path.join(Array::index(&source.name).name);
+            return Err(DataError::damaged(&path, "counts more tokens than its source has"));
+        }
         Ok(())
+    }
+
+    /// Fills `out` with stored values from the index `first` on. A source's tokens are the array with its number.
+    pub(crate) fn read_array(&self, array: usize, first: u64, out: &mut [u32]) -> Result<(), DataError> {
+        match &self.files {
+            Files::Local(files) => files[array].read(first, out),
+            Files::S3(data) => data.read(array, first, out),
+        }
+    }
+
+    /// From now on, data on S3 is read through this machine's cache, and copied there. A server never needs that.
+    pub(crate) fn start_caching(&self) {
+        if let Files::S3(data) = &self.files {
+            data.start_caching();
+        }
     }
 
     fn split(&self, source: usize) -> Split {

@@ -13,6 +13,9 @@ pub(crate) struct Encoding {
 }
 
 impl Encoding {
+    /// Any `u32`.
+    pub const WORDS: Self = Self { values: 1 << 32 };
+
     pub fn new(vocab: usize, loss_mask: bool) -> Self {
         Self { values: if loss_mask { 2 * vocab } else { vocab } }
     }
@@ -25,10 +28,6 @@ impl Encoding {
         }
     }
 
-    pub fn file_bytes(self, tokens: u64) -> u64 {
-        tokens * self.token_bytes() as u64
-    }
-
     pub fn encode(self, stored: &[u32], bytes: &mut Vec<u8>) {
         for value in stored {
             assert!((*value as usize) < self.values, "token {value} is outside the vocabulary");
@@ -38,10 +37,19 @@ impl Encoding {
 
     /// Fills `stored` from the start of `bytes`, and returns whether every value is in range.
     pub fn decode(self, bytes: &[u8], stored: &mut [u32]) -> bool {
-        for (value, bytes) in stored.iter_mut().zip(bytes.chunks_exact(self.token_bytes())) {
-            *value = bytes.iter().rev().fold(0, |value, byte| value << 8 | u32::from(*byte));
+        fn widen<const BYTES: usize>(
+            bytes: &[u8],
+            stored: &mut [u32],
+            value_of: impl Fn([u8; BYTES]) -> u32,
+        ) {
+            stored.iter_mut().zip(bytes.as_chunks().0).for_each(|(value, bytes)| *value = value_of(*bytes));
         }
-        stored.iter().all(|value| (*value as usize) < self.values)
+        match self.token_bytes() {
+            1 => widen(bytes, stored, |[byte]| byte.into()),
+            2 => widen(bytes, stored, |bytes| u16::from_le_bytes(bytes).into()),
+            _ => widen(bytes, stored, u32::from_le_bytes),
+        }
+        (stored.iter().fold(0, |largest, value| *value.max(&largest)) as usize) < self.values
     }
 }
 
@@ -54,12 +62,4 @@ pub(crate) fn stored(token: u32, is_target: bool, vocab: usize) -> u32 {
 /// Turns stored values into plain tokens.
 pub(crate) fn remove_mask(stored: &mut [u32], vocab: usize) {
     stored.iter_mut().for_each(|value| *value = value.checked_sub(vocab as u32).unwrap_or(*value));
-}
-
-/// Splits `seq_len + 1` stored values into `seq_len` inputs and their targets.
-pub(crate) fn split_example(stored: &[u32], vocab: usize, inputs: &mut [u32], targets: &mut [u32]) {
-    inputs.copy_from_slice(&stored[..stored.len() - 1]);
-    remove_mask(inputs, vocab);
-    targets.copy_from_slice(&stored[1..]);
-    targets.iter_mut().filter(|value| **value as usize >= vocab).for_each(|value| *value = NO_LOSS);
 }

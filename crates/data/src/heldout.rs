@@ -1,16 +1,16 @@
-//! The held-out sample. It depends on the data set, its size and `seq_len`, and not on the seed or
+//! The held-out sample. It depends on the data set, its size, `seq_len` and the packing, and not on the seed or
 //! the mixture, so jobs that differ in those are scored on the same tokens.
 
 use std::sync::Arc;
 
-use crate::encoding::{remove_mask, split_example};
 use crate::split::Part;
-use crate::{DataError, Dataset};
+use crate::{DataConfig, DataError, Dataset, NO_LOSS, PackedSource, Sequence};
 
 /// Sequences spaced evenly through each source's held-out tokens, source after source.
 #[derive(Clone, Debug)]
 pub struct Heldout {
     data: Arc<Dataset>,
+    packed: Vec<Option<Arc<PackedSource>>>,
     seq_len: usize,
     /// `starts[s]` is the first sequence of source `s`; the last entry is the total.
     starts: Vec<usize>,
@@ -19,14 +19,21 @@ pub struct Heldout {
 impl Heldout {
     /// Shares about `tokens` equally among the sources. Each gives at least one sequence, and no
     /// more than it holds.
-    pub fn new(data: Arc<Dataset>, tokens: usize, seq_len: usize) -> Self {
-        let sources = data.source_names().len();
+    pub fn new(
+        data: Arc<Dataset>,
+        config: &DataConfig,
+        tokens: usize,
+        seq_len: usize,
+    ) -> Result<Self, DataError> {
+        data.start_caching();
+        let packed = config.packed_sources(&data, seq_len)?;
         let mut starts = vec![0];
-        for source in 0..sources {
-            let available = (data.heldout_tokens(source) as usize - 1) / seq_len;
-            starts.push(starts[source] + (tokens / seq_len / sources).min(available).max(1));
+        for (source, conversations) in packed.iter().enumerate() {
+            let in_stream = (data.heldout_tokens(source) - 1) / seq_len as u64;
+            let available = conversations.as_ref().map_or(in_stream, |it| it.heldout_sequences());
+            starts.push(starts[source] + (tokens / seq_len / packed.len()).min(available as usize).max(1));
         }
-        Self { data, seq_len, starts }
+        Ok(Self { data, packed, seq_len, starts })
     }
 
     /// The size of the sample.
@@ -39,30 +46,25 @@ impl Heldout {
         self.starts[source + 1] - self.starts[source]
     }
 
-    /// Like [`Batches::read`](crate::Batches::read), for a sequence of the sample.
-    pub fn read(&self, sequence: usize, tokens: &mut [u32]) -> Result<usize, DataError> {
-        self.read_stored(sequence, tokens).inspect(|_| remove_mask(tokens, self.data.vocab()))
-    }
-
-    /// Like [`Batches::read_example`](crate::Batches::read_example), for a sequence of the sample.
-    pub fn read_example(
-        &self,
-        sequence: usize,
-        inputs: &mut [u32],
-        targets: &mut [u32],
-    ) -> Result<usize, DataError> {
-        let mut stored = vec![0; self.seq_len + 1];
-        let source = self.read_stored(sequence, &mut stored)?;
-        split_example(&stored, self.data.vocab(), inputs, targets);
-        Ok(source)
-    }
-
-    fn read_stored(&self, sequence: usize, tokens: &mut [u32]) -> Result<usize, DataError> {
+    /// One sequence of the sample.
+    pub fn read(&self, sequence: usize) -> Result<Sequence, DataError> {
         assert!(sequence < self.sequences());
-        assert_eq!(tokens.len(), self.seq_len + 1);
         let source = self.starts.partition_point(|start| *start <= sequence) - 1;
-        let stride = (self.data.heldout_tokens(source) - 1) / self.sequences_of(source) as u64;
-        self.data.read(source, Part::Heldout, (sequence - self.starts[source]) as u64 * stride, tokens)?;
-        Ok(source)
+        let (index, count) = ((sequence - self.starts[source]) as u64, self.sequences_of(source) as u64);
+        let from_stream = || {
+            let stride = (self.data.heldout_tokens(source) - 1) / count;
+            self.data.read_stream(source, Part::Heldout, index * stride, self.seq_len)
+        };
+        match &self.packed[source] {
+            None => from_stream(),
+            Some(packed) if packed.heldout_sequences() > 0 => {
+                packed.read(&self.data, Part::Heldout, index * packed.heldout_sequences() / count)
+            }
+            Some(_) => {
+                let mut padding = from_stream()?;
+                padding.targets.fill(NO_LOSS);
+                Ok(padding)
+            }
+        }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! - It is written last, so a folder that has it is complete.
 //! - It holds the hash of every other file, so its own hash is the data set's digest.
-//! - What format 2 added is left out where it is unused, so a data set of format 1 keeps its digest.
+//! - What a format added is left out where it is unused, so a data set of an earlier format keeps its digest.
 //! - `turn_openers` is no part of the digest, since earlier versions ignore that key. It follows from the template.
 
 use std::io::{ErrorKind, Read};
@@ -19,8 +19,8 @@ pub const TOKENIZER_FILE: &str = "tokenizer.json";
 pub const VOCAB_MAX: usize = 1 << 20;
 
 pub(crate) const MANIFEST_FILE: &str = "dataset.json";
-/// Format 2 added special tokens and loss masks.
-const FORMAT_MAX: u32 = 2;
+/// Format 2 added special tokens and loss masks, and format 3 the index of a source's conversations.
+const FORMAT_MAX: u32 = 3;
 pub(crate) const SOURCES_MAX: usize = 1024;
 /// The fewest tokens that leave a held-out token and its successor.
 pub(crate) const SOURCE_TOKENS_MIN: u64 = 40;
@@ -49,6 +49,44 @@ pub(crate) struct SourceEntry {
     pub blake3: blake3::Hash,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub loss_mask: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub index: Option<IndexEntry>,
+}
+
+/// The file with an [`index_entry`](crate::packing::index_entry) for each of a source's conversations.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct IndexEntry {
+    pub conversations: u64,
+    #[serde(with = "hex")]
+    pub blake3: blake3::Hash,
+}
+
+/// A file of integers, and the file with the checksums of its pages.
+#[derive(Clone, Debug)]
+pub(crate) struct Array {
+    pub name: String,
+    pub sums_name: String,
+    pub encoding: Encoding,
+    pub values: u64,
+    pub blake3: blake3::Hash,
+}
+
+impl Array {
+    /// A source's tokens, before any is written.
+    pub fn tokens(source: &str, encoding: Encoding) -> Self {
+        let (name, sums_name) = (format!("{source}.tokens"), format!("{source}.sums"));
+        Self { name, sums_name, encoding, values: 0, blake3: blake3::hash(&[]) }
+    }
+
+    /// A source's index, likewise.
+    pub fn index(source: &str) -> Self {
+        let name = format!("{source}.index");
+        Self { name: name.clone(), ..Self::tokens(&name, Encoding::WORDS) }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.values * self.encoding.token_bytes() as u64
+    }
 }
 
 impl Manifest {
@@ -89,11 +127,32 @@ impl Manifest {
     pub fn oldest_format(&self) -> u32 {
         let is_plain = self.special_tokens == SpecialTokens::default()
             && self.sources.iter().all(|source| !source.loss_mask);
-        if is_plain { 1 } else { 2 }
+        let has_index = self.sources.iter().any(|source| source.index.is_some());
+        if has_index {
+            3
+        } else if is_plain {
+            1
+        } else {
+            2
+        }
     }
 
-    pub fn encoding(&self, source: &SourceEntry) -> Encoding {
-        Encoding::new(self.vocab, source.loss_mask)
+    /// Each source's tokens, under its own number, and then the indices of those that have one.
+    pub fn arrays(&self) -> Vec<Array> {
+        let tokens = self.sources.iter().map(|source| {
+            let empty = Array::tokens(&source.name, Encoding::new(self.vocab, source.loss_mask));
+            Array { values: source.tokens, blake3: source.blake3, ..empty }
+        });
+        let indices = self.sources.iter().filter_map(|source| {
+            let &IndexEntry { conversations, blake3 } = source.index.as_ref()?;
+            Some(Array { values: 2 * conversations, blake3, ..Array::index(&source.name) })
+        });
+        tokens.chain(indices).collect()
+    }
+
+    /// The place of a source's index among [`Self::arrays`].
+    pub fn index_array(&self, source: usize) -> usize {
+        self.sources.len() + self.sources[..source].iter().filter(|it| it.index.is_some()).count()
     }
 
     fn is_plausible(&self) -> bool {
@@ -105,6 +164,10 @@ impl Manifest {
             && self.sources.iter().all(|source| {
                 is_source_name(&source.name)
                     && (SOURCE_TOKENS_MIN..=SOURCE_TOKENS_MAX).contains(&source.tokens)
+                    && source
+                        .index
+                        .as_ref()
+                        .is_none_or(|it| source.loss_mask && (1..=source.tokens).contains(&it.conversations))
             })
     }
 

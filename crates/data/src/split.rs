@@ -3,7 +3,7 @@
 //! The split is arithmetic on the source's length alone. The file is a number of equal periods,
 //! each ending in a held-out stripe, and a short tail that is trained on.
 
-const HELD_OUT_ONE_IN: u64 = 20;
+pub(crate) const HELD_OUT_ONE_IN: u64 = 20;
 /// Long enough that few sequences span two stripes.
 const STRIPE_TOKENS_MAX: u64 = 16_384;
 /// A small source still gets this many stripes, if each can have `STRIPE_TOKENS_MIN`.

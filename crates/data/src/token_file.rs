@@ -1,4 +1,5 @@
-//! One source's tokens on disk: `NAME.tokens`, a bare little-endian array, and `NAME.sums`.
+//! One source's tokens on disk: `NAME.tokens`, a bare little-endian array, and `NAME.sums`. The index of its
+//! conversations is stored in the same way.
 //!
 //! - `NAME.sums` holds a short checksum of each page, keyed by the hash of the whole file and the
 //!   page's place. A page or a checksum from anywhere else fails, yet opening reads nothing.
@@ -14,21 +15,13 @@ use std::path::{Path, PathBuf};
 use rayon::prelude::*;
 
 use crate::encoding::Encoding;
-use crate::manifest::SourceEntry;
+use crate::manifest::Array;
 use crate::{DataError, Opener};
 
 pub(crate) const PAGE_BYTES: usize = 4096;
 pub(crate) const SUM_BYTES: usize = 8;
 /// Bounds the memory that going through a whole file takes.
 const PAGES_AT_ONCE: usize = 1 << 12;
-
-pub(crate) fn tokens_name(source: &str) -> String {
-    format!("{source}.tokens")
-}
-
-pub(crate) fn sums_name(source: &str) -> String {
-    format!("{source}.sums")
-}
 
 #[derive(Debug)]
 pub(crate) struct TokenFile {
@@ -39,27 +32,22 @@ pub(crate) struct TokenFile {
 }
 
 impl TokenFile {
-    pub fn open(
-        folder: &Path,
-        source: &SourceEntry,
-        encoding: Encoding,
-        opener: &Opener,
-    ) -> Result<Self, DataError> {
-        let tokens = SizedFile::tokens(folder, source, encoding, opener)?;
+    pub fn open(folder: &Path, array: &Array, opener: &Opener) -> Result<Self, DataError> {
+        let tokens = SizedFile::open(folder.join(&array.name), array.bytes(), opener)?;
         let sums_bytes = tokens.bytes.div_ceil(PAGE_BYTES) * SUM_BYTES;
-        let sums = SizedFile::open(folder.join(sums_name(&source.name)), sums_bytes as u64, opener)?;
-        Ok(Self { tokens, sums, hash: source.blake3, encoding })
+        let sums = SizedFile::open(folder.join(&array.sums_name), sums_bytes as u64, opener)?;
+        Ok(Self { tokens, sums, hash: array.blake3, encoding: array.encoding })
     }
 
     /// Writes the checksums of a finished token file.
-    pub fn write_sums(folder: &Path, source: &SourceEntry, encoding: Encoding) -> Result<(), DataError> {
-        let tokens = SizedFile::tokens(folder, source, encoding, &Opener::default())?;
-        let path = folder.join(sums_name(&source.name));
+    pub fn write_sums(folder: &Path, array: &Array) -> Result<(), DataError> {
+        let tokens = SizedFile::open(folder.join(&array.name), array.bytes(), &Opener::default())?;
+        let path = folder.join(&array.sums_name);
         let mut out = BufWriter::new(File::create(&path).map_err(DataError::io(&path))?);
         tokens.for_each_run(|first_page, pages| {
             let pages = pages.par_chunks(PAGE_BYTES).enumerate();
             let sums: Vec<_> =
-                pages.map(|(page, bytes)| page_sum(&source.blake3, first_page + page, bytes)).collect();
+                pages.map(|(page, bytes)| page_sum(&array.blake3, first_page + page, bytes)).collect();
             out.write_all(sums.as_flattened()).map_err(DataError::io(&path))
         })?;
         out.flush().map_err(DataError::io(&path))
@@ -154,15 +142,6 @@ struct SizedFile {
 }
 
 impl SizedFile {
-    fn tokens(
-        folder: &Path,
-        source: &SourceEntry,
-        encoding: Encoding,
-        opener: &Opener,
-    ) -> Result<Self, DataError> {
-        Self::open(folder.join(tokens_name(&source.name)), encoding.file_bytes(source.tokens), opener)
-    }
-
     fn open(path: PathBuf, bytes: u64, opener: &Opener) -> Result<Self, DataError> {
         let file = opener.open(&path).map_err(|error| match error.kind() {
             ErrorKind::NotFound => DataError::damaged(&path, "is missing"),

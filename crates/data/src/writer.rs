@@ -5,17 +5,22 @@
 //!   again succeeds, so set-up scripts can be rerun.
 
 use std::fs::{self, File};
-use std::io::{BufWriter, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use trimtab_numerics::Random;
 
 use crate::encoding::{self, Encoding};
 use crate::manifest::{
-    self, MANIFEST_FILE, Manifest, SOURCE_TOKENS_MIN, SourceEntry, TOKENIZER_FILE, VOCAB_MAX,
+    self, Array, IndexEntry, MANIFEST_FILE, Manifest, SOURCE_TOKENS_MIN, SourceEntry, TOKENIZER_FILE,
+    VOCAB_MAX,
 };
-use crate::token_file::{TokenFile, tokens_name};
+use crate::packing::index_entry;
+use crate::token_file::TokenFile;
 use crate::{DataError, Dataset, SpecialTokens, StagedFolder};
+
+/// Hashing and writing are slow for pieces as short as a conversation.
+const WRITTEN_BYTES_MIN: usize = 1 << 18;
 
 /// A data set being written, one source at a time.
 #[derive(Debug)]
@@ -57,56 +62,55 @@ impl DatasetWriter {
         name: &str,
         runs: impl IntoIterator<Item = Result<Vec<u32>, DataError>>,
     ) -> Result<(), DataError> {
-        self.add_stored(name, false, runs)
+        let mut tokens = self.begin_source(name, false)?;
+        runs.into_iter().try_for_each(|run| tokens.append(&run?))?;
+        self.end_source(name, tokens, None)
     }
 
-    /// Adds a source with a loss mask: each token comes with whether the model learns to predict it.
-    pub fn add_masked_source(
+    /// Adds a source of conversations, in which each token comes with whether the model learns to predict it.
+    pub fn add_conversations(
         &mut self,
         name: &str,
-        runs: impl IntoIterator<Item = Result<Vec<(u32, bool)>, DataError>>,
+        conversations: impl IntoIterator<Item = Result<Vec<(u32, bool)>, DataError>>,
     ) -> Result<(), DataError> {
-        let vocab = self.manifest.vocab;
-        let store = |(token, is_target)| encoding::stored(token, is_target, vocab);
+        let mut tokens = self.begin_source(name, true)?;
+        let mut index = ArrayWriter::create(self.staging.path(), Array::index(name))?;
+        let store = |&(token, is_target): &_| encoding::stored(token, is_target, self.manifest.vocab);
         let mut has_target = false;
-        let runs = runs.into_iter().map(|run| {
-            let run = run?;
-            has_target |= run.iter().any(|(_, is_target)| *is_target);
-            Ok(run.into_iter().map(store).collect())
-        });
-        self.add_stored(name, true, runs)?;
+        for conversation in conversations {
+            let conversation = conversation?;
+            has_target |= conversation.iter().any(|(_, is_target)| *is_target);
+            tokens.append(&Vec::from_iter(conversation.iter().map(store)))?;
+            index.append(&index_entry(&conversation))?;
+        }
+        let Array { values, blake3, .. } = index.finish()?;
+        self.end_source(name, tokens, Some(IndexEntry { conversations: values / 2, blake3 }))?;
         let problem = "has nothing to learn from; check that its answers have the role \"assistant\"";
         has_target.then_some(()).ok_or_else(|| DataError::invalid(format!("--source {name}"), problem))
     }
 
-    fn add_stored(
+    fn begin_source(&self, name: &str, loss_mask: bool) -> Result<ArrayWriter, DataError> {
+        check_names(self.manifest.sources.iter().map(|source| source.name.as_str()).chain([name]))?;
+        ArrayWriter::create(
+            self.staging.path(),
+            Array::tokens(name, Encoding::new(self.manifest.vocab, loss_mask)),
+        )
+    }
+
+    fn end_source(
         &mut self,
         name: &str,
-        loss_mask: bool,
-        runs: impl IntoIterator<Item = Result<Vec<u32>, DataError>>,
+        tokens: ArrayWriter,
+        index: Option<IndexEntry>,
     ) -> Result<(), DataError> {
-        check_names(self.manifest.sources.iter().map(|source| source.name.as_str()).chain([name]))?;
-        let encoding = Encoding::new(self.manifest.vocab, loss_mask);
-        let path = self.staging.path().join(tokens_name(name));
-        let mut file = BufWriter::new(File::create(&path).map_err(DataError::io(&path))?);
-        let (mut hasher, mut tokens, mut bytes) = (blake3::Hasher::new(), 0, Vec::new());
-        for run in runs {
-            let run = run?;
-            bytes.clear();
-            encoding.encode(&run, &mut bytes);
-            tokens += run.len() as u64;
-            hasher.update(&bytes);
-            file.write_all(&bytes).map_err(DataError::io(&path))?;
-        }
+        let Array { values: tokens, blake3, .. } = tokens.finish()?;
         if tokens < SOURCE_TOKENS_MIN {
             let problem =
                 format!("has {tokens} tokens; give it at least {SOURCE_TOKENS_MIN}, or leave it out");
             return Err(DataError::invalid(format!("--source {name}"), problem));
         }
-        file.flush().map_err(DataError::io(&path))?;
-        let source = SourceEntry { name: name.to_owned(), tokens, blake3: hasher.finalize(), loss_mask };
-        TokenFile::write_sums(self.staging.path(), &source, encoding)?;
-        self.manifest.sources.push(source);
+        let (name, loss_mask) = (name.to_owned(), index.is_some());
+        self.manifest.sources.push(SourceEntry { name, tokens, blake3, loss_mask, index });
         Ok(())
     }
 
@@ -123,6 +127,47 @@ impl DatasetWriter {
         write(&self.staging.path().join(MANIFEST_FILE), self.manifest.to_json().as_bytes())?;
         self.staging.finish(MANIFEST_FILE)?;
         Dataset::open(&self.out)
+    }
+}
+
+struct ArrayWriter {
+    folder: PathBuf,
+    array: Array,
+    file: File,
+    hasher: blake3::Hasher,
+    unwritten: Vec<u8>,
+}
+
+impl ArrayWriter {
+    fn create(folder: &Path, array: Array) -> Result<Self, DataError> {
+        let path = folder.join(&array.name);
+        let file = File::create(&path).map_err(DataError::io(&path))?;
+        Ok(Self {
+            folder: folder.to_owned(),
+            array,
+            file,
+            hasher: blake3::Hasher::new(),
+            unwritten: Vec::new(),
+        })
+    }
+
+    fn append(&mut self, values: &[u32]) -> Result<(), DataError> {
+        self.array.encoding.encode(values, &mut self.unwritten);
+        self.array.values += values.len() as u64;
+        if self.unwritten.len() < WRITTEN_BYTES_MIN { Ok(()) } else { self.flush() }
+    }
+
+    fn flush(&mut self) -> Result<(), DataError> {
+        self.hasher.update(&self.unwritten);
+        self.file.write_all(&self.unwritten).map_err(DataError::io(&self.folder.join(&self.array.name)))?;
+        self.unwritten.clear();
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<Array, DataError> {
+        self.flush()?;
+        self.array.blake3 = self.hasher.finalize();
+        TokenFile::write_sums(&self.folder, &self.array).map(|()| self.array)
     }
 }
 

@@ -21,14 +21,15 @@ fn counting(folder: &Path, sources: &[(&str, u32)]) -> Arc<Dataset> {
 }
 
 fn batches(data: &Arc<Dataset>, order: Order, mixture: Vec<Phase>, seed: u64) -> Batches {
-    Batches::new(data.clone(), &DataConfig { path: "unused".into(), order, mixture }, seed, SHAPE).unwrap()
+    Batches::new(data.clone(), &DataConfig { order, mixture, ..plain() }, seed, SHAPE).unwrap()
+}
+
+fn plain() -> DataConfig {
+    serde_json::from_str(r#"{"path": "unused"}"#).unwrap()
 }
 
 fn read_step(batches: &Batches, step: u64) -> Result<Vec<(usize, Vec<u32>)>, DataError> {
-    let read = |sequence| {
-        let mut tokens = vec![0; SHAPE.seq_len + 1];
-        Ok((batches.read(step, sequence, &mut tokens)?, tokens))
-    };
+    let read = |sequence| batches.read(step, sequence).map(|it| (it.source, it.tokens));
     (0..SHAPE.sequences).map(read).collect()
 }
 
@@ -56,10 +57,9 @@ fn a_pass_visits_every_training_token_once_and_no_held_out_one() {
         assert!(pass == train);
     }
 
-    let (sample, mut tokens, mut seen) = (Heldout::new(data, 1000, 50), [0; 51], BTreeSet::new());
+    let (sample, mut seen) = (Heldout::new(data, &plain(), 1000, 50).unwrap(), BTreeSet::new());
     for sequence in 0..sample.sequences() {
-        sample.read(sequence, &mut tokens).unwrap();
-        seen.extend(tokens);
+        seen.extend(sample.read(sequence).unwrap().tokens);
     }
     assert_eq!(seen.len(), 20 * 51);
     assert!(seen.iter().all(|token| train.binary_search(token).is_err()));
@@ -83,7 +83,7 @@ fn the_mixture_changes_at_its_step_and_a_source_shorter_than_a_sequence_wraps() 
         assert!(tiny.iter().all(|(_, tokens)| tokens.windows(2).all(|pair| pair[1] == (pair[0] + 1) % 38)));
         assert!((batches.weights(step)[1] - from_tiny as f64 / 10.0).abs() < 1e-9);
     }
-    assert_eq!(Heldout::new(data, 1000, 50).sequences_of(1), 1);
+    assert_eq!(Heldout::new(data, &plain(), 1000, 50).unwrap().sequences_of(1), 1);
 }
 
 #[test]
@@ -93,29 +93,22 @@ fn a_loss_mask_hides_targets_and_changes_no_input() {
     let mut writer = DatasetWriter::create(folder.path(), 1 << 16, b"{}").unwrap();
     let is_target = |token: u32| token % 7 < 3;
     writer
-        .add_masked_source("chat", [Ok((0..1 << 16).map(|token| (token, is_target(token))).collect())])
+        .add_conversations("chat", [Ok((0..1 << 16).map(|token| (token, is_target(token))).collect())])
         .unwrap();
     writer.add_source("text", [Ok((0..1 << 16).collect())]).unwrap();
     let data = Arc::new(writer.finish().unwrap());
-    let (batches, sample) = (batches(&data, Order::Shuffled, vec![], 1), Heldout::new(data, 500, 50));
-    let (mut tokens, mut inputs, mut targets) = ([0; 51], [0; 50], [0; 50]);
+    let (batches, sample) =
+        (batches(&data, Order::Shuffled, vec![], 1), Heldout::new(data, &plain(), 500, 50).unwrap());
     for (is_heldout, sequence) in
         [false, true].into_iter().flat_map(|it| (0..10).map(move |index| (it, index)))
     {
-        let source = if is_heldout {
-            sample
-                .read(sequence, &mut tokens)
-                .and_then(|_| sample.read_example(sequence, &mut inputs, &mut targets))
-        } else {
-            batches
-                .read(1, sequence, &mut tokens)
-                .and_then(|_| batches.read_example(1, sequence, &mut inputs, &mut targets))
-        };
-        let is_text = source.unwrap() == 1;
+        let found = if is_heldout { sample.read(sequence) } else { batches.read(1, sequence) }.unwrap();
+        let (tokens, inputs, targets, is_text) =
+            (&found.tokens, found.inputs(), found.targets.clone(), found.source == 1);
         let expected =
             tokens[1..].iter().map(|&token| if is_text || is_target(token) { token } else { NO_LOSS });
         assert!(
-            inputs == tokens[..50] && expected.eq(targets) && tokens.iter().all(|token| *token < 1 << 16)
+            inputs == &tokens[..50] && expected.eq(targets) && tokens.iter().all(|token| *token < 1 << 16)
         );
     }
 }

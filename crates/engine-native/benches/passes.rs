@@ -154,7 +154,10 @@ fn token_chunk(engine: &dyn Engine, held: &Held, vocab: usize, options: PassOpti
         (0..chunks)
             .map(move |chunk| (chunk, &held.experts[layer * EXPERTS_HELD + chunk * EXPERTS_HELD / chunks]))
     };
-    let (mut pass, chunk_len) = (engine.begin_pass(draw(0), draw(1), options), EXPERT_CHUNK_ROWS * hidden);
+    let (mut pass, chunk_len) = (
+        engine.begin_pass(trimtab_model::Examples::unmasked(draw(0), draw(1)), options),
+        EXPERT_CHUNK_ROWS * hidden,
+    );
     let (mut rows_td, mut sent) = (vec![0.0; CHUNK_TOKENS * hidden], Vec::new());
     let place = |chunk: usize| chunk % (CHUNK_TOKENS / EXPERT_CHUNK_ROWS) * chunk_len;
     for layer in 0..layers {

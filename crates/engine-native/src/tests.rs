@@ -75,6 +75,7 @@ struct Rig {
     /// The stages' parameters, and then the expert's.
     vectors: Vec<Vec<f32>>,
     inputs_t: Vec<u32>,
+    document_starts_t: Vec<u32>,
     targets_t: Vec<u32>,
     aux: bool,
     recompute: bool,
@@ -116,15 +117,16 @@ impl Rig {
         };
         let mut vectors: Vec<Vec<f32>> = engine.description().stages.iter().enumerate().map(stage).collect();
         vectors.push(initial(ChunkId::Expert { layer: 0, expert: 0 }));
-        let [mut inputs_t, targets_t] =
+        let [inputs_t, targets_t] =
             ["inputs", "targets"].map(|it| draws(it, sequences * model.seq_len, vocab));
-        if model.document_mask {
-            inputs_t.iter_mut().step_by(19).for_each(|token| *token = END_OF_TEXT);
-        }
+        // The first document has one token, and the others have 19.
+        let start = |position: u32| position.checked_sub(1).map_or(0, |it| it / 19 * 19 + 1);
+        let document_starts_t = (0..inputs_t.len()).map(|it| start((it % model.seq_len) as u32)).collect();
         Self {
             engine,
             vectors,
             inputs_t,
+            document_starts_t,
             targets_t,
             aux: false,
             recompute: false,
@@ -156,7 +158,12 @@ impl Rig {
             target_share: 1.0,
             checks_model: false,
         };
-        let mut pass = engine.begin_native_pass(self.inputs_t.clone(), self.targets_t.clone(), options);
+        let examples = Examples {
+            inputs_t: self.inputs_t.clone(),
+            targets_t: self.targets_t.clone(),
+            document_starts_t: self.document_starts_t.clone(),
+        };
+        let mut pass = engine.begin_native_pass(examples, options);
         let (mut sent, mut aux_loss) = (Vec::new(), 0.0);
         for layer in 0..layers {
             pass.forward(&stages[..=layer], layer).unwrap();
@@ -444,7 +451,6 @@ fn a_document_does_not_see_the_one_before_it() {
     for document_mask in [true, false] {
         let config = ModelConfig { document_mask, ..every_option() };
         let mut rig = Rig::with(&config, VOCAB, 1, Int16, Path::chosen());
-        rig.inputs_t[19] = END_OF_TEXT;
         let before = rig.step().logits;
         rig.inputs_t[18] += 1;
         let (after, next_document) = (rig.step().logits, 20 * config.padded_vocab(VOCAB));

@@ -8,8 +8,8 @@ use std::sync::{Arc, OnceLock};
 use crate::sandbox::Sandbox;
 use trimtab_model::torch::{Report, TorchJob};
 use trimtab_model::{
-    ChunkId, Engine, EngineError, ModelConfig, ModelDescription, OptimizerConfig, Pass, PassOptions,
-    SCALE_BLOCK, UnitGradient, Weights,
+    ChunkId, Engine, EngineError, Examples, ModelConfig, ModelDescription, OptimizerConfig, Pass,
+    PassOptions, SCALE_BLOCK, UnitGradient, Weights,
 };
 
 use crate::connection::Failure;
@@ -226,8 +226,8 @@ impl Engine for TorchEngine {
         self.load(layer, expert, parameters)
     }
 
-    fn begin_pass(&self, inputs_t: Vec<u32>, targets_t: Vec<u32>, options: PassOptions) -> Box<dyn Pass> {
-        Box::new(TorchPass::new(self.0.clone(), inputs_t, targets_t, options))
+    fn begin_pass(&self, examples: Examples, options: PassOptions) -> Box<dyn Pass> {
+        Box::new(TorchPass::new(self.0.clone(), examples.inputs_t, examples.targets_t, options))
     }
 
     fn expert_forward(

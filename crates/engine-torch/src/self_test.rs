@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytemuck::cast_slice;
 use trimtab_model::{
-    ChunkId, Engine, EngineError, MoeGradient, PassOptions, UnitGradient, Weights, chosen_scores,
+    ChunkId, Engine, EngineError, Examples, MoeGradient, PassOptions, UnitGradient, Weights, chosen_scores,
 };
 use trimtab_numerics::Random;
 
@@ -44,7 +44,8 @@ impl TorchEngine {
             target_share: 1.0,
             checks_model: false,
         };
-        let mut pass = self.begin_pass(text[..tokens].to_vec(), text[1..].to_vec(), options);
+        let mut pass =
+            self.begin_pass(Examples::unmasked(text[..tokens].to_vec(), text[1..].to_vec()), options);
         let rows = job.expert_chunk_rows.min(tokens);
         for layer in 0..model.moe_layers() {
             pass.forward(&stages, layer)?;

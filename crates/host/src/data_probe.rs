@@ -38,9 +38,8 @@ pub(crate) async fn serve(starter: Starter, connection: Connection) -> Result<()
 pub(crate) async fn read(host: &Host, Request { job, data_roots, step }: Request) -> Answer {
     let read = async move {
         let (batches, layout) = (job.batches(job.open_data(&data_roots)?)?, job.batch_layout());
-        let mut tokens = vec![0; layout.seq_len + 1];
         for sequence in (0..layout.sequences).step_by(layout.sequences.div_ceil(SEQUENCES_MAX)) {
-            batches.read(step, sequence, &mut tokens)?;
+            batches.read(step, sequence)?;
         }
         Ok::<_, JobError>(())
     };

@@ -10,7 +10,7 @@ use std::io::{BufWriter, Write};
 use std::path::Path;
 use std::sync::Arc;
 
-use trimtab_data::Dataset;
+use trimtab_data::{Dataset, Sequence};
 use trimtab_job::{Job, JobSpec};
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -21,16 +21,15 @@ fn main() -> Result<(), Box<dyn Error>> {
     let job = Job::bind(spec, &data)?;
     let (batches, geometry) = (job.batches(data.clone())?, job.batch_layout());
     let mut out = BufWriter::new(std::io::stdout().lock());
-    let mut tokens = vec![0; geometry.seq_len + 1];
     for step in 1..=job.spec.steps {
         for sequence in 0..geometry.sequences {
-            batches.read(step, sequence, &mut tokens)?;
+            let tokens = batches.read(step, sequence)?.tokens;
             tokens.iter().try_for_each(|token| out.write_all(&token.to_le_bytes()))?;
         }
     }
-    let (heldout, weights) = (job.heldout(data), batches.weights(job.spec.steps));
+    let (heldout, weights) = (job.heldout(data)?, batches.weights(job.spec.steps));
     for sequence in 0..heldout.sequences() {
-        let source = heldout.read(sequence, &mut tokens)?;
+        let Sequence { source, tokens, .. } = heldout.read(sequence)?;
         let weight = weights[source] / heldout.sequences_of(source) as f64;
         out.write_all(&(weight as f32).to_le_bytes())?;
         tokens.iter().try_for_each(|token| out.write_all(&token.to_le_bytes()))?;

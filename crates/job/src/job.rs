@@ -5,8 +5,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trimtab_data::{BatchShape, Batches, DataRoots, Dataset, Heldout};
-use trimtab_model::ModelConfig;
+use trimtab_data::{BatchShape, Batches, DataRoots, Dataset, Heldout, Packing};
 use trimtab_model::torch::Probe;
 
 use crate::{BatchLayout, JobError, JobSpec, Upload};
@@ -42,11 +41,10 @@ impl Job {
         }
         spec.data.path = data.path().to_owned();
         spec.validate()?;
-        bind_model(&mut spec.model, data)?;
+        spec.bind_data(data, earlier)?;
         spec.check_probed(data.vocab())?;
         spec.check_model_size(data.vocab())?;
         spec.own_model()?;
-        spec.data.check_sources(data)?;
         spec.bind_init(data, earlier.map(|job| &job.spec))?;
         if spec.expects_tiny_gradients() {
             spec.numerics.tiny_gradients.get_or_insert(true);
@@ -93,6 +91,7 @@ impl Job {
     /// A spec that gives this job's fingerprint wherever it is bound, also where the job is not known.
     pub fn spec_to_submit(&self) -> JobSpec {
         let mut spec = self.spec.clone();
+        spec.data.packing.get_or_insert(Packing::Wrapped);
         if spec.expects_tiny_gradients() {
             spec.numerics.tiny_gradients.get_or_insert(false);
         }
@@ -161,37 +160,9 @@ impl Job {
     }
 
     /// The job's held-out sample.
-    pub fn heldout(&self, data: Arc<Dataset>) -> Heldout {
-        Heldout::new(data, self.spec.eval.tokens, self.spec.model.seq_len)
+    pub fn heldout(&self, data: Arc<Dataset>) -> Result<Heldout, JobError> {
+        Ok(Heldout::new(data, &self.spec.data, self.spec.eval.tokens, self.spec.model.seq_len)?)
     }
-}
-
-/// Checks and fills in the model's keys that depend on the data.
-fn bind_model(model: &mut ModelConfig, data: &Dataset) -> Result<(), JobError> {
-    let (rows, vocab) = (model.padded_vocab(data.vocab()), data.vocab());
-    if rows < vocab {
-        let problem = format!(
-            "is {rows}, and the data has {vocab} tokens; raise it, or prepare the data with the model's own --tokenizer"
-        );
-        return Err(JobError::key("model.vocab", problem));
-    }
-    // No padding has one spelling, and so one fingerprint.
-    model.vocab.take_if(|rows| *rows == vocab);
-    if model.document_mask {
-        let problem = "needs data with an end-of-text token; prepare the data with one, or name the token in model.end_of_text";
-        let token = model
-            .end_of_text
-            .or(data.end_of_text())
-            .ok_or_else(|| JobError::key("model.document_mask", problem))?;
-        if token as usize >= vocab {
-            return Err(JobError::key(
-                "model.end_of_text",
-                format!("is {token}: set it below the data's vocabulary, {vocab}"),
-            ));
-        }
-        model.end_of_text = Some(token);
-    }
-    Ok(())
 }
 
 /// A spec has optional keys and `inf`, which postcard and JSON cannot both carry. Its text they can.

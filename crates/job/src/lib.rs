@@ -10,6 +10,7 @@
 //! docs/job-file.md is the reference for its keys.
 
 mod batch_layout;
+mod data_keys;
 mod error;
 pub mod export;
 mod fingerprint;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use trimtab_balance::BalanceConfig;
-use trimtab_data::DataConfig;
+use trimtab_data::{DataConfig, Packing};
 use trimtab_model::torch::TorchConfig;
 use trimtab_model::weights::BaseModel;
 use trimtab_model::{ModelConfig, OptimizerConfig};
@@ -106,6 +106,8 @@ impl JobSpec {
             ..self.clone()
         };
         spec.balance.spill = true;
+        spec.data.packing.take_if(|packing| *packing == Packing::Wrapped);
+        (spec.data.truncated_share, spec.data.stop_tokens) = (None, None);
         spec.numerics.tiny_gradients.take_if(|is_set| !*is_set);
         let ParallelismConfig { microbatch_tokens, partition_tokens, .. } = self.parallelism;
         spec.parallelism = ParallelismConfig { microbatch_tokens, partition_tokens, ..Default::default() };

@@ -26,10 +26,7 @@ fn fork(parent: &Job, step: u64, settings: &[&str]) -> Result<Job, JobError> {
 /// The source and the tokens of each sequence in these steps.
 fn sequences(job: &Job, steps: RangeInclusive<u64>) -> Vec<(usize, Vec<u32>)> {
     let batches = job.batches(job.open_data(&Default::default()).unwrap()).unwrap();
-    let read = |(step, sequence)| {
-        let mut tokens = vec![0; SEQ_LEN + 1];
-        (batches.read(step, sequence, &mut tokens).unwrap(), tokens)
-    };
+    let read = |(step, sequence)| batches.read(step, sequence).map(|it| (it.source, it.tokens)).unwrap();
     steps
         .flat_map(|step| (0..job.batch_layout().sequences).map(move |index| (step, index)))
         .map(read)
@@ -95,8 +92,29 @@ fn what_a_fork_cannot_change_is_refused_with_its_key() {
         let (key, error) = (setting.split('=').next().unwrap(), fork(&parent, 5, &[setting]).unwrap_err());
         assert!(error.to_string().starts_with(&format!("`{key}` ")), "{error}");
     }
-    let job_file = fork(&parent, 5, &[]).unwrap().spec.to_toml();
+    let job_file = fork(&parent, 5, &[]).unwrap().spec.to_report();
     assert!(JobSpec::parse(&job_file, &[]).unwrap_err().to_string().contains("trimtab fork parent --step 5"));
     let own_batch = "data.mixture=[{ from_step = 1, weights = { a = 1 }, sequences_per_step = 3 }]";
     assert!(fork(&parent, 5, &[own_batch]).unwrap_err().to_string().contains("sequences_per_step"));
+}
+
+#[test]
+fn a_job_that_was_saved_without_packing_and_its_forks_go_on_wrapping_conversations() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut writer = trimtab_data::DatasetWriter::create(folder.path(), 64, b"{}").unwrap();
+    let conversation = |number: u32| Ok(vec![(number % 64, true); 5 + number as usize % 20]);
+    writer.add_conversations("chat", (0..500).map(conversation)).unwrap();
+    let data = writer.finish().unwrap();
+    let spec = JobSpec::parse("steps = 20\ntokens_per_step = 512\ndata.path = 'data'", &[]).unwrap();
+    let new = Job::bind(spec.clone(), &data).unwrap();
+    let mut saved = new.clone();
+    (saved.spec.data.packing, saved.spec.data.stop_tokens) = (None, None);
+    assert!(saved.fingerprint() != new.fingerprint() && sequences(&saved, 4..=4) != sequences(&new, 4..=4));
+
+    assert_eq!(Job::bind_again(spec, &data, Some(&saved)).unwrap().fingerprint(), saved.fingerprint());
+    for job in [&saved, &new] {
+        assert_eq!(Job::bind(job.spec_to_submit(), &data).unwrap().fingerprint(), job.fingerprint());
+        assert_eq!(sequences(&fork(job, 3, &["steps=30"]).unwrap(), 4..=5), sequences(job, 4..=5));
+    }
+    assert!(fork(&saved, 3, &["data.packing=whole"]).unwrap_err().to_string().contains("data.packing"));
 }

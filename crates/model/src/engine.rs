@@ -9,6 +9,8 @@ use std::any::Any;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{ChunkId, MetricSums, ModelDescription, UnitGradient};
 
 /// A target that adds nothing to the loss, like PyTorch's `ignore_index`.
@@ -54,8 +56,8 @@ pub trait Engine: Send + Sync {
         parameters: &[f32],
     ) -> Result<Arc<dyn Weights>, EngineError>;
 
-    /// Begins the dense computation of a token chunk: whole sequences, with the next token of each position.
-    fn begin_pass(&self, inputs_t: Vec<u32>, targets_t: Vec<u32>, options: PassOptions) -> Box<dyn Pass>;
+    /// Begins the dense computation of a token chunk.
+    fn begin_pass(&self, examples: Examples, options: PassOptions) -> Box<dyn Pass>;
 
     /// Runs a routed expert on one expert chunk. `unit` keys any randomness, and is the same in the backward pass.
     fn expert_forward(
@@ -128,6 +130,24 @@ pub trait Weights: Any + Send + Sync {
     /// Reads all of them from memory. Any one flipped bit must change the result, and two loads of the same
     /// parameters must give the same one.
     fn checksum(&self) -> u64;
+}
+
+/// The whole sequences of a token chunk, end to end.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Examples {
+    /// The tokens.
+    pub inputs_t: Vec<u32>,
+    /// The next token of each position, or [`IGNORED_TARGET`].
+    pub targets_t: Vec<u32>,
+    /// For the document mask: where in its sequence each position's document starts.
+    pub document_starts_t: Vec<u32>,
+}
+
+impl Examples {
+    /// Sequences that are one document each.
+    pub fn unmasked(inputs_t: Vec<u32>, targets_t: Vec<u32>) -> Self {
+        Self { document_starts_t: vec![0; inputs_t.len()], inputs_t, targets_t }
+    }
 }
 
 /// How a pass is to run. Only `unit` and `step` may change a result.

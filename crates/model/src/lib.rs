@@ -29,7 +29,7 @@ mod worker_time;
 pub use config::{ConfigError, Gate, ModelConfig, OptimizerConfig, OptimizerKind, Schedule};
 pub use description::{ChunkId, ChunkSize, ModelDescription, Stage};
 pub use engine::{
-    EVALUATION_UNIT, Engine, EngineError, IGNORED_TARGET, MoeGradient, Pass, PassOptions, Weights,
+    EVALUATION_UNIT, Engine, EngineError, Examples, IGNORED_TARGET, MoeGradient, Pass, PassOptions, Weights,
     chosen_scores,
 };
 pub use gradient::{ChunkGradient, GradientSums, SCALE_BLOCK, UnitGradient, comparable_bits};

@@ -5,21 +5,21 @@ use std::sync::Arc;
 
 use numpy::{PyArray1, PyArray2, PyArrayMethods};
 use pyo3::prelude::*;
-use trimtab_data::{BatchShape, DataError, Dataset, Heldout, NO_LOSS};
+use trimtab_data::{BatchShape, Dataset, NO_LOSS, Sequence};
 use trimtab_job::{Job, JobSpec};
 
 use crate::value_error;
 
 const TORCH_IGNORE_INDEX: i64 = -100;
 
+type Rows<'py> = Bound<'py, PyArray2<i64>>;
 /// Tokens as `[sequences, seq_len + 1]`, and each sequence's source.
-type Sequences<'py> = (Bound<'py, PyArray2<i64>>, Bound<'py, PyArray1<i64>>);
+type Sequences<'py> = (Rows<'py>, Bound<'py, PyArray1<i64>>);
 
 #[pyclass(frozen, module = "trimtab._native")]
 pub struct Batches {
     job: Job,
     data: Arc<Dataset>,
-    heldout: Heldout,
     #[pyo3(get)]
     sources: Vec<String>,
 }
@@ -35,7 +35,7 @@ impl Batches {
         let data = Arc::new(Dataset::open(&spec.data.path).map_err(value_error)?);
         let job = Job::bind(spec, &data).map_err(value_error)?;
         let sources = data.source_names().into_iter().map(str::to_owned).collect();
-        Ok(Self { heldout: job.heldout(data.clone()), data, job, sources })
+        Ok(Self { data, job, sources })
     }
 
     #[getter]
@@ -44,27 +44,23 @@ impl Batches {
     }
 
     fn train<'py>(&self, py: Python<'py>, step: u64) -> PyResult<Sequences<'py>> {
-        let (batches, sequences) = self.at(step)?;
-        self.collect(py, sequences, |index, tokens| batches.read(step, index, tokens))
+        self.tokens(py, Some(step))
     }
 
     fn heldout<'py>(&self, py: Python<'py>) -> PyResult<Sequences<'py>> {
-        self.collect(py, self.heldout.sequences(), |index, tokens| self.heldout.read(index, tokens))
+        self.tokens(py, None)
     }
 
     /// Of a step's batch, or without a step of the held-out sample.
-    fn targets<'py>(&self, py: Python<'py>, step: Option<u64>) -> PyResult<Bound<'py, PyArray2<i64>>> {
-        let batch = step.map(|step| self.at(step)).transpose()?;
-        let seq_len = self.job.spec.model.seq_len;
-        let sequences = batch.as_ref().map_or(self.heldout.sequences(), |(_, sequences)| *sequences);
-        let (mut inputs, mut targets) = (vec![0; seq_len], vec![0; sequences * seq_len]);
-        let read = |(index, row)| match step.zip(batch.as_ref()) {
-            Some((step, (batches, _))) => batches.read_example(step, index, &mut inputs, row).map(drop),
-            None => self.heldout.read_example(index, &mut inputs, row).map(drop),
-        };
-        py.detach(|| targets.chunks_mut(seq_len).enumerate().try_for_each(read)).map_err(value_error)?;
-        let for_torch = |target| if target == NO_LOSS { TORCH_IGNORE_INDEX } else { i64::from(target) };
-        PyArray1::from_iter(py, targets.into_iter().map(for_torch)).reshape([sequences, seq_len])
+    fn targets<'py>(&self, py: Python<'py>, step: Option<u64>) -> PyResult<Rows<'py>> {
+        let sequences = py.detach(|| self.read(step))?;
+        rows(py, sequences.len(), sequences.iter().flat_map(|it| &it.targets).copied())
+    }
+
+    fn document_starts<'py>(&self, py: Python<'py>, step: Option<u64>) -> PyResult<Rows<'py>> {
+        let sequences = py.detach(|| self.read(step))?;
+        let end_of_text = self.job.spec.model.end_of_text.or(self.data.end_of_text());
+        rows(py, sequences.len(), sequences.iter().flat_map(|it| it.document_starts(end_of_text)))
     }
 
     fn weights(&self, step: u64) -> PyResult<Vec<f64>> {
@@ -87,18 +83,25 @@ impl Batches {
         Ok((batches.map_err(value_error)?, sequences))
     }
 
-    fn collect<'py>(
-        &self,
-        py: Python<'py>,
-        sequences: usize,
-        read: impl Fn(usize, &mut [u32]) -> Result<usize, DataError> + Sync,
-    ) -> PyResult<Sequences<'py>> {
-        let width = self.job.spec.model.seq_len + 1;
-        let mut tokens = vec![0; sequences * width];
-        let sources: Result<Vec<_>, _> =
-            py.detach(|| tokens.chunks_mut(width).enumerate().map(|(index, row)| read(index, row)).collect());
-        let sources = sources.map_err(value_error)?.into_iter().map(|source| source as i64);
-        let tokens = PyArray1::from_iter(py, tokens.into_iter().map(i64::from));
-        Ok((tokens.reshape([sequences, width])?, PyArray1::from_iter(py, sources)))
+    fn tokens<'py>(&self, py: Python<'py>, step: Option<u64>) -> PyResult<Sequences<'py>> {
+        let sequences = py.detach(|| self.read(step))?;
+        let sources = PyArray1::from_iter(py, sequences.iter().map(|it| it.source as i64));
+        Ok((rows(py, sequences.len(), sequences.iter().flat_map(|it| &it.tokens).copied())?, sources))
     }
+
+    fn read(&self, step: Option<u64>) -> PyResult<Vec<Sequence>> {
+        let Some(step) = step else {
+            let sample = self.job.heldout(self.data.clone()).map_err(value_error)?;
+            return (0..sample.sequences()).map(|index| sample.read(index).map_err(value_error)).collect();
+        };
+        let (batches, sequences) = self.at(step)?;
+        (0..sequences).map(|index| batches.read(step, index).map_err(value_error)).collect()
+    }
+}
+
+fn rows(py: Python<'_>, sequences: usize, values: impl Iterator<Item = u32>) -> PyResult<Rows<'_>> {
+    let mut all = Vec::new();
+    values.for_each(|value| all.push(if value == NO_LOSS { TORCH_IGNORE_INDEX } else { i64::from(value) }));
+    let width = all.len() / sequences;
+    PyArray1::from_vec(py, all).reshape([sequences, width])
 }

@@ -14,12 +14,14 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use safetensors::tensor::{Dtype, TensorView};
 use trimtab_balance::{Controller, Shape, top_k};
-use trimtab_data::{Dataset, write_synthetic};
+use trimtab_data::{Dataset, Sequence, write_synthetic};
 use trimtab_engine_native::NativeEngine;
 use trimtab_job::export::{NamedTensor, named_tensors};
 use trimtab_job::placement::{HostShape, Placement};
 use trimtab_job::{Job, JobSpec, StepRecord};
-use trimtab_model::{Engine, Layout, ModelLayout, Pass, PassOptions, Role, chosen_scores, hugging_face};
+use trimtab_model::{
+    Engine, Examples, Layout, ModelLayout, Pass, PassOptions, Role, chosen_scores, hugging_face,
+};
 use trimtab_net::collectives::Communicator;
 use trimtab_train::{Checkpoint, Compute, Trainer, check_step};
 
@@ -47,7 +49,8 @@ async fn main() -> Result<()> {
         fs::write(folder.join("config.json"), config.to_string())?;
         let weights = named_tensors(&job, &state)?;
         let logits = logits(&job, &weights, &batch(&job, &data, step + 1)?)?;
-        let figures = serde_json::json!({ "record": record, "batch": batch(&job, &data, step)? });
+        let tokens = Vec::from_iter(batch(&job, &data, step)?.into_iter().map(|sequence| sequence.tokens));
+        let figures = serde_json::json!({ "record": record, "batch": tokens });
         fs::write(folder.join("step.json"), figures.to_string())?;
         write_tensors(&folder.join("model.safetensors"), &weights)?;
         write_tensors(&folder.join("next_logits.safetensors"), &[logits])?;
@@ -124,18 +127,13 @@ fn moment(job: &Job, state: &State, order: usize) -> Result<Vec<NamedTensor>> {
     Ok(named_tensors(job, &rotated)?)
 }
 
-/// Each sequence with its last target.
-fn batch(job: &Job, data: &Arc<Dataset>, step: u64) -> Result<Vec<Vec<u32>>> {
+fn batch(job: &Job, data: &Arc<Dataset>, step: u64) -> Result<Vec<Sequence>> {
     let batches = job.batches(data.clone())?;
-    let mut sequences = vec![vec![0; job.spec.model.seq_len + 1]; job.batch_layout().sequences];
-    for (sequence, tokens) in sequences.iter_mut().enumerate() {
-        batches.read(step, sequence, tokens)?;
-    }
-    Ok(sequences)
+    (0..job.batch_layout().sequences).map(|sequence| Ok(batches.read(step, sequence)?)).collect()
 }
 
 /// The trainer never holds a batch's logits, so these come from the same passes, called in the plainest way.
-fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Vec<u32>]) -> Result<NamedTensor> {
+fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Sequence]) -> Result<NamedTensor> {
     let config = &job.spec.model;
     let (engine, layout) = (NativeEngine::new(job.native()), ModelLayout::new(config, job.vocab));
     let named: BTreeMap<&str, &[f32]> =
@@ -154,7 +152,7 @@ fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Vec<u32>]) -> Result<Name
     let stages =
         layout.stages.iter().enumerate().map(|(stage, layout)| engine.load_stage(stage, flat("", layout)));
     let stages = stages.collect::<Result<Vec<_>, _>>()?;
-    let tokens: Vec<u32> = batch.iter().flat_map(|sequence| &sequence[..config.seq_len]).copied().collect();
+    let tokens: Vec<u32> = batch.iter().flat_map(Sequence::inputs).copied().collect();
     let options = PassOptions {
         unit: 0,
         step: 1,
@@ -163,7 +161,9 @@ fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Vec<u32>]) -> Result<Name
         target_share: 1.0,
         checks_model: false,
     };
-    let mut pass = engine.begin_native_pass(tokens.clone(), tokens.clone(), options);
+    let document_starts_t = batch.iter().flat_map(|it| it.document_starts(config.end_of_text)).collect();
+    let examples = Examples { inputs_t: tokens.clone(), targets_t: tokens.clone(), document_starts_t };
+    let mut pass = engine.begin_native_pass(examples, options);
     for layer in 0..config.moe_layers() {
         pass.forward(&stages, layer)?;
         let bias = named[&*hugging_face::bias_tensor(config, layer).0];

@@ -83,7 +83,7 @@ impl Trainer {
             source_names: data.source_names().into_iter().map(str::to_owned).collect(),
             has_loss_mask: data.has_loss_mask(),
             targets: job.batch_layout().tokens() as u64,
-            heldout: job.heldout(data),
+            heldout: job.heldout(data)?,
             state,
             replicas,
             peers: Peers::new(communicator),

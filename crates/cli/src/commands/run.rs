@@ -99,6 +99,7 @@ pub(super) async fn past_deleted_ids(
 
 pub async fn run(args: Args, output: Output) -> Outcome {
     let job = load(&args.job, &args.cluster, args.dir.as_deref())?;
+    job.spec.truncation_warning().inspect(|warning| output.note(format_args!("warning: {warning}")));
     if let Some(speeds) = args.dry_run.speeds() {
         job.spec.check_cost().bad_input()?;
         let cores = std::thread::available_parallelism()?.get();

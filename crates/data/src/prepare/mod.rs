@@ -144,7 +144,7 @@ pub fn prepare(
             Source::Chat(files) => {
                 let encoder = chat.as_ref().expect("there is an encoder if any source needs one");
                 let conversations = files.iter().flat_map(|file| chat::read(file, field, on_read));
-                let write = |runs: Runs<_>| writer.add_masked_source(name, runs);
+                let write = |runs: Runs<_>| writer.add_conversations(name, runs);
                 encode_on_all_cores(conversations, |conversation| encoder.encode(conversation), write)
             }
             Source::Tokens(arrays) => {
@@ -184,7 +184,7 @@ fn choose_tokenizer(
 type Runs<'a, T> = &'a mut dyn Iterator<Item = Result<Vec<T>, DataError>>;
 
 /// Reads `items` on a thread of its own, encodes them a bundle at a time, and gives `write` the results in order.
-fn encode_on_all_cores<I: Send + Sync, T: Clone + Send>(
+fn encode_on_all_cores<I: Send + Sync, T: Send>(
     mut items: impl Iterator<Item = Result<I, DataError>> + Send,
     encode: impl Fn(&I) -> Result<Vec<T>, DataError> + Sync,
     write: impl FnOnce(Runs<T>) -> Result<(), DataError>,
@@ -201,10 +201,9 @@ fn encode_on_all_cores<I: Send + Sync, T: Clone + Send>(
                 }
             }
         });
-        write(&mut receiver.into_iter().map(|bundle| {
-            // Collected in two steps, so that the error is the first one on any number of cores.
-            let runs: Vec<_> = bundle?.par_iter().map(&encode).collect();
-            Ok(runs.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
+        write(&mut receiver.into_iter().flat_map(|bundle| match bundle {
+            Ok(items) => items.par_iter().map(&encode).collect(),
+            Err(error) => vec![Err(error)],
         }))
     })
 }

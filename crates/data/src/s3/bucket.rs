@@ -55,33 +55,32 @@ pub(super) fn url_of(bucket: &str, key: &Key) -> PathBuf {
     format!("s3://{bucket}/{key}").trim_end_matches('/').into()
 }
 
+/// A client's settings for the bucket that `url` names, from the usual `AWS_*` variables, and the key within it.
+pub fn s3_settings(url: &Path) -> Result<(AmazonS3Builder, Key), DataError> {
+    let (name, key) =
+        parse(url).ok_or_else(|| DataError::bad_input(url, "is malformed; write s3://BUCKET/PREFIX"))?;
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let settings = AmazonS3Builder::from_env().with_bucket_name(name);
+    // As in the AWS tools, an endpoint that is spelt with http:// is consent enough.
+    let is_plain =
+        settings.get_config_value(&AmazonS3ConfigKey::Endpoint).is_some_and(|it| it.starts_with("http://"));
+    Ok((if is_plain { settings.with_allow_http(true) } else { settings }, key))
+}
+
 impl Bucket {
     /// For a person who waits at a prompt and may have mistyped the address.
     pub const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
 
     /// The bucket that `url` names, and the key within it. Sends nothing.
     pub fn at(url: &Path, retry_timeout: Duration) -> Result<(Self, Key), DataError> {
-        let (name, key) =
-            parse(url).ok_or_else(|| DataError::bad_input(url, "is malformed; write s3://BUCKET/PREFIX"))?;
-        #[allow(
-            deprecated,
-            reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone"
-        )]
-        let _ = rustls::crypto::ring::default_provider().install_default();
+        let (settings, key) = s3_settings(url)?;
+        let name = settings.get_config_value(&AmazonS3ConfigKey::Bucket).unwrap_or_default();
         let backoff = BackoffConfig { max_backoff: BACKOFF_MAX, ..BackoffConfig::default() };
-        let mut builder = AmazonS3Builder::from_env().with_bucket_name(name).with_retry(RetryConfig {
-            backoff,
-            max_retries: usize::MAX,
-            retry_timeout,
-        });
-        // As in the AWS tools, an endpoint that is spelt with http:// is consent enough.
-        if builder.get_config_value(&AmazonS3ConfigKey::Endpoint).is_some_and(|it| it.starts_with("http://"))
-        {
-            builder = builder.with_allow_http(true);
-        }
+        let builder = settings.with_retry(RetryConfig { backoff, max_retries: usize::MAX, retry_timeout });
         let store = Arc::new(builder.clone().build().map_err(|error| refusal(url, &error))?);
         let (settings, store) = (Arc::new(builder), Arc::new(PerProcess::new(store)));
-        Ok((Self { name: name.to_owned(), settings, store, retry_timeout }, key))
+        Ok((Self { name, settings, store, retry_timeout }, key))
     }
 
     fn store(&self) -> &Arc<AmazonS3> {

@@ -1,7 +1,7 @@
 //! The files of a prepared data set on S3, read through this machine's cache.
 //!
 //! A read takes its pages from the cache if they match their checksums, and otherwise fetches just those pages. So
-//! training starts at once, whatever the size of the data. From the first read on, one thread on each machine
+//! training starts at once, whatever the size of the data. Meanwhile, one thread on each machine
 //! copies the rest, after which the server is not needed.
 
 use std::fs::{self, File};
@@ -19,8 +19,8 @@ use object_store::path::Path as Key;
 
 use super::bucket::Bucket;
 use super::cache::CacheEntry;
-use crate::manifest::{MANIFEST_BYTES_MAX, MANIFEST_FILE, Manifest, SourceEntry, check_tokenizer_size};
-use crate::token_file::{PAGE_BYTES, SUM_BYTES, first_bad_page, sums_name, tokens_name};
+use crate::manifest::{Array, MANIFEST_BYTES_MAX, MANIFEST_FILE, Manifest, check_tokenizer_size};
+use crate::token_file::{PAGE_BYTES, SUM_BYTES, first_bad_page};
 use crate::{DataError, Opener};
 
 /// After this a host gives up its part in the job, which then says why it waits and tries again later.
@@ -36,8 +36,9 @@ pub(crate) struct S3Dataset {
     bucket: Bucket,
     prefix: Key,
     manifest: Manifest,
+    arrays: Vec<Array>,
     cache: Option<CacheEntry>,
-    /// Each source's cached tokens and sums. Opened at the first read, since a server needs only the tokenizer.
+    /// The cached values and sums of each array. Opened only for batches, since a server needs no tokens.
     cached_files: OnceLock<Option<Vec<[File; 2]>>>,
 }
 
@@ -83,7 +84,14 @@ impl S3Dataset {
     fn with_manifest(url: &Path, manifest: Manifest) -> Result<Self, DataError> {
         let (bucket, prefix) = Bucket::at(url, READ_RETRY_TIMEOUT)?;
         let cache = CacheEntry::open(manifest.digest()).inspect_err(|error| warn_uncached(url, error)).ok();
-        let data = Self { bucket, prefix, manifest, cache, cached_files: OnceLock::new() };
+        let data = Self {
+            bucket,
+            prefix,
+            arrays: manifest.arrays(),
+            manifest,
+            cache,
+            cached_files: OnceLock::new(),
+        };
         let json = data.manifest.to_json();
         if data.cached_small_file(MANIFEST_FILE, blake3::hash(json.as_bytes())).is_none() {
             data.cache_small_file(MANIFEST_FILE, json.as_bytes());
@@ -123,23 +131,11 @@ impl S3Dataset {
         let _ = self.cache.as_ref().map(|cache| fs::write(cache.path(name), bytes));
     }
 
-    /// Fills `out` with a source's stored values from index `first` on, which must lie inside the file.
-    pub fn read(self: &Arc<Self>, source: usize, first: u64, out: &mut [u32]) -> Result<(), DataError> {
-        self.cached_files.get_or_init(|| self.start_caching());
-        self.read_without_prefetching(source, first, out)
-    }
-
-    /// The same for a process that does not train, and so needs no copy of the data.
-    pub fn read_without_prefetching(
-        &self,
-        source: usize,
-        first: u64,
-        out: &mut [u32],
-    ) -> Result<(), DataError> {
-        let entry = &self.manifest.sources[source];
-        let encoding = self.manifest.encoding(entry);
+    /// Fills `out` with an array's stored values from index `first` on, which must lie inside the file.
+    pub fn read(&self, array: usize, first: u64, out: &mut [u32]) -> Result<(), DataError> {
+        let entry @ Array { encoding, .. } = &self.arrays[array];
         let [start, end] = [first, first + out.len() as u64].map(|at| at * encoding.token_bytes() as u64);
-        let bytes = self.pages(source, start / PAGE_BYTES as u64..end.div_ceil(PAGE_BYTES as u64))?;
+        let bytes = self.pages(array, start / PAGE_BYTES as u64..end.div_ceil(PAGE_BYTES as u64))?;
         if encoding.decode(&bytes[start as usize % PAGE_BYTES..], out) {
             return Ok(());
         }
@@ -148,32 +144,31 @@ impl S3Dataset {
 
     /// Reads all tokens from the server, and checks them against the digest.
     pub fn verify(&self) -> Result<(), DataError> {
-        self.manifest.sources.iter().try_for_each(|source| {
+        self.arrays.iter().try_for_each(|array| {
             let mut hasher = blake3::Hasher::new();
-            for pages in self.blocks(source) {
-                hasher.update(&self.fetch(source, pages)?[0]);
+            for pages in self.blocks(array) {
+                hasher.update(&self.fetch(array, pages)?[0]);
             }
-            let changed =
-                || DataError::damaged(&self.tokens_url(source), "has changed since it was prepared");
-            (hasher.finalize() == source.blake3).then_some(()).ok_or_else(changed)
+            let changed = || DataError::damaged(&self.tokens_url(array), "has changed since it was prepared");
+            (hasher.finalize() == array.blake3).then_some(()).ok_or_else(changed)
         })
     }
 
     /// The checked tokens of some pages.
-    fn pages(&self, source: usize, pages: Range<u64>) -> Result<Bytes, DataError> {
-        match self.read_cache(source, &pages) {
+    fn pages(&self, array: usize, pages: Range<u64>) -> Result<Bytes, DataError> {
+        match self.read_cache(array, &pages) {
             Some(tokens) => Ok(tokens),
             None => {
-                let parts = self.fetch(&self.manifest.sources[source], pages.clone())?;
+                let parts = self.fetch(&self.arrays[array], pages.clone())?;
                 // A full disk only costs another fetch.
-                let _ = self.write_cache(source, &pages, &parts);
+                let _ = self.write_cache(array, &pages, &parts);
                 Ok(parts[0].clone())
             }
         }
     }
 
-    fn read_cache(&self, source: usize, pages: &Range<u64>) -> Option<Bytes> {
-        let (files, entry) = (&self.cached_files.get()?.as_ref()?[source], &self.manifest.sources[source]);
+    fn read_cache(&self, array: usize, pages: &Range<u64>) -> Option<Bytes> {
+        let (files, entry) = (&self.cached_files.get()?.as_ref()?[array], &self.arrays[array]);
         let read = |file: &File, range: &Range<u64>| {
             let mut bytes = vec![0; (range.end - range.start) as usize];
             file.read_exact_at(&mut bytes, range.start).ok().map(|()| bytes)
@@ -183,69 +178,71 @@ impl S3Dataset {
         first_bad_page(&entry.blake3, pages.start, &tokens, &sums).is_none().then(|| tokens.into())
     }
 
-    fn write_cache(&self, source: usize, pages: &Range<u64>, parts: &[Bytes; 2]) -> io::Result<()> {
+    fn write_cache(&self, array: usize, pages: &Range<u64>, parts: &[Bytes; 2]) -> io::Result<()> {
         let Some(Some(files)) = self.cached_files.get() else { return Ok(()) };
-        let ranges = self.byte_ranges(&self.manifest.sources[source], pages);
-        (0..2).try_for_each(|part| files[source][part].write_all_at(&parts[part], ranges[part].start))
+        let ranges = self.byte_ranges(&self.arrays[array], pages);
+        (0..2).try_for_each(|part| files[array][part].write_all_at(&parts[part], ranges[part].start))
     }
 
     /// The tokens and the sums of some pages, from the server, checked.
-    fn fetch(&self, source: &SourceEntry, pages: Range<u64>) -> Result<[Bytes; 2], DataError> {
-        let keys = [tokens_name, sums_name].map(|name| self.prefix.clone().join(name(&source.name)));
-        let [tokens, sums] = self.byte_ranges(source, &pages);
+    fn fetch(&self, array: &Array, pages: Range<u64>) -> Result<[Bytes; 2], DataError> {
+        let keys = [&array.name, &array.sums_name].map(|name| self.prefix.clone().join(name.as_str()));
+        let [tokens, sums] = self.byte_ranges(array, &pages);
         let expected_bytes = (tokens.end - tokens.start) as usize;
         let parts = self.bucket.read([(&keys[0], tokens), (&keys[1], sums)])?;
         let short = (parts[0].len() != expected_bytes).then_some(pages.end - 1);
-        let Some(page) = first_bad_page(&source.blake3, pages.start, &parts[0], &parts[1]).or(short) else {
+        let Some(page) = first_bad_page(&array.blake3, pages.start, &parts[0], &parts[1]).or(short) else {
             return Ok(parts);
         };
         let problem = format!(
             "(or its .sums) has changed since it was prepared, near byte {}",
             page * PAGE_BYTES as u64
         );
-        Err(DataError::damaged(&self.tokens_url(source), problem))
+        Err(DataError::damaged(&self.tokens_url(array), problem))
     }
 
-    /// Where some pages lie in a source's tokens and in its sums.
-    fn byte_ranges(&self, source: &SourceEntry, pages: &Range<u64>) -> [Range<u64>; 2] {
-        let file_bytes = self.manifest.encoding(source).file_bytes(source.tokens);
+    /// Where some pages lie in a array's tokens and in its sums.
+    fn byte_ranges(&self, array: &Array, pages: &Range<u64>) -> [Range<u64>; 2] {
+        let file_bytes = array.bytes();
         let (page, sum) = (PAGE_BYTES as u64, SUM_BYTES as u64);
         [pages.start * page..file_bytes.min(pages.end * page), pages.start * sum..pages.end * sum]
     }
 
-    fn page_count(&self, source: &SourceEntry) -> u64 {
-        self.manifest.encoding(source).file_bytes(source.tokens).div_ceil(PAGE_BYTES as u64)
+    fn page_count(&self, array: &Array) -> u64 {
+        array.bytes().div_ceil(PAGE_BYTES as u64)
     }
 
-    fn blocks(&self, source: &SourceEntry) -> impl Iterator<Item = Range<u64>> + use<> {
-        let pages = self.page_count(source);
+    fn blocks(&self, array: &Array) -> impl Iterator<Item = Range<u64>> + use<> {
+        let pages = self.page_count(array);
         (0..pages).step_by(BLOCK_PAGES as usize).map(move |first| first..pages.min(first + BLOCK_PAGES))
     }
 
-    /// The names and sizes of each source's tokens and sums.
+    /// The names and sizes of each array's tokens and sums.
     fn file_sizes(&self) -> Vec<(String, u64)> {
-        let sizes = |source: &SourceEntry| {
-            let [tokens, sums] = self.byte_ranges(source, &(0..self.page_count(source)));
-            [(tokens_name(&source.name), tokens.end), (sums_name(&source.name), sums.end)]
+        let sizes = |array: &Array| {
+            let [tokens, sums] = self.byte_ranges(array, &(0..self.page_count(array)));
+            [(array.name.clone(), tokens.end), (array.sums_name.clone(), sums.end)]
         };
-        self.manifest.sources.iter().flat_map(sizes).collect()
+        self.arrays.iter().flat_map(sizes).collect()
     }
 
-    fn tokens_url(&self, source: &SourceEntry) -> PathBuf {
-        self.url().join(tokens_name(&source.name))
+    fn tokens_url(&self, array: &Array) -> PathBuf {
+        self.url().join(&array.name)
     }
 
-    fn start_caching(self: &Arc<Self>) -> Option<Vec<[File; 2]>> {
+    pub fn start_caching(self: &Arc<Self>) {
+        self.cached_files.get_or_init(|| self.open_cache());
+    }
+
+    fn open_cache(self: &Arc<Self>) -> Option<Vec<[File; 2]>> {
         let cache = self.cache.as_ref()?;
         let start = || {
             let (is_new, progress) = (cache.reserve(&self.file_sizes())?, cache.file(PROGRESS_FILE)?);
             if is_new {
                 progress.set_len(0)?;
             }
-            let open = |source: &SourceEntry| {
-                Ok([cache.file(&tokens_name(&source.name))?, cache.file(&sums_name(&source.name))?])
-            };
-            let files = self.manifest.sources.iter().map(open).collect::<io::Result<_>>()?;
+            let open = |array: &Array| Ok([cache.file(&array.name)?, cache.file(&array.sums_name)?]);
+            let files = self.arrays.iter().map(open).collect::<io::Result<_>>()?;
             let data = Arc::downgrade(self);
             thread::Builder::new().name("prefetch".into()).spawn(move || prefetch(&data, &progress))?;
             Ok(files)
@@ -254,9 +251,9 @@ impl S3Dataset {
     }
 
     /// Puts one block in the cache, unless it is there.
-    fn prefetch_block(&self, source: usize, pages: &Range<u64>) -> Result<(), Box<dyn std::error::Error>> {
-        if self.read_cache(source, pages).is_none() {
-            self.write_cache(source, pages, &self.fetch(&self.manifest.sources[source], pages.clone())?)?;
+    fn prefetch_block(&self, array: usize, pages: &Range<u64>) -> Result<(), Box<dyn std::error::Error>> {
+        if self.read_cache(array, pages).is_none() {
+            self.write_cache(array, pages, &self.fetch(&self.arrays[array], pages.clone())?)?;
         }
         Ok(())
     }
@@ -271,13 +268,12 @@ fn prefetch(data: &Weak<S3Dataset>, progress: &File) -> Option<()> {
     }
     let mut copied = [0; 8];
     let copied = progress.read_exact_at(&mut copied, 0).map_or(0, |()| u64::from_le_bytes(copied));
-    let sources: Vec<_> = data
-        .upgrade()
-        .map(|data| data.manifest.sources.iter().map(|source| data.blocks(source)).collect())?;
-    let blocks = (0..).zip(sources).flat_map(|(source, blocks)| blocks.map(move |pages| (source, pages)));
-    for (count, (source, pages)) in (1u64..).zip(blocks).skip(copied as usize) {
+    let arrays: Vec<_> =
+        data.upgrade().map(|data| data.arrays.iter().map(|array| data.blocks(array)).collect())?;
+    let blocks = (0..).zip(arrays).flat_map(|(array, blocks)| blocks.map(move |pages| (array, pages)));
+    for (count, (array, pages)) in (1u64..).zip(blocks).skip(copied as usize) {
         let mut has_warned = false;
-        while let Err(error) = { data.upgrade()?.prefetch_block(source, &pages) } {
+        while let Err(error) = { data.upgrade()?.prefetch_block(array, &pages) } {
             if !std::mem::replace(&mut has_warned, true) {
                 tracing::warn!("copying the data to this machine is held up: {error}");
             }

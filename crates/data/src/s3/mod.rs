@@ -15,6 +15,7 @@ mod upload;
 
 use std::path::Path;
 
+pub use self::bucket::s3_settings;
 pub(crate) use self::{bucket::Bucket, dataset::S3Dataset};
 #[cfg(feature = "prepare")]
 pub(crate) use self::{reader::Object, upload::Upload};

@@ -123,7 +123,7 @@ impl Model {
     pub(super) fn attention_forward(
         &self,
         weights: &LayerWeights,
-        tokens_t: &[u32],
+        document_starts_t: &[u32],
         hidden_td: &mut [f32],
         saved: &mut SavedAttention,
         scratch: &mut Scratch,
@@ -131,7 +131,7 @@ impl Model {
         let (products, &ModelConfig { hidden, seq_len, heads, .. }) = (self.products, &self.config);
         saved.heads.reshape(self);
         saved.softmaxes.resize(heads * seq_len, Softmax::default());
-        saved.first_keys = self.document_starts(tokens_t);
+        saved.first_keys = if self.config.document_mask { document_starts_t.to_vec() } else { Vec::new() };
         for (tile, inputs) in tiles(seq_len, TILE_ROWS).zip(hidden_td.chunks(TILE_ROWS * hidden)) {
             let mut rows = scratch.rows.shaped(tile.len(), hidden);
             dispatch!(self.path(), norm::forward(&weights.attention_norm, inputs, rows.view_mut()));
@@ -167,23 +167,6 @@ impl Model {
                 dispatch!(self.path(), add_scaled(state, 1.0, rows.row(row)));
             }
         }
-    }
-
-    /// Where each position's document starts, or nothing without a document mask. An end-of-text token belongs to the
-    /// document that it ends.
-    fn document_starts(&self, tokens_t: &[u32]) -> Vec<u32> {
-        let Some(end_of_text) = self.config.end_of_text.filter(|_| self.config.document_mask) else {
-            return Vec::new();
-        };
-        let mut next_start = 0;
-        let start_of = |(next_position, &token)| {
-            let start = next_start;
-            if token == end_of_text {
-                next_start = next_position;
-            }
-            start
-        };
-        (1..).zip(tokens_t).map(start_of).collect()
     }
 
     /// Applies the projection that has `index` in [`PROJECTED`], with its bias.

@@ -76,23 +76,24 @@ impl Model {
     pub fn layer_forward(
         &self,
         weights: &LayerWeights,
-        tokens_t: &[u32],
+        document_starts_t: &[u32],
         hidden_td: &mut [f32],
         normed_td: &mut [f32],
         options: PassOptions,
         scratch: &mut Scratch,
     ) -> SavedLayer {
         let saved = if options.training && !options.recompute {
-            SavedLayer::Activations(self.attend_and_save(weights, tokens_t, hidden_td, scratch))
+            SavedLayer::Activations(self.attend_and_save(weights, document_starts_t, hidden_td, scratch))
         } else {
             let saved =
                 if options.training { SavedLayer::Input(hidden_td.to_vec()) } else { SavedLayer::Nothing };
-            for (tokens, sequence) in
-                tokens_t.chunks(self.config.seq_len).zip(hidden_td.chunks_exact_mut(self.sequence_values()))
+            for (starts, sequence) in document_starts_t
+                .chunks(self.config.seq_len)
+                .zip(hidden_td.chunks_exact_mut(self.sequence_values()))
             {
                 self.attention_forward(
                     weights,
-                    tokens,
+                    starts,
                     sequence,
                     &mut scratch.unsaved,
                     &mut scratch.attention,
@@ -115,7 +116,7 @@ impl Model {
     pub fn layer_backward(
         &self,
         weights: &LayerWeights,
-        tokens_t: &[u32],
+        document_starts_t: &[u32],
         saved: SavedLayer,
         routed: Option<(&Choices, MoeGradient)>,
         d_hidden_td: &mut [f32],
@@ -126,7 +127,7 @@ impl Model {
         let saved = match saved {
             SavedLayer::Activations(activations) => activations,
             SavedLayer::Input(mut input_td) => {
-                self.attend_and_save(weights, tokens_t, &mut input_td, scratch)
+                self.attend_and_save(weights, document_starts_t, &mut input_td, scratch)
             }
             SavedLayer::Nothing => unreachable!("an evaluation has no backward pass"),
         };
@@ -180,18 +181,19 @@ impl Model {
     fn attend_and_save(
         &self,
         weights: &LayerWeights,
-        tokens_t: &[u32],
+        document_starts_t: &[u32],
         hidden_td: &mut [f32],
         scratch: &mut Scratch,
     ) -> Activations {
         let input_td = self.save_rows(hidden_td);
-        let attend = |(tokens, sequence)| {
+        let attend = |(starts, sequence)| {
             let mut saved = SavedAttention::default();
-            self.attention_forward(weights, tokens, sequence, &mut saved, &mut scratch.attention);
+            self.attention_forward(weights, starts, sequence, &mut saved, &mut scratch.attention);
             saved
         };
-        let sequences =
-            tokens_t.chunks(self.config.seq_len).zip(hidden_td.chunks_exact_mut(self.sequence_values()));
+        let sequences = document_starts_t
+            .chunks(self.config.seq_len)
+            .zip(hidden_td.chunks_exact_mut(self.sequence_values()));
         let attention = sequences.map(attend).collect();
         Activations { input_td, attention, middle_td: self.save_rows(hidden_td) }
     }

@@ -149,7 +149,8 @@ async fn contents(
         ExportFile::Config | ExportFile::GenerationConfig => {
             saved.check_job_file()?;
             // The weights stay usable when the data is gone. The tokenizer's files then report that.
-            let stop_tokens = from_data(job, roots, Dataset::stop_tokens).unwrap_or_default();
+            let in_data = || from_data(job, roots, Dataset::stop_tokens).unwrap_or_default();
+            let stop_tokens = job.spec.data.stop_tokens.clone().unwrap_or_else(in_data);
             let config = job
                 .config_json(stop_tokens.clone(), saved.manifest().numerics)
                 .map_err(ApiError::internal)?;

@@ -76,10 +76,11 @@ pub(super) async fn report(
         warnings.push(format!("no figures for the last steps: {error}"));
         None
     });
+    warnings.extend(spec.truncation_warning());
     warnings.extend(recent.as_ref().and_then(|recent| drop_warning(&spec.balance, recent.dropped_share)));
     warnings.extend(recent.as_ref().and_then(|recent| reroute_warning(&spec.balance, recent.rerouted_share)));
     Ok(Json(JobReport {
-        job_file: spec.to_toml(),
+        job_file: spec.to_report(),
         recent,
         copies: leader.copies(&view.id),
         verified_step: leader.verified_step(&view.id),

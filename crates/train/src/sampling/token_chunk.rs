@@ -11,7 +11,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
-use trimtab_model::{Engine, EngineError, MetricSums, MoeGradient, Pass, PassOptions, UnitGradient, Weights};
+use trimtab_model::{
+    Engine, EngineError, Examples, MetricSums, MoeGradient, Pass, PassOptions, UnitGradient, Weights,
+};
 
 use super::{ResultChecksum, Results, Sample, Sampling, Unit, UnitKind, from_bytes, to_bytes};
 use crate::exec::encode;
@@ -19,8 +21,7 @@ use crate::exec::encode;
 /// What a pass began with.
 #[derive(Serialize, Deserialize)]
 struct Beginning {
-    inputs_t: Vec<u32>,
-    targets_t: Vec<u32>,
+    examples: Examples,
     unit: u64,
     step: u64,
     recompute: bool,
@@ -78,26 +79,18 @@ impl CheckedPass {
         engine: &dyn Engine,
         sampling: &Arc<Sampling>,
         first_token: u32,
-        inputs_t: Vec<u32>,
-        targets_t: Vec<u32>,
+        examples: Examples,
         options: PassOptions,
     ) -> Self {
         let recording = sampling.picks_next(UnitKind::TokenChunk).then(|| {
             let (sampling, (unsent, sent_bytes, checksum)) = (sampling.clone(), Default::default());
             let mut recording = Recording { sampling, first_token, unsent, sent_bytes, checksum };
             let PassOptions { unit, step, recompute, target_share, .. } = options;
-            recording.append(&Beginning {
-                inputs_t: inputs_t.clone(),
-                targets_t: targets_t.clone(),
-                unit,
-                step,
-                recompute,
-                target_share,
-            });
+            recording.append(&Beginning { examples: examples.clone(), unit, step, recompute, target_share });
             recording
         });
         Self {
-            pass: engine.begin_pass(inputs_t, targets_t, options),
+            pass: engine.begin_pass(examples, options),
             tamper: Some(sampling.tamper),
             checksum: recording.is_some().then(ResultChecksum::default),
             recording,
@@ -267,15 +260,14 @@ impl Replay {
     fn play_first<'a>(&mut self, piece: &'a [u8]) -> Result<Option<&'a [u8]>, EngineError> {
         let Self { engine, stages, layer_at_hand, .. } = self;
         let Some(pass) = &mut self.pass else {
-            let Ok((Beginning { inputs_t, targets_t, unit, step, recompute, target_share }, rest)) =
+            let Ok((Beginning { examples, unit, step, recompute, target_share }, rest)) =
                 postcard::take_from_bytes(piece)
             else {
                 return Ok(None);
             };
             self.pass = Some(CheckedPass {
                 pass: engine.begin_pass(
-                    inputs_t,
-                    targets_t,
+                    examples,
                     PassOptions { unit, step, training: true, recompute, target_share, checks_model: false },
                 ),
                 tamper: Some(self.tamper),

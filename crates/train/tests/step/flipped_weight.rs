@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use trimtab_engine_native::NativeEngine;
 use trimtab_model::{
-    ChunkId, Engine, EngineError, ModelDescription, MoeGradient, Pass, PassOptions, UnitGradient, Weights,
+    ChunkId, Engine, EngineError, Examples, ModelDescription, MoeGradient, Pass, PassOptions, UnitGradient,
+    Weights,
 };
 
 use super::*;
@@ -73,8 +74,8 @@ impl Engine for FlippingEngine {
     fn load_expert(&self, layer: usize, expert: usize, parameters: &[f32]) -> Outcome<Arc<dyn Weights>> {
         self.load(parameters.to_vec(), |parameters| self.inner.load_expert(layer, expert, parameters))
     }
-    fn begin_pass(&self, inputs_t: Vec<u32>, targets_t: Vec<u32>, options: PassOptions) -> Box<dyn Pass> {
-        Box::new(FlippingPass(self.inner.begin_pass(inputs_t, targets_t, options)))
+    fn begin_pass(&self, examples: Examples, options: PassOptions) -> Box<dyn Pass> {
+        Box::new(FlippingPass(self.inner.begin_pass(examples, options)))
     }
     fn expert_forward(&self, weights: &dyn Weights, unit: u64, inputs: &[f32], outputs: &mut [f32]) -> Outcome {
         self.inner.expert_forward(&**in_use(weights), unit, inputs, outputs)

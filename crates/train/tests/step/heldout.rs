@@ -8,10 +8,11 @@ async fn record_with(other_source: Option<&str>) -> StepRecord {
     let mut writer = DatasetWriter::create(folder.path(), 300, b"{}").unwrap();
     let tokens = || (0..200_000).map(|index| index * 7 % 300);
     let masked = tokens().enumerate().map(|(index, token)| (token, index == 1));
-    writer.add_masked_source("chat", [Ok(masked.collect())]).unwrap();
+    writer.add_conversations("chat", [Ok(masked.collect())]).unwrap();
     other_source.into_iter().for_each(|name| writer.add_source(name, [Ok(tokens().collect())]).unwrap());
     let data = Arc::new(writer.finish().unwrap());
-    let job = Job::bind(JobSpec::parse(JOB, &["eval.every=1".into()]).unwrap(), &data).unwrap();
+    let job =
+        Job::bind(JobSpec::parse(JOB, &["eval.every=1".into(), WRAPPED.into()]).unwrap(), &data).unwrap();
     let job = Arc::new(job);
     let fixture = Fixture { planned: job.clone(), job, data, _folder: folder };
     fixture.start(2, 0, None).await.step().await.unwrap().record

@@ -29,6 +29,8 @@ use trimtab_net::collectives::Communicator;
 
 use super::*;
 
+/// For data that is one endless conversation.
+const WRAPPED: &str = "data.packing=wrapped";
 /// Sizes that divide nothing evenly: 7 experts, 150 sequences in chunks of 2, two microbatches of 38 and 37 chunks, and a shared expert.
 const JOB: &str = r#"
 steps = 4
@@ -80,16 +82,16 @@ impl Fixture {
         let mut writer = DatasetWriter::create(folder.path(), 300, b"{}").unwrap();
         let token = |index| (trimtab_numerics::Random::new(0, "chat").bits(index as u64) % 300) as u32;
         let tokens = (0..400_000).map(|index| (token(index), index % period == 0));
-        writer.add_masked_source("chat", [Ok(tokens.collect())]).unwrap();
-        Self::on(folder, writer.finish().unwrap(), overrides)
+        writer.add_conversations("chat", [Ok(tokens.collect())]).unwrap();
+        Self::on(folder, writer.finish().unwrap(), &[overrides, &[WRAPPED]].concat())
     }
 
     /// The same on data that repeats one token.
     fn repetitive(overrides: &[&str]) -> Self {
         let folder = TempDir::new().unwrap();
         let mut writer = DatasetWriter::create(folder.path(), 300, b"{}").unwrap();
-        writer.add_masked_source("one", [Ok(vec![(7, true); 400_000])]).unwrap();
-        Self::on(folder, writer.finish().unwrap(), overrides)
+        writer.add_conversations("one", [Ok(vec![(7, true); 400_000])]).unwrap();
+        Self::on(folder, writer.finish().unwrap(), &[overrides, &[WRAPPED]].concat())
     }
 
     fn on(folder: TempDir, data: Dataset, overrides: &[&str]) -> Self {
@@ -167,11 +169,10 @@ impl Cluster {
     ) -> Vec<crate::accounting::Accounts> {
         let rehearse = async |trainer: &mut Trainer| {
             let (peers, step) = (trainer.peers.next_pass(), trainer.last_step() + 1);
-            let read = |sequence, inputs: &mut [u32], targets: &mut [u32]| {
-                trainer
-                    .batches
-                    .read_example(step, sequence, inputs, targets)
-                    .inspect(|_| change(sequence, inputs))
+            let read = |index| {
+                let mut sequence = trainer.batches.read(step, index)?;
+                change(index, &mut sequence.tokens[..trainer.layout.seq_len]);
+                Ok(sequence)
             };
             trainer.pass(peers, step, trainer.layout, true, trainer.expert_capacity(), &read).await.unwrap().0
         };

@@ -167,6 +167,9 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         return output.result(&estimate, describe_estimate(&estimate));
     }
     let job = session.client.submit(submission).await?;
+    // The job is queued whatever becomes of this request.
+    let report = session.client.with_timeout(std::time::Duration::ZERO).report(&job.id).await;
+    report.iter().flat_map(|it| &it.warnings).for_each(|it| output.note(format_args!("warning: {it}")));
     show_queued(session, &args.pool, &job, args.no_wait, output).await
 }
 

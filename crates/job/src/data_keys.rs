@@ -1,0 +1,91 @@
+//! The keys of a job file that binding checks against the data set, or fills in from it.
+//!
+//! Invariant: a job that was saved without `data.packing` does not get that key, and nor do its forks, so they keep their
+//! batches and their fingerprints.
+
+use trimtab_data::{Dataset, Packing};
+
+use crate::{Job, JobError, JobSpec};
+
+impl JobSpec {
+    /// `earlier` is the job that this spec goes on with, if there is one.
+    pub(crate) fn bind_data(&mut self, data: &Dataset, earlier: Option<&Job>) -> Result<(), JobError> {
+        self.data.check_sources(data)?;
+        let earlier = earlier.filter(|job| job.data_digest == data.digest()).map(|job| &job.spec.data);
+        let is_new = self.fork.is_none() && earlier.is_none_or(|saved| saved.packing.is_some());
+        if !data.has_loss_mask() {
+            self.data.packing = None;
+        } else if is_new {
+            self.data.packing.get_or_insert(Packing::Whole);
+            self.check_mask_shows_prompts(data)?;
+        }
+        self.data.measure_truncation(data, self.model.seq_len)?;
+        if self.data.stop_tokens.is_none() {
+            let saved = earlier.and_then(|saved| saved.stop_tokens.clone());
+            self.data.stop_tokens = Some(saved.map_or_else(|| data.stop_tokens(), Ok)?);
+        }
+        self.bind_vocabulary(data)?;
+        self.bind_end_of_text(data)
+    }
+
+    /// Wrapped conversations can only be masked at a token, which must not be the one that closes each turn.
+    fn check_mask_shows_prompts(&self, data: &Dataset) -> Result<(), JobError> {
+        let masks_at_end_of_text = self.model.document_mask && self.model.end_of_text.is_none();
+        let may_close_turns = data.special_tokens().eos_token.is_none();
+        if self.data.packing == Some(Packing::Wrapped) && masks_at_end_of_text && may_close_turns {
+            let problem = "could hide a question from its answer, since `data.packing` is \"wrapped\"; leave out one of \
+                           the two, or name a token that ends only whole conversations in model.end_of_text";
+            return Err(JobError::key("model.document_mask", problem));
+        }
+        Ok(())
+    }
+
+    fn bind_vocabulary(&mut self, data: &Dataset) -> Result<(), JobError> {
+        let (rows, vocab) = (self.model.padded_vocab(data.vocab()), data.vocab());
+        if rows < vocab {
+            let problem = format!(
+                "is {rows}, and the data has {vocab} tokens; raise it, or prepare the data with the model's own --tokenizer"
+            );
+            return Err(JobError::key("model.vocab", problem));
+        }
+        // No padding has one spelling, and so one fingerprint.
+        self.model.vocab.take_if(|rows| *rows == vocab);
+        Ok(())
+    }
+
+    fn bind_end_of_text(&mut self, data: &Dataset) -> Result<(), JobError> {
+        if !self.model.document_mask {
+            return Ok(());
+        }
+        let is_all_packed = self.data.packing == Some(Packing::Whole)
+            && (0..data.source_names().len()).all(|source| data.is_chat(source));
+        self.model.end_of_text = self.model.end_of_text.or(data.end_of_text());
+        match self.model.end_of_text {
+            None if !is_all_packed => Err(JobError::key(
+                "model.document_mask",
+                "needs data with an end-of-text token; prepare the data with one, or name the token in model.end_of_text",
+            )),
+            Some(token) if token as usize >= data.vocab() => Err(JobError::key(
+                "model.end_of_text",
+                format!("is {token}: set it below the data's vocabulary, {}", data.vocab()),
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// The `job_file` of a job's report. It may be submitted again, so it lacks what was found in the data.
+    pub fn to_report(&self) -> String {
+        let mut spec = self.clone();
+        (spec.data.truncated_share, spec.data.stop_tokens) = (None, None);
+        spec.to_toml()
+    }
+
+    /// What the job's owner should know if some of its conversations are longer than a sequence.
+    pub fn truncation_warning(&self) -> Option<String> {
+        let (percent, seq_len) = ((self.data.truncated_share? * 1000.0).ceil() / 10.0, self.model.seq_len);
+        Some(format!(
+            "conversations are truncated at `model.seq_len` = {seq_len}, which leaves out up to {percent}% of a \
+             source's tokens; raise it to train on them"
+        ))
+    }
+}
