@@ -73,7 +73,9 @@ class Pool:
 
     def attempt(self, *words):
         command = [self.program, *map(str, words), f"--dir={self.folder}/cluster", "--json"]
-        return subprocess.run(command, capture_output=True, text=True, timeout=300, cwd=self.folder)
+        return subprocess.run(
+            command, check=False, capture_output=True, text=True, timeout=300, cwd=self.folder
+        )
 
     def __call__(self, *words):
         done = self.attempt(*words)
