@@ -10,6 +10,7 @@
 
 **Cost.** While some job lacks history, each pass of the repairer looks through the names of all files once more.
 
-**What is open (N1184).** A fork of an earlier kept step needs only the first part of the file that has that step. The hash of that part is not known while the file is away, so the fork's manifest gets a name that no content has.
-Two fixes were weighed, and neither was built. To name the whole file would put later steps of the parent into the fork, and would move every later place in a drop log. To refuse the fork would put a sound step out of reach when the file is really lost.
-The parent keeps that history until it is deleted. `history_that_was_away_returns_to_a_fork_of_a_step_within_it` is expected to fail.
+**N1184.** A fork of an earlier kept step needs only the first part of the file that has that step. The hash of that part is not known while the file is away, so the fork's manifest gets a name that no content has.
+To name the whole file would put later steps of the parent into the fork, and would move every later place in a drop log. To refuse the fork would put a sound step out of reach when the file is really lost, so at first neither was built.
+The fork is now refused before it writes anything, and `--skip-damaged` keeps the step within reach. A whole file that is missing needs no flag, since it returns.
+The test is `a_fork_of_a_step_within_history_that_is_away_is_refused_unless_it_may_skip_that`.

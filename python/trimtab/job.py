@@ -107,13 +107,16 @@ class Job:
         hosts: int | None = None,
         set: Mapping[str, Any] | None = None,
         id: str | None = None,
+        skip_damaged: bool = False,
     ) -> Job:
         """Queues a job that goes on from a saved step of this one, by default the newest, and returns at once.
 
         It has this job's weights, optimizer state, controller and data position. `set` changes keys such as
         `steps` or `optimizer.lr` from the next step on. With an `id`, forking twice makes one job.
+        `skip_damaged` forks even if no host has that step's records or drops, which the fork then lacks.
         """
         flags = [*options(step=step, hosts=hosts, id=id), *(f"--set={it}" for it in settings(set or {}))]
+        flags += ["--skip-damaged"] if skip_damaged else []
         return Job(self.pool, self._run("fork", "--no-wait", *flags)[0]["id"])
 
     def steps(

@@ -217,6 +217,23 @@ fn assert_forks_endure(is_in_groups: bool) {
     assert!(4 * interrupted >= forks, "the faults miss the forks");
 }
 
+/// Returns the fork's step, or the refusal.
+fn fork_unchanged(
+    cluster: &mut Scripted<'_>,
+    step: Option<u64>,
+    id: &'static str,
+    skips_damaged: bool,
+) -> Result<u64, String> {
+    let fork = move |leader: Leader| async move {
+        let mut fork = leader.begin_fork(&"job".parse().unwrap(), step, &id.parse().unwrap()).await?;
+        fork.skips_damaged = skips_damaged;
+        let mut job = (*fork.parent).clone();
+        job.spec.fork = Some(fork.point.clone());
+        Ok(fork.finish("ada", job).await.map(|view| view.saved_step).map_err(|error| error.to_string()))
+    };
+    cluster.ask(30_000, fork).unwrap()
+}
+
 /// The job is forked at `step` while its first records are on no disk. They return, after the parent is deleted if `is_deleted`.
 fn assert_history_returns_to_a_fork(step: Option<u64>, is_deleted: bool) {
     let mut scenario = Scenario { hosts_wanted: 2, ..Scenario::clean(0) };
@@ -242,6 +259,15 @@ fn assert_history_returns_to_a_fork(step: Option<u64>, is_deleted: bool) {
         let mut away = Vec::new();
         edit(cluster, &mut |_, files| away.push(files.remove_entry(&name)));
         let steps = format!("steps={}", step.or(cluster.committed_step()).unwrap() + 2);
+        if step.is_some() {
+            assert!(fork_unchanged(cluster, step, "fork", false).unwrap_err().contains("--skip-damaged"));
+            assert_eq!(files_of(cluster, "fork"), 0);
+            assert_eq!(fork_unchanged(cluster, step, "gap", true).ok(), step);
+            edit(cluster, &mut |host, files| files.extend(away[host].take()));
+            cluster.fork(("job", step), "fork", &[&steps], |_| ());
+            cluster.verify("fork");
+            return;
+        }
         cluster.fork(("job", step), "fork", &[&steps], |_| ());
         if is_deleted {
             let delete = async |leader: Leader| {
@@ -285,8 +311,7 @@ fn history_that_was_away_when_a_job_was_forked_returns_to_the_fork() {
 
 /// N1184. The fork needs only the first part of that file.
 #[test]
-#[should_panic(expected = "the fork lacks history")]
-fn history_that_was_away_returns_to_a_fork_of_a_step_within_it() {
+fn a_fork_of_a_step_within_history_that_is_away_is_refused_unless_it_may_skip_that() {
     assert_history_returns_to_a_fork(Some(5), false);
 }
 
@@ -300,13 +325,7 @@ fn a_job_with_a_gradient_log_is_forked_while_its_own_disks_are_full() {
         for host in cluster.job("job").unwrap().hosts {
             cluster.set_full(host.as_str()[1..].parse().unwrap(), true);
         }
-        let fork = async |leader: Leader| {
-            let fork = leader.begin_fork(&"job".parse().unwrap(), None, &"fork".parse().unwrap()).await?;
-            let mut job = (*fork.parent).clone();
-            job.spec.fork = Some(fork.point.clone());
-            Ok(fork.finish("ada", job).await.map(|view| view.saved_step).map_err(|error| error.to_string()))
-        };
-        let forked_at = cluster.ask(30_000, fork).unwrap().unwrap();
+        let forked_at = fork_unchanged(cluster, None, "fork", false).unwrap();
         (0..4).for_each(|host| cluster.set_full(host, false));
         assert_follows_the_parent(cluster, "fork", forked_at + 3);
     });

@@ -218,6 +218,8 @@ pub struct ForkRequest {
     /// Changes to the parent's job file, each as `KEY=VALUE`.
     #[schema(example = json!(["steps=2000", "optimizer.lr=1e-3"]))]
     pub set: Vec<String>,
+    /// Makes the fork even if it would lack for good some history that no host has now.
+    pub skip_damaged: bool,
 }
 
 /// What a job would need.

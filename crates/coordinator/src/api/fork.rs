@@ -6,7 +6,7 @@
 //!   import, and are swept away if it is interrupted.
 //! - A request may be repeated, even after the parent has saved more steps, and makes one fork.
 //! - History that the parent has lost is lost to the fork too. Its manifest names a file that no host has, which the
-//!   repairer links if the parent's returns.
+//!   repairer links if the parent's returns. A part of a file cannot return so, and is given up only on request.
 //!
 //! The hosts that hold the parent's files link them under the fork's id, or replay its gradient log, so no
 //! state passes through the server unless they cannot store it.
@@ -33,7 +33,7 @@ use crate::api::reading::SavedStep;
 use crate::api::view::JobView;
 use crate::error::LeaderError;
 use crate::record::{Saved, Submission};
-use crate::tasks::jobs::loadable::{check_computed_from, read_manifest};
+use crate::tasks::jobs::loadable::{check_computed_from, describe_file, read_manifest};
 use crate::tasks::jobs::records;
 use crate::tasks::repair::whole_forms::replay_on_holders;
 
@@ -54,6 +54,8 @@ pub struct Fork {
     pub point: ForkPoint,
     /// The job that it branches off.
     pub parent: Arc<Job>,
+    /// Whether it is made even if it would lack some history for good.
+    pub skips_damaged: bool,
     /// `None` if an earlier request has made the fork.
     step: Option<SavedStep>,
 }
@@ -74,13 +76,25 @@ impl Leader {
             let saved = parents.open(parent, step).await?;
             check_computed_from(saved.job(), saved.manifest()).map_err(LeaderError::Conflict)?;
             let point = ForkPoint { job, step: saved.manifest().step };
-            return Ok(Fork { leader, id, point, parent: saved.job().clone(), step: Some(saved) });
+            return Ok(Fork {
+                leader,
+                id,
+                point,
+                parent: saved.job().clone(),
+                skips_damaged: false,
+                step: Some(saved),
+            });
         }
         let point = self.job(&id).ok().and_then(|view| view.submission.job.spec.fork.clone());
         match point.filter(|point| point.job == job && step.is_none_or(|step| step == point.step)) {
-            Some(point) => {
-                Ok(Fork { leader, id, point, parent: parents.job(parent)?.submission.job, step: None })
-            }
+            Some(point) => Ok(Fork {
+                leader,
+                id,
+                point,
+                parent: parents.job(parent)?.submission.job,
+                skips_damaged: false,
+                step: None,
+            }),
             None => {
                 Err(LeaderError::Conflict(format!("the id {id} belongs to another job; fork under a new id")))
             }
@@ -133,11 +147,14 @@ impl Fork {
     /// Adds `job`, which [`Job::fork`] has made from this fork's `parent` and `point`.
     pub async fn finish(self, user: &str, job: Job) -> Result<JobView, LeaderError> {
         assert_eq!(job.spec.fork.as_ref(), Some(&self.point));
-        let Self { leader, id, point, step, .. } = self;
+        let Self { leader, id, point, step, skips_damaged, .. } = self;
         let Some(saved) = step else {
             check_present(&leader, &id, &point).await?;
             return leader.submit(&id, user, job).await;
         };
+        if !skips_damaged {
+            check_history_can_be_cut(&saved).await?;
+        }
         let job = Arc::new(job);
         records::check_room(&leader.term, &id, &Submission::new(user, job.clone(), 0.0))?;
         let _reservation = leader.reserve_id(&id, &job, point.step).await?;
@@ -158,6 +175,23 @@ impl Fork {
             other => other,
         })
     }
+}
+
+/// The hash of a file's first part is unknown while the file is away, so a fork that is made meanwhile could never get it.
+async fn check_history_can_be_cut(saved: &SavedStep) -> Result<(), LeaderError> {
+    let step = saved.manifest();
+    let (manifest, shares) = inherit(step, saved.newest.as_deref().unwrap_or(step));
+    for (file, share) in Vec::from_iter(manifest.history_files().zip(shares)) {
+        if share != Share::Whole && saved.is_lost_history(file) && saved.file(file).await.is_err() {
+            return Err(LeaderError::Conflict(format!(
+                "no host has {}, and a fork of step {} would lack them even if they return; mount or bring back a disk \
+                 that has them, or fork without them with --skip-damaged",
+                describe_file(file),
+                step.step
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// If the store has lost the sweep's fence, a deposed leader may have written a fork's record after its files were swept

@@ -55,12 +55,13 @@ async fn queue(
     caller: User,
     headers: HeaderMap,
     parent: JobView,
-    ForkRequest { id, step, mut set }: ForkRequest,
+    ForkRequest { id, step, mut set, skip_damaged }: ForkRequest,
 ) -> Result<JobStatus, ApiError> {
     let id: JobId = id.unwrap_or_else(fresh_job_id).try_into().map_err(ApiError::invalid)?;
     check_quota(&leader, &caller, &id)?;
     check_may_claim(&leader, &caller, &id)?;
-    let fork = leader.begin_fork(&parent.id, step, &id).await?;
+    let mut fork = leader.begin_fork(&parent.id, step, &id).await?;
+    fork.skips_damaged = skip_damaged;
     let name = default_name(&server.fork_names, &leader, &parent, &id);
     set.insert(0, format!("name=\"{name}\""));
     let (roots, parent_job, point) = (server.data_roots.clone(), fork.parent.clone(), fork.point.clone());

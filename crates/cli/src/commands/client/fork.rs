@@ -33,6 +33,11 @@ pub struct Args {
     /// The fork's id. With one, running this command twice makes one fork [default: random]
     #[arg(long)]
     id: Option<String>,
+    /// Fork even if the step's records or drops are on no host, so that the fork lacks them for good
+    // It keeps a sound step within reach when that history is really lost. It is off because the file may only be on a disk
+    // that is not mounted yet. See journal/bug-n1183-n1184-a-fork-while-history-is-away.md.
+    #[arg(long)]
+    skip_damaged: bool,
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
@@ -49,8 +54,9 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     let set =
         Vec::from_iter(args.sets.iter().cloned().chain(args.hosts.map(|hosts| format!("hosts={hosts}"))));
     let make = async |client: &Client| {
-        let fork_as =
-            async |id| client.fork(&parent.id, ForkRequest { id, step: args.step, set: set.clone() }).await;
+        let request =
+            |id| ForkRequest { id, step: args.step, set: set.clone(), skip_damaged: args.skip_damaged };
+        let fork_as = async |id| client.fork(&parent.id, request(id)).await;
         if args.id.is_some() || run_folder.is_none() {
             return fork_as(args.id.clone()).await;
         }
