@@ -12,4 +12,7 @@ That covers dead links, stuck hosts and deadlocks alike, and needs nothing new f
 **Cost.** Hosts report once a second, so `serving_seconds` may now be up to two seconds too long, or more if a host was waiting for the others when the fault struck.
 
 **Two more routes.** A host that was left out as slow was still dated from that decision, so a hung disk that stopped a job for 7.9 s was reported as 2.3 s. It is now dated like the other faults,
-which `the_time_without_experts_includes_the_time_to_notice_a_hung_disk` checks. [A change of leader](bug-n171-a-new-leader-dates-the-fault.md) is still dated too late.
+which `the_time_without_experts_includes_the_time_to_notice_a_hung_disk` checks. [A change of leader](bug-n171-a-new-leader-dates-the-fault.md) is dated by the hosts, or by the last leader.
+
+**A fault without a witness.** After a power cut of the whole pool neither remembers, and the fault was dated from the new term. It is now dated from the last saved step, which is early by at most the time between two saves.
+Doing that for every change of leader would be simpler, but would report minutes for a job with long steps that lost five seconds. The test is `the_time_without_experts_includes_a_power_cut_of_the_whole_pool`.

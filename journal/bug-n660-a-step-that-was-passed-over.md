@@ -23,5 +23,5 @@ A pass drops its count after any move of the record, and a step that is about to
 and unsaved files stay while fewer than two disks take it. A job that waits computes an unseen step again, where it used to adopt it if the missing host came back first. Its generation may rise by one with each leader. No format or message has changed.
 The fix also caused a stall, which has since been fixed: while fewer than two disks took a revision, a new leader gave no status and no export for a job with files of an unsaved step ([N663](bug-n663-no-status-on-full-disks-after-a-restart.md)).
 
-**Limit.** After a lapse, a job that is already shown and has no hosts is fenced by the next repair pass, and is not hidden until then. None of its files is removed before that. A loss would take a host that loses the step,
-and a second move of the store, before that pass. This was not run.
+**After a lapse.** A job that was already shown and had no hosts was at first fenced by the next repair pass, and not hidden until then. It is now hidden from the end of the lapse until a pass that began its fences later has tried them.
+The test is `a_job_that_waits_for_hosts_is_fenced_again_before_it_is_shown_after_a_lapse`.

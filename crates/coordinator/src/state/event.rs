@@ -96,6 +96,8 @@ pub(crate) enum Event<'a> {
     AwaitsAdoption(&'a JobId, bool),
     /// Whether the step that the disks prove is whole on none of them, though every host has answered.
     StepLost(&'a JobId, bool),
+    /// The job is about to go on from a step that was saved at this time.
+    ResumesFrom(&'a JobId, Instant),
     /// Nothing is left of that step.
     StepGivenUp(&'a JobId),
     /// Only files from before this generation prove that step, and the job has saved steps without it since.
@@ -180,6 +182,7 @@ impl State {
             }
             Event::LackedHandedOver(lacked) => self.note_handed_over(lacked),
             Event::AwaitsAdoption(job, awaits) => self.job(job).live.awaits_adoption = awaits,
+            Event::ResumesFrom(job, saved_at) => self.date_from_saved_step(job, saved_at),
             Event::StepLost(job, is_lost) => self.job(job).live.is_step_lost = is_lost,
             Event::StepGivenUp(job) => {
                 (self.job(job).live.proven_step, self.job(job).live.is_step_lost) = (0, false);

@@ -104,6 +104,8 @@ pub(crate) struct Live {
     pub is_fenced: bool,
     /// Whether it is withheld until the repairer has tried to publish a fence.
     pub awaits_fence: bool,
+    /// Whether the lease has lapsed since the repairer last began that, so that the attempt under way does not count.
+    pub is_fence_due: bool,
     /// The generation that this term has given the record, until hosts may hear of it.
     pub unused_generation: Option<u64>,
     /// The commit file that this term wrote last.
@@ -288,6 +290,8 @@ impl Copies {
 pub(crate) struct Interruption {
     pub cause: String,
     pub began_at: Instant,
+    /// Whether `began_at` is only when this term began, since no host has said when it last worked.
+    pub is_undated: bool,
     /// When it began according to an earlier leader, and the saved step of that time.
     pub handed_over: Option<(u64, Instant)>,
     /// From then until every expert had processed tokens again, once that is so.
@@ -296,7 +300,7 @@ pub(crate) struct Interruption {
 
 impl Interruption {
     pub fn now(cause: String) -> Self {
-        Self { cause, began_at: Instant::now(), handed_over: None, serving_seconds: None }
+        Self { cause, began_at: Instant::now(), is_undated: false, handed_over: None, serving_seconds: None }
     }
 
     /// A store that went back may hand over an interruption that ended long ago, and the job then has a later `saved_step`.

@@ -50,7 +50,17 @@ impl State {
             && generation.number >= record.generation
             && let Some(interruption) = &mut live.interruption
         {
-            interruption.began_at = interruption.began_at.min(worked_at);
+            (interruption.began_at, interruption.is_undated) = (interruption.began_at.min(worked_at), false);
+        }
+    }
+
+    /// A fault that took the leader and the hosts together has no witness, so it counts from the last saved step.
+    pub fn date_from_saved_step(&mut self, job: &JobId, saved_at: Instant) {
+        let JobEntry { record, live } = self.job(job);
+        if let Some(interruption) = live.interruption.as_mut().filter(|it| it.is_undated)
+            && interruption.handed_over.is_none_or(|(step, _)| step != record.saved_step())
+        {
+            (interruption.began_at, interruption.is_undated) = (interruption.began_at.min(saved_at), false);
         }
     }
 

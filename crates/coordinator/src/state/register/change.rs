@@ -39,6 +39,8 @@ pub(crate) enum Change<'a> {
     GenerationRaised(&'a JobId, u64),
     /// A safe revision lists the job with this generation.
     FencePublished(&'a JobId, u64),
+    /// A pass begins to fence the jobs that have no driver.
+    FencesBegin,
     /// A pass has published the fences that it could.
     FencesTried,
     /// Hosts may now hear of the job's generation.
@@ -135,9 +137,10 @@ impl State {
                 let live = &mut self.job(job).live;
                 live.is_fenced |= live.unused_generation == Some(number);
             }
+            Change::FencesBegin => jobs.values_mut().for_each(|job| job.live.is_fence_due = false),
             Change::FencesTried => {
                 if jobs.values().any(|job| job.live.awaits_fence) {
-                    jobs.values_mut().for_each(|job| job.live.awaits_fence = false);
+                    jobs.values_mut().for_each(|job| job.live.awaits_fence &= job.live.is_fence_due);
                     self.order([Order::Announce]);
                 }
             }
@@ -209,7 +212,12 @@ impl State {
             }
             Change::LapsesCleared(lapses) => {
                 register.cleared_lapses = lapses;
-                // A term that could publish no revision may still have adopted a step.
+                // A term that could publish no revision may still have adopted a step. A driver fences its own job.
+                for JobEntry { live, .. } in
+                    jobs.values_mut().filter(|it| it.record.wants_hosts() && !it.live.driven)
+                {
+                    (live.awaits_fence, live.is_fence_due) = (true, true);
+                }
                 self.forget_fences();
                 self.order([Order::Repair]);
             }

@@ -64,6 +64,7 @@ pub(crate) async fn raise_generation(
 ///
 /// [`witness_again`]: crate::tasks::register::witness::witness_again
 pub(crate) async fn fence_idle_jobs(term: &Arc<Term>, inventory: &Inventory) -> Result<(), Deposed> {
+    term.handle(Event::Register(Change::FencesBegin));
     let ids = {
         let state = term.state();
         Vec::from_iter(state.jobs.keys().filter(|id| state.needs_a_fence(id, inventory)).cloned())

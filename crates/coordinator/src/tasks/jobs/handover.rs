@@ -66,7 +66,8 @@ impl Handover {
         let usual_steps =
             state.jobs.iter().filter_map(|(id, entry)| Some((id.clone(), entry.live.health.usual_step()?)));
         let faults = state.jobs.iter().filter_map(|(id, JobEntry { record, live })| {
-            let began_at = live.interruption.as_ref()?.began_at(record.saved_step());
+            let dated = live.interruption.as_ref().filter(|it| !it.is_undated || it.handed_over.is_some());
+            let began_at = dated?.began_at(record.saved_step());
             Some((id.clone(), (record.saved_step(), now_s - began_at.elapsed().as_secs_f64())))
         });
         let mut room = LACKED_NAMES_MAX;
@@ -101,7 +102,7 @@ pub(crate) async fn load(store: &dyn MetaStore, state: &mut State, now_s: f64) -
                 Some((step, Instant::now().checked_sub(Duration::try_from_secs_f64(now_s - at_s).ok()?)?))
             });
             (entry.live.inherited, entry.live.interruption) =
-                (hosts, Some(Interruption { handed_over, ..Interruption::now(cause) }));
+                (hosts, Some(Interruption { handed_over, is_undated: true, ..Interruption::now(cause) }));
         }
     }
     Ok(())

@@ -6,7 +6,9 @@
 //! - Planning holds no lock and runs on a thread of its own, so no job file can delay the commits of another job.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::saved::history;
@@ -85,6 +87,10 @@ impl Plan {
         term.unless_lapsed(inventory.remove_where(given_up.collect(), may_go)).await;
         term.handle(Event::Register(Change::GenerationUsed(job)));
         let saved_at = saved_at(term, job, &restored).await;
+        let age = |at_s| Duration::try_from_secs_f64((term.config.platform.unix_time_s)() - at_s).ok();
+        if let Some(instant) = saved_at.and_then(age).and_then(|age| Instant::now().checked_sub(age)) {
+            term.handle(Event::ResumesFrom(job, instant));
+        }
         let name = blake3::hash(format!("{} {job} {number}", term.id).as_bytes());
         let mesh_id = u128::from_le_bytes(*name.as_bytes().first_chunk().expect("a hash has 32 bytes"));
         let id = GenerationId { job: job.clone(), number };
