@@ -5,7 +5,7 @@
 **Cause.** This is what remained of [D3](bug-d3-d7-k2-whose-a-folder-is.md). A folder with no identity was taken over, since every folder of an upgraded pool is such a one, and nothing in it is derived from its pool's secret.
 
 **Fix.** The pool need not know whose such a folder is, as long as it learns nothing from it. A host that finds files and no identity writes none, and names its revisions and submissions when it calls the leader.
-[The leader](../crates/coordinator/src/tasks/membership/unclaimed.rs) admits it only if it knows the host and each of those jobs, and if no revision is later than its own or has a token or a quarantine that it lacks.
+The leader admits it only if it knows the host and each of those jobs, and if no revision is later than its own or has a token or a quarantine that it lacks.
 That holds in an upgrade, for drained hosts too, because everything is in the store before it is on a disk. The folder gets its identity with its first revision. A host that is refused has no session, so no inventory lists it.
 
 A lost store and another pool's folder look alike, so there the operator decides, with `--former-pool none`. A local cluster claims the disks in its own folder at its first start under this version.
@@ -19,3 +19,7 @@ The check is made when a host starts. Files that somebody copies into a claimed 
 
 **Attacked.** Real pools of `4fcd48e` were upgraded after a clean stop and after a crash, with the embedded store, with etcd and with a lost store, and with a host that had been away, drained or forgotten while a job was deleted and a user revoked.
 Each kept its users, steps and exported weights. A host that the pool no longer lists, since it was forgotten before it got its identity, needs the flag too. So did one with a damaged revision ([N201, N361](bug-n201-own-damaged-folder-refused.md)).
+
+**Replaced.** Each of N201, N361 and N545 added a rule to that check, and a folder with this pool's ids and nothing newer still passed. No rule can tell the two apart, so the check is gone, with 104 lines of the leader and a field of `Hello`.
+A host now refuses such a folder itself, unless it has `--former-pool none`. That alone would have kept two sound hosts down, which the leader used to admit. One has a flipped bit in its identity, so an identity that still has the pool's id or the right checksum counts.
+The other was emptied while it ran, and crashed before its next seal, so a host looks for its identity before every write. The test is `a_folder_with_files_and_no_identity_is_refused_and_left_as_it_is`.

@@ -37,7 +37,7 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
-use trimtab_checkpoint::files::{self, BlobStore, Disk, DiskEntry, FileClient, FileId, Kind};
+use trimtab_checkpoint::files::{self, BlobStore, Disk, FileClient};
 use trimtab_net::ConnectionError::{NotTrimtab, Version, WrongSecret};
 use trimtab_net::collectives::MeshListener;
 use trimtab_net::{Acceptor, ConnectionError, Endpoint, Purpose, Receiver, Sender};
@@ -98,7 +98,6 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     let follow = async {
         let (mut last_work, mut deposed) = (LastWork::default(), None);
         loop {
-            let unclaimed = unclaimed_files(&*starter.config.disk, &blob_store).await;
             let lost_at = Instant::now();
             let hello = || Hello {
                 numerics: NUMERICS_VERSION,
@@ -106,7 +105,6 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
                 last_rank: last_work.rank.clone(),
                 leaderless_for: Some(lost_at.elapsed()),
                 idle_for: last_work.worked_at.map(|at| at.elapsed()),
-                unclaimed: unclaimed.clone(),
             };
             let (endpoint, hello, last_leader) = (&endpoint, &hello, deposed.take());
             let calls = servers.iter().enumerate().map(|(index, server)| {
@@ -123,10 +121,8 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
                 never = supervisor.idle() => match never {},
             };
             let (reports, outbox) = mpsc::channel(OUTBOX_MESSAGES);
-            let (roll_call, hello) = (
-                watch::Sender::new(Instant::now()),
-                Hello { leaderless_for: None, unclaimed: None, ..hello() },
-            );
+            let (roll_call, hello) =
+                (watch::Sender::new(Instant::now()), Hello { leaderless_for: None, ..hello() });
             let standbys = servers.iter().enumerate().filter(|(index, _)| *index != leader);
             let calls = standbys
                 .map(|(_, server)| Box::pin(call_standby(endpoint, server, &hello, roll_call.subscribe())));
@@ -146,31 +142,6 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
         () = accept(acceptor, &endpoint, &blob_store, &mesh_listener, &lender, &starter) => {}
         () = blob_store.scrub() => {}
     }
-}
-
-/// What a leader would learn from, if the folder may be another pool's.
-async fn unclaimed_files(disk: &dyn Disk, blob_store: &BlobStore) -> Option<Vec<FileId>> {
-    let telling_files = |entries: Vec<DiskEntry>| {
-        let files = entries.iter().filter_map(|entry| FileId::parse(&entry.name));
-        let (mut read, mut others): (Vec<_>, Vec<_>) =
-            files.partition(|it| matches!(it.kind, Kind::Register | Kind::Submission | Kind::Manifest));
-        // Of a job's state, only the name that proves the latest step matters.
-        others.retain(|it| it.kind.is_state());
-        others.sort_by(|one, other| {
-            (&one.job, other.previous_saved_step()).cmp(&(&other.job, one.previous_saved_step()))
-        });
-        others.dedup_by(|one, other| one.job == other.job);
-        read.extend(others);
-        read
-    };
-    while disk.is_unclaimed() {
-        match blob_store.survey(telling_files).await {
-            Ok(files) => return Some(files),
-            Err(error) => tracing::error!("cannot list this host's folder: {error}"),
-        }
-        sleep(REDIAL_AFTER_REFUSAL).await;
-    }
-    None
 }
 
 async fn accept(

@@ -195,10 +195,6 @@ impl Disk for MeteredDisk {
         self.disk.is_sealed().await
     }
 
-    fn is_unclaimed(&self) -> bool {
-        self.disk.is_unclaimed()
-    }
-
     async fn seal(&self) -> io::Result<()> {
         self.disk.seal().await
     }

@@ -76,8 +76,6 @@ pub struct Hello {
     pub info: HostInfo,
     /// Lets a new leader give the host the rank that it had before.
     pub last_rank: Option<LastRank>,
-    /// The revisions, submissions and manifests in its folder, if nothing there says which pool's they are.
-    pub unclaimed: Option<Vec<FileId>>,
     /// For how long it has had no leader. `None` if it has one, and calls only because of [`Order::CallStandbys`].
     pub leaderless_for: Option<Duration>,
     /// For how long it has finished no computation, if it was still in the generation of `last_rank` when it lost its leader.

@@ -87,10 +87,6 @@ pub trait Disk: Send + Sync {
     async fn is_sealed(&self) -> io::Result<bool> {
         Ok(true)
     }
-    /// Whether the folder came with files that may be another pool's, and has not been sealed since.
-    fn is_unclaimed(&self) -> bool {
-        false
-    }
     /// Declares the folder to be current.
     async fn seal(&self) -> io::Result<()> {
         Ok(())
@@ -247,8 +243,9 @@ fn write_directly(path: &Path, bytes: &[u8], progress: &Progress) -> io::Result<
 #[async_trait]
 impl Disk for LocalDisk {
     async fn write(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        let (name, synced) = (name.to_owned(), self.synced.clone());
+        let (name, synced, identity) = (name.to_owned(), self.synced.clone(), self.identity.clone());
         self.change(move |folder, progress| {
+            identity.map_or(Ok(()), |identity| identity.restore())?;
             synced.forget(&name);
             write_file(&folder.join(name), &bytes, progress)
         })
@@ -335,10 +332,6 @@ impl Disk for LocalDisk {
     async fn is_sealed(&self) -> io::Result<bool> {
         let Some(identity) = self.identity.clone() else { return Ok(true) };
         self.look(move |_, _| Ok(identity.is_sealed())).await
-    }
-
-    fn is_unclaimed(&self) -> bool {
-        self.identity.as_ref().is_some_and(|identity| identity.is_unclaimed())
     }
 
     async fn seal(&self) -> io::Result<()> {

@@ -7,8 +7,9 @@
 //!
 //! Invariants:
 //! - A folder whose identity names another pool or owner is never changed.
-//! - A folder with no identity, or a damaged one, is not sealed. If a host finds files in it, they may be another pool's.
-//!   It is then *unclaimed*, and gets an identity only once a leader has admitted the host and sent it a revision.
+//! - A folder with no identity, or a damaged one, is not sealed.
+//! - Files in a folder that names no pool may be another pool's, so a host takes them only if it is told to. It writes none
+//!   of its own without an identity.
 //! - Only [`Identity::seal`] mends a broken seal, so the doubt outlasts any restart.
 //! - A folder that cannot be written can still be opened, since its files may be the last copies.
 //!
@@ -18,7 +19,6 @@ use std::fs::{self, File, Metadata, TryLockError};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
@@ -86,6 +86,14 @@ pub enum IdentityError {
         /// The pool that it names.
         pool: String,
     },
+    /// It has files, and nothing says whose they are.
+    #[error(
+        "{} has files and does not say which pool's they are; empty it if they are another pool's. If they are this \
+         pool's, start the host once with --former-pool {NO_POOL}, or in a local cluster add \"{NO_POOL}\" to `pools` in \
+         control/identity.json",
+        .0.display()
+    )]
+    NoPool(PathBuf),
     /// It is that of another host of this pool.
     #[error(
         "{} belongs to the host {host}; give each host a --dir of its own, or give --id {host} if this is that host",
@@ -111,7 +119,6 @@ pub struct Identity {
     owner: Owner,
     pool: String,
     former_pools: Vec<String>,
-    is_unclaimed: AtomicBool,
     /// Held while the identity or the seal is written.
     writing: Mutex<()>,
     /// The open folder, on which a host holds a lock.
@@ -126,15 +133,13 @@ impl Identity {
         pool: String,
         former_pools: Vec<String>,
     ) -> Result<Self, IdentityError> {
-        let (is_unclaimed, writing, lock) = Default::default();
-        let identity =
-            Self { folder: folder.to_owned(), owner, pool, former_pools, is_unclaimed, writing, lock };
+        let (writing, lock) = Default::default();
+        let identity = Self { folder: folder.to_owned(), owner, pool, former_pools, writing, lock };
         identity.check()?;
         identity.lock_folder()?;
         identity.check()?;
         if identity.may_be_another_pools()? {
-            identity.is_unclaimed.store(true, Ordering::SeqCst);
-            return Ok(identity);
+            return Err(IdentityError::NoPool(folder.to_owned()));
         }
         let was_sealed = identity.is_sealed();
         if let Err(error) = if was_sealed { identity.seal() } else { identity.write_identity() } {
@@ -143,15 +148,27 @@ impl Identity {
         Ok(identity)
     }
 
-    /// Whether this process found files that name no pool, and no leader has accepted them yet. This does not block.
-    pub fn is_unclaimed(&self) -> bool {
-        self.is_unclaimed.load(Ordering::SeqCst)
+    /// Writes the identity again if it is gone, as it is from a folder that was emptied under its running owner.
+    pub fn restore(&self) -> io::Result<()> {
+        if self.identity_path().exists() {
+            return Ok(());
+        }
+        let _writing = self.writing.lock();
+        self.write_identity()
+    }
+
+    /// Whether the identity still has this pool's id or this owner's checksum, however damaged it is otherwise.
+    fn has_own_traces(&self) -> bool {
+        let found = fs::read(self.identity_path()).unwrap_or_default();
+        let own = identity_text(&self.pool, self.owner.name());
+        own.lines().any(|line| !line.starts_with("owner ") && String::from_utf8_lossy(&found).contains(line))
     }
 
     fn may_be_another_pools(&self) -> Result<bool, IdentityError> {
         if matches!(self.owner, Owner::Store)
             || self.former_pools.iter().any(|pool| pool == NO_POOL)
             || read_identity(&self.identity_path()).is_some()
+            || self.has_own_traces()
         {
             return Ok(false);
         }
@@ -186,7 +203,6 @@ impl Identity {
     pub fn seal(&self) -> io::Result<()> {
         let _writing = self.writing.lock();
         self.check().and_then(|()| self.lock_folder()).map_err(io::Error::other)?;
-        self.is_unclaimed.store(false, Ordering::SeqCst);
         self.write_identity()?;
         if self.is_sealed() {
             return Ok(());
@@ -353,19 +369,22 @@ mod tests {
     }
 
     #[test]
-    fn files_with_no_identity_stay_unclaimed_until_they_are_sealed_or_declared() {
-        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    fn files_that_name_no_pool_are_refused_until_they_are_declared() {
+        let folder = tempfile::tempdir().unwrap();
         let file = crate::files::File::new("j".parse().unwrap(), 1, 1, crate::files::Kind::Shard, "".into());
-        for folder in &folders {
-            fs::write(folder.path().join(file.id().to_string()), "").unwrap();
-            assert!(["a", "b"].iter().all(|pool| claim(folder.path(), "h0", pool).unwrap().is_unclaimed()));
-        }
-        claim(folders[0].path(), "h0", "a").unwrap().seal().unwrap();
+        fs::write(folder.path().join(file.id().to_string()), "").unwrap();
+        assert!(matches!(claim(folder.path(), "h0", "a"), Err(IdentityError::NoPool(_))));
         let owner = Owner::Host("h0".parse().unwrap());
-        Identity::claim(folders[1].path(), owner, "a".into(), vec![NO_POOL.into()]).unwrap();
-        for folder in &folders {
-            assert!(!claim(folder.path(), "h0", "a").unwrap().is_unclaimed());
+        Identity::claim(folder.path(), owner, "a".into(), vec![NO_POOL.into()]).unwrap();
+
+        let path = folder.path().join("_identity");
+        let sound = fs::read(&path).unwrap();
+        for index in 0..sound.len() {
+            let mut damaged = sound.clone();
+            damaged[index] ^= 0x80;
+            fs::write(&path, damaged).unwrap();
             assert!(claim(folder.path(), "h0", "b").is_err());
+            claim(folder.path(), "h0", "a").unwrap();
         }
     }
 

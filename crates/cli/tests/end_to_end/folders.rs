@@ -349,85 +349,32 @@ fn remove_identity(workspace: &Workspace, folder: &str) {
     ["_identity", "_seal"].iter().for_each(|it| drop(fs::remove_file(workspace.path(folder).join(it))));
 }
 
-/// This pool knows the host's id, so only what the folder holds gives it away.
+/// This pool knows the host's id and the job's, and nothing in the folder is later than its own.
 #[test]
-fn a_folder_with_no_identity_is_refused_if_it_has_any_user_job_or_revision_that_the_pool_lacks() {
+fn a_folder_with_files_and_no_identity_is_refused_and_left_as_it_is() {
     let workspace = Workspace::new();
-    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
-    (0..15).for_each(|user| drop(workspace.run(&format!("user add user{user} --dir pool"))));
-    let (users, host) = (workspace.run("user list --dir pool"), workspace.process("pool", "h1"));
-    host.kill();
-    for (old, commands, news) in [
-        ("user", vec!["user add eve --admin"], "its revision"),
-        ("job", vec!["submit job.toml --set steps=1 --id theirs"], "its job theirs"),
-        ("later", ["drain h0 --no-wait", "drain h0 --undo"].repeat(30), "its revision"),
-    ] {
-        workspace.run(&format!("cluster up --dir {old} --hosts 2"));
-        commands.iter().for_each(|command| drop(workspace.run(&format!("{command} --dir {old}"))));
-        workspace.run(&format!("cluster down --dir {old}"));
-        let folder = format!("{old}/hosts/h1");
-        remove_identity(&workspace, &folder);
-        let _host = start_changed(&workspace, &host, &[("--dir", &folder)]);
-        wait_until("the host to be refused", || {
-            assert_eq!(workspace.run("user list --dir pool"), users);
-            assert!(workspace.run("queue --dir pool").is_empty());
-            fs::read_to_string(workspace.path("changed.log"))
-                .unwrap()
-                .contains(&format!("does not know {news}"))
-        });
-        assert!(!workspace.path(&folder).join("_identity").exists());
+    for (pool, steps) in [("old", 1), ("pool", 2)] {
+        workspace.run(&format!("cluster up --dir {pool} --hosts 2 --no-restart"));
+        workspace.run(&format!("submit job.toml --set steps={steps} --id same --dir {pool}"));
     }
-}
-
-/// This pool knows the ids of the host and of the job, and the other pool has no user.
-#[test]
-fn a_folder_with_no_identity_is_refused_if_it_has_another_job_under_an_id_of_this_pool() {
-    let workspace = Workspace::new();
-    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    workspace.run("cluster down --dir old");
     // Each is a revision of the register, so that this pool's has the higher number.
-    (0..30).for_each(|user| drop(workspace.run(&format!("user add user{user} --dir pool"))));
-    workspace.run("submit job.toml --set steps=2 --id same --dir pool");
-    let host = workspace.process("pool", "h1");
+    (0..15).for_each(|user| drop(workspace.run(&format!("user add user{user} --dir pool"))));
+    remove_identity(&workspace, "old/hosts/h1");
+    let count_files = || fs::read_dir(workspace.path("old/hosts/h1")).unwrap().count();
+    let (files, host) = (count_files(), workspace.process("pool", "h1"));
     host.kill();
-    let trained = "submit job.toml --set steps=4 --id same";
-    for (old, commands, news) in [
-        ("step", vec![trained], "its step 4 of job same"),
-        ("listed", vec![trained], "its revision"),
-        ("shards", vec![trained], "its step 4 of job same"),
-        ("shards2", vec!["submit job.toml --set steps=4 --id later"], "its step 4 of job later"),
-        ("listed2", vec!["submit job.toml --set steps=4 --id later"], "its revision"),
-        ("order", vec!["submit job.toml --set steps=100000 --id same --no-wait", "cancel same"], "its order"),
-    ] {
-        workspace.run(&format!("cluster up --dir {old} --hosts 2"));
-        commands.iter().for_each(|command| drop(workspace.run(&format!("{command} --dir {old}"))));
-        workspace.run(&format!("cluster down --dir {old}"));
-        let folder = format!("{old}/hosts/h1");
-        remove_identity(&workspace, &folder);
-        for path in fs::read_dir(workspace.path(&folder)).unwrap().map(|entry| entry.unwrap().path()) {
-            let is_a = |kind| path.extension().is_some_and(|it| it == kind);
-            let is_gone = match old {
-                "listed" => is_a("manifest"),
-                "shards" => is_a("manifest") || is_a("register"),
-                "shards2" => !is_a("shard"),
-                "listed2" => !is_a("register"),
-                _ => false,
-            };
-            if is_gone {
-                fs::remove_file(path).unwrap();
-            }
-        }
-        let _host = start_changed(&workspace, &host, &[("--dir", &folder)]);
-        wait_until("the host to be refused", || {
-            assert!(!workspace.path(&folder).join("_identity").exists(), "the pool has taken the folder");
-            let log = fs::read_to_string(workspace.path("changed.log")).unwrap();
-            log.contains(&format!("does not know {news}"))
-        });
-    }
+    let _host = start_changed(&workspace, &host, &[("--dir", "old/hosts/h1")]);
+    wait_until("the host to be refused", || {
+        assert!(!workspace.path("old/hosts/h1/_identity").exists(), "the pool has taken the folder");
+        fs::read_to_string(workspace.path("changed.log")).unwrap().contains("--former-pool none")
+    });
+    assert_eq!(count_files(), files);
 }
 
 /// The processes are started by hand, as systemd does it, so that no launcher speaks for the folders.
 #[test]
-fn a_pool_takes_over_its_own_folders_with_no_identity_and_without_its_store_it_must_be_told_to() {
+fn a_pool_that_is_told_to_takes_over_its_own_folders_with_no_identity() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 2 --no-restart");
     workspace.run("user add ada --dir pool");
@@ -443,10 +390,10 @@ fn a_pool_takes_over_its_own_folders_with_no_identity_and_without_its_store_it_m
         ["pool/hosts/h0", "pool/hosts/h1"].iter().for_each(|folder| remove_identity(&workspace, folder));
         if is_store_lost {
             fs::remove_dir_all(&processes[2].dir).unwrap();
-            processes[..2]
-                .iter_mut()
-                .for_each(|host| host.argv.extend(["--former-pool", "none"].map(Into::into)));
         }
+        processes[..2]
+            .iter_mut()
+            .for_each(|host| host.argv.extend(["--former-pool", "none"].map(Into::into)));
         by_hand.extend(processes.iter().map(|process| process.start_by_hand(&workspace)));
         processes.iter().for_each(|process| drop(workspace.successor("pool", process)));
         wait_until("both folders to be sealed", || {
@@ -572,7 +519,7 @@ fn a_damaged_revision_does_not_keep_a_folder_with_no_identity_out_of_its_own_poo
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 2 --no-restart");
     workspace.run("user add ada --dir pool");
-    let host = workspace.process("pool", "h1");
+    let mut host = workspace.process("pool", "h1");
     host.kill();
     wait_until("the host to end", || workspace.survivors("pool/hosts/h1").is_empty());
     remove_identity(&workspace, "pool/hosts/h1");
@@ -581,12 +528,9 @@ fn a_damaged_revision_does_not_keep_a_folder_with_no_identity_out_of_its_own_poo
             fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap();
         }
     }
+    host.argv.extend(["--former-pool", "none"].map(Into::into));
     let _host = start_changed(&workspace, &host, &[]);
-    wait_until("the folder to be sealed", || {
-        let log = fs::read_to_string(workspace.path("changed.log")).unwrap();
-        assert!(!log.contains("does not know its revision"), "{log}");
-        host.dir.join("_seal").exists()
-    });
+    wait_until("the folder to be sealed", || host.dir.join("_seal").exists());
 }
 
 #[test]

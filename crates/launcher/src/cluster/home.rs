@@ -202,7 +202,7 @@ fn claim_disks(disks: &Path, secret: &Secret) {
     for disk in fs::read_dir(disks).into_iter().flatten().flatten() {
         let owner = disk.file_name().to_str().and_then(|name| name.parse().ok()).map(Owner::Host);
         if let Some(owner) = owner.filter(|owner| Identity::pool_of(&disk.path(), owner).is_none()) {
-            // If this fails, the leader decides.
+            // If this fails, the host says what to do.
             let _ = Identity::claim(&disk.path(), owner, pool_id(secret), vec![NO_POOL.into()]);
         }
     }

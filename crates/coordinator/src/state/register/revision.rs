@@ -9,8 +9,6 @@ use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_metastore::encode;
 
-use crate::record::JobRecord;
-use crate::state::register::Register;
 use crate::state::register::accounts::Accounts;
 use crate::state::register::job_list::JobList;
 use crate::state::register::quarantine::Quarantine;
@@ -54,26 +52,6 @@ pub(crate) struct Revision {
     pub quarantine: Quarantine,
     /// The ids under which a restore from the archive has begun and not ended.
     pub imports: BTreeSet<JobId>,
-}
-
-impl Register {
-    /// Whether the revision in this file is no later than the head, and has no token, quarantine or saved step that is not known.
-    pub fn includes<'a>(&self, file: &[u8], record_of: impl Fn(&JobId) -> Option<&'a JobRecord>) -> bool {
-        // Nothing is ever learned from one that cannot be read.
-        let Ok(revision) = serde_json::from_slice::<Revision>(file) else { return true };
-        let (mut accounts, mut quarantine) = (self.accounts.clone(), self.quarantine.clone());
-        accounts.merge(&revision.accounts);
-        quarantine.merge(&revision.quarantine);
-        // Such a step would count as one that the pool has lost.
-        let has_new_step = revision
-            .jobs
-            .lost(&record_of)
-            .any(|(id, job)| job.saved_step > self.listed.saved_step(id).max(self.heard.saved_step(id)));
-        !has_new_step
-            && revision.number <= self.head.number
-            && accounts == self.accounts
-            && quarantine == self.quarantine
-    }
 }
 
 impl Revision {

@@ -64,8 +64,8 @@ impl Callers {
         }
     }
 
-    fn note(&self, Hello { numerics, info, leaderless_for, unclaimed, .. }: Hello) {
-        if numerics == NUMERICS_VERSION && unclaimed.is_none() {
+    fn note(&self, Hello { numerics, info, leaderless_for, .. }: Hello) {
+        if numerics == NUMERICS_VERSION {
             let mut calls = self.0.lock();
             let previous = calls.get(&info.peer.id).filter(|call| call.at.elapsed() <= CALLS_APART_MAX);
             let in_a_row = previous.map_or(1, |call| call.in_a_row.saturating_add(1));

@@ -7,8 +7,6 @@
 //! - The store records only which hosts exist, which are draining and by what order, and which are forgotten while the register
 //!   still lists them. Its record ends with the term that wrote it, so no earlier leader's swap can follow an order.
 
-mod unclaimed;
-
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -53,7 +51,7 @@ pub(crate) async fn admit(term: &Arc<Term>, acceptor: &mut Acceptor) {
 /// Serves one host's connection until it ends.
 async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
     let (mut sender, mut receiver) = connection.split();
-    let Ok((Hello { numerics, info, last_rank, leaderless_for, idle_for, unclaimed }, _)) =
+    let Ok((Hello { numerics, info, last_rank, leaderless_for, idle_for }, _)) =
         receiver.receive(MESSAGE_BYTES_MAX).await
     else {
         return;
@@ -70,16 +68,7 @@ async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
     let heartbeat_timeout = info.heartbeat_timeout;
     sender.set_timeout(Some(heartbeat_timeout));
     receiver.set_timeout(Some(heartbeat_timeout));
-    let mut greeting = Ok(());
-    if let Some(files) = unclaimed {
-        // The host must still be waiting for the answer. It calls again if it gets none.
-        let Ok(verdict) = timeout(heartbeat_timeout / 2, unclaimed::check(&term, &info.peer, &files)).await
-        else {
-            return;
-        };
-        greeting = verdict;
-    }
-    let greeting = greet(&term, numerics, &info.peer).and(greeting);
+    let greeting = greet(&term, numerics, &info.peer);
     if sender.send(&greeting, Bytes::new()).await.is_err() || greeting.is_err() {
         return;
     }
