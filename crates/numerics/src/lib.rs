@@ -28,7 +28,7 @@ pub use matrix::{Matrix, Strided, View, ViewMut, tiles};
 pub use path::{Path, UnknownPath};
 pub use precision::Precision;
 pub use prefetch::prefetch;
-pub use product::{Left, LeftView, Products, Right, RightView, Rounding, SPAN};
+pub use product::{Left, LeftView, Products, Right, RightView, Rounding, SPAN, WrongProduct};
 pub use random::Random;
 pub use rounding::{SCALE_BLOCK, add_rounded, power_of_two};
 pub use row_precision::RowPrecision;

@@ -29,8 +29,10 @@ pub(super) struct Shape {
     pub word_step: usize,
     panel_step: usize,
     pub block_step: usize,
-    /// Each span has a row of scales, and then one of offsets.
+    /// Each span has rows of this length: scales, offsets, and two of the sums over each panel.
     pub scales_to_offsets: usize,
+    /// The outer size that those sums were made for, from the first index of this view. 0 if that is within a panel.
+    pub summed_outer: usize,
 }
 
 impl Shape {
@@ -39,7 +41,15 @@ impl Shape {
     fn new(products: Products, outer: usize, depth: usize) -> Self {
         let (rounding, values_per_word) = (products.rounding, products.values_per_word());
         let scales_to_offsets = outer.next_multiple_of(PANEL) + OUTER_PADDING;
-        Self { outer, depth, rounding, values_per_word, scales_to_offsets, ..Self::default() }
+        Self {
+            outer,
+            depth,
+            rounding,
+            values_per_word,
+            scales_to_offsets,
+            summed_outer: outer,
+            ..Self::default()
+        }
     }
 
     #[inline(always)]
@@ -49,7 +59,8 @@ impl Shape {
 
     #[inline(always)]
     pub fn scale_of(&self, span: usize, outer: usize) -> usize {
-        span * 2 * self.scales_to_offsets + outer
+        let rows = if self.rounding == Rounding::Int16 { 4 } else { 2 };
+        span * rows * self.scales_to_offsets + outer
     }
 
     #[inline(always)]
@@ -93,10 +104,14 @@ impl Factor<'_> {
         assert!(
             range.end <= self.shape.outer && range.start.is_multiple_of(if linear { LANES } else { PANEL })
         );
+        let summed_outer = match range.start.is_multiple_of(PANEL) {
+            true => self.shape.summed_outer.saturating_sub(range.start),
+            false => 0,
+        };
         Self {
             words: &self.words[self.shape.start_of(range.start)..],
             scales: &self.scales[range.start..],
-            shape: Shape { outer: range.len(), ..self.shape },
+            shape: Shape { outer: range.len(), summed_outer, ..self.shape },
         }
     }
 

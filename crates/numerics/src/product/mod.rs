@@ -15,7 +15,7 @@ mod packing;
 pub(crate) mod trial;
 
 pub use factors::{Left, LeftView, Right, RightView};
-pub use integers::SPAN;
+pub use integers::{SPAN, WrongProduct};
 
 use crate::path::Instructions;
 use crate::{Path, ViewMut};
@@ -56,6 +56,10 @@ impl Products {
     }
 
     /// [`Self::multiply_add`] if `resume`, or else [`Self::multiply`].
+    ///
+    /// # Panics
+    ///
+    /// With [`WrongProduct`] as the payload, if the processor or the memory has erred in a product of integers.
     pub fn accumulate(self, left: LeftView, right: RightView, out: ViewMut, resume: bool) {
         let (a, b) = (&left.0.shape, &right.0.shape);
         assert!(a.depth == b.depth && a.depth > 0 && (a.outer, b.outer) == (out.height(), out.width()));

@@ -143,6 +143,13 @@ macro_rules! reduce {
     };
 }
 
+#[inline]
+#[target_feature(enable = "avx2")]
+fn opaque(mut value: __m256) -> __m256 {
+    unsafe { std::arch::asm!("/* {} */", inout(ymm_reg) value, options(nostack, preserves_flags)) };
+    value
+}
+
 macro_rules! operator {
     ($name:ident, $method:ident, $intrinsic:ident) => {
         impl $name for Avx2 {
@@ -313,6 +320,30 @@ impl Vector for Avx2 {
     #[inline(always)]
     fn add_integers(self, other: Self) -> Self {
         Self(add::<true>(self.0, other.0), add::<true>(self.1, other.1))
+    }
+
+    #[inline(always)]
+    fn multiply_integers(self, other: Self) -> Self {
+        let (a, b) = (self.bits(), other.bits());
+        unsafe { Self::of_bits(_mm256_mullo_epi32(a[0], b[0]), _mm256_mullo_epi32(a[1], b[1])) }
+    }
+
+    #[inline(always)]
+    fn add_words(self, other: Self) -> Self {
+        let (a, b) = (self.bits(), other.bits());
+        unsafe { Self::of_bits(_mm256_add_epi16(a[0], b[0]), _mm256_add_epi16(a[1], b[1])) }
+    }
+
+    #[inline(always)]
+    fn or_difference(self, a: Self, b: Self) -> Self {
+        unsafe {
+            Self(_mm256_or_ps(self.0, _mm256_xor_ps(a.0, b.0)), _mm256_or_ps(self.1, _mm256_xor_ps(a.1, b.1)))
+        }
+    }
+
+    #[inline(always)]
+    fn opaque(self) -> Self {
+        unsafe { Self(opaque(self.0), opaque(self.1)) }
     }
 
     #[inline(always)]

@@ -36,6 +36,13 @@ fn first(count: usize) -> __mmask16 {
     ((1u32 << count.min(LANES)) - 1) as __mmask16
 }
 
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn opaque(mut value: __m512) -> __m512 {
+    unsafe { std::arch::asm!("/* {} */", inout(zmm_reg) value, options(nostack, preserves_flags)) };
+    value
+}
+
 macro_rules! operator {
     ($name:ident, $method:ident, $intrinsic:ident) => {
         impl $name for Avx512 {
@@ -233,6 +240,26 @@ impl Vector for Avx512 {
     #[inline(always)]
     fn add_integers(self, other: Self) -> Self {
         unsafe { Self::of_bits(_mm512_add_epi32(self.bits(), other.bits())) }
+    }
+
+    #[inline(always)]
+    fn multiply_integers(self, other: Self) -> Self {
+        unsafe { Self::of_bits(_mm512_mullo_epi32(self.bits(), other.bits())) }
+    }
+
+    #[inline(always)]
+    fn add_words(self, other: Self) -> Self {
+        unsafe { Self::of_bits(_mm512_add_epi16(self.bits(), other.bits())) }
+    }
+
+    #[inline(always)]
+    fn or_difference(self, a: Self, b: Self) -> Self {
+        unsafe { Self::of_bits(_mm512_ternarylogic_epi32::<0xf6>(self.bits(), a.bits(), b.bits())) }
+    }
+
+    #[inline(always)]
+    fn opaque(self) -> Self {
+        unsafe { Self(opaque(self.0)) }
     }
 
     #[inline(always)]

@@ -98,6 +98,15 @@ pub trait Vector:
     fn add_integers(self, other: Self) -> Self;
     /// Wraps.
     fn negate_integers(self) -> Self;
+    /// Wraps.
+    fn multiply_integers(self, other: Self) -> Self;
+    /// Adds the low halves of two words, and their high halves. Wraps.
+    fn add_words(self, other: Self) -> Self;
+    /// Also sets the bits in which `a` and `b` differ.
+    fn or_difference(self, a: Self, b: Self) -> Self;
+    /// The same value, of which the compiler then knows nothing, nor of memory. Whatever was computed or read before
+    /// is therefore computed or read again.
+    fn opaque(self) -> Self;
     /// The `f32` nearest to each `i32`.
     fn integers_as_floats(self) -> Self;
     /// Reads sixteen `i8`, as floats.

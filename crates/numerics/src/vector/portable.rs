@@ -247,6 +247,30 @@ impl Vector for Portable {
     }
 
     #[inline(always)]
+    fn multiply_integers(self, other: Self) -> Self {
+        Self::each(|lane| f32::from_bits(self.0[lane].to_bits().wrapping_mul(other.0[lane].to_bits())))
+    }
+
+    #[inline(always)]
+    fn add_words(self, other: Self) -> Self {
+        let [mut sums, other]: [[i16; 2 * LANES]; 2] = must_cast([self.0, other.0]);
+        for (sum, other) in sums.iter_mut().zip(other) {
+            *sum = sum.wrapping_add(other);
+        }
+        Self(must_cast(sums))
+    }
+
+    #[inline(always)]
+    fn or_difference(self, a: Self, b: Self) -> Self {
+        Self::each(|lane| f32::from_bits(self.0[lane].to_bits() | a.0[lane].to_bits() ^ b.0[lane].to_bits()))
+    }
+
+    #[inline(always)]
+    fn opaque(self) -> Self {
+        std::hint::black_box(self)
+    }
+
+    #[inline(always)]
     fn negate_integers(self) -> Self {
         Self::each(|lane| f32::from_bits(self.0[lane].to_bits().wrapping_neg()))
     }

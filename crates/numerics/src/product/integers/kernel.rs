@@ -5,6 +5,8 @@
 //! are known when compiling. Between spans a sum rests in `out`, so the order of the loops changes no bit.
 #![allow(unsafe_code, clippy::needless_range_loop)]
 
+use super::check::{Check, TileCheck};
+use super::factor_sums::{Sums, sums_of};
 use super::multipliers::Multiplier;
 use super::{BLOCK, BLOCK_WORDS, HALF, SPAN, SPAN_WORDS, blocks_and_rest};
 use crate::prefetch::prefetch_line;
@@ -19,6 +21,10 @@ const CACHED_ROWS: usize = 256;
 #[inline(always)]
 pub(super) fn multiply<M: Multiplier>(left: Factor, right: Factor, mut out: ViewMut, resume: bool) {
     let (a, b) = (left.shape, right.shape);
+    let mut check = Check::default();
+    // It must stay in memory, since the sums need the registers.
+    let check = std::hint::black_box(&mut check);
+    let [mut left_room, mut right_room]: [Sums; 2] = [[[0.0; SPAN_WORDS]; 2]; 2];
     for spans in tiles(a.depth.div_ceil(SPAN), CACHED_SPANS) {
         for band in tiles(a.outer, CACHED_ROWS) {
             for columns in tiles(b.outer, PANEL) {
@@ -45,20 +51,37 @@ pub(super) fn multiply<M: Multiplier>(left: Factor, right: Factor, mut out: View
                                 right.words.as_ptr().wrapping_add(start_of(&right, next_span, next_column))
                             }),
                         };
+                        let left_sums = sums_of::<M::V>(&left, span, row, &mut left_room);
+                        let right_sums = sums_of::<M::V>(&right, span, columns.start, &mut right_room);
+                        for sums in [left_sums, right_sums].as_flattened() {
+                            for at in (0..SPAN_WORDS).step_by(LANES) {
+                                prefetch_line(sums.as_ptr().wrapping_add(at));
+                            }
+                        }
                         let out = out.part_mut(rows.clone(), columns.clone());
                         match a.word_step {
-                            1 => piece.run::<M, BLOCK_WORDS, 1>(out),
-                            _ => piece.run::<M, 1, PANEL>(out),
+                            1 => piece.run::<M, BLOCK_WORDS, 1>(out, check),
+                            _ => piece.run::<M, 1, PANEL>(out, check),
+                        }
+                        for half in 0..2 {
+                            check.expect::<M::V>(left_sums[half], right_sums[half]);
                         }
                     }
                 }
             }
         }
     }
+    check.conclude(|| has_nan(&left) || has_nan(&right));
+}
+
+#[cold]
+fn has_nan(factor: &Factor) -> bool {
+    let scales_of = |span| &factor.scales[factor.shape.scale_of(span, 0)..][..factor.shape.outer];
+    (0..factor.shape.depth.div_ceil(SPAN)).flat_map(scales_of).any(|scale| scale.is_nan())
 }
 
 #[inline(always)]
-fn start_of(factor: &Factor, span: usize, first: usize) -> usize {
+pub(super) fn start_of(factor: &Factor, span: usize, first: usize) -> usize {
     factor.shape.start_of(first) + span * (SPAN / BLOCK) * factor.shape.block_step
 }
 
@@ -103,13 +126,17 @@ struct Piece<'a> {
 impl Piece<'_> {
     /// `ROW_STEP` and `WORD_STEP` are those of the left factor.
     #[inline(always)]
-    fn run<M: Multiplier, const ROW_STEP: usize, const WORD_STEP: usize>(&self, out: ViewMut) {
+    fn run<M: Multiplier, const ROW_STEP: usize, const WORD_STEP: usize>(
+        &self,
+        out: ViewMut,
+        check: &mut Check,
+    ) {
         if !M::V::MANY_REGISTERS {
-            self.tiles::<M, 1, ROW_STEP, WORD_STEP>(out);
+            self.tiles::<M, 1, ROW_STEP, WORD_STEP>(out, check);
         } else if out.width() > 2 * LANES {
-            self.tiles::<M, 4, ROW_STEP, WORD_STEP>(out);
+            self.tiles::<M, 4, ROW_STEP, WORD_STEP>(out, check);
         } else {
-            self.tiles::<M, 2, ROW_STEP, WORD_STEP>(out);
+            self.tiles::<M, 2, ROW_STEP, WORD_STEP>(out, check);
         }
     }
 
@@ -117,6 +144,7 @@ impl Piece<'_> {
     fn tiles<M: Multiplier, const VECTORS: usize, const ROW_STEP: usize, const WORD_STEP: usize>(
         &self,
         mut out: ViewMut,
+        check: &mut Check,
     ) {
         let (height, width, stride, tile_width) = (out.height(), out.width(), out.stride, VECTORS * LANES);
         assert!(self.left.holds(height.next_multiple_of(ROWS), ROW_STEP, self.words, WORD_STEP));
@@ -142,12 +170,13 @@ impl Piece<'_> {
                 // SAFETY: the assertions cover every tile of the factors, and this one lies wholly within `out`.
                 unsafe {
                     let corner = out.values.as_mut_ptr().add(row * stride + column);
-                    self.finish(
+                    self.finish::<M, VECTORS>(
                         self.sums::<M, VECTORS, ROW_STEP, WORD_STEP>(row, column),
                         row,
                         column,
                         corner,
                         stride,
+                        check,
                     );
                 }
             }
@@ -167,8 +196,17 @@ impl Piece<'_> {
                 }
                 // SAFETY: the assertions cover every tile of the factors, and `spare` is a whole one.
                 unsafe {
-                    let sums = self.sums::<M, VECTORS, ROW_STEP, WORD_STEP>(rows.start, column);
-                    self.finish(sums, rows.start, column, spare.values.as_mut_ptr(), tile_width);
+                    let mut sums = self.sums::<M, VECTORS, ROW_STEP, WORD_STEP>(rows.start, column);
+                    // What overhangs is no part of the checksum.
+                    for i in 0..ROWS {
+                        for j in 0..VECTORS {
+                            let lanes =
+                                if i < rows.len() { out.width().saturating_sub(j * LANES) } else { 0 };
+                            sums[i][j] = sums[i][j].first_or(lanes, M::V::splat(0.0));
+                        }
+                    }
+                    let corner = spare.values.as_mut_ptr();
+                    self.finish::<M, VECTORS>(sums, rows.start, column, corner, tile_width, check);
                 }
                 for row in 0..rows.len() {
                     for_lanes!(out.width(), |at| M::V::read(spare.row(row), at).write(out.row_mut(row), at));
@@ -221,45 +259,96 @@ impl Piece<'_> {
         sums
     }
 
-    /// Scales a tile's sums into `out`.
+    /// Scales a tile's sums into `out`, and gives them to `check`.
     ///
     /// # Safety
     ///
     /// The factors hold the tile at `row` and `column`, and `out` has room for it.
     #[inline(always)]
-    unsafe fn finish<V: Vector, const VECTORS: usize>(
+    unsafe fn finish<M: Multiplier, const VECTORS: usize>(
         &self,
-        mut sums: [[V; VECTORS]; ROWS],
+        sums: [[M::V; VECTORS]; ROWS],
         row: usize,
         column: usize,
         out: *mut f32,
         stride: usize,
+        check: &mut Check,
     ) {
         // SAFETY: the caller's promise.
         unsafe {
-            let mut scales = [V::splat(0.0); VECTORS];
-            for j in 0..VECTORS {
-                scales[j] = load(self.right.scales.as_ptr(), column + j * LANES);
-                for i in 0..ROWS {
-                    sums[i][j] = sums[i][j].integers_as_floats() * splat(self.left.scales.as_ptr(), row + i);
-                }
-            }
-            let line = |i: usize, j: usize| &mut *out.add(i * stride + j * LANES).cast();
-            if self.resume {
-                for i in 0..ROWS {
-                    for j in 0..VECTORS {
-                        sums[i][j].mul_add(scales[j], V::load(line(i, j))).store(line(i, j));
-                    }
-                }
-            } else {
-                for i in 0..ROWS {
-                    for j in 0..VECTORS {
-                        (sums[i][j] * scales[j]).store(line(i, j));
-                    }
-                }
+            let scales = [self.left.scales.as_ptr().add(row), self.right.scales.as_ptr().add(column)];
+            match self.resume {
+                true => scale_twice::<M, VECTORS, true>(sums, scales, out, stride, check),
+                false => scale_twice::<M, VECTORS, false>(sums, scales, out, stride, check),
             }
         }
     }
+}
+
+/// # Safety
+///
+/// `left` and `right` hold a tile's scales, and `out` has room for it.
+#[inline(always)]
+unsafe fn scale_twice<M: Multiplier, const VECTORS: usize, const RESUME: bool>(
+    sums: [[M::V; VECTORS]; ROWS],
+    [left, right]: [*const f32; 2],
+    out: *mut f32,
+    stride: usize,
+    check: &mut Check,
+) {
+    // SAFETY: the caller's promise.
+    unsafe {
+        let (mut tile, mut b) = (check.begin_tile::<M::V>(), [[M::V::splat(0.0); 2]; VECTORS]);
+        for j in 0..VECTORS {
+            b[j] = [load::<M::V>(right, j * LANES).opaque(), load(right, j * LANES)];
+        }
+        // Unrolled by hand, since the compiler would keep the loop and move the sums to memory for it.
+        let [first, second, third, fourth] = sums;
+        scale_row_twice::<M, VECTORS, RESUME>(first, left, b, out, &mut tile);
+        scale_row_twice::<M, VECTORS, RESUME>(second, left.add(1), b, out.add(stride), &mut tile);
+        scale_row_twice::<M, VECTORS, RESUME>(third, left.add(2), b, out.add(2 * stride), &mut tile);
+        scale_row_twice::<M, VECTORS, RESUME>(fourth, left.add(3), b, out.add(3 * stride), &mut tile);
+        check.end_tile(tile);
+    }
+}
+
+/// The order leaves no moment at which a register can change unnoticed. The two results share only the sum, which joins
+/// the checksum after the first has read it, and they are compared after the first has been stored.
+///
+/// # Safety
+///
+/// `left` holds the row's scale, and `out` has room for the row.
+#[inline(always)]
+unsafe fn scale_row_twice<M: Multiplier, const VECTORS: usize, const RESUME: bool>(
+    sums: [M::V; VECTORS],
+    left: *const f32,
+    b: [[M::V; 2]; VECTORS],
+    out: *mut f32,
+    tile: &mut TileCheck<M::V>,
+) {
+    // SAFETY: the caller's promise.
+    unsafe {
+        let a = [splat::<M::V>(left, 0).opaque(), splat(left, 0)];
+        for j in 0..VECTORS {
+            let line = out.add(j * LANES);
+            let result = scale::<M, RESUME>(sums[j], a[0], b[j][0], line).opaque();
+            let sum = sums[j].opaque();
+            tile.add(sum);
+            let again = scale::<M, RESUME>(sum, a[1], b[j][1], line);
+            result.store(&mut *line.cast());
+            tile.compare(result.opaque(), again);
+        }
+    }
+}
+
+/// # Safety
+///
+/// `line` holds a whole vector.
+#[inline(always)]
+unsafe fn scale<M: Multiplier, const RESUME: bool>(sum: M::V, a: M::V, b: M::V, line: *const f32) -> M::V {
+    let scaled = M::times_scale(sum, a);
+    // SAFETY: the caller's promise.
+    if RESUME { scaled.mul_add(b, unsafe { load(line, 0) }) } else { scaled * b }
 }
 
 /// # Safety
@@ -320,7 +409,7 @@ unsafe fn add_words<M: Multiplier, const VECTORS: usize, const ROW_STEP: usize, 
 ///
 /// `values` holds a whole vector at `at`.
 #[inline(always)]
-unsafe fn load<V: Vector>(values: *const f32, at: usize) -> V {
+pub(super) unsafe fn load<V: Vector>(values: *const f32, at: usize) -> V {
     // SAFETY: the caller's promise.
     V::load(unsafe { &*values.add(at).cast() })
 }

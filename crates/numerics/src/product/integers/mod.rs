@@ -12,10 +12,13 @@
 //! A span that holds a value that is not finite, or whose squares overflow, gets a scale of NaN, and so does every
 //! result that it enters.
 
+mod check;
+mod factor_sums;
 mod kernel;
 mod multipliers;
 mod packing;
 
+pub use check::WrongProduct;
 pub(super) use multipliers::multiply;
 pub(super) use packing::{pack_left, pack_right, pack_transposed};
 

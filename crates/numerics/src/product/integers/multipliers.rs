@@ -21,6 +21,12 @@ pub(super) trait Multiplier {
         sum.add_word_products(a, b)
     }
 
+    /// An integer sum times its row's scale.
+    #[inline(always)]
+    fn times_scale(sum: Self::V, scale: Self::V) -> Self::V {
+        sum.integers_as_floats() * scale
+    }
+
     /// Adds `(a[0] + b[1]) * (a[1] + b[0])`, for a word from each run of a block.
     fn add_crossed(_sum: Self::V, _a: [Self::V; 2], _b: [Self::V; 2]) -> Self::V {
         unreachable!("no row is crossed")

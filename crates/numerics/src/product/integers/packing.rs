@@ -1,5 +1,6 @@
 //! The loops that scale a matrix, round it to integers and lay it out as a factor.
 
+use super::factor_sums::{write_panel_sums, write_sums};
 use super::{BLOCK, BLOCK_WORDS, HALF, SPAN, blocks_and_rest};
 use crate::path::inlined;
 use crate::product::factors::PANEL;
@@ -141,6 +142,7 @@ pub fn pack_left<V: Vector>(matrix: View, Place { words, scales, shape }: Place)
             strips.pack(matrix.part(rows.clone(), depth), words, shape.block_step, scales);
         }
     }
+    write_sums::<V>(Place { words, scales, shape });
 }
 
 #[inline(always)]
@@ -161,6 +163,7 @@ pub fn pack_transposed<V: Vector>(matrix: View, Place { words, scales, shape }: 
             }
         }
     }
+    write_sums::<V>(Place { words, scales, shape });
 }
 
 #[inline(always)]
@@ -169,12 +172,16 @@ pub fn pack_right<V: Vector>(matrix: View, Place { words, scales, shape }: Place
     for (span, depth) in tiles(matrix.height(), SPAN).enumerate() {
         let (blocks, rest_words) = blocks_and_rest(depth.len().div_ceil(2));
         for columns in tiles(matrix.width(), RUN) {
-            let words = &mut words[shape.start_of(columns.start) + depth.start / BLOCK * shape.block_step..];
-            let (scales, offsets) = shape.scales_and_offsets(scales, span, columns.start);
-            let height = blocks * BLOCK + 2 * rest_words;
-            let part =
-                padded_to::<V, SPAN, RUN>(matrix.part(depth.clone(), columns), height, RUN, &mut padded);
-            pack_columns::<V>(part, blocks, words, scales, offsets);
+            let start = shape.start_of(columns.start) + depth.start / BLOCK * shape.block_step;
+            let (run_scales, offsets) = shape.scales_and_offsets(scales, span, columns.start);
+            let (part, height) =
+                (matrix.part(depth.clone(), columns.clone()), blocks * BLOCK + 2 * rest_words);
+            let part = padded_to::<V, SPAN, RUN>(part, height, RUN, &mut padded);
+            pack_columns::<V>(part, blocks, &mut words[start..], run_scales, offsets);
+            // The panel is still in the first-level cache.
+            if columns.end == matrix.width() || columns.end.is_multiple_of(PANEL) {
+                write_panel_sums::<V>(Place { words, scales, shape }, span, columns.start / PANEL * PANEL);
+            }
         }
     }
 }

@@ -1,0 +1,211 @@
+//! Notices a processor's errors within one product of integers. It knows nothing of how the factors are stored.
+//!
+//! Integer sums are exact, so those of some rows and columns add up to `Σk (Σi a[i][k]) (Σj b[k][j])`, modulo 2^32.
+//! Their scaling to `f32` rounds, and so has no exact checksum. The kernel does that twice instead.
+//!
+//! Invariants:
+//! - It changes no bit of a result.
+//! - On sound hardware it never fails, whatever the factors hold.
+//! - A product that fails it does not return, so no caller can forget to look.
+
+use crate::{LANES, Vector, for_lanes};
+
+/// The payload of the panic with which a product of integers ends if it has failed its check.
+#[derive(Clone, Copy, Debug)]
+pub struct WrongProduct;
+
+/// The check of one product.
+#[derive(Default)]
+#[repr(align(64))]
+pub(super) struct Check {
+    /// As integers, these lanes add up to what was computed less what was expected.
+    excess: [f32; LANES],
+    /// The bits in which any two results that should be equal have differed.
+    differences: [f32; LANES],
+}
+
+/// The same in registers, for as long as one tile is being finished.
+pub(super) struct TileCheck<V> {
+    excess: V,
+    differences: V,
+}
+
+impl Check {
+    /// Expects all sums of some rows times some columns. The arguments are their own sums, for each place in the depth.
+    #[inline(always)]
+    pub fn expect<V: Vector>(&mut self, rows_k: &[f32], columns_k: &[f32]) {
+        let mut expected = V::splat(0.0);
+        for_lanes!(rows_k.len(), |at| {
+            expected = expected.add_integers(V::read(rows_k, at).multiply_integers(V::read(columns_k, at)));
+        });
+        V::load(&self.excess).add_integers(expected.negate_integers()).store(&mut self.excess);
+    }
+
+    #[inline(always)]
+    pub fn begin_tile<V: Vector>(&self) -> TileCheck<V> {
+        TileCheck { excess: V::load(&self.excess), differences: V::load(&self.differences) }
+    }
+
+    #[inline(always)]
+    pub fn end_tile<V: Vector>(&mut self, tile: TileCheck<V>) {
+        tile.excess.store(&mut self.excess);
+        tile.differences.store(&mut self.differences);
+    }
+
+    /// A factor that `has_nan` may hold any integers, whose sums overflow. Its NaN gets the step refused anyway.
+    #[inline(always)]
+    pub fn conclude(&self, has_nan: impl FnOnce() -> bool) {
+        let excess = self.excess.iter().fold(0u32, |sum, lane| sum.wrapping_add(lane.to_bits()));
+        let errors = self.differences.iter().fold(excess, |bits, lane| bits | lane.to_bits());
+        if errors != 0 && !has_nan() {
+            std::panic::resume_unwind(Box::new(WrongProduct));
+        }
+    }
+}
+
+impl<V: Vector> TileCheck<V> {
+    #[inline(always)]
+    pub fn add(&mut self, sums: V) {
+        self.excess = self.excess.add_integers(sums);
+    }
+
+    #[inline(always)]
+    pub fn compare(&mut self, result: V, again: V) {
+        self.differences = self.differences.or_difference(result, again);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use super::super::multipliers::Multiplier;
+    use super::super::{kernel, multiply};
+    use super::*;
+    use crate::path::Portable;
+    use crate::product::factors::Factor;
+    use crate::{Left, Path, Products, Random, Right, Rounding, View, ViewMut};
+
+    /// Sizes that leave a partial tile, panel and span.
+    const OUTER: usize = 70;
+    const DEPTH: usize = 170;
+
+    fn values() -> Vec<f32> {
+        let random = Random::new(1, "values");
+        (0..(OUTER * DEPTH) as u64).map(|index| random.normal(index)).collect()
+    }
+
+    fn factors(path: Path, values: &[f32]) -> (Left, Right) {
+        let (products, mut factors) =
+            (Products { path, rounding: Rounding::Int16 }, <(Left, Right)>::default());
+        factors.0.pack(products, View::new(values, DEPTH));
+        factors.1.pack(products, View::new(values, OUTER));
+        factors
+    }
+
+    /// The bits of a product, unless it fails its check.
+    fn checked(left: Factor, right: Factor, multiply: impl FnOnce(ViewMut)) -> Option<Vec<u32>> {
+        let mut out = vec![0.0; left.shape.outer * right.shape.outer];
+        let outcome = catch_unwind(AssertUnwindSafe(|| multiply(ViewMut::new(&mut out, right.shape.outer))));
+        outcome.map_err(|panic| assert!(panic.is::<WrongProduct>())).ok()?;
+        Some(out.into_iter().map(f32::to_bits).collect())
+    }
+
+    fn product(path: Path, left: Factor, right: Factor) -> Option<Vec<u32>> {
+        checked(left, right, |out| multiply(path, left, right, out, false))
+    }
+
+    /// The errors of several sums can cancel, as in Winograd's form if the sign of a zero in the padding flips.
+    #[test]
+    fn bits_that_flip_in_a_packed_factor_are_caught_on_every_path() {
+        let random = Random::new(2, "flips");
+        for path in Path::available() {
+            let (left, right) = factors(path, &values());
+            for sound in [[left.all().0, right.all().0], [right.transposed().0, right.all().0]] {
+                let (expected, mut caught, mut missed) = (product(path, sound[0], sound[1]).unwrap(), 0, 0);
+                for (flip, side) in (0..400).zip([0, 1].into_iter().cycle()) {
+                    let (mut words, mut flipped) = (sound[side].words.to_vec(), sound);
+                    let at = random.bits(flip) as usize % words.len();
+                    words[at] = f32::from_bits(words[at].to_bits() ^ 1 << (flip / 2 % 32));
+                    flipped[side].words = &words;
+                    match product(path, flipped[0], flipped[1]) {
+                        Some(found) => missed += u32::from(found != expected),
+                        None => caught += 1,
+                    }
+                }
+                assert!(caught > 100 && missed <= 1, "{path}: {caught} and {missed}");
+            }
+        }
+    }
+
+    thread_local! {
+        /// The multiplications and the scalings that are still to be right.
+        static RIGHT_BEFORE: Cell<[i64; 2]> = const { Cell::new([-1; 2]) };
+    }
+
+    struct Faulty;
+
+    impl Faulty {
+        fn err_in_time(kind: usize, value: Portable) -> Portable {
+            let (mut counts, mut lanes) = (RIGHT_BEFORE.get(), [0.0; LANES]);
+            value.store(&mut lanes);
+            lanes[0] = f32::from_bits(lanes[0].to_bits() ^ u32::from(counts[kind] == 0) << 12);
+            counts[kind] -= 1;
+            RIGHT_BEFORE.set(counts);
+            Portable::load(&lanes)
+        }
+    }
+
+    impl Multiplier for Faulty {
+        type V = Portable;
+
+        fn add(sum: Portable, a: Portable, b: Portable) -> Portable {
+            Self::err_in_time(0, sum.add_word_products(a, b))
+        }
+
+        fn times_scale(sum: Portable, scale: Portable) -> Portable {
+            Self::err_in_time(1, Portable::times_scale(sum, scale))
+        }
+    }
+
+    #[test]
+    fn one_wrong_multiplication_or_scaling_gives_no_wrong_product() {
+        let (left, right) = factors(Path::PORTABLE, &values());
+        let (left, right) = (left.all().0, right.all().0);
+        let erring_after = |counts| {
+            RIGHT_BEFORE.set(counts);
+            checked(left, right, |out| kernel::multiply::<Faulty>(left, right, out, false))
+        };
+        let expected = erring_after([-1; 2]).unwrap();
+        for (kind, all) in RIGHT_BEFORE.get().map(|count| -1 - count).into_iter().enumerate() {
+            let mut caught = 0;
+            for trial in 0..101 {
+                let mut counts = [-1; 2];
+                counts[kind] = all * trial / 101;
+                match erring_after(counts) {
+                    Some(found) => assert!(found == expected, "{counts:?}"),
+                    None => caught += 1,
+                }
+            }
+            assert!(caught > 50, "{kind}: {caught}");
+        }
+    }
+
+    #[test]
+    fn sound_products_pass_with_any_part_of_their_factors_and_with_any_nan() {
+        let mut with_nan = values();
+        with_nan[..8 * DEPTH].fill(f32::from_bits(0x7fc0_7fff));
+        for (path, values) in
+            Path::available().into_iter().flat_map(|it| [(it, values()), (it, with_nan.clone())])
+        {
+            let (left, right) = factors(path, &values);
+            for rows in [0..OUTER, 0..33, 16..OUTER, 64..67, 64..OUTER] {
+                for columns in [0..OUTER, 0..17, 0..64, 0..65, 64..OUTER] {
+                    let found = product(path, left.rows(rows.clone()).0, right.columns(columns.clone()).0);
+                    assert!(found.is_some(), "{path} {rows:?} {columns:?}");
+                }
+            }
+        }
+    }
+}

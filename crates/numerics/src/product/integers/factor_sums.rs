@@ -1,0 +1,118 @@
+//! The sums over each panel of a factor of 16-bit integers, from which a product's checksum follows.
+//!
+//! They are made once, when the factor is packed, and lie beside its scales. So a bit that flips in a packed factor
+//! fails the checksum too. Only a view that cuts a panel needs that panel's sums made again.
+#![allow(unsafe_code, clippy::needless_range_loop)]
+
+use super::kernel::{load, start_of};
+use super::{BLOCK_WORDS, HALF, SPAN, SPAN_WORDS};
+use crate::product::factors::{Factor, PANEL, Shape};
+use crate::product::packing::Place;
+use crate::{LANES, Vector};
+
+/// For one span of a panel, the sums of the low halves of each word and those of the high halves, as `i32`. They are zero
+/// past the factor's depth.
+pub(super) type Sums = [[f32; SPAN_WORDS]; 2];
+
+// Each half of a panel's sums takes the place of its columns in a row like that of the scales.
+const _: () = assert!(SPAN_WORDS == PANEL && HALF == LANES);
+
+#[inline(always)]
+fn place_of(shape: &Shape, span: usize, first: usize, half: usize) -> usize {
+    shape.scale_of(span, first) + (2 + half) * shape.scales_to_offsets
+}
+
+/// Completes a factor whose words have been written.
+#[inline(always)]
+pub(super) fn write_sums<V: Vector>(Place { words, scales, shape }: Place) {
+    for first in (0..shape.outer).step_by(PANEL) {
+        for span in 0..shape.depth.div_ceil(SPAN) {
+            write_panel_sums::<V>(Place { words, scales, shape }, span, first);
+        }
+    }
+}
+
+/// Likewise for one span of the panel that begins at `first`.
+#[inline(always)]
+pub(super) fn write_panel_sums<V: Vector>(Place { words, scales, shape }: Place, span: usize, first: usize) {
+    let (low, high) = scales[place_of(&shape, span, first, 0)..].split_at_mut(shape.scales_to_offsets);
+    let factor = Factor { words, scales: &[], shape };
+    add_up::<V>(&factor, span, first, [&mut low[..SPAN_WORDS], &mut high[..SPAN_WORDS]]);
+}
+
+/// The sums over the panel of a view that begins at `first`.
+#[inline(always)]
+pub(super) fn sums_of<'a, V: Vector>(
+    factor: &Factor<'a>,
+    span: usize,
+    first: usize,
+    room: &'a mut Sums,
+) -> [&'a [f32]; 2] {
+    let shape = &factor.shape;
+    if shape.summed_outer.min(first + PANEL) == shape.outer.min(first + PANEL) {
+        let [low, high] = [place_of(shape, span, first, 0), place_of(shape, span, first, 1)];
+        return [&factor.scales[low..][..SPAN_WORDS], &factor.scales[high..][..SPAN_WORDS]];
+    }
+    let [low, high] = room;
+    add_up::<V>(factor, span, first, [low, high]);
+    [low, high]
+}
+
+#[inline(always)]
+fn add_up<V: Vector>(factor: &Factor, span: usize, first: usize, [low, high]: [&mut [f32]; 2]) {
+    let (shape, start) = (&factor.shape, start_of(factor, span, first));
+    let (outer, words) = (PANEL.min(shape.outer - first), shape.words(shape.depth) - span * SPAN_WORDS);
+    for word in (0..SPAN_WORDS).step_by(HALF) {
+        let (zero, lanes) = (V::splat(0.0), words.saturating_sub(word));
+        let at = start + word / BLOCK_WORDS * shape.block_step + word % BLOCK_WORDS * shape.word_step;
+        let sums = match shape.word_step {
+            _ if lanes == 0 => [zero; 2],
+            1 => over_rows::<V>(&factor.words[at..], outer),
+            _ if outer == PANEL => over_columns::<V>(&factor.words[at..], PANEL),
+            _ => over_columns::<V>(&factor.words[at..], outer),
+        };
+        sums[0].first_or(lanes, zero).write(low, word);
+        sums[1].first_or(lanes, zero).write(high, word);
+    }
+}
+
+/// Adds the halves of two vectors of words to `sums`. The sum of two integers is still an `i16`.
+#[inline(always)]
+fn add_two<V: Vector>(sums: [V; 2], a: V, b: V) -> [V; 2] {
+    let (words, low, high) = (a.add_words(b), V::splat(f32::from_bits(1)), V::splat(f32::from_bits(1 << 16)));
+    [sums[0].add_word_products(words, low), sums[1].add_word_products(words, high)]
+}
+
+/// One run of a factor whose rows lie one after another.
+#[inline(always)]
+fn over_rows<V: Vector>(words: &[f32], rows: usize) -> [V; 2] {
+    let (words, zero) = (words[..(rows - 1) * BLOCK_WORDS + HALF].as_ptr(), V::splat(0.0));
+    let mut sums = [zero; 2];
+    // SAFETY: `words` was just cut after the last row's run.
+    unsafe {
+        for pair in 0..rows / 2 {
+            let at = 2 * pair * BLOCK_WORDS;
+            sums = add_two(sums, load(words, at), load(words, at + BLOCK_WORDS));
+        }
+        if rows % 2 == 1 {
+            sums = add_two(sums, load(words, (rows - 1) * BLOCK_WORDS), zero);
+        }
+    }
+    sums
+}
+
+/// One run of a factor whose columns lie side by side.
+#[inline(always)]
+fn over_columns<V: Vector>(words: &[f32], columns: usize) -> [V; 2] {
+    let (words, zero) = (&words[..HALF * PANEL], V::splat(0.0));
+    let [mut low, mut high] = [[zero; HALF]; 2];
+    for word in 0..HALF {
+        let mut lines = [zero; PANEL / LANES];
+        for j in 0..lines.len() {
+            lines[j] =
+                V::read(words, word * PANEL + j * LANES).first_or(columns.saturating_sub(j * LANES), zero);
+        }
+        [low[word], high[word]] = add_two(add_two([zero; 2], lines[0], lines[1]), lines[2], lines[3]);
+    }
+    [V::sums::<true>(&low), V::sums::<true>(&high)]
+}
