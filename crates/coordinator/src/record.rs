@@ -10,18 +10,18 @@
 //!
 //! The `serde` renames keep the field names that earlier versions stored.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::{Job, SelfTest};
 use trimtab_metastore::encode;
 
-use crate::cause;
+use crate::{Marks, cause};
 
 /// The state that a job should be in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +78,9 @@ pub struct Submission {
     /// For a job with its own code, what its first hosts computed. Every later host must compute the same.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<SelfTest>,
+    /// What is known against its steps.
+    #[serde(default, skip_serializing_if = "Marks::is_empty")]
+    pub marks: Marks,
     /// The newest step that an earlier `save.keep_every` kept, such as a parent's. If it is the saved step, no manifest lists it as kept yet, and
     /// the archive may lack it in any case.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -134,6 +137,7 @@ impl Submission {
             stop_marker: None,
             initial_step: None,
             reference: None,
+            marks: Marks::default(),
             kept_step: None,
             sought_step: None,
             cached_file: CachedFile::default(),
@@ -302,7 +306,7 @@ impl JobRecord {
             .then(|| StopMarker { generation, saved: self.saved.clone() });
         let mut old = self.submission.clone();
         if desired_state == DesiredState::Delete {
-            (old.job, old.reference) = (old.job.without_details().into(), None);
+            (old.job, old.reference, old.marks) = (old.job.without_details().into(), None, Marks::default());
         }
         let submission = Submission {
             desired_state,
@@ -319,6 +323,16 @@ impl JobRecord {
     pub fn with_order_repeated(&self) -> Option<Self> {
         let submission = Submission { version: self.submission.version + 1, ..self.submission.clone() };
         (submission.desired_state != DesiredState::Delete).then(|| Self { submission, ..self.clone() })
+    }
+
+    /// The same in a new generation, and marked for `hosts`.
+    pub fn fenced_and_accusing(&self, hosts: &BTreeSet<HostId>) -> Self {
+        let mut next = Self { generation: self.generation + 1, ..self.clone() };
+        if self.submission.desired_state != DesiredState::Delete {
+            next.submission.marks.accuse(hosts);
+            next.submission.version += u64::from(next.submission.marks != self.submission.marks);
+        }
+        next
     }
 
     /// Cuts short every text that a job can choose, whether it is new or an earlier version stored it whole.

@@ -148,6 +148,7 @@ async fn train_and_save(
         checks: Checks {
             seed: assignment.mesh_id,
             confirm_step: assignment.confirm_step,
+            ranks_on_probation: assignment.ranks_on_probation.clone(),
             tamper: host.config.machine.tamper,
         },
     };

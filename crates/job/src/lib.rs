@@ -37,7 +37,9 @@ pub use init::InitConfig;
 pub use job::Job;
 pub use record::{Breakdown, LayerRecord, SourceRecord, StepRecord};
 pub use self_test::SelfTest;
-pub use spec::{EvalConfig, ExchangeConfig, JobSpec, NumericsConfig, ParallelismConfig, SaveConfig};
+pub use spec::{
+    ChecksConfig, EvalConfig, ExchangeConfig, JobSpec, NumericsConfig, ParallelismConfig, SaveConfig,
+};
 pub use tensors::{Import, ImportSum};
 pub use trimtab_data::DataRoots;
 pub use upload::Upload;

@@ -18,6 +18,7 @@ const ASSIGNMENTS_PER_STEP_MAX: u64 = 1 << 31;
 const HOSTS_MAX: u64 = 1 << 14;
 const COPIES_MAX: u64 = 16;
 const EVAL_TOKENS_MAX: u64 = 1 << 30;
+const CHECKS_ONE_IN_MAX: u64 = 1 << 20;
 const NAME_BYTES_MAX: usize = 64;
 /// Every step's record and manifest list each expert of each layer.
 const EXPERTS_IN_ALL_LAYERS_MAX: u64 = 1 << 20;
@@ -105,6 +106,7 @@ impl JobSpec {
         // `trimtab run --hosts 1` has nowhere to put a second copy.
         let copies_min = if self.hosts == Some(1) { 1 } else { 2 };
         within("save.copies", self.save.copies as u64, copies_min..=COPIES_MAX)?;
+        within("checks.one_in", self.checks.one_in, 1..=CHECKS_ONE_IN_MAX)?;
         within("save.every", self.save.every, 1..=SAVE_EVERY_MAX)?;
         // Only the built-in optimizers can be replayed without a job's own code.
         let snapshot_every_max = if self.torch.is_some() { 1 } else { SNAPSHOT_EVERY_MAX };

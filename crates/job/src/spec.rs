@@ -62,6 +62,9 @@ pub struct JobSpec {
     /// When and on how much held-out loss is measured.
     #[serde(default)]
     pub eval: EvalConfig,
+    /// How much of the work is computed twice.
+    #[serde(default, skip_serializing_if = "ChecksConfig::is_default")]
+    pub checks: ChecksConfig,
     /// Weights to start from; without it, they are drawn from the seed.
     pub init: Option<InitConfig>,
     /// What that folder declared beside its weights, for exports. Binding fills it in, and forks inherit it.
@@ -102,6 +105,7 @@ impl JobSpec {
             save: SaveConfig::default(),
             eval: EvalConfig::default(),
             base: None,
+            checks: ChecksConfig::default(),
             torch: self.torch.as_ref().map(TorchConfig::result_keys),
             ..self.clone()
         };
@@ -284,5 +288,28 @@ impl EvalConfig {
 impl Default for EvalConfig {
     fn default() -> Self {
         Self { every: 100, tokens: 65_536 }
+    }
+}
+
+/// The `[checks]` section. Never changes the result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ChecksConfig {
+    /// One unit of work in so many is computed again on another host.
+    // With 1, every error within a unit is found, also outside the integer products and in a user's own model. That is
+    // off because it doubles the arithmetic. Turn it on for machines that you have reason to distrust. See
+    // journal/silent-data-corruption.md.
+    pub one_in: u64,
+}
+
+impl ChecksConfig {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl Default for ChecksConfig {
+    fn default() -> Self {
+        Self { one_in: 64 }
     }
 }

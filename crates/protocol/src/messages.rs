@@ -175,10 +175,12 @@ pub struct Assignment {
     pub head: Option<Head>,
     /// Likewise: the records of the next steps, if clients have seen those already. The steps must get the same again.
     pub shown_records: Vec<Bytes>,
-    /// Likewise for rank 0 alone: how often each member has been quarantined, by rank.
+    /// Likewise for rank 0 alone: how often each member has been found faulty, by rank.
     pub times_quarantined: Vec<u32>,
     /// A step in which every unit must be computed again on another host.
     pub confirm_step: Option<u64>,
+    /// The ranks for whose units that holds in every step.
+    pub ranks_on_probation: Vec<usize>,
     /// For a job with its own code, the self-test that the host must reproduce before it trains.
     pub reference: Option<SelfTest>,
 }

@@ -36,6 +36,13 @@ impl Context {
         self.holders.coordinates[self.rank].group
     }
 
+    /// In `step`, one in so many of the units that `rank` computes is computed again.
+    pub fn checks_one_in(&self, rank: usize, step: u64) -> u64 {
+        let is_doubted =
+            self.checks.confirm_step == Some(step) || self.checks.ranks_on_probation.contains(&rank);
+        if is_doubted { 1 } else { self.job.spec.checks.one_in }
+    }
+
     /// A group's ranks, by `ep_rank`.
     pub fn ranks_of(&self, group: usize) -> &[u32] {
         &self.placement.parallelism.groups[group]

@@ -28,8 +28,6 @@ use crate::replicas::LoadedExpert;
 use crate::sampling::token_chunk::Replay;
 use crate::sampling::{Results, Sample, Taken, TakenSamples, Unit, expert_chunk};
 
-/// One thread can keep up with the samples of this many.
-const THREADS_PER_REVIEW: usize = 32;
 /// A message's `hop` says which host it is for: the one that checks, or the one that decides.
 const TO_SECOND: usize = 0;
 const TO_THIRD: usize = 1;
@@ -139,13 +137,10 @@ impl Ring<'_> {
 
     /// Messages are taken at once, since a link holds only so much. The sender bounds how many are unsettled.
     async fn review_all(&self, hop: usize) -> Result<(), TrainError> {
-        let Batch { context, peers, sampling, .. } = self.batch;
-        let threads = context.pool.threads();
-        let reviews = &Semaphore::new(if sampling.picks_all() {
-            threads
-        } else {
-            threads.div_ceil(THREADS_PER_REVIEW)
-        });
+        let Batch { context, peers, step, .. } = self.batch;
+        // Twice as many threads as can just keep up.
+        let (threads, one_in) = (context.pool.threads(), context.checks_one_in(self.previous, *step));
+        let reviews = &Semaphore::new((2 * threads).div_ceil(one_in as usize).min(threads));
         let receive = move |number| async move {
             let parts =
                 peers.receive(self.previous, Address::Sample(SamplePiece { hop, number, piece: 0 })).await?;

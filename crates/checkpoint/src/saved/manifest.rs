@@ -49,7 +49,7 @@ pub struct Shard {
 pub struct Contribution {
     /// The last step before it joined.
     pub after_step: u64,
-    /// How often it had been quarantined by then. A higher count now casts doubt on the steps since.
+    /// How often it had been found faulty by then. A higher count now casts doubt on the steps since.
     pub times_quarantined: u32,
 }
 

@@ -109,12 +109,43 @@ fn damage_to_the_state_or_to_its_snapshot_costs_a_step_and_no_quarantine() {
             first_cause(&status).contains("on faulty,") && first_cause(&status).contains("checksum"),
             "{status}"
         );
-        assert_eq!(status["suspect"], json!([]));
+        let had_saved_a_step = status["recoveries"][0]["step"] != 1;
+        assert_eq!(status["suspect"] != json!([]), had_saved_a_step, "{status}");
         assert_ne!(faulty_host(&workspace)["state"], "quarantined");
     }
 }
 
-/// Known issue K11. One unit in 64 is computed twice, so five errors are all caught once in a billion runs.
+#[test]
+fn a_failed_checksum_marks_the_jobs_of_its_host_whose_every_unit_is_then_checked() {
+    static PRODUCT_FAILS_IN: AtomicI64 = AtomicI64::new(-1);
+    static UNIT_IS_WRONG_IN: AtomicI64 = AtomicI64::new(-1);
+    let (workspace, _host, status) = train_beside(|site, bytes| {
+        if site == TamperSite::UnitResult && PRODUCT_FAILS_IN.fetch_sub(1, Relaxed) == 0 {
+            std::panic::resume_unwind(Box::new(trimtab_numerics::WrongProduct));
+        }
+        if site == TamperSite::UnitResult && UNIT_IS_WRONG_IN.fetch_sub(1, Relaxed) == 0 {
+            flip_signs(bytes);
+        }
+    });
+    assert_eq!(workspace.run("export small sound --dir pool")[0]["suspect"], json!([]));
+    let train = |id: &str| {
+        let records =
+            workspace.run(&format!("submit job.toml --dir pool --hosts 4 --set min_hosts=3 --set name={id}"));
+        assert_eq!(records.last().unwrap()["digest"], status["digest"]);
+        workspace.run(&format!("status {id} --dir pool")).remove(0)
+    };
+    PRODUCT_FAILS_IN.store(40, Relaxed);
+    assert!(first_cause(&train("second")).contains("a matrix product failed its checksum"));
+    let exported = workspace.try_run("export small marked --dir pool --json");
+    assert_eq!(exported.records()[0]["suspect"], json!([{ "host": FAULTY, "last_step_before": 0 }]));
+    assert!(exported.stderr.contains("warning: host faulty helped compute"), "{}", exported.stderr);
+
+    wait_until("its return", || faulty_host(&workspace)["reason"].to_string().contains("computed twice"));
+    UNIT_IS_WRONG_IN.store(41, Relaxed);
+    assert!(first_cause(&train("third")).contains("quarantined"));
+}
+
+/// Known issue K11, for an error outside the products of integers. One unit in 64 is computed twice, so five errors are all caught once in a billion runs.
 #[test]
 #[should_panic(expected = "a wrong step was saved")]
 fn one_wrong_result_of_a_processor_changes_no_saved_step() {

@@ -155,6 +155,8 @@ impl Fork {
         if !skips_damaged {
             check_history_can_be_cut(&saved).await?;
         }
+        let marks =
+            leader.term.state().jobs[&saved.manifest_id().job].record.submission.marks.up_to(point.step);
         let job = Arc::new(job);
         records::check_room(&leader.term, &id, &Submission::new(user, job.clone(), 0.0))?;
         let _reservation = leader.reserve_id(&id, &job, point.step).await?;
@@ -169,6 +171,7 @@ impl Fork {
 
         let mut submission = Submission::new(user, job, (leader.term.config.platform.unix_time_s)());
         submission.kept_step = saved.is_kept().then_some(point.step);
+        submission.marks = marks;
         leader.import(submission, file.id(), &manifest, &lost, copies).await.map_err(|error| match error {
             // That was most likely a repeat of this request, which the next attempt finds out.
             LeaderError::Conflict(taken) => LeaderError::Unavailable(taken),

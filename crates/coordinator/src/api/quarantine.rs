@@ -6,17 +6,19 @@ use crate::api::leader::Leader;
 use crate::api::sequencer::Subject;
 use crate::error::LeaderError;
 use crate::state::Event;
-use crate::state::register::{CachedSuspects, Change, SuspectSteps};
+use crate::state::register::{CachedSuspects, Change};
+use crate::{Marks, SuspectSteps};
 
 impl Leader {
     /// The saved steps of a job that a host may have spoiled, the earliest first.
     pub async fn suspect_steps(&self, id: &JobId) -> Result<Vec<SuspectSteps>, LeaderError> {
         self.status(id)?;
         let quarantine = self.term.state().register.quarantine().clone();
-        let findings = quarantine.total_count();
+        let marks = self.term.state().jobs[id].record.submission.marks.clone();
+        let findings = quarantine.total_count() + marks.accused().len() as u32;
         let key =
             self.term.state().jobs[id].record.saved.as_ref().map(|it| (it.manifest.generation, findings));
-        if key.is_none() || findings == 0 {
+        if key.is_none() || findings == 0 && marks.is_empty() {
             return Ok(Vec::new());
         }
         if let Some(cached) =
@@ -25,14 +27,22 @@ impl Leader {
             return Ok(cached.suspects.clone());
         }
         let saved = self.open(id, None).await?;
-        let suspects = quarantine.suspects(&saved.manifest().contributors);
+        let suspects = marks.suspects(saved.manifest(), |host| quarantine.count(host));
         let cached =
             CachedSuspects { key: (saved.manifest_id().generation, findings), suspects: suspects.clone() };
         self.term.handle(Event::SuspectsFound(id, cached));
         Ok(suspects)
     }
 
-    /// Lets a quarantined host train again. Repeating the call changes nothing.
+    /// A job's marks with all that this pool has found, which another pool could not work out.
+    pub async fn marks(&self, id: &JobId) -> Result<Marks, LeaderError> {
+        let suspects = self.suspect_steps(id).await?;
+        let mut marks = self.term.state().jobs[id].record.submission.marks.clone();
+        marks.inherit(suspects);
+        Ok(marks)
+    }
+
+    /// Ends a host's quarantine or probation. Repeating the call changes nothing.
     pub async fn readmit(&self, id: &HostId) -> Result<(), LeaderError> {
         self.check_quorum()?;
         self.check_has_host(id)?;

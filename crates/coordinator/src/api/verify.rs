@@ -17,13 +17,13 @@ use trimtab_job::{Job, LayerRecord, StepRecord};
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::replay::encode_job;
 
+use crate::SuspectSteps;
 use crate::api::drops;
 use crate::api::leader::Leader;
 use crate::api::reading::{SavedStep, garbled};
 use crate::api::recompute::recompute;
 use crate::error::LeaderError;
 use crate::state::Event;
-use crate::state::register::SuspectSteps;
 use crate::tasks::jobs::loadable::{describe_chunks, read_manifest};
 
 const CHECKS_AT_ONCE: usize = 16;
@@ -81,7 +81,11 @@ impl Leader {
         self.term.handle(Event::Verifying(id, Arc::downgrade(&progress)));
         let history = [(*steps.start()).max(1), (*steps.end()).min(step)];
         let mut found = Verification { step, history, ..Verification::default() };
-        found.suspect = self.term.state().register.quarantine().suspects(&saved.manifest().contributors);
+        found.suspect = {
+            let state = self.term.state();
+            let marks = &state.jobs[id].record.submission.marks;
+            marks.suspects(saved.manifest(), |host| state.register.quarantine().count(host))
+        };
         found.problems.extend(found.suspect.iter().map(SuspectSteps::to_string));
         check_copies(&saved, &mut found).await;
         check_logs(&saved, &mut found).await;

@@ -277,6 +277,7 @@ fn job_that_holds_up_drains(state: &State) -> Option<String> {
 pub(crate) fn host(state: &State, id: &HostId) -> HostView {
     let (host, quarantined_for, now) =
         (&state.hosts[id], state.register.quarantine().reason(id), Instant::now());
+    let on_probation_for = state.register.quarantine().probation(id);
     let session = host.session.as_ref();
     let job =
         session.and_then(|session| session.generation.as_ref()).map(|(generation, _)| generation.job.clone());
@@ -313,7 +314,10 @@ pub(crate) fn host(state: &State, id: &HostId) -> HostView {
         state,
         reason: if is_current {
             let drain_waits = drain_waits.filter(|_| state == HostState::Draining);
-            quarantined_for.or(drain_waits).or(backoff.filter(|_| state == HostState::SetAside))
+            quarantined_for
+                .or(drain_waits)
+                .or(backoff.filter(|_| state == HostState::SetAside))
+                .or(on_probation_for)
         } else {
             Some(HOSTS_NOT_KNOWN_CURRENT.into())
         },

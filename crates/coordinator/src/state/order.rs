@@ -60,7 +60,10 @@ pub(crate) enum Duty {
     SetReference(SelfTest),
     /// The step before a wrong result may be durable and not yet committed. Unless it is fenced off, the next generation
     /// adopts it.
-    DiscardUncommittedStep,
+    /// The `accused` hosts are added to its marks.
+    DiscardUncommittedStep {
+        accused: std::collections::BTreeSet<HostId>,
+    },
     /// The job cannot go on, for this reason.
     Fail(String),
 }

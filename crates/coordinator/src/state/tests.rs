@@ -53,7 +53,7 @@ fn orders_after(state: &mut State, event: Event<'_>) -> Vec<&'static str> {
         Order::Repair => "repair",
         Order::Start(Task::Drive(_)) => "drive",
         Order::Start(Task::ProbeData(..)) => "probe data",
-        Order::Next(Duty::DiscardUncommittedStep) => "discard",
+        Order::Next(Duty::DiscardUncommittedStep { .. }) => "discard",
         Order::Next(Duty::PublishRegister) => "publish",
         Order::Next(Duty::Investigate(..)) => "investigate",
         Order::Next(Duty::Fail(_)) => "fail",

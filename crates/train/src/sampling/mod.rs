@@ -24,20 +24,22 @@ use self::sampler::UnitKind;
 use crate::replicas::LoadedExpert;
 
 /// How a trainer checks its hosts.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Checks {
     /// Chooses the sampled units. It should be the same on all hosts, and differ between attempts at a step.
     pub seed: u128,
     /// A step in which every unit is computed again on another host, because an earlier attempt at it
     /// diverged or was disputed.
     pub confirm_step: Option<u64>,
+    /// The ranks whose every unit is computed again in every step, because they have erred before.
+    pub ranks_on_probation: Vec<usize>,
     /// See [`Tamper`].
     pub tamper: Tamper,
 }
 
 impl Default for Checks {
     fn default() -> Self {
-        Self { seed: 0, confirm_step: None, tamper: NO_TAMPERING }
+        Self { seed: 0, confirm_step: None, ranks_on_probation: Vec::new(), tamper: NO_TAMPERING }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Which of a host's units are computed again.
 //!
 //! Invariants:
-//! - Every unit has the same chance. The sample is every [`SAMPLE_ONE_IN`]th unit from a random start, so its cost is
+//! - Every unit has the same chance. The sample is every `checks.one_in`th unit from a random start, so its cost is
 //!   even from step to step.
 //! - All hosts have the same start. Where each has only a few token chunks, they then lose time in the same few steps,
 //!   instead of one of them holding up every step.
@@ -12,9 +12,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use trimtab_numerics::Random;
 
 use super::Checks;
-
-/// `journal/silent-data-corruption.md` has the trade-off.
-const SAMPLE_ONE_IN: u64 = 64;
 
 #[derive(Clone, Copy)]
 pub(crate) enum UnitKind {
@@ -32,10 +29,9 @@ pub(crate) struct Sampler {
 
 impl Sampler {
     /// `pass` counts this generation's passes from 1.
-    pub fn new(checks: &Checks, step: u64, pass: u64) -> Self {
+    pub fn new(checks: &Checks, stride: u64, pass: u64) -> Self {
         let random = Random::new(checks.seed as u64, "cross-check").fork(pass);
-        let start = |kind| if pass == 1 { 0 } else { random.bits(kind) % SAMPLE_ONE_IN };
-        let stride = if checks.confirm_step == Some(step) { 1 } else { SAMPLE_ONE_IN };
+        let start = |kind| if pass == 1 { 0 } else { random.bits(kind) % stride };
         Self { stride, units: [0, 1].map(start).map(AtomicU64::new) }
     }
 
@@ -53,10 +49,12 @@ impl Sampler {
 mod tests {
     use super::*;
 
+    const SAMPLE_ONE_IN: u64 = 64;
+
     #[test]
     fn the_very_first_unit_is_sampled_and_later_every_place_equally_often() {
         let picked = |pass| {
-            let sampler = Sampler::new(&Checks::default(), pass, pass);
+            let sampler = Sampler::new(&Checks::default(), SAMPLE_ONE_IN, pass);
             Vec::from_iter((0..SAMPLE_ONE_IN).filter(|_| sampler.picks_next(UnitKind::TokenChunk)))
         };
         assert_eq!(picked(1), [0]);

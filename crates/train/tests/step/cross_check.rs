@@ -96,3 +96,28 @@ async fn a_host_that_is_always_wrong_completes_no_step_and_is_named_if_there_is_
         }
     }
 }
+
+#[tokio::test]
+async fn every_unit_is_checked_on_a_host_on_probation_and_in_a_job_that_asks_for_it() {
+    for (overrides, ranks_on_probation) in [(&[][..], vec![1]), (&["checks.one_in=1"], vec![])] {
+        let fixture = Fixture::new(overrides);
+        for sound_units in [None, Some(5), Some(38), Some(171)] {
+            let mut cluster = fixture.start(3, 0, None).await;
+            for (rank, trainer) in cluster.trainers.iter_mut().enumerate() {
+                let checks = Checks { ranks_on_probation: ranks_on_probation.clone(), ..Checks::default() };
+                trainer.set_checks(if rank == 1 {
+                    Checks { tamper: SPOILS_ONE_UNIT, ..checks }
+                } else {
+                    checks
+                });
+            }
+            SOUND_UNITS.set(sound_units);
+            if sound_units.is_none() {
+                assert_eq!(cluster.finish().await, Fixture::new(&[]).digests(1).await);
+            } else {
+                let error = cluster.step().await.err();
+                assert!(matches!(error, Some(TrainError::WrongResult { culprit: 1, .. })), "{error:?}");
+            }
+        }
+    }
+}

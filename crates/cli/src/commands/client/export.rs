@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use trimtab_data::StagedFolder;
@@ -9,6 +10,7 @@ use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 use trimtab_model::torch::Code;
 use trimtab_model::weights::{ExportFile, TOKENIZER_MODULE};
 use trimtab_pool::ClientError;
+use trimtab_pool::api::SuspectSteps;
 
 use super::Target;
 use crate::output::Output;
@@ -85,12 +87,27 @@ pub async fn run(Args { target, out, step }: Args, output: Output) -> Outcome {
         }
     }
     staged.finish(ExportFile::Config.name())?;
+    // A job that cannot be shown must not lock its weights in, so this is asked only once.
+    let report = session.client.with_timeout(Duration::ZERO).report(&job.id).await;
+    let suspect = suspects_of(report.ok().and_then(|report| report.suspect), step, output);
     let path = out.display().to_string();
     output.result(
-        &json!({"id": job.id, "step": step, "path": path}),
+        &json!({"id": job.id, "step": step, "path": path, "suspect": suspect}),
         format_args!(
             "step {step} of {} is in {path}; load it with {loader}.from_pretrained({path:?})",
             job.name
         ),
     )
+}
+
+/// Those of a job's marks that concern `step`, with a warning for each.
+fn suspects_of(mut marks: Option<Vec<SuspectSteps>>, step: u64, output: Output) -> Option<Vec<SuspectSteps>> {
+    match &mut marks {
+        Some(marks) => marks.retain(|mark| mark.last_step_before < step),
+        None => {
+            output.note("warning: the pool cannot tell now whether a faulty host helped compute this job")
+        }
+    }
+    marks.iter().flatten().for_each(|mark| output.note(format_args!("warning: {mark}")));
+    marks
 }

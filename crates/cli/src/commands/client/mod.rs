@@ -68,7 +68,7 @@ pub enum Command {
     Hosts(Pool),
     /// Move work and copies off hosts, so that they can leave
     Drain(hosts::DrainArgs),
-    /// Let hosts that were quarantined for computing wrongly train again
+    /// Trust hosts again that were quarantined or put on probation for computing wrongly
     Readmit(hosts::ReadmitArgs),
     /// Add, list and revoke users
     User(user::Args),

@@ -75,6 +75,7 @@ pub(crate) fn assignments(
         shown_records: if rank == 0 { shown_records.clone() } else { Vec::new() },
         times_quarantined: Vec::new(),
         confirm_step: None,
+        ranks_on_probation: Vec::new(),
         reference: record.submission.reference.clone(),
     };
     copysets.iter().enumerate().map(assign).collect()

@@ -80,6 +80,9 @@ impl State {
         generation.into_iter().for_each(|generation| self.dismiss(generation));
         self.end_output(job, &ending);
         let began_at = recoveries::began_at(self, job, &ending);
+        if let Ending::Faults(faults) = &ending {
+            self.note_findings(job, faults);
+        }
         let outcome = match ending {
             Ending::Dismissed => return,
             Ending::Unformed(why) | Ending::Deadlock(why) => (why, false),
@@ -97,7 +100,7 @@ impl State {
             }
             Ending::Faults(faults) => match (self.judge_own_code(job, &faults), &faults[..]) {
                 (Some(outcome), _) => outcome,
-                (_, [(_, Fault::WrongResult(culprit, what))]) => self.quarantine(job, culprit, what),
+                (_, [(_, Fault::WrongResult(culprit, what))]) => self.after_wrong_result(culprit, what),
                 _ => return self.investigate_or_judge(job, faults, began_at),
             },
         };
@@ -143,15 +146,14 @@ impl State {
         }
     }
 
-    fn quarantine(&mut self, job: &JobId, culprit: &HostId, what: &str) -> Outcome {
-        if !self.try_quarantine(culprit, job, format!("it computed {what} wrongly")) {
+    fn after_wrong_result(&self, culprit: &HostId, what: &str) -> Outcome {
+        if !self.register.quarantine().holds(culprit) {
             let why = format!(
                 "one host after another disagrees with the rest, last {culprit} about {what}, so the job's own \
                  computation is probably not reproducible; `trimtab hosts` shows whom it has had quarantined"
             );
             return (why, true);
         }
-        self.order([Duty::DiscardUncommittedStep, Duty::PublishRegister].map(Order::Next));
         (format!("host {culprit} computed {what} wrongly, and was quarantined"), false)
     }
 
@@ -176,9 +178,6 @@ impl State {
             if let Fault::Disputed { step, .. } = fault {
                 live.suspicion.unconfirmed = Some((*step, fault.to_string()));
             }
-        }
-        if faults.iter().any(|(_, fault)| matches!(fault, Fault::WrongResult(..))) {
-            self.order([Order::Next(Duty::DiscardUncommittedStep)]);
         }
         let kills = faults.iter().filter(|(_, fault)| matches!(fault, Fault::WorkerKilled(_)));
         let kills = Vec::from_iter(kills.cloned());

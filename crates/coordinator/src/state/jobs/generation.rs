@@ -141,8 +141,7 @@ impl State {
         let members = Vec::from_iter(trainers.into_iter().map(|(info, _)| info.peer.id));
         let planned_sessions = BTreeMap::from_iter(hosts);
         assignments.iter_mut().for_each(|assignment| assignment.confirm_step = confirm_step);
-        assignments[0].times_quarantined =
-            members.iter().map(|id| self.register.quarantine().count(id)).collect();
+        self.add_findings(&id.job, &members, &mut assignments);
         let involved = assignments.iter().flat_map(Assignment::holders);
         let sessions: BTreeMap<HostId, u64> =
             involved.filter_map(|peer| Some((peer.id.clone(), *planned_sessions.get(&peer.id)?))).collect();

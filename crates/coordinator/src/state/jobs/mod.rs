@@ -14,6 +14,7 @@ pub(crate) mod assign;
 pub(crate) mod blame;
 mod conclusion;
 mod fence;
+mod findings;
 pub(crate) mod following;
 pub(crate) mod full_disks;
 pub(crate) mod generation;

@@ -224,9 +224,15 @@ impl State {
         }
     }
 
-    /// Quarantines `host`, unless `job` has accused too many hosts already. Says whether it did.
-    pub fn try_quarantine(&mut self, host: &HostId, job: &JobId, why: String) -> bool {
-        self.register.quarantine.try_add(host, job, why, self.hosts.keys())
+    /// Records a finding against `host`, unless `job` has accused too many hosts already. Says whether it did.
+    pub fn try_sanction(
+        &mut self,
+        host: &HostId,
+        job: &JobId,
+        sanction: super::Sanction,
+        why: String,
+    ) -> bool {
+        self.register.quarantine.try_add(host, job, sanction, why, self.hosts.keys())
     }
 
     /// Forgets a host that is gone for good, unless it has just come back.

@@ -33,7 +33,7 @@ use trimtab_checkpoint::{HostId, JobId};
 pub use self::accounts::Account;
 pub(crate) use self::change::Change;
 pub(crate) use self::quarantine::CachedSuspects;
-pub use self::quarantine::SuspectSteps;
+pub(crate) use self::quarantine::Sanction;
 pub(crate) use self::revision::register_id;
 use crate::inventory::Inventory;
 use crate::record::{DesiredState, JobRecord};

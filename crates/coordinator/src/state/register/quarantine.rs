@@ -1,18 +1,16 @@
-//! Hosts that were found to compute wrongly, and the jobs that they may have spoiled.
+//! Hosts that were found to have faulty memory or arithmetic.
 //!
 //! Invariants:
 //! - A quarantined host trains nothing until an administrator readmits it. It still serves its files, which their
 //!   readers verify.
 //! - Findings and readmissions are only ever added, so two copies of the list merge in any order. The list is part of
 //!   the register, and so outlives the leader and the metadata store.
-//! - Only a sample of units is checked, so every step that a host helped compute before a finding is suspect.
-//!   Readmitting the host does not change that.
+//! - A host on probation trains, and all of its units are computed again, until an administrator readmits it.
+//! - Every finding [marks](crate::marks) the jobs that the host has helped compute. Readmitting it does not change that.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use trimtab_checkpoint::saved::Contribution;
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::cause;
@@ -22,38 +20,34 @@ use crate::cause;
 const POOL_HOSTS_PER_QUARANTINED: usize = 16;
 const QUARANTINED_BY_ONE_JOB_MIN: usize = 2;
 
-/// Every host that was ever quarantined.
+/// Every host that was ever found faulty.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Quarantine(BTreeMap<HostId, Findings>);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Findings {
-    /// How often the host was quarantined. The first two fields order copies by age.
+    /// How often the host was found faulty. The first two fields order copies by age.
     count: u32,
     is_readmitted: bool,
+    #[serde(default, skip_serializing_if = "Sanction::is_quarantine")]
+    sanction: Sanction,
     /// The job that found it out last, and how.
     job: JobId,
     why: String,
 }
 
-/// Saved steps of a job that a host helped compute before it was found to compute wrongly.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
-pub struct SuspectSteps {
-    /// The host.
-    pub host: String,
-    /// The last step before it joined the job; 0 if it was there from the start. Every later step is suspect.
-    pub last_step_before: u64,
+/// What follows from a finding, the milder first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Sanction {
+    /// For a failed checksum, since one flipped bit says little about a machine.
+    Probation,
+    #[default]
+    Quarantine,
 }
 
-impl fmt::Display for SuspectSteps {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { host, last_step_before: step } = self;
-        let remedy = if *step == 0 { "the start" } else { "that step or an earlier one" };
-        write!(
-            formatter,
-            "host {host} helped compute this job and was later found to compute wrongly, so the steps after step \
-             {step}, the last before it joined, may be wrong; to be sure of the result, train again from {remedy}"
-        )
+impl Sanction {
+    fn is_quarantine(&self) -> bool {
+        *self == Self::Quarantine
     }
 }
 
@@ -64,19 +58,28 @@ impl Quarantine {
 
     /// Why `host` is quarantined, if it is.
     pub fn reason(&self, host: &HostId) -> Option<String> {
-        let Findings { job, why, .. } = self.in_force(host)?;
+        let Findings { job, why, .. } = self.in_force(host, Sanction::Quarantine)?;
         Some(format!("{why}, in job {job}; test or repair it, then run `trimtab readmit {host}`"))
     }
 
+    /// Why `host` is on probation, if it is.
+    pub fn probation(&self, host: &HostId) -> Option<String> {
+        let Findings { job, why, .. } = self.in_force(host, Sanction::Probation)?;
+        Some(format!(
+            "{why}, in job {job}, so all its work is computed twice, which slows its jobs; test it, then run \
+             `trimtab readmit {host}` or `trimtab drain {host}`"
+        ))
+    }
+
     pub fn holds(&self, host: &HostId) -> bool {
-        self.in_force(host).is_some()
+        self.in_force(host, Sanction::Quarantine).is_some()
     }
 
-    fn in_force(&self, host: &HostId) -> Option<&Findings> {
-        self.0.get(host).filter(|findings| !findings.is_readmitted)
+    fn in_force(&self, host: &HostId, sanction: Sanction) -> Option<&Findings> {
+        self.0.get(host).filter(|findings| !findings.is_readmitted && findings.sanction == sanction)
     }
 
-    /// How often `host` was quarantined.
+    /// How often `host` was found faulty.
     pub fn count(&self, host: &HostId) -> u32 {
         self.0.get(host).map_or(0, |findings| findings.count)
     }
@@ -86,9 +89,11 @@ impl Quarantine {
         self.0.values().map(|findings| findings.count).sum()
     }
 
-    fn add(&mut self, host: &HostId, job: &JobId, mut why: String) {
+    fn add(&mut self, host: &HostId, job: &JobId, sanction: Sanction, mut why: String) {
         cause::shorten(&mut why, cause::BRIEF_BYTES_MAX);
-        let findings = Findings { count: self.count(host) + 1, is_readmitted: false, job: job.clone(), why };
+        let sanction = if self.holds(host) { Sanction::Quarantine } else { sanction };
+        let findings =
+            Findings { count: self.count(host) + 1, is_readmitted: false, sanction, job: job.clone(), why };
         self.0.insert(host.clone(), findings);
     }
 
@@ -107,43 +112,35 @@ impl Quarantine {
         }
     }
 
-    /// The contributors that were quarantined after they joined, the earliest first.
-    pub fn suspects(&self, contributors: &BTreeMap<HostId, Contribution>) -> Vec<SuspectSteps> {
-        let mut suspects: Vec<SuspectSteps> = (contributors.iter())
-            .filter(|(host, joined)| self.count(host) > joined.times_quarantined)
-            .map(|(host, joined)| SuspectSteps {
-                host: host.to_string(),
-                last_step_before: joined.after_step,
-            })
-            .collect();
-        suspects.sort_by_key(|suspect| suspect.last_step_before);
-        suspects
-    }
-
-    /// Quarantines `host` on the word of `job`, unless that job has accused too many. Says whether it did.
+    /// Records a finding on the word of `job`, unless that job has accused too many. Says whether it did.
     pub fn try_add<'a>(
         &mut self,
         host: &HostId,
         job: &JobId,
+        sanction: Sanction,
         why: String,
         pool: impl ExactSizeIterator<Item = &'a HostId>,
     ) -> bool {
         let accused_max = (pool.len() / POOL_HOSTS_PER_QUARANTINED).max(QUARANTINED_BY_ONE_JOB_MIN);
-        let accused = pool.filter_map(|id| self.in_force(id)).filter(|it| it.job == *job);
+        let accused = pool
+            .filter(|id| *id != host)
+            .filter_map(|id| self.in_force(id, sanction))
+            .filter(|it| it.job == *job);
         if accused.count() >= accused_max {
             return false;
         }
-        tracing::error!(%host, %job, "quarantined: {why}");
-        self.add(host, job, why);
+        let state = if sanction.is_quarantine() { "quarantined" } else { "on probation" };
+        tracing::error!(%host, %job, "{state}: {why}");
+        self.add(host, job, sanction, why);
         true
     }
 }
 
 /// A job's suspect steps, as last worked out from its manifest.
 pub(crate) struct CachedSuspects {
-    /// The generation that saved the job's newest step, and the number of findings. Nothing else changes the answer.
+    /// The generation that saved the job's newest step, and the number of findings and accusations. Nothing else changes the answer.
     pub key: (u64, u32),
-    pub suspects: Vec<SuspectSteps>,
+    pub suspects: Vec<crate::SuspectSteps>,
 }
 
 #[cfg(test)]
@@ -157,7 +154,7 @@ mod tests {
         for change in 0..4 {
             let mut old = list.clone();
             if change % 2 == 0 {
-                list.add(&host, &job, "wrong".into())
+                list.add(&host, &job, Sanction::Quarantine, "wrong".into())
             } else {
                 list.readmit(&host)
             }
@@ -168,16 +165,17 @@ mod tests {
     }
 
     #[test]
-    fn readmission_clears_the_jobs_that_a_host_joins_later_and_no_others() {
+    fn probation_lasts_until_readmission_and_ends_no_quarantine_and_every_finding_counts_for_good() {
         let (host, job): (HostId, _) = ("h1".parse().unwrap(), "job".parse().unwrap());
         let mut list = Quarantine::default();
-        let joined =
-            |times_quarantined| [(host.clone(), Contribution { after_step: 7, times_quarantined })].into();
-        list.add(&host, &job, "wrong".into());
+        let standing =
+            |list: &Quarantine| (list.probation(&host).is_some(), list.holds(&host), list.count(&host));
+        list.add(&host, &job, Sanction::Probation, "damaged".into());
+        assert_eq!(standing(&list), (true, false, 1));
         list.readmit(&host);
-        assert_eq!(list.suspects(&joined(0)), [SuspectSteps { host: "h1".into(), last_step_before: 7 }]);
-        assert_eq!(list.suspects(&joined(1)), []);
-        list.add(&host, &job, "wrong again".into());
-        assert_eq!(list.suspects(&joined(1)).len(), 1);
+        assert_eq!(standing(&list), (false, false, 1));
+        list.add(&host, &job, Sanction::Quarantine, "wrong".into());
+        list.add(&host, &job, Sanction::Probation, "damaged".into());
+        assert_eq!(standing(&list), (false, true, 3));
     }
 }

@@ -104,9 +104,8 @@ impl Driver<'_> {
                 };
                 records::update(term, job, set).await?;
             }
-            Duty::DiscardUncommittedStep => {
-                let fence = |now: &JobRecord| JobRecord { generation: now.generation + 1, ..now.clone() };
-                records::update(term, job, |now| now.map(fence)).await?;
+            Duty::DiscardUncommittedStep { accused } => {
+                records::update(term, job, |now| Some(now?.fenced_and_accusing(&accused))).await?;
             }
             Duty::Fail(cause) => {
                 let fail = |now: &JobRecord| now.with_desired_state(DesiredState::Fail(cause));
