@@ -144,6 +144,8 @@ def new_leader_mends_the_archive(cluster):
     finished(cluster, "job")
     truth = readings(cluster, "job")
     assert cluster("archive", "job")[0] == 0
+    # Only what the pool still has can be mended.
+    assert cluster("archive", "prune")[0] == 0
     cluster.kill("s0")
     before = {path: path.read_bytes() for path in archived(cluster) if NAME.fullmatch(path.name)}
     for path in archived(cluster):

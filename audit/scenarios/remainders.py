@@ -89,6 +89,7 @@ def on_s3(cluster):
         cluster("cluster", "down")
         cluster.flags = [it for it in cluster.flags if not it.startswith("--archive")]
         cluster.flags += ["--archive=s3://lab/archive", "--data-root=s3://lab/data"]
+        assert cluster("archive", "init", "s3://lab/archive")[0] == 0
         cluster.up(5)
         yield bucket
     bucket.server.shutdown()
@@ -168,13 +169,17 @@ def archive_on_s3_restores_the_job(cluster):
         finished(cluster, "job")
         truth = readings(cluster, "job")
         assert not refusals(truth) and cluster("archive", "job", timeout=300)[0] == 0
-        whole = bucket.objects("archive/")
+        # Only what the pool still has can be mended.
+        bucket.share = 0
+        assert cluster("archive", "prune")[0] == 0
+        bucket.share = 0.2
+        whole = bucket.objects("archive/job/")
         harmed = sorted(whole)[::3]
         bucket.put({key: spoiled(whole[key]) for key in harmed[::2]})
         for key in harmed[1::2]:
             bucket.client.delete_object(Bucket="lab", Key=key)
         code = cluster("archive", "job", timeout=300)[0]
-        mended = bucket.objects("archive/")
+        mended = bucket.objects("archive/job/")
         wrong = [key for key in whole if mended.get(key) != whole[key]]
         yield (
             code == 0 and not wrong,

@@ -147,3 +147,21 @@ def test_a_new_pool_restores_every_job_from_its_archive(release, tmp_path):
             assert_reads_as_before(pool, release, answers, job)
         assert_forks(pool, release, answers, "paused")
         assert_resumes(pool, release, answers, "paused")
+
+
+@each_release
+def test_its_archive_takes_later_steps_and_is_whole_after_a_prune(release, tmp_path):
+    pool, answers = unpack(release, tmp_path)
+    shutil.rmtree(tmp_path / "cluster")
+    with pool:
+        pool("restore", "paused")
+        is_marked = (tmp_path / "archive/.trimtab-archive").exists()
+        assert pool.attempt("archive", "paused").returncode == (0 if is_marked else 2)
+        pool("archive", "init", tmp_path / "archive")
+        assert_resumes(pool, release, answers, "paused")
+        (archived,) = pool("archive", "paused")
+        pool("archive", "prune")
+        assert pool("restore", "paused", "--id=later")[0]["saved_step"] >= archived["step"]
+        for job in answers["views"].keys() - {"paused"}:
+            pool("restore", job)
+            assert_includes(pool.view(job), answers["views"][job])

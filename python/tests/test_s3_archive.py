@@ -3,12 +3,17 @@
 import contextlib
 import http.client
 import http.server
+import json
+import os
+import signal
 import socket
 import threading
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import boto3
 import pytest
 from moto.server import ThreadedMotoServer
 
@@ -23,12 +28,17 @@ def s3_env():
     server.start()
     endpoint = "http://{}:{}".format(*server.get_host_and_port())
     urllib.request.urlopen(urllib.request.Request(f"{endpoint}/bucket", method="PUT"))
-    yield {
+    env = {
         "AWS_ENDPOINT": endpoint,
         "AWS_ALLOW_HTTP": "true",
         "AWS_ACCESS_KEY_ID": "test",
         "AWS_SECRET_ACCESS_KEY": "test",
     }
+    run("archive", "init", "s3://bucket/lab", env=env)
+    yield env
+    # All of a process's servers have the same objects.
+    keys = {"aws_access_key_id": "test", "aws_secret_access_key": "test", "region_name": "us-east-1"}
+    boto3.resource("s3", endpoint_url=endpoint, **keys).Bucket("bucket").objects.delete()
     server.stop()
 
 
@@ -110,8 +120,8 @@ def test_a_file_that_takes_over_30_s_to_send_is_archived(tmp_path, s3_env):
 
 
 @contextlib.contextmanager
-def gateway(endpoint, holds_up):
-    """Gives the address of a proxy that answers 504 if it `holds_up` a removal, and then does not send it."""
+def gateway(endpoint, holds_up, has_conditions=True):
+    """Gives the address of a proxy that answers 504 if it `holds_up` a change, and then does not send it."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def relay(self):
@@ -124,9 +134,13 @@ def gateway(endpoint, holds_up):
                     answer = store.getresponse()
                     return answer.status, answer.getheaders(), answer.read()
 
-            is_removal = self.command == "DELETE" or "?delete" in self.path
-            is_held = is_removal and holds_up(self.path + body.decode(), send)
-            status, headers, content = (504, [], b"") if is_held else send()
+            kind = "DELETE" if "?delete" in self.path else self.command
+            if not has_conditions and any(name.lower().startswith("if-") for name in self.headers):
+                status, headers, content = 501, [], b""
+            elif kind in ("PUT", "DELETE") and holds_up(kind, self.path, body, send):
+                status, headers, content = 504, [], b""
+            else:
+                status, headers, content = send()
             self.send_response_only(status)
             for name, value in headers:
                 if name.lower() != "transfer-encoding":
@@ -146,7 +160,8 @@ def test_a_removal_that_arrives_after_its_second_attempt_takes_no_kept_step_of_a
     """N1147."""
     held, step = [], 0
 
-    def holds_up(text, send):
+    def holds_up(kind, path, body, send):
+        text = path + body.decode() if kind == "DELETE" else ""
         if held or f"files/a.{step:09}" not in text or ".shard" not in text:
             return False
         held.append(send)
@@ -176,6 +191,7 @@ def test_a_removal_that_arrives_after_its_second_attempt_takes_no_kept_step_of_a
         run("archive", "a", first, timeout=240)
         run("cancel", "a", first)
         run("delete", "a", first, timeout=240)
+        run("archive", "prune", "s3://bucket/lab", env=env)
 
         # The second pool keeps the step whose removal is still on its way.
         run(*submit, f"--set=save.keep_every={step}", second)
@@ -184,8 +200,114 @@ def test_a_removal_that_arrives_after_its_second_attempt_takes_no_kept_step_of_a
         pause_after(later, second)
         run("cancel", "a", second)
         run("delete", "a", second, timeout=240)
+        run("archive", "prune", "s3://bucket/lab", env=env)
         held[0]()
         run("restore", "a", "--id=again", second, timeout=240)
         run("export", "again", tmp_path / "after", f"--step={step}", second)
     before, after = ((tmp_path / name / "model.safetensors").read_bytes() for name in ("before", "after"))
     assert before == after
+
+
+@contextlib.contextmanager
+def two_pools(tmp_path, env, *keys):
+    """Gives the command that submits the job `a`, and the flag that names each pool."""
+    run("data", "prepare", tmp_path / "data", f"--source=code={REPOSITORY / 'crates'}", "--vocab=256")
+    changes = [f"--set={key}" for key in (*keys, f"data.path={tmp_path / 'data'}")]
+    folders = [f"--dir={tmp_path / name}" for name in ("first", "second")]
+    with contextlib.ExitStack() as pools:
+        for folder in folders:
+            run("cluster", "up", folder, "--hosts=2", "--threads=1", "--archive=s3://bucket/lab", env=env)
+            pools.callback(run, "cluster", "down", folder)
+        yield ["submit", REPOSITORY / "fuzz/seeds/job_file/small.toml", "--id=a", *changes], *folders
+
+
+@pytest.mark.parametrize("has_conditions", [True, False])
+def test_two_pools_that_archive_one_job_at_once_only_add_objects(tmp_path, s3_env, has_conditions):
+    changes = set()
+
+    def note(kind, path, body, send):
+        changes.add((kind, path, body))
+
+    def train_and_delete(folder, keep_every):
+        records = run(*submit, f"--set=save.keep_every={keep_every}", folder, timeout=240)
+        both.wait(240)
+        run("delete", "a", folder, timeout=240)
+        return records
+
+    with gateway(s3_env["AWS_ENDPOINT"], note, has_conditions) as endpoint:
+        env, both = s3_env | {"AWS_ENDPOINT": endpoint}, threading.Barrier(2)
+        with two_pools(tmp_path, env, "steps=10") as (submit, first, second), ThreadPoolExecutor() as threads:
+            records, _ = threads.map(train_and_delete, (first, second), (3, 4))
+            assert {kind for kind, _, _ in changes} == {"PUT"}
+            assert len({path for _, path, _ in changes}) == len(changes), "an object was given other content"
+
+            run("archive", "prune", first, timeout=240)
+            [restored] = run("restore", "a", "--id=again", first, timeout=240)
+            assert restored["digest"] == records[-1]["digest"]
+            for step in (3, 4, 6, 8, 9):
+                [fork] = run("fork", "again", f"--step={step}", "--no-wait", first)
+                [last] = run("steps", fork["id"], "--from=10", "--follow", first, timeout=240)
+                assert last["digest"] == records[-1]["digest"]
+
+
+def test_a_writer_that_is_killed_at_each_write_leaves_a_step_that_can_be_restored(tmp_path, s3_env):
+    is_deadly, arrived, goes_on, late = threading.Event(), threading.Event(), threading.Event(), []
+
+    def holds_up(kind, path, body, send):
+        if not is_deadly.is_set() or "/lab/a/" not in path:
+            return False
+        late.append(send)
+        arrived.set()
+        return goes_on.wait(240)
+
+    def server():
+        processes = json.loads((tmp_path / "first/cluster.json").read_text())["processes"]
+        return next((it["pid"] for it in processes if it["id"] == "s0" and it["pid"]), None)
+
+    def pause_after(earlier):
+        run("resume", "a", first)
+        while run("status", "a", first)[0]["saved_step"] <= earlier:
+            time.sleep(0.05)
+        return run("pause", "a", first)[0]["saved_step"]
+
+    with gateway(s3_env["AWS_ENDPOINT"], holds_up) as endpoint, contextlib.ExitStack() as stack:
+        env = s3_env | {"AWS_ENDPOINT": endpoint}
+        submit, first, second = stack.enter_context(two_pools(tmp_path, env, "steps=20000", "save.keep_every=0"))
+        stack.callback(goes_on.set)
+        up = ["cluster", "up", first, "--hosts=2"]
+        run(*submit, "--no-wait", first)
+        step = early = pause_after(1)
+        run("archive", "a", first, timeout=240)
+        run(*up, "--no-archive")
+        later = pause_after(early + 1)
+        run("cancel", "a", first)
+        records = run("steps", "a", first)
+        is_deadly.set()
+        run(*up, "--archive=s3://bucket/lab", env=env)
+        kills, killed = 0, None
+        while step != later:
+            assert arrived.wait(240)
+            while server() in (killed, None):
+                time.sleep(0.05)
+            os.kill(killed := server(), signal.SIGKILL)
+            arrived.clear()
+            # One of its requests arrives after its death.
+            late.pop()()
+            kills += 1
+            step = run("restore", "a", f"--id=r{kills}", second, timeout=240)[0]["saved_step"]
+            assert step in (early, later) and run("steps", f"r{kills}", second) == records[:step]
+        assert kills > 4
+        for send in list(late):
+            send()
+        run("restore", "a", "--id=last", second, timeout=240)
+        assert run("steps", "last", second) == records
+
+
+def test_a_prefix_that_is_no_archive_is_not_written_to(tmp_path, s3_env):
+    with two_pools(tmp_path, s3_env, "steps=2") as (submit, first, _):
+        run("cluster", "up", first, "--hosts=2", "--archive=s3://bucket/mistyped", env=s3_env)
+        run(*submit, first, timeout=240)
+        for command in ("archive", "delete"):
+            with pytest.raises(Exception, match="trimtab archive init s3://bucket/mistyped"):
+                run(command, "a", first, timeout=240)
+    assert b"mistyped" not in urllib.request.urlopen(f"{s3_env['AWS_ENDPOINT']}/bucket").read()

@@ -10,16 +10,14 @@ use std::path::{Path, PathBuf};
 
 use trimtab_data::within_time;
 
-const WRONG_PATH: [io::ErrorKind; 5] = {
-    use io::ErrorKind::{AlreadyExists, NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
-    [NotFound, PermissionDenied, NotADirectory, AlreadyExists, ReadOnlyFilesystem]
-};
+const WRONG_PATH: [io::ErrorKind; 2] = [io::ErrorKind::PermissionDenied, io::ErrorKind::NotADirectory];
 
 /// Gives the folder's absolute path. It fails only if the path is wrong, since a mount that hangs or fails must not stop a pool.
-pub(super) fn open(root: &Path) -> io::Result<PathBuf> {
+pub(crate) fn open(root: &Path) -> io::Result<PathBuf> {
     let path = without_parents(&std::path::absolute(root)?)?;
     let root = path.clone();
-    match within_time(move || create(&root).and_then(|()| close_jobs(&root))) {
+    match within_time(move || close_jobs(&root)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(path),
         Err(error) if !WRONG_PATH.contains(&error.kind()) => {
             tracing::warn!("the archive {} cannot be used for now: {error}", path.display());
             Ok(path)
@@ -37,7 +35,7 @@ fn without_parents(path: &Path) -> io::Result<PathBuf> {
     Ok(start.join(rest))
 }
 
-fn create(root: &Path) -> io::Result<()> {
+pub(crate) fn create(root: &Path) -> io::Result<()> {
     match fs::metadata(root) {
         Ok(found) if found.is_dir() => Ok(()),
         // Creating it would hide the mount's error behind that of a name that is taken.
@@ -60,10 +58,9 @@ fn close_jobs(root: &Path) -> io::Result<()> {
 }
 
 /// Some file systems have no modes, and a job is better archived than not.
-pub(super) fn close_job(root: &Path, id: &str) {
+pub(crate) fn close_job(root: &Path, id: &str) {
     let (folder, mode) = (root.join(id), |path: &Path| fs::metadata(path).map(|it| it.permissions().mode()));
     let close = || {
-        create(root)?;
         if mode(root)? & 0o001 == 0 {
             return Ok(());
         }
@@ -76,4 +73,17 @@ pub(super) fn close_job(root: &Path, id: &str) {
     if let Err(error) = close() {
         tracing::warn!("cannot close {} to other accounts: {error}", folder.display());
     }
+}
+
+/// What writers left in `folder` that were killed while they wrote a file. The object store does not list those.
+pub(crate) fn unfinished_files(folder: &Path) -> Vec<(PathBuf, fs::Metadata)> {
+    let is_unfinished = |entry: &fs::DirEntry| {
+        entry
+            .file_name()
+            .to_string_lossy()
+            .rsplit_once('#')
+            .is_some_and(|(_, end)| end.parse::<u32>().is_ok())
+    };
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten().filter(is_unfinished);
+    entries.filter_map(|entry| Some((entry.path(), entry.metadata().ok()?))).collect()
 }

@@ -1,60 +1,78 @@
-//! Telling an archive in a folder from its bare mount point.
+//! The marker, which tells an archive from a bare mount point or a mistyped place, and gives its format.
 //!
-//! Invariant: the metadata store names a folder only once that has a marker. From then on no job is deleted on the strength of a
-//! folder at that path which has none.
+//! The format is in the name of an object, so no damage to that object's content can lock an archive.
 
-use std::path::PathBuf;
-use std::sync::Arc;
 use std::{fs, io};
 
-use trimtab_coordinator::LeaderError;
-use trimtab_metastore::MetaStore;
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+
+use crate::{Archive, ArchiveError, folder, legacy};
 
 /// No job can have this id.
-const MARKER: &str = ".trimtab-archive";
+pub(crate) const MARKER: &str = ".trimtab-archive";
+const FORMAT_PREFIX: &str = "format-";
+/// Raised whenever this version could misread, or prune wrongly, what a later one writes.
+const FORMAT: u32 = 1;
 
-pub(super) struct Marker {
-    root: PathBuf,
-    key: String,
-    store: Arc<dyn MetaStore>,
-}
-
-impl Marker {
-    /// Servers may have the archive at different paths, so each absolute `root` has a key of its own.
-    pub fn new(root: PathBuf, store: Arc<dyn MetaStore>) -> Self {
-        let key = format!("archives/{}", blake3::hash(root.as_os_str().as_encoded_bytes()));
-        Self { root, key, store }
+impl Archive {
+    /// Makes this place an archive, and returns whether it was none before, with any warnings. The jobs that are there stay.
+    pub async fn init(&self) -> Result<(bool, Vec<String>), ArchiveError> {
+        let is_new = !self.is_marked().await?;
+        if let Some(root) = self.folder.clone() {
+            let create = move || {
+                folder::create(&root)?;
+                // Not every parent can be opened.
+                root.ancestors().flat_map(fs::File::open).for_each(|folder| drop(folder.sync_all()));
+                Ok::<_, io::Error>(())
+            };
+            tokio::task::spawn_blocking(create).await.map_err(io::Error::from)?.map_err(|error| {
+                ArchiveError::conflict(format!("cannot make the folder {}: {error}", self.place))
+            })?;
+        }
+        let path = Path::from(format!("{MARKER}/{FORMAT_PREFIX}{FORMAT}"));
+        self.objects.put(&path, "This is an archive of trimtab.\n".into()).await?;
+        Ok((is_new, legacy::copy_indices(self).await?))
     }
 
-    /// Marks the folder, unless the pool has marked one at this path before.
-    pub async fn place_once(&self) -> io::Result<()> {
-        if self.store.get(&self.key).await.map_err(io::Error::other)?.is_some() {
-            return Ok(());
-        }
-        let root = self.root.clone();
-        let place = move || {
-            fs::create_dir_all(root.join(MARKER))?;
-            fs::File::open(root)?.sync_all()
+    /// Whether this is a folder that does not exist. A mount point does, and so does a link that leads nowhere.
+    pub fn is_absent_folder(&self) -> bool {
+        let Some(root) = self.folder.clone() else { return false };
+        let found = trimtab_data::within_time(move || fs::symlink_metadata(root));
+        found.is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+    }
+
+    /// Why servers will refuse to write here, if the storage says so within a few seconds. A mount that hangs keeps no program
+    /// from ending.
+    pub fn refusal(&self) -> Option<ArchiveError> {
+        let archive = self.clone();
+        let check = move || {
+            Ok(tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .build()?
+                .block_on(archive.check_marker()))
         };
-        tokio::task::spawn_blocking(place).await??;
-        self.store.swap(&self.key, None, Some(b"marked")).await.map(drop).map_err(io::Error::other)
+        trimtab_data::within_time(check).ok()?.err().filter(|error| !error.is_outage())
     }
 
-    /// Fails if the folder lacks the marker that the pool has placed there.
-    pub async fn check(&self) -> Result<(), LeaderError> {
-        let unavailable = |error: &dyn std::error::Error| LeaderError::Unavailable(error.to_string());
-        let (entry, path) = (self.store.get(&self.key).await, self.root.join(MARKER));
-        if entry.map_err(|error| unavailable(&error))?.is_none() {
-            return Ok(());
-        }
-        match tokio::fs::try_exists(&path).await {
-            Ok(true) => Ok(()),
-            Ok(false) => Err(LeaderError::Conflict(format!(
-                "the archive lacks {}, which this pool has made, so it may not be mounted; mount it, or make that \
-                 folder if the archive has been replaced",
-                path.display()
-            ))),
-            Err(error) => Err(LeaderError::Unavailable(format!("the archive cannot be used: {error}"))),
+    /// Fails unless this is an archive that this version may write to.
+    pub(crate) async fn check_marker(&self) -> Result<(), ArchiveError> {
+        if self.is_marked().await? { Ok(()) } else { Err(self.unmarked()) }
+    }
+
+    pub(crate) fn unmarked(&self) -> ArchiveError {
+        ArchiveError::Unmarked(self.place.to_string())
+    }
+
+    /// Fails if the marker is that of a later format.
+    pub(crate) async fn is_marked(&self) -> Result<bool, ArchiveError> {
+        let objects = self.list(&MARKER.into()).await?;
+        let formats =
+            objects.iter().filter_map(|it| it.location.filename()?.strip_prefix(FORMAT_PREFIX)?.parse().ok());
+        match formats.max() {
+            Some(..=FORMAT) => Ok(true),
+            Some(later) => Err(ArchiveError::LaterFormat(later)),
+            None => legacy::has_marker(self).await,
         }
     }
 }

@@ -1,12 +1,12 @@
-//! Restores a job from the archive into a pool, under its old id or a new one.
+//! Imports the job that a [plan](crate::plan) describes into a pool, under its old id or a new one.
 //!
-//! The job may be archived again meanwhile, which removes files of the step that is being read. This server waits with that,
-//! and if another pool does it, the restore goes on with the newer step.
+//! The job may be archived again and pruned meanwhile, which removes files of the step that is being read. The restore then goes
+//! on with the newer step.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
@@ -14,116 +14,124 @@ use trimtab_checkpoint::saved::Manifest;
 use trimtab_coordinator::{DesiredState, JobView, Leader, LeaderError, Submission};
 use trimtab_job::Job;
 
-use super::index::Index;
-use super::{Archive, ArchiveError, FILES_AT_ONCE};
+use crate::index::check_is_readable;
+use crate::lineage::{has_job_file, is_same_job};
+use crate::plan::Plan;
+use crate::{Archive, ArchiveError, Archiver, FILES_AT_ONCE};
 
-impl Archive {
-    /// Adds the archived job to the pool as `id`. An unfinished job is added paused, because its data may be
-    /// at another path in this pool. If the pool has the job already, this puts back the files that it has lost.
-    /// `admit` may change the keys that do not change the result. If it `skips_damaged` files, those are lost to the job.
+/// What to restore.
+pub struct Restore {
+    /// The job's id in the archive.
+    pub archived: JobId,
+    /// Its id in this pool.
+    pub id: JobId,
+    /// The step to restore it at, if not the newest.
+    pub step: Option<u64>,
+    /// The name of the index to begin from, if not the newest.
+    pub index: Option<String>,
+    /// Whether to leave out the files that are damaged or gone, which are then lost to the job.
+    pub skips_damaged: bool,
+    /// The job as the user gives it. It is used only if no index is intact.
+    pub submission: Option<Submission>,
+    /// What earlier versions would have made of the job file in `submission`.
+    pub earlier_bindings: Vec<Arc<Job>>,
+}
+
+impl Archiver {
+    /// Adds the archived job to the pool. An unfinished job is added paused, because its data may be at another path in this
+    /// pool. If the pool has the job already, this puts back the files that it has lost.
+    /// `admit` may change the keys that do not change the result.
     pub async fn restore(
         &self,
         leader: &Leader,
-        archived: &JobId,
-        id: &JobId,
-        skips_damaged: bool,
-        admit: impl Fn(&mut Job),
+        asked: &Restore,
+        admit: &(dyn Fn(&mut Job) + Sync),
     ) -> Result<JobView, ArchiveError> {
-        let _reading = self.lock(archived).read_owned().await;
-        let newest = || self.index_to_restore(archived, skips_damaged);
-        let (mut index, mut archived_step) = newest()
-            .await?
-            .ok_or_else(|| LeaderError::NotFound(format!("the archive has no job with the id {archived}")))?;
+        let (archive, id, skips_damaged) = (&self.archive, &asked.id, asked.skips_damaged);
         if !leader.is_unused(id) {
-            // An earlier attempt may have succeeded.
-            if let Some(job) = leader.job(id).ok().filter(|job| index.has_job_file_of(job)) {
-                self.put_back(leader, archived, &job, &index, skips_damaged).await?;
-                if job.saved_step >= index.manifest_id()?.step
-                    && self.is_same_job(leader, &job, &index).await?
-                    && self
-                        .step_kept_only_here(&index, leader.open(id, None).await?.manifest())
-                        .await?
-                        .is_none()
-                {
+            return archive.restore_again(leader, asked).boxed().await;
+        }
+        let mut plan = archive.plan(asked, skips_damaged).boxed().await?;
+        let _reservation = leader.reserve_id(id, &plan.index.submission.job, plan.manifest.step).await?;
+        let _importing = leader.begin_import(id).await?;
+        let imported = &Mutex::default();
+        loop {
+            let mut submission = as_restored(plan.index.submission.clone());
+            admit(Arc::make_mut(&mut submission.job));
+            check_is_readable(&submission)?;
+            let (copies, names, lost) = (submission.job.spec.save.copies, BTreeMap::new(), Mutex::default());
+            let importer =
+                Importer { archive, plan: &plan, leader, id, copies, skips_damaged, imported, names, lost };
+            let outcome = importer.copy_job().boxed().await;
+            if !outcome.as_ref().is_ok_and(|(.., lost)| lost.is_empty())
+                && let Some(next) = archive.plan_after_pruning(asked, &plan).boxed().await?
+            {
+                plan = next;
+                continue;
+            }
+            let (name, manifest, lost) = outcome?;
+            let job = leader.import(submission, &name, &manifest, &lost, copies).boxed().await?;
+            for file in lost.iter().filter(|_| skips_damaged) {
+                tracing::warn!(job = %id, "restored without {file}");
+            }
+            for warning in plan.warnings {
+                tracing::warn!(job = %id, "{warning}");
+            }
+            return Ok(job);
+        }
+    }
+}
+
+impl Archive {
+    /// Another plan, if an index that `plan` knew has been removed since.
+    async fn plan_after_pruning(&self, asked: &Restore, plan: &Plan) -> Result<Option<Plan>, ArchiveError> {
+        let indices = self.catalog(&asked.archived).await?.indices;
+        if plan.catalog.indices.keys().all(|name| indices.contains_key(name)) {
+            return Ok(None);
+        }
+        let next = self.plan(asked, asked.skips_damaged).await?;
+        // It never goes back, since the files that have been imported would prove a later step.
+        Ok(Some(next).filter(|next| next.manifest.step >= plan.manifest.step))
+    }
+
+    /// For an id that is in use. An earlier attempt may have succeeded.
+    async fn restore_again(&self, leader: &Leader, asked: &Restore) -> Result<JobView, ArchiveError> {
+        let (id, plan) = (&asked.id, self.plan(asked, true).await?);
+        let begins_as_asked = |job: &JobView| {
+            asked.step.is_none_or(|step| {
+                step == job.saved_step
+                    || job.submission.initial_step.as_ref().is_some_and(|it| it.manifest.step == step)
+            })
+        };
+        let is_it = |job: &JobView| has_job_file(job, &plan.index.submission) && begins_as_asked(job);
+        if let Some(job) = leader.job(id).ok().filter(is_it) {
+            self.put_back(leader, &job, &plan, asked.skips_damaged).await?;
+            if job.saved_step >= plan.manifest.step
+                && is_same_job(leader, &job, &plan.index.submission, &plan.manifest).await? != Some(false)
+            {
+                let saved = leader.open(id, None).await?;
+                let ours = BTreeSet::from_iter(saved.manifest().kept.iter().map(|kept| kept.step));
+                if plan.manifest.kept.iter().all(|kept| ours.contains(&kept.step)) {
                     return Ok(leader.status(id)?);
                 }
             }
-            let taken =
-                format!("the id {id} has been used in this pool; restore the job under another, with --id");
-            return Err(LeaderError::Conflict(taken).into());
         }
-
-        let _reservation = leader.reserve_id(id, &index.submission.job, index.manifest_id()?.step).await?;
-        let _importing = leader.begin_import(id).await?;
-        let imported = Mutex::default();
-        loop {
-            admit(Arc::make_mut(&mut index.submission.job));
-            super::publish::check_is_readable(&index.submission)?;
-            let copies = index.submission.job.spec.save.copies;
-            let (imported, names, lost) = (&imported, BTreeMap::new(), Mutex::default());
-            let importer =
-                Importer { archive: self, leader, id, copies, skips_damaged, imported, names, lost };
-            match importer.copy_job(&index).await {
-                Ok((name, manifest, lost)) => {
-                    // A file that has only been replaced by a newer step's is not given up.
-                    // It never goes back, since the files that have been imported would prove a later step.
-                    if skips_damaged
-                        && let Some(newest) = newest().await?
-                        && newest.0.manifest_id()? != index.manifest_id()?
-                        && newest.0.manifest_id()?.step >= name.step
-                    {
-                        (index, archived_step) = newest;
-                        continue;
-                    }
-                    let job =
-                        leader.import(as_restored(index.submission), &name, &manifest, &lost, copies).await?;
-                    for file in lost.iter().filter(|_| skips_damaged) {
-                        tracing::warn!(job = %id, "restored without {file}");
-                    }
-                    if name.step < archived_step {
-                        tracing::warn!(job = %id, "restored at step {}, since the manifest of step {archived_step} is damaged or gone", name.step);
-                    }
-                    return Ok(job);
-                }
-                Err(error @ ArchiveError::Store(object_store::Error::NotFound { .. })) => {
-                    let name = index.manifest_id()?;
-                    let is_another = |(newest, _): &(Index, u64)| {
-                        newest.manifest_id().is_ok_and(|it| it != name && it.step >= name.step)
-                    };
-                    (index, archived_step) = newest().await?.filter(is_another).ok_or(error)?;
-                }
-                Err(error) => return Err(error),
-            }
-        }
-    }
-
-    /// It comes with the step that was archived, which may be later than its own if the restore `skips_damaged` files.
-    async fn index_to_restore(
-        &self,
-        id: &JobId,
-        skips_damaged: bool,
-    ) -> Result<Option<(Index, u64)>, ArchiveError> {
-        if skips_damaged {
-            return self.salvaged_index(id).await;
-        }
-        let Some(index) = self.newest_index(id).await.map_err(with_advice)? else { return Ok(None) };
-        let step = index.manifest_id()?.step;
-        Ok(Some((index, step)))
+        Err(ArchiveError::conflict(format!(
+            "the id {id} has been used in this pool; restore the job under another, with --id"
+        )))
     }
 
     /// Fails unless `job` then has all its files. They are found by their content, since it may have another id here.
     async fn put_back(
         &self,
         leader: &Leader,
-        archived: &JobId,
         job: &JobView,
-        index: &Index,
+        plan: &Plan,
         skips_damaged: bool,
     ) -> Result<(), ArchiveError> {
         let content = |file: &FileId| (*file.hash().as_bytes(), file.bytes);
-        let by_content = BTreeMap::from_iter(
-            self.readable_files(archived).await?.into_iter().map(|file| (content(&file), file)),
-        );
+        let readable = plan.catalog.readable_files().into_iter().chain(plan.made.keys());
+        let by_content = BTreeMap::from_iter(readable.map(|file| (content(file), file)));
         let mut tried = BTreeSet::new();
         // A manifest that is put back may name more files that are missing.
         let missing = loop {
@@ -134,10 +142,8 @@ impl Archive {
                 else {
                     continue;
                 };
-                let bytes = match self.read(source).await {
-                    Err(error) if error.is_missing_or_damaged() => continue,
-                    read => read?.bytes().clone(),
-                };
+                let Some(read) = plan.read(self, source, true).await? else { continue };
+                let bytes = read.bytes().clone();
                 leader.put_back(&File::checked(file, bytes).expect("it has that content")).await?;
                 has_progressed = true;
             }
@@ -146,20 +152,19 @@ impl Archive {
             }
         };
         // Renaming gives a manifest other content, so only one that was skipped still has the archive's hash.
-        let newest = self.manifest_if_intact(&index.manifest_id()?).await?;
         let may_be_skipped = |file: &FileId| {
-            file.kind != Kind::Manifest || newest.iter().flat_map(Manifest::earlier).any(|it| it == file)
+            file.kind != Kind::Manifest || plan.manifest.earlier().any(|it| content(it) == content(file))
         };
+        let lost = BTreeSet::from_iter(plan.index.lost.iter().map(|file| (file.step, content(file))));
         // A job that was restored or forked with a gap has all that it was given. Its first step was whole, unless files were skipped.
         let was_never_there = |file: &&FileId| {
-            let mut file = FileId::clone(file);
-            file.job = archived.clone();
             let Some(first) = job.submission.initial_step.as_ref().map(|it| it.manifest.step) else {
                 return false;
             };
             let is_of_the_past = file.step < first || matches!(file.kind, Kind::Records | Kind::Drops);
             file.step <= first
-                && (skips_damaged && may_be_skipped(&file) || is_of_the_past && index.lacks(&file))
+                && (skips_damaged && may_be_skipped(file)
+                    || is_of_the_past && lost.contains(&(file.step, content(file))))
         };
         let Some(file) = missing.files.iter().find(|file| !was_never_there(file)) else {
             for file in missing.files.iter().filter(|_| skips_damaged) {
@@ -176,25 +181,9 @@ impl Archive {
              archived step {} is restored as another job",
             job.id,
             missing.files.len(),
-            index.manifest_id()?.step
+            plan.manifest.step
         ))
         .into())
-    }
-
-    /// A manifest that names the files which the archive has of its step.
-    async fn read_whole(&self, name: &FileId) -> Result<Manifest, ArchiveError> {
-        Ok(Manifest::from_file(&self.read(name).await?)?.with_whole_forms(name, |_| true))
-    }
-}
-
-/// For a restore that does not skip damaged files.
-fn with_advice(error: ArchiveError) -> ArchiveError {
-    match error {
-        ArchiveError::Damaged(_) => {
-            LeaderError::Conflict(format!("{error}; `trimtab restore --skip-damaged` brings back the rest"))
-                .into()
-        }
-        other => other,
     }
 }
 
@@ -216,6 +205,7 @@ fn as_restored(mut archived: Submission) -> Submission {
 /// A file's name holds its job's id, so files and the manifests that list them are renamed on the way in.
 struct Importer<'a> {
     archive: &'a Archive,
+    plan: &'a Plan,
     leader: &'a Leader,
     id: &'a JobId,
     copies: usize,
@@ -230,59 +220,52 @@ struct Importer<'a> {
 
 impl Importer<'_> {
     /// Returns the newest manifest, under its new name, and the files that the archive never had or that were skipped.
-    async fn copy_job(mut self, index: &Index) -> Result<(FileId, Manifest, BTreeSet<FileId>), ArchiveError> {
-        let name = index.manifest_id()?;
-        let newest = self.archive.read_whole(&name).await;
-        let newest = if self.skips_damaged { newest } else { newest.map_err(with_advice) }?;
-        self.leader.check_can_import(self.id, self.bytes_of(&name, &newest).await?, self.copies).await?;
+    async fn copy_job(mut self) -> Result<(FileId, Manifest, BTreeSet<FileId>), ArchiveError> {
+        let Plan { index, manifest: newest, .. } = self.plan;
+        self.leader.check_can_import(self.id, self.bytes().await?, self.copies).await?;
         // The kept steps come first. A newer index has them too, so a second attempt has little left to do.
-        for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
-            if index.lacks(&earlier) {
-                self.give_up(&earlier);
-                continue;
-            }
-            let Some(file) = self.read(&earlier).await? else { continue };
-            let manifest = Manifest::from_file(&file)?.with_whole_forms(&earlier, |_| true);
-            self.copy_in(index, manifest.shard_files().collect()).await?;
-            self.add_manifest(&earlier, manifest).await?;
+        for earlier in Vec::from_iter(newest.earlier()) {
+            let Some(file) = self.read(earlier).await? else { continue };
+            let manifest = Manifest::from_file(&file)?.with_whole_forms(earlier, |_| true);
+            self.copy_in(manifest.shard_files().collect()).await?;
+            self.add_manifest(earlier, manifest).await?;
         }
-        self.copy_in(index, newest.files().collect()).await?;
-        let (name, manifest) = self.add_manifest(&name, newest).await?;
+        self.copy_in(newest.files().collect()).await?;
+        let (name, manifest) = self.add_manifest(&index.manifest, newest.clone()).await?;
         Ok((name, manifest, self.lost.into_inner()))
     }
 
     /// The size of what the archive has of the job. A file that cannot be read is dealt with when it is copied.
-    async fn bytes_of(&self, name: &FileId, newest: &Manifest) -> Result<u64, ArchiveError> {
-        let mut files = BTreeSet::from_iter(newest.files().chain(newest.earlier()).chain([name]).cloned());
+    async fn bytes(&self) -> Result<u64, ArchiveError> {
+        let Plan { catalog, index, manifest: newest, made, .. } = self.plan;
+        let mut files =
+            BTreeSet::from_iter(newest.files().chain(newest.earlier()).chain([&index.manifest]).cloned());
         for earlier in Vec::from_iter(newest.earlier()) {
-            if let Ok(manifest) = self.archive.read_whole(earlier).await {
-                files.extend(manifest.shard_files().cloned());
+            if let Ok(Some(file)) = self.plan.read(self.archive, earlier, true).await {
+                files.extend(
+                    Manifest::from_file(&file)?.with_whole_forms(earlier, |_| true).shard_files().cloned(),
+                );
             }
         }
-        Ok(files.intersection(&self.archive.readable_files(&name.job).await?).map(|file| file.bytes).sum())
+        Ok(files
+            .iter()
+            .filter(|file| catalog.has(file) || made.contains_key(file))
+            .map(|file| file.bytes)
+            .sum())
     }
 
-    fn give_up(&self, file: &FileId) {
-        let mut file = file.clone();
-        file.job = self.id.clone();
-        self.lost.lock().insert(file);
-    }
-
-    /// Gives `None` for a file that is skipped.
+    /// Gives `None` for a file that the job will lack.
     async fn read(&self, file: &FileId) -> Result<Option<File>, ArchiveError> {
-        if !self.skips_damaged {
-            return self.archive.read(file).await.map(Some).map_err(with_advice);
-        }
-        let read = self.archive.read_unless_lost(file).await?;
+        let read = self.plan.read(self.archive, file, self.skips_damaged).await?;
         if read.is_none() {
-            self.give_up(file);
+            let mut file = file.clone();
+            file.job = self.id.clone();
+            self.lost.lock().insert(file);
         }
         Ok(read)
     }
 
-    async fn copy_in(&self, index: &Index, files: Vec<&FileId>) -> Result<(), ArchiveError> {
-        let (lost, mut files): (Vec<_>, Vec<_>) = files.into_iter().partition(|file| index.lacks(file));
-        lost.into_iter().for_each(|file| self.give_up(file));
+    async fn copy_in(&self, mut files: Vec<&FileId>) -> Result<(), ArchiveError> {
         files.retain(|file| !self.imported.lock().contains(file));
         let copies: Vec<_> = files.into_iter().map(|file| self.copy_one(file)).collect();
         stream::iter(copies).buffer_unordered(FILES_AT_ONCE).try_collect().await

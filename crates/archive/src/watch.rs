@@ -12,8 +12,8 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::FileId;
 use trimtab_coordinator::{DesiredState, JobState, JobView, Leader, Role};
 
-use super::retire::LEFTOVERS_STAY;
-use super::{Archive, ArchiveError, ReadRate, keeps};
+use crate::check::ReadRate;
+use crate::{ArchiveError, Archiver};
 
 const PASS_EVERY: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(30);
@@ -25,27 +25,15 @@ const CHECK_AGAIN_AFTER_FAILURE: Duration = Duration::from_secs(3600);
 /// set is empty, because only an update notices missing files.
 type Findings = Mutex<BTreeMap<JobId, BTreeSet<FileId>>>;
 
-impl Archive {
+impl Archiver {
     /// Keeps the archive current and intact whenever this server leads. Training never waits for it.
     pub async fn keep_current(&self, role: watch::Receiver<Role>) {
         let findings = Findings::default();
         tokio::join!(
             self.keep_updating(&role, &findings),
             self.keep_checking(&role, &findings),
-            self.keep_deleting(&role),
-            self.keep_adding_spare_indices(&role)
+            self.keep_deleting(&role)
         );
-    }
-
-    async fn keep_adding_spare_indices(&self, role: &watch::Receiver<Role>) {
-        loop {
-            while !matches!(*role.borrow(), Role::Leading(_)) {
-                tokio::time::sleep(PASS_EVERY).await;
-            }
-            let outcome = self.add_spare_indices().await;
-            let outcome = outcome.inspect_err(|error| tracing::warn!("archive not checked: {error}"));
-            tokio::time::sleep(outcome.map_or(CHECK_AGAIN_AFTER_FAILURE, |()| CHECK_EVERY)).await;
-        }
     }
 
     async fn keep_deleting(&self, role: &watch::Receiver<Role>) {
@@ -92,7 +80,7 @@ impl Archive {
                         continue;
                     }
                     // Other jobs do not wait for a request that is using this one's archive.
-                    let Ok(_writing) = self.lock(&job.id).try_write_owned() else { continue };
+                    let Ok(_turn) = self.turn(&job.id).try_lock_owned() else { continue };
                     let archived = archived_steps.entry(job.id.clone()).or_insert(0);
                     let damaged = findings.lock().remove(&job.id);
                     if let Err(error) = self.catch_up(&leader, &job, archived, damaged.as_ref()).await {
@@ -114,18 +102,11 @@ impl Archive {
         damaged: Option<&BTreeSet<FileId>>,
     ) -> Result<(), ArchiveError> {
         let due = due_step(job);
-        if *archived < due {
-            // Another server may have archived it.
-            if self.newest_step(leader, job).await? >= due && self.gives_steps_up_to(leader, job, due).await?
-            {
-                *archived = due;
-            }
-        }
         // A disk may return with what was left out. A running job's next kept step brings another attempt anyway.
         let retries_a_gap = job.state != JobState::Running
             && self.gaps.lock().get(&job.id).is_some_and(|at| at.elapsed() >= PAUSE_AFTER_FAILURE);
         if *archived < due || damaged.is_some() || retries_a_gap {
-            match self.update(leader, &job.id, damaged.unwrap_or(&BTreeSet::new()), LEFTOVERS_STAY).await {
+            match self.update(leader, &job.id, damaged.unwrap_or(&BTreeSet::new())).await {
                 // Trying again is of no use until the job has caught up, and then a step is due anyway.
                 Err(ahead @ ArchiveError::Ahead { .. }) => {
                     *archived = due;
@@ -139,23 +120,6 @@ impl Archive {
             }
         }
         Ok(())
-    }
-
-    /// Whether the newest index gives step `due` and the steps that `job` keeps before it. Another pool may keep fewer.
-    async fn gives_steps_up_to(
-        &self,
-        leader: &Leader,
-        job: &JobView,
-        due: u64,
-    ) -> Result<bool, ArchiveError> {
-        let Some(index) = self.newest_index(&job.id).await? else { return Ok(false) };
-        if index.has_gaps() {
-            return Ok(false);
-        }
-        let Some(theirs) = self.manifest_if_intact(&index.manifest_id()?).await? else { return Ok(false) };
-        let saved = leader.open(&job.id, None).await?;
-        let kept = saved.manifest().kept.iter().map(|kept| kept.step).filter(|&step| step < due);
-        Ok(kept.chain([due]).all(|step| keeps(&theirs, step)))
     }
 
     async fn keep_checking(&self, role: &watch::Receiver<Role>, findings: &Findings) {
@@ -175,11 +139,12 @@ impl Archive {
                 }
             };
             let is_due = |job: &JobView| due_at.get(&job.id).is_none_or(|due| *due <= Instant::now());
-            let Some(job) = jobs.into_iter().find(|job| job.saved_step > 0 && is_due(job)) else {
+            let next = jobs.into_iter().find(|job| job.saved_step > 0 && is_due(job));
+            let Some((job, leader)) = next.zip(term.as_ref()) else {
                 tokio::time::sleep(PASS_EVERY).await;
                 continue;
             };
-            let outcome = self.check(&job, findings).await;
+            let outcome = self.check(leader, &job, findings).await;
             let outcome =
                 outcome.inspect_err(|error| tracing::warn!(job = %job.id, "archive not checked: {error}"));
             due_at
@@ -187,11 +152,14 @@ impl Archive {
         }
     }
 
-    async fn check(&self, job: &JobView, findings: &Findings) -> Result<(), ArchiveError> {
-        let id = &job.id;
+    async fn check(&self, leader: &Leader, job: &JobView, findings: &Findings) -> Result<(), ArchiveError> {
+        let (id, present) = (&job.id, self.archive.catalog(&job.id).await?.files);
         // The job's whole folder may be gone.
-        if due_step(job) > 0 || !self.steps(id).await?.is_empty() || !self.files(id).await?.is_empty() {
-            let damaged = self.damaged_files(id, ReadRate::Limited).await?;
+        if due_step(job) > 0 || !present.is_empty() {
+            // The update that follows says why a job cannot be read, and is tried again sooner.
+            let files =
+                self.replaceable_files(leader, id).await.unwrap_or_else(|_| present.into_keys().collect());
+            let damaged = self.archive.damaged_files(files, ReadRate::Limited).await?;
             findings.lock().insert(id.clone(), damaged);
         }
         Ok(())

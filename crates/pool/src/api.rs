@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-pub use trimtab_archive::Archived;
+pub use trimtab_archive::{Archived, Pruned, PrunedJob};
 pub use trimtab_balance::{DropRecord, RerouteRecord};
 pub use trimtab_coordinator::{
     Copies, HostState, JobState, Recovering, Recovery, SuspectSteps, Verification,
@@ -538,6 +538,25 @@ pub struct RestoreQuery {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[param(required = false)]
     pub skip_damaged: bool,
+    /// The step to restore it at, if not the newest.
+    pub step: Option<u64>,
+    /// The file under the job's `indices` to begin from, if not the newest.
+    #[param(max_length = 128)]
+    pub index: Option<String>,
+    /// The body is a submission, as for `POST /v1/jobs`, to use if none of the job's indices is intact.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[param(required = false)]
+    pub with_job_file: bool,
+}
+
+/// How to prune the archive.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PruneQuery {
+    /// Only say what would be removed.
+    #[serde(default)]
+    #[param(required = false)]
+    pub dry_run: bool,
 }
 
 /// The health of one server.

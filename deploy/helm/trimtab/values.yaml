@@ -59,10 +59,10 @@ s3:
   # A Secret whose keys are AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION, AWS_ENDPOINT_URL and so on.
   existingSecret: ""
 
-# An s3://BUCKET/PREFIX to which kept and last steps are copied.
+# An s3://BUCKET/PREFIX to which kept and last steps are copied. Run `trimtab archive init` on it first.
 # With an archive, kept and last steps outlast the loss of the whole pool. Its cost was not measured. It is
 # off because it needs a place that only the operator can name. Set it for results that you cannot afford to
-# train again. No journal entry weighs it; journal/exports-and-lost-data.md covers its index.
+# train again. See journal/append-only-archive.md.
 archive: ""
 
 # Whether to encrypt the connections of hosts. The API and etcd always use TLS.

@@ -64,6 +64,10 @@ async fn up(folder: Folder, flags: &Flags, output: Output) -> Outcome {
             "{dir} is in use by `trimtab run`; stop that, or give another --dir"
         )));
     }
+    if let Some(place) = &settings.archive {
+        let is_a_new_cluster = !folder.layout().exists() && !folder.secret().exists();
+        super::client::prepare_archive(place, is_a_new_cluster, output).await?;
+    }
     let is_new = running.is_none() || !lock.grow(&layout)?;
     let mut cluster = match running {
         Some(running) if !is_new => running,

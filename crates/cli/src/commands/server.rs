@@ -56,7 +56,7 @@ pub struct Args {
     /// Copy each job here after every kept step and when it ends. S3 takes the usual AWS_* variables
     // With an archive, kept and last steps outlast the loss of the whole pool. Its cost was not measured. It is off
     // because it needs a place that only the operator can name. Set it for results that you cannot afford to train
-    // again. No journal entry weighs it; journal/exports-and-lost-data.md covers its index.
+    // again. See journal/append-only-archive.md.
     #[arg(long, value_name = "FOLDER|s3://BUCKET/PREFIX")]
     archive: Option<String>,
     /// Required: how many hosts the pool has. A server whose store is empty cannot otherwise tell a new pool from a lost store

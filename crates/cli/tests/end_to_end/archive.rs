@@ -6,22 +6,30 @@ use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
-use std::time::{Duration, Instant, SystemTime};
 
-use rustix::process::Signal;
 use serde_json::{Value, json};
 use trimtab_checkpoint::files::{File, Kind};
 
-use crate::support::{Background, Workspace, digests, is_alive, signal, wait_for, wait_until};
+use crate::support::{Background, Workspace, digests, wait_for, wait_until};
 
 const ENDLESS: &str = "--set steps=1000000";
 
-fn files(workspace: &Workspace, folder: &str) -> BTreeSet<PathBuf> {
+pub fn files(workspace: &Workspace, folder: &str) -> BTreeSet<PathBuf> {
     let entries = walkdir::WalkDir::new(workspace.path(folder)).into_iter().flatten();
     entries.filter(|entry| entry.file_type().is_file()).map(|entry| entry.into_path()).collect()
 }
 
-fn assert_refused(workspace: &Workspace, line: &str, words: &str) {
+/// The first copy of each index of `job`. The newest comes last.
+pub fn indices(workspace: &Workspace, job: &str) -> Vec<PathBuf> {
+    let copies = files(workspace, &format!("archive/{job}/indices")).into_iter();
+    copies.filter(|it| it.extension().is_some_and(|it| it == "json")).collect()
+}
+
+pub fn has_index(workspace: &Workspace, job: &str, step: u64) -> bool {
+    indices(workspace, job).iter().any(|it| it.to_string_lossy().contains(&format!("/{step:09}.")))
+}
+
+pub fn assert_refused(workspace: &Workspace, line: &str, words: &str) {
     let ended = workspace.try_run(line);
     assert!(ended.status == Some(2) && ended.stderr.contains(words), "{line}: {ended:?}");
 }
@@ -74,47 +82,21 @@ fn holders_of_a_shard(workspace: &Workspace) -> Vec<String> {
         .collect()
 }
 
-fn assert_sound(workspace: &Workspace, job: &str) {
+pub fn assert_sound(workspace: &Workspace, job: &str) {
     assert_eq!(workspace.ask(&format!("verify {job}"))["problems"], json!([]));
 }
 
 /// Lets the job save a step after `step`, and pauses it. Returns its saved step.
-fn pause_after(workspace: &Workspace, job: &str, step: u64) -> u64 {
+pub fn pause_after(workspace: &Workspace, job: &str, step: u64) -> u64 {
     workspace.ask(&format!("resume {job}"));
     wait_until("a later step", || workspace.saved_step(job) > step);
     workspace.ask(&format!("pause {job}"))["saved_step"].as_u64().unwrap()
 }
 
 #[test]
-fn a_pool_that_is_behind_the_archive_or_keeps_fewer_steps_leaves_it_alone() {
-    let workspace = Workspace::new();
-    // The two pools train the same job, and only the second keeps steps.
-    workspace.run("cluster up --dir pool --hosts 2");
-    workspace.ask("submit job.toml --id twin --no-wait --set steps=20000");
-    let behind = pause_after(&workspace, "twin", 5);
-    workspace.run("cluster up --dir ahead --hosts 3 --archive archive");
-    workspace
-        .run("submit job.toml --id twin --no-wait --set steps=20000 --set save.keep_every=4 --dir ahead");
-    wait_until("a later step", || {
-        workspace.run("status twin --dir ahead")[0]["saved_step"].as_u64() > Some(behind)
-    });
-    workspace.run("pause twin --dir ahead");
-    let ahead = workspace.run("archive twin --dir ahead")[0]["step"].as_u64().unwrap();
-    workspace.run("cluster down --dir ahead");
-    let archived = files(&workspace, "archive");
-
-    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
-    assert_refused(&workspace, "archive twin --dir pool", &format!("the archive has step {ahead}"));
-    pause_after(&workspace, "twin", ahead);
-    assert_refused(&workspace, "archive twin --dir pool", "the archive keeps step 4");
-    assert_eq!(files(&workspace, "archive"), archived);
-    assert_eq!(workspace.ask("restore twin --id again")["saved_step"], ahead);
-    workspace.ask("export again kept --step 4");
-}
-
-#[test]
 fn a_kept_step_is_archived_even_if_fewer_steps_are_to_be_kept_by_then() {
     let workspace = Workspace::new();
+    workspace.run("archive init archive");
     let submit = "submit job.toml --id long --no-wait --set steps=20000";
     workspace.run("cluster up --dir pool --hosts 2");
     workspace.ask(&format!("{submit} --set save.keep_every=4"));
@@ -124,7 +106,7 @@ fn a_kept_step_is_archived_even_if_fewer_steps_are_to_be_kept_by_then() {
 
     // The archive had no turn before the change, as if it had been out of reach.
     workspace.run("cluster up --dir pool --hosts 2 --archive archive");
-    wait_until("an index", || workspace.path(&format!("archive/long/{step:09}.json")).exists());
+    wait_until("an index", || has_index(&workspace, "long", step));
     workspace.ask("restore long --id again");
     pause_after(&workspace, "again", step + 2);
     workspace.ask(&format!("export again kept --step {}", step / 4 * 4));
@@ -137,7 +119,7 @@ fn a_first_copy_that_has_no_index_yet_keeps_another_job_from_its_id() {
     workspace.run("submit job.toml --id twin --set steps=3 --dir old");
     workspace.run("archive twin --dir old");
     workspace.run("cluster down --dir old");
-    fs::remove_file(workspace.path("archive/twin/000000003.json")).unwrap();
+    fs::remove_dir_all(workspace.path("archive/twin/indices")).unwrap();
     let archived = files(&workspace, "archive");
 
     workspace.run("cluster up --dir pool --hosts 2 --archive archive");
@@ -146,32 +128,7 @@ fn a_first_copy_that_has_no_index_yet_keeps_another_job_from_its_id() {
     assert_eq!(files(&workspace, "archive"), archived);
 
     workspace.run("cluster down --dir pool");
-    fs::write(workspace.path("archive/twin/claim"), "damaged").unwrap();
     assert_eq!(workspace.run("archive twin --dir old")[0]["step"], 3);
-}
-
-#[test]
-fn a_later_step_replaces_the_index_and_the_files_of_an_earlier_one() {
-    let workspace = Workspace::new();
-    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
-    workspace.ask(&format!("submit job.toml --id long --no-wait {ENDLESS}"));
-    let mut step = 0;
-    for _ in 0..2 {
-        step = pause_after(&workspace, "long", step + 3);
-        let leftover = File::new("long".parse().unwrap(), 1, 1, Kind::Shard, "of an interrupted copy".into());
-        fs::create_dir_all(workspace.path("archive/long/files")).unwrap();
-        fs::write(workspace.path(&format!("archive/long/files/{}", leftover.id())), leftover.bytes())
-            .unwrap();
-        let count = workspace.ask("archive long")["files"].as_u64().unwrap() as usize;
-        assert_eq!(files(&workspace, "archive/long/files").len(), count);
-        assert_eq!(
-            files(&workspace, "archive")
-                .iter()
-                .filter(|it| it.extension().is_some_and(|it| it == "json"))
-                .count(),
-            1
-        );
-    }
 }
 
 #[test]
@@ -183,6 +140,7 @@ fn a_restore_goes_on_with_the_step_that_another_pool_archives_meanwhile() {
     workspace.ask("archive long");
     workspace.run("cluster down --dir pool");
     // The later step is archived elsewhere, and takes the place of the first while that is being read.
+    workspace.run("archive init later");
     workspace.run("cluster up --dir pool --hosts 2 --archive later");
     let later = pause_after(&workspace, "long", first + 2);
     workspace.ask("archive long");
@@ -208,6 +166,7 @@ fn a_job_is_deleted_only_once_the_archive_has_its_last_step() {
     workspace.run("cluster up --dir old --hosts 2 --archive archive");
     let records = workspace.run("submit job.toml --id twin --dir old");
     workspace.run("archive twin --dir old");
+    workspace.run("archive prune archive");
     // The server takes the job for archived, so the deletion does not race with it.
     let shard =
         files(&workspace, "archive").into_iter().find(|it| it.extension().is_some_and(|it| it == "shard"));
@@ -294,6 +253,7 @@ fn a_job_or_a_fork_may_take_the_id_of_a_restore_that_has_just_failed() {
 #[test]
 fn a_job_that_has_lost_some_history_is_archived_restored_and_forked_with_that_gap() {
     let workspace = Workspace::new();
+    workspace.run("archive init archive");
     workspace.run("cluster up --dir pool --hosts 2");
     let records = workspace.run("submit job.toml --id holed --set save.keep_every=3 --dir pool");
     workspace.run("cluster down --dir pool");
@@ -462,15 +422,16 @@ fn a_restore_is_not_taken_for_done_by_a_job_that_lacks_the_archives_kept_steps()
 #[test]
 fn a_job_that_is_deleted_by_force_frees_its_space_while_the_archive_hangs() {
     let workspace = Workspace::new();
+    workspace.run("archive init archive");
     // Whoever opens a named pipe waits for ever.
     fs::create_dir_all(workspace.path("archive/long")).unwrap();
     for folder in ["archive", "archive/long"] {
         fs::set_permissions(workspace.path(folder), fs::Permissions::from_mode(0o755)).unwrap();
     }
-    assert!(workspace.command("mkfifo", "archive/long/claim").status().unwrap().success());
+    assert!(workspace.command("mkfifo", "archive/long/000000001.json").status().unwrap().success());
     workspace.run("cluster up --dir pool --hosts 2 --archive archive");
     workspace.ask("submit job.toml --id long --no-wait --set steps=20000 --set save.keep_every=4");
-    // The server closes the job's folder to others just before it reads the claim.
+    // The server closes the job's folder to others just before it reads that index.
     wait_until("an update", || {
         fs::metadata(workspace.path("archive/long")).unwrap().permissions().mode() & 0o077 == 0
     });
@@ -491,11 +452,12 @@ fn a_server_starts_while_its_archive_gives_errors_and_uses_it_once_it_works() {
     std::os::unix::fs::symlink("..", workspace.path("pool/logs/pool")).unwrap();
     server.argv[flag + 1] = workspace.path("pool/logs/pool/../archive").to_str().unwrap().into();
     // A link to itself stands for a mount that has failed.
-    fs::remove_dir_all(workspace.path("archive")).unwrap();
+    fs::rename(workspace.path("archive"), workspace.path("volume")).unwrap();
     std::os::unix::fs::symlink("archive", workspace.path("archive")).unwrap();
     let _server = server.start_by_hand(&workspace);
     workspace.run("submit job.toml --id done --dir pool");
     fs::remove_file(workspace.path("archive")).unwrap();
+    fs::rename(workspace.path("volume"), workspace.path("archive")).unwrap();
     assert_eq!(workspace.ask("archive done")["step"], 12);
     assert_eq!(fs::metadata(workspace.path("archive")).unwrap().permissions().mode() & 0o777, 0o700);
 }
@@ -522,7 +484,7 @@ fn lose_a_job_in_part(workspace: &Workspace) -> u64 {
     workspace.ask("archive lost");
     // The update that follows the server's first check of the archive must not take a later step there.
     workspace.run("cluster down --dir pool");
-    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("cluster up --dir pool --hosts 2 --no-archive");
     pause_after(workspace, "lost", archived + 3);
     let store = workspace.process("pool", "s0").dir;
     workspace.run("cluster down --dir pool");
@@ -701,33 +663,6 @@ fn a_server_starts_while_a_data_root_gives_errors_and_uses_it_once_it_works() {
     assert_eq!(workspace.run("submit job.toml --dir pool").len(), 12);
 }
 
-#[test]
-fn two_pools_that_delete_one_job_at_once_do_not_remove_each_others_files() {
-    let workspace = Workspace::new();
-    for dir in ["pool", "other"] {
-        workspace.run(&format!("cluster up --dir {dir} --hosts 2 --archive archive"));
-        workspace
-            .run(&format!("submit job.toml --id twin --dir {dir} --set steps=100 --set save.keep_every=1"));
-    }
-    let digest = workspace.ask("status twin")["digest"].clone();
-    workspace.ask("archive twin");
-    let is_a_manifest = |file: &PathBuf| file.extension().is_some_and(|it| it == "manifest");
-    let early = files(&workspace, "archive").into_iter().find(is_a_manifest).unwrap();
-
-    // The other pool's server stops while it removes this pool's files.
-    let server = workspace.process("other", "s0").pid;
-    let (slow, mut slow_outcome) = workspace.start("delete twin --dir other");
-    while early.exists() && is_alive(slow.0.id()) {}
-    signal(server, Signal::STOP);
-    let ((fast, mut fast_outcome), start) = (workspace.start("delete twin --dir pool"), Instant::now());
-    wait_until("it to end or to wait", || !is_alive(fast.0.id()) || start.elapsed().as_secs() >= 10);
-    signal(server, Signal::CONT);
-    // A request that its server's pause has outlasted may fail, though the job is deleted.
-    slow_outcome.next();
-    assert_eq!(fast_outcome.next().unwrap()["deleted"], true);
-    assert_eq!(workspace.ask("restore twin --id again")["digest"], digest);
-}
-
 /// Trains `lost` to its end on h0 and h1 with kept steps, lets `damage` happen while the pool is down, and starts four hosts.
 fn damage_a_job_with_kept_steps(workspace: &Workspace, with_the_store: bool, damage: impl FnOnce()) {
     workspace.run("cluster up --dir pool --hosts 2");
@@ -800,61 +735,6 @@ fn a_kept_step_is_exported_and_forked_when_the_store_and_every_later_file_are_lo
 }
 
 #[test]
-fn an_index_that_is_written_late_does_not_take_the_kept_steps_of_a_job_that_another_pool_has_deleted() {
-    const SOURCE: &str = r#"
-        #define _GNU_SOURCE
-        #include <fcntl.h>
-        #include <stdlib.h>
-        #include <string.h>
-        #include <sys/syscall.h>
-        #include <unistd.h>
-        static void hold(const char *to) {
-            if (!strstr(to, "/twin/000000012.json") || access(getenv("HOLD"), F_OK)) return;
-            close(creat(getenv("HELD"), 0600));
-            while (!access(getenv("HOLD"), F_OK)) usleep(10000);
-        }
-        int rename(const char *from, const char *to) {
-            return hold(to), syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0);
-        }
-        int linkat(int from_dir, const char *from, int to_dir, const char *to, int flags) {
-            return hold(to), syscall(SYS_linkat, from_dir, from, to_dir, to, flags);
-        }
-    "#;
-    for is_the_first_index in [true, false] {
-        let mut workspace = Workspace::new();
-        workspace.run("cluster up --dir pool --hosts 2 --archive archive");
-        fs::write(workspace.path("hold.c"), SOURCE).unwrap();
-        assert!(workspace.command("cc", "-shared -fPIC -o hold.so hold.c").status().unwrap().success());
-        for (name, file) in [("LD_PRELOAD", "hold.so"), ("HOLD", "hold"), ("HELD", "held")] {
-            workspace.environment.insert(name, workspace.path(file).display().to_string());
-        }
-        workspace.run("cluster up --dir slow --hosts 2 --archive archive");
-        workspace.environment.remove("LD_PRELOAD");
-
-        let hold = || fs::write(workspace.path("hold"), "").unwrap();
-        if is_the_first_index {
-            hold();
-        }
-        workspace.run("submit job.toml --id twin --dir slow");
-        if !is_the_first_index {
-            workspace.run("archive twin --dir slow");
-            hold();
-        }
-        let (_slow, mut slow_outcome) = workspace.start("archive twin --dir slow");
-        wait_until("the index to be held up", || workspace.path("held").exists());
-
-        workspace.run("submit job.toml --id twin --dir pool --set save.keep_every=4");
-        let ((fast, mut fast_outcome), start) = (workspace.start("delete twin --dir pool"), Instant::now());
-        wait_until("it to end or to wait", || !is_alive(fast.0.id()) || start.elapsed().as_secs() >= 10);
-        fs::remove_file(workspace.path("hold")).unwrap();
-        slow_outcome.next();
-        assert_eq!(fast_outcome.next().unwrap()["deleted"], true);
-        workspace.ask("restore twin --id again");
-        assert_eq!(workspace.ask("export again weights --step 4")["step"], 4);
-    }
-}
-
-#[test]
 fn a_restore_under_other_data_roots_leaves_the_archived_path_of_the_data_alone() {
     let workspace = Workspace::new();
     archive_from_one_host(&workspace);
@@ -868,92 +748,6 @@ fn a_restore_under_other_data_roots_leaves_the_archived_path_of_the_data_alone()
     workspace.ask("restore moved");
     workspace.ask("export moved weights");
     assert!(workspace.path("weights/tokenizer.json").exists());
-}
-
-/// Starts `pool` and `slow` on one archive. While the file `hold` exists, `slow` stops just before it writes the index of
-/// step 12 of `twin`, or else just before it removes one of that job's archived files, and creates the file `held`.
-fn start_a_pool_that_stops(workspace: &mut Workspace, before_the_index: bool) {
-    const SOURCE: &str = r#"
-        #define _GNU_SOURCE
-        #include <fcntl.h>
-        #include <stdlib.h>
-        #include <string.h>
-        #include <sys/syscall.h>
-        #include <unistd.h>
-        static void hold(const char *path, const char *part) {
-            if (!strstr(path, part) || strchr(path, '#') || access(getenv("HOLD"), F_OK)) return;
-            close(creat(getenv("HELD"), 0600));
-            while (!access(getenv("HOLD"), F_OK)) usleep(10000);
-        }
-        #ifdef INDEX
-        int rename(const char *from, const char *to) {
-            return hold(to, "/twin/000000012.json"), syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0);
-        }
-        #else
-        int unlink(const char *path) {
-            return hold(path, "/twin/files/"), syscall(SYS_unlinkat, AT_FDCWD, path, 0);
-        }
-        #endif
-    "#;
-    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
-    fs::write(workspace.path("hold.c"), SOURCE).unwrap();
-    let flags = format!("-shared -fPIC -o hold.so hold.c{}", if before_the_index { " -DINDEX" } else { "" });
-    assert!(workspace.command("cc", &flags).status().unwrap().success());
-    for (name, file) in [("LD_PRELOAD", "hold.so"), ("HOLD", "hold"), ("HELD", "held")] {
-        workspace.environment.insert(name, workspace.path(file).display().to_string());
-    }
-    workspace.run("cluster up --dir slow --hosts 2 --archive archive");
-    workspace.environment.remove("LD_PRELOAD");
-}
-
-/// Once `slow` has stopped, this makes it look as if that had been an hour ago.
-fn let_an_hour_pass(workspace: &Workspace) {
-    wait_until("the slow pool to stop", || workspace.path("held").exists());
-    for notice in files(workspace, "archive/twin/removals").iter().flat_map(fs::File::open) {
-        notice.set_modified(SystemTime::now() - Duration::from_secs(3600)).unwrap();
-    }
-}
-
-#[test]
-fn a_writer_that_stops_for_an_hour_before_its_index_does_not_take_another_pools_kept_steps() {
-    let mut workspace = Workspace::new();
-    start_a_pool_that_stops(&mut workspace, true);
-    workspace.run("submit job.toml --id twin --dir slow");
-    workspace.run("archive twin --dir slow");
-    fs::write(workspace.path("hold"), "").unwrap();
-    let (_slow, mut slow_outcome) = workspace.start("archive twin --dir slow");
-    let_an_hour_pass(&workspace);
-
-    workspace.run("submit job.toml --id twin --dir pool --set save.keep_every=4");
-    assert_eq!(workspace.ask("delete twin")["deleted"], true);
-    fs::remove_file(workspace.path("hold")).unwrap();
-    slow_outcome.next();
-    workspace.ask("restore twin --id again");
-    assert_eq!(workspace.ask("export again weights --step 4")["step"], 4);
-}
-
-#[test]
-fn a_writer_that_stops_for_an_hour_before_a_removal_does_not_take_another_pools_files() {
-    let mut workspace = Workspace::new();
-    start_a_pool_that_stops(&mut workspace, false);
-    let records = workspace.run("submit job.toml --id twin --dir pool");
-    workspace.ask("archive twin");
-    fs::write(workspace.path("hold"), "").unwrap();
-    workspace.run("submit job.toml --id twin --dir slow");
-    // It updates the archive unasked only once, and on a busy machine its job is still behind by then.
-    let is_held = || workspace.path("held").exists();
-    let log = || fs::read_to_string(workspace.path("slow/logs/s0.log")).unwrap();
-    wait_until("its first update", || is_held() || log().contains("has only step"));
-    let _asked = (!is_held()).then(|| workspace.start("archive twin --dir slow"));
-    let_an_hour_pass(&workspace);
-
-    assert_eq!(workspace.ask("delete twin")["deleted"], true);
-    let before = files(&workspace, "archive/twin/files");
-    fs::remove_file(workspace.path("hold")).unwrap();
-    wait_until("the late removal", || before.iter().any(|file| !file.exists()));
-    workspace.run("cluster down --dir slow");
-    workspace.ask("restore twin --id again");
-    assert_eq!(workspace.run("steps again --dir pool"), records);
 }
 
 #[test]
@@ -1014,14 +808,15 @@ fn a_restored_job_of_one_copy_that_is_given_more_hosts_keeps_a_readable_index() 
 }
 
 /// Archives the finished job `done`, which keeps every third step.
-fn archive_kept_steps(workspace: &Workspace) -> Vec<Value> {
+pub fn archive_kept_steps(workspace: &Workspace) -> Vec<Value> {
     workspace.run("cluster up --dir pool --hosts 2 --archive archive");
     let records = workspace.run("submit job.toml --id done --dir pool --set save.keep_every=3");
     workspace.ask("archive done");
+    workspace.run("archive prune archive");
     records
 }
 
-fn archived_file(workspace: &Workspace, step: u64, kind: &str) -> PathBuf {
+pub fn archived_file(workspace: &Workspace, step: u64, kind: &str) -> PathBuf {
     let is_it = |file: &PathBuf| {
         file.extension().is_some_and(|it| it == kind)
             && file.to_string_lossy().contains(&format!("done.{step:09}"))
@@ -1029,7 +824,7 @@ fn archived_file(workspace: &Workspace, step: u64, kind: &str) -> PathBuf {
     files(workspace, "archive").into_iter().find(is_it).unwrap()
 }
 
-fn flip_a_bit(file: &Path) {
+pub fn flip_a_bit(file: &Path) {
     let mut bytes = fs::read(file).unwrap();
     bytes[0] ^= 1;
     fs::write(file, bytes).unwrap();
@@ -1130,78 +925,6 @@ fn a_job_that_is_restored_from_an_earlier_manifest_trains_on_to_the_same_weights
     }
 }
 
-#[test]
-fn an_archive_whose_index_is_damaged_or_gone_can_be_restored() {
-    let workspace = Workspace::new();
-    let records = archive_kept_steps(&workspace);
-    workspace.ask("delete done");
-    let index = workspace.path("archive/done/000000012.json");
-    let assert_restored = |id: &str| {
-        workspace.ask(&format!("restore done --id {id} --skip-damaged"));
-        assert_eq!(workspace.run(&format!("steps {id} --dir pool")), records);
-        assert_eq!(workspace.ask(&format!("export {id} {id}-weights --step 6"))["step"], 6);
-    };
-    flip_a_bit(&index);
-    assert_restored("damaged");
-    assert_refused(&workspace, "restore done --id plain --dir pool", "--skip-damaged");
-    fs::remove_file(&index).unwrap();
-    assert_restored("gone");
-}
-
-#[test]
-fn a_spare_index_of_an_earlier_step_gives_the_newest() {
-    let workspace = Workspace::new();
-    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
-    workspace.ask(&format!("submit job.toml --id long --no-wait {ENDLESS}"));
-    let first = pause_after(&workspace, "long", 2);
-    workspace.ask("archive long");
-    let early = fs::read(workspace.path(&format!("archive/long/{first:09}.json"))).unwrap();
-    let later = pause_after(&workspace, "long", first + 3);
-    workspace.ask("archive long");
-    workspace.run("cluster down --dir pool");
-    fs::write(workspace.path("archive/long/spare-index"), early).unwrap();
-    flip_a_bit(&workspace.path(&format!("archive/long/{later:09}.json")));
-
-    workspace.run("cluster up --dir new --hosts 2 --archive archive");
-    assert_eq!(workspace.run("restore long --skip-damaged --dir new")[0]["saved_step"], later);
-    assert_eq!(workspace.run("verify long --dir new")[0]["problems"], json!([]));
-}
-
-/// Leaves the deleted job `done` in the archive as `b61307b` did, with no second copy of its index.
-fn archive_without_a_spare(workspace: &Workspace) -> Vec<Value> {
-    let records = archive_kept_steps(workspace);
-    workspace.ask("delete done");
-    workspace.run("cluster down --dir pool");
-    fs::remove_file(workspace.path("archive/done/spare-index")).unwrap();
-    records
-}
-
-/// N1040.
-#[test]
-fn any_pool_gives_an_earlier_releases_archive_a_second_index() {
-    let workspace = Workspace::new();
-    let records = archive_without_a_spare(&workspace);
-    workspace.run("cluster up --dir new --hosts 2 --archive archive");
-    wait_until("a second index", || workspace.path("archive/done/spare-index").exists());
-    fs::write(workspace.path("archive/done/000000012.json"), [0; 4096]).unwrap();
-    workspace.run("restore done --skip-damaged --dir new");
-    assert_eq!(workspace.run("steps done --dir new"), records);
-}
-
-/// N1040.
-#[test]
-fn an_archive_whose_only_index_is_damaged_is_mended_from_its_job_file() {
-    let workspace = Workspace::new();
-    let records = archive_without_a_spare(&workspace);
-    let index = workspace.path("archive/done/000000012.json");
-    fs::write(&index, [0; 4096]).unwrap();
-    workspace.run("cluster up --dir new --hosts 2 --archive archive");
-    workspace.run("submit job.toml --id done --dir new --set save.keep_every=3");
-    workspace.run("archive done --dir new");
-    workspace.run("restore done --id again --dir new");
-    assert_eq!(digests(&workspace.run("steps again --dir new")), digests(&records));
-}
-
 /// N1142.
 #[test]
 fn a_restore_that_a_draining_host_prevents_says_so() {
@@ -1278,17 +1001,4 @@ fn a_restore_that_fits_only_within_the_disks_reserves_succeeds() {
     assert_eq!(workspace.ask("restore done --id again")["saved_step"], 12);
     assert_sound(&workspace, "again");
     assert_refused(&workspace, "restore done --id third --dir pool", "does not fit");
-}
-
-/// Known issue N1040.
-#[test]
-#[should_panic(expected = "the kept steps are out of reach")]
-fn an_earlier_releases_archive_whose_index_is_damaged_can_be_restored() {
-    let workspace = Workspace::new();
-    archive_kept_steps(&workspace);
-    workspace.ask("delete done");
-    fs::remove_file(workspace.path("archive/done/spare-index")).unwrap();
-    flip_a_bit(&workspace.path("archive/done/000000012.json"));
-    let ended = workspace.try_run("restore done --id again --skip-damaged --dir pool");
-    assert_eq!(ended.status, Some(0), "the kept steps are out of reach: {ended:?}");
 }

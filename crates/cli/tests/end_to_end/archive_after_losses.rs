@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::archive::{has_index, indices};
 use crate::support::{Workspace, digests, signal, wait_until};
 
 const UP: &str = "cluster up --dir pool --hosts 2 --archive archive";
@@ -25,11 +26,12 @@ fn lose(workspace: &Workspace, step: u64, kind: &str) {
     files(workspace, "pool/hosts", step, kind).iter().for_each(|it| fs::remove_file(it).unwrap());
 }
 
-/// Trains `j` to its end in a pool that has no archive, and stops the pool.
+/// Trains `j` to its end in a pool that has no archive, stops the pool, and makes an archive.
 fn train(workspace: &Workspace) -> Vec<Value> {
     workspace.run("cluster up --dir pool --hosts 2");
     let records = workspace.run("submit job.toml --id j --dir pool --set save.keep_every=3");
     workspace.run("cluster down --dir pool");
+    workspace.run("archive init archive");
     records
 }
 
@@ -98,7 +100,7 @@ fn a_job_whose_newest_step_is_lost_is_not_archived_without_it() {
     lose(&workspace, 12, ".shard");
     workspace.run(UP);
     assert_refused(&workspace, "delete j", "data was lost");
-    assert!(!workspace.path("archive/j/000000012.json").exists());
+    assert!(!has_index(&workspace, "j", 12));
 }
 
 /// N1074.
@@ -110,11 +112,7 @@ fn a_kept_step_that_returns_is_archived_after_all() {
     let contents = Vec::from_iter(shards.iter().map(|it| fs::read(it).unwrap()));
     lose(&workspace, 9, ".shard");
     workspace.run(UP);
-    let has_gaps = || {
-        let index = fs::read_to_string(workspace.path("archive/j/000000012.json"));
-        index.ok().map(|index| index.contains("\"lost\""))
-    };
-    wait_until("an index without that step", || has_gaps() == Some(true));
+    wait_until("an index without that step", || has_gaps(&workspace) == Some(true));
     // The leader's first check of the archive brings one more update.
     std::thread::sleep(std::time::Duration::from_secs(8));
     for (path, content) in shards.iter().zip(contents) {
@@ -122,7 +120,7 @@ fn a_kept_step_that_returns_is_archived_after_all() {
         fs::write(&staged, content).unwrap();
         fs::rename(&staged, path).unwrap();
     }
-    wait_until("an index with that step", || has_gaps() == Some(false));
+    wait_until("an index with that step", || has_gaps(&workspace) == Some(false));
 }
 
 /// Takes every copy of a file off the hosts' disks. The result brings them back.
@@ -141,7 +139,7 @@ fn take_away(workspace: &Workspace, step: u64, kind: &str) -> impl FnOnce() + us
 
 /// Whether the index that was written last lists lost files.
 fn has_gaps(workspace: &Workspace) -> Option<bool> {
-    fs::read_to_string(workspace.path("archive/j/spare-index")).ok().map(|index| index.contains("\"lost\""))
+    fs::read_to_string(indices(workspace, "j").pop()?).ok().map(|index| index.contains("\"lost\""))
 }
 
 /// N1140.
@@ -165,6 +163,7 @@ fn a_job_whose_history_is_away_is_deleted_only_once_that_is_archived() {
 #[test]
 fn a_kept_step_that_was_away_while_its_job_ran_is_archived_once_that_is_paused() {
     let workspace = Workspace::new();
+    workspace.run("archive init archive");
     workspace.run("cluster up --dir pool --hosts 2");
     let submit = "submit job.toml --id j --no-wait --set steps=40000";
     workspace.ask(&format!("{submit} --set save.keep_every=3"));
@@ -222,8 +221,7 @@ fn kept_steps_are_archived_although_another_pool_has_archived_the_last_step() {
     workspace.run("submit job.toml --id j --dir other --set steps=100");
     workspace.run("delete j --dir other");
     workspace.run("cluster down --dir other");
-    let index = || fs::read_to_string(workspace.path("archive/j/000000100.json")).unwrap();
-    let theirs = index();
+    let theirs = indices(&workspace, "j").pop();
 
     // The first check of a job's archive ends in an update too, so it must come before the job's end.
     workspace.run(UP);
@@ -231,11 +229,11 @@ fn kept_steps_are_archived_although_another_pool_has_archived_the_last_step() {
     wait_until("a step", || workspace.saved_step("j") > 0);
     if workspace.try_run("pause j --dir pool").status == Some(0) {
         let log = || fs::read_to_string(workspace.path("pool/logs/s0.log")).unwrap();
-        wait_until("the check", || log().contains("not archived"));
+        wait_until("the check", || log().contains("archived step"));
         std::thread::sleep(std::time::Duration::from_secs(6));
         workspace.ask("resume j");
     }
-    wait_until("another index", || index() != theirs);
+    wait_until("another index", || indices(&workspace, "j").pop() != theirs);
     workspace.ask("restore j --id again");
     workspace.ask("export again kept --step 50");
 }
@@ -261,7 +259,6 @@ fn a_server_checks_the_archive_again_when_it_regains_the_lead() {
         workspace.environment.insert("TRIMTAB_URL", format!("http://{}", other.address));
         workspace.run("status j");
         wait_until("the shard to be mended", || fs::read(&shard).unwrap() == sound);
-        // A server that is frozen while it writes an index would hold the other up.
         workspace.run("archive j");
         signal(frozen.pid, Signal::CONT);
     }
@@ -284,8 +281,8 @@ fn a_job_whose_whole_folder_is_gone_from_the_archive_is_archived_again_at_the_ne
         }
         workspace.environment.insert("TRIMTAB_URL", format!("http://{}", other.address));
         workspace.run("status j");
-        wait_until("an index", || workspace.path("archive/j/000000012.json").exists());
-        // The leader's first check brings one more update, and one that is frozen in it would hold the other up.
+        wait_until("an index", || has_index(&workspace, "j", 12));
+        // The leader's first check brings one more update.
         std::thread::sleep(std::time::Duration::from_secs(if round < 2 { 8 } else { 0 }));
         workspace.run("archive j");
         signal(frozen.pid, Signal::CONT);
@@ -334,6 +331,7 @@ fn no_job_is_deleted_into_the_bare_mount_point_of_its_archive() {
     workspace.ask("archive j");
     workspace.run("cluster down --dir pool");
     fs::rename(workspace.path("archive"), workspace.path("unmounted")).unwrap();
+    fs::create_dir(workspace.path("archive")).unwrap();
     workspace.run(UP);
     assert_refused(&workspace, "delete k", "may not be mounted");
     workspace.run("cluster down --dir pool");
@@ -347,7 +345,7 @@ fn no_job_is_deleted_into_the_bare_mount_point_of_its_archive() {
 
     // An archive that has been replaced on purpose.
     fs::remove_dir_all(workspace.path("archive")).unwrap();
-    fs::create_dir_all(workspace.path("archive/.trimtab-archive")).unwrap();
+    workspace.run("archive init archive");
     workspace.run(UP);
     workspace.ask("delete j");
     assert_eq!(workspace.ask("restore j --id once-more")["saved_step"], 12);
@@ -357,6 +355,7 @@ fn no_job_is_deleted_into_the_bare_mount_point_of_its_archive() {
 #[test]
 fn a_restore_fails_for_a_fork_that_has_lost_a_step_which_the_archive_lacks() {
     let workspace = Workspace::new();
+    workspace.run("archive init archive");
     workspace.run("cluster up --dir pool --hosts 2");
     workspace.run("submit job.toml --id parent --dir pool --set save.keep_every=3");
     workspace.run("fork parent --step 3 --id j --dir pool");
@@ -422,9 +421,7 @@ fn a_job_that_cannot_be_archived_does_not_set_the_pace_of_the_others() {
     wait_until("more updates than failures", || count("archived step") > count("not archived"));
 }
 
-/// Known issue N1223.
 #[test]
-#[should_panic(expected = "the archived history is out of reach")]
 fn history_that_only_an_older_index_has_is_restored() {
     let workspace = Workspace::new();
     workspace.run(UP);
@@ -432,8 +429,9 @@ fn history_that_only_an_older_index_has_is_restored() {
     wait_until("a step", || workspace.saved_step("j") > 0);
     let paused = workspace.ask("pause j")["saved_step"].as_u64().unwrap();
     workspace.ask("archive j");
+    let archived = workspace.run("steps j --dir pool");
     workspace.run("cluster down --dir pool");
-    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("cluster up --dir pool --hosts 2 --no-archive");
     workspace.ask("resume j");
     wait_until("its records to be merged", || workspace.saved_step("j") > 3 * paused + 8);
     workspace.ask("cancel j");
@@ -445,40 +443,12 @@ fn history_that_only_an_older_index_has_is_restored() {
     }
     workspace.run(UP);
     workspace.ask("archive j");
-    assert!(workspace.path(&format!("archive/j/{paused:09}.json")).exists());
-    workspace.ask("restore j --id again");
+    workspace.run("archive prune archive");
+    assert!(has_index(&workspace, "j", paused));
+    for _ in 0..2 {
+        assert!(workspace.ask("restore j --id again")["saved_step"].as_u64() > Some(paused));
+    }
     let steps = workspace.try_run("steps again --dir pool --json");
-    assert!(steps.stdout.contains("\"step\":1,"), "the archived history is out of reach: {steps:?}");
-}
-
-/// Leaves the archive and its pool as an earlier release did: the one has no marker, and the other knows of none.
-fn archive_without_a_marker(workspace: &Workspace) {
-    workspace.run(UP);
-    workspace.run("submit job.toml --id j --dir pool");
-    workspace.ask("delete j");
-    workspace.run("cluster down --dir pool");
-    fs::rename(workspace.path("pool"), workspace.path("earlier")).unwrap();
-    fs::remove_dir(workspace.path("archive/.trimtab-archive")).unwrap();
-}
-
-/// N1193.
-#[test]
-fn an_archive_that_has_jobs_is_marked_before_the_pool_writes_to_it() {
-    let workspace = Workspace::new();
-    archive_without_a_marker(&workspace);
-    workspace.run(UP);
-    wait_until("the marker", || workspace.path("archive/.trimtab-archive").exists());
-}
-
-/// Known issue N1193.
-#[test]
-#[should_panic(expected = "it was deleted into the mount point")]
-fn no_job_is_deleted_into_the_mount_point_of_an_archive_that_the_pool_has_never_marked() {
-    let workspace = Workspace::new();
-    archive_without_a_marker(&workspace);
-    fs::rename(workspace.path("archive"), workspace.path("unmounted")).unwrap();
-    workspace.run(UP);
-    workspace.run("submit job.toml --id k --dir pool");
-    let deletion = workspace.try_run("delete k --dir pool");
-    assert_ne!(deletion.status, Some(0), "it was deleted into the mount point");
+    assert_eq!(workspace.run(&format!("steps again --to {paused} --dir pool")), archived);
+    assert!(steps.stderr.contains("data was lost"), "{steps:?}");
 }

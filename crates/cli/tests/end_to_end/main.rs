@@ -2,6 +2,9 @@
 
 mod archive;
 mod archive_after_losses;
+mod archive_indices;
+mod archive_marker;
+mod archive_writers;
 mod bad_input;
 mod budgets;
 mod cluster;

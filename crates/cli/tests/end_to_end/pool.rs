@@ -7,6 +7,7 @@ use serde_json::Value;
 use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::saved::Manifest;
 
+use crate::archive::indices;
 use crate::support::{Workspace, digests, signal, wait_for, wait_until};
 
 const ENDLESS: &str = "--set steps=1000000";
@@ -132,10 +133,7 @@ fn a_job_goes_on_in_a_new_pool_from_its_archive() {
     let job = "job.toml --set steps=20000 --set save.keep_every=5 --set balance.capacity_factor=1.0 --set balance.overflow=drop";
     workspace.run("cluster up --dir old --hosts 3 --archive archive");
     workspace.run(&format!("submit {job} --id moved --no-wait --dir old"));
-    let has_index = |entry: fs::DirEntry| entry.file_name().to_string_lossy().ends_with(".json");
-    wait_until("a kept step to be archived unasked", || {
-        fs::read_dir(workspace.path("archive/moved")).into_iter().flatten().flatten().any(has_index)
-    });
+    wait_until("a kept step to be archived unasked", || !indices(&workspace, "moved").is_empty());
     workspace.run("pause moved --dir old");
     workspace.run("archive moved --dir old");
     let before = ["steps", "drops"].map(|command| workspace.run(&format!("{command} moved --dir old")));
@@ -163,6 +161,7 @@ fn a_job_goes_on_in_a_new_pool_from_its_archive() {
     assert_eq!(workspace.ask("restore moved --id again")["digest"], ended["digest"]);
     assert_eq!(workspace.ask("verify again")["recomputed"], true);
 
+    workspace.run("archive prune archive");
     let mut files =
         fs::read_dir(workspace.path("archive/moved/files")).unwrap().map(|file| file.unwrap().path());
     let shard = files.find(|file| file.extension().unwrap() == "shard").unwrap();
@@ -195,10 +194,12 @@ fn the_same_job_file_under_another_arithmetic_is_another_job_to_the_archive() {
         fs::read_to_string(workspace.path("pool/logs/s0.log")).unwrap().contains("archived step 12")
     });
     workspace.ask("restore twin");
+    workspace.run("cluster down --dir pool");
 
     let (index_path, files) =
         (workspace.path("archive/twin/000000012.json"), workspace.path("archive/twin/files"));
-    let mut index: serde_json::Value = serde_json::from_slice(&fs::read(&index_path).unwrap()).unwrap();
+    let mut index: serde_json::Value =
+        serde_json::from_slice(&fs::read(indices(&workspace, "twin").pop().unwrap()).unwrap()).unwrap();
     let name = FileId::parse(index["manifest"].as_str().unwrap()).unwrap();
     let file = File::checked(&name, fs::read(files.join(name.to_string())).unwrap().into()).unwrap();
     let mut manifest = Manifest::from_file(&file).unwrap();
@@ -206,7 +207,7 @@ fn the_same_job_file_under_another_arithmetic_is_another_job_to_the_archive() {
     let older = manifest.to_file(name.job, name.generation);
     fs::write(files.join(older.id().to_string()), older.bytes()).unwrap();
     index["manifest"] = older.id().to_string().into();
-    index.as_object_mut().unwrap().remove("checksum");
+    fs::remove_dir_all(workspace.path("archive/twin/indices")).unwrap();
     fs::write(&index_path, index.to_string()).unwrap();
 
     for (command, why) in [("archive", "holds a different job"), ("restore", "has been used")] {
@@ -223,6 +224,7 @@ fn archived_files_that_rot_are_replaced_when_asked_and_unasked() {
     workspace.run("submit job.toml --id old --dir pool");
     workspace.ask("archive old");
     assert_eq!(workspace.ask("archive old")["copied_bytes"], 0);
+    workspace.run("archive prune archive");
     let paths = fs::read_dir(workspace.path("archive/old/files")).unwrap().map(|file| file.unwrap().path());
     let is_whole =
         |path: &std::path::PathBuf| FileId::parse(&path.file_name().unwrap().to_string_lossy()).is_some();
@@ -247,7 +249,8 @@ fn a_damaged_archive_index_is_repaired_unless_the_files_are_another_jobs() {
     workspace.run("cluster up --dir pool --hosts 2 --archive archive");
     workspace.run("submit job.toml --id old --dir pool");
     workspace.ask("archive old");
-    let path = workspace.path("archive/old/000000012.json");
+    workspace.run("archive prune archive");
+    let path = indices(&workspace, "old").pop().unwrap();
     let index = fs::read_to_string(&path).unwrap();
     let is_intact = || fs::read_to_string(&path).is_ok_and(|now| now == index);
     // The last two still parse, and one of them even describes the same job.
@@ -259,6 +262,7 @@ fn a_damaged_archive_index_is_repaired_unless_the_files_are_another_jobs() {
 
     workspace.run("cluster down --dir pool");
     fs::write(&path, "").unwrap();
+    fs::write(path.with_extension("copy"), "").unwrap();
     workspace.run("cluster up --dir other --hosts 2 --archive archive");
     workspace.run("submit job.toml --id old --set seed=2 --dir other");
     assert!(workspace.try_run("archive old --dir other").stderr.contains("holds a different job"));
@@ -276,7 +280,7 @@ fn a_run_in_a_pools_folder_keeps_its_archive() {
     workspace.run("cluster down --dir pool");
     workspace.run("run job.toml --dir pool --hosts 2");
     workspace.run("archive small --dir pool");
-    assert!(fs::read_dir(workspace.path("archive")).unwrap().next().is_some());
+    assert!(fs::read_dir(workspace.path("archive")).unwrap().count() > 1, "it has only its marker");
 }
 
 #[test]

@@ -44,6 +44,10 @@ pub(super) async fn recompute(saved: &SavedStep) -> Answer {
         return Err("it was computed by another version of the arithmetic".into());
     }
     let submission = term.state().jobs[&saved.manifest_id().job].record.submission.clone();
+    let is_its_first = submission.initial_step.as_ref().is_some_and(|it| it.manifest == *saved.manifest_id());
+    if is_its_first && manifest.previous.is_none() && manifest.step > 1 {
+        return Err("it was restored without an earlier step to compute it from".into());
+    }
     let turn = saved.leader.recomputing.of(&submission.user);
     let _turn = turn.lock().await;
 

@@ -129,7 +129,7 @@ pub struct Settings {
     /// Copy each job here after every kept step and when it ends. S3 takes the usual AWS_* variables
     // With an archive, kept and last steps outlast the loss of the whole pool. Its cost was not measured. It is off
     // because it needs a place that only the operator can name. Set it for results that you cannot afford to train
-    // again. No journal entry weighs it; journal/exports-and-lost-data.md covers its index.
+    // again. See journal/append-only-archive.md.
     #[arg(long, value_name = "FOLDER|s3://BUCKET/PREFIX", value_parser = url_or_absolute)]
     pub archive: Option<String>,
 

@@ -20,8 +20,8 @@ use self::transport::{Call, Transport};
 use crate::api::{
     Archived, Credentials, DeleteQuery, DropsPage, DropsQuery, EXPORTED_STEP_HEADER, Estimate, ExportQuery,
     FieldsPage, FieldsQuery, ForkRequest, HostStatus, JobReport, JobStatus, LogsPage, LogsQuery,
-    NewSequencer, NewUser, QueueEntry, ReroutedPage, RestoreQuery, Role, SpeedsQuery, StepsPage, StepsQuery,
-    Submission, Ticket, User, Verification, VerifyQuery, by_id,
+    NewSequencer, NewUser, PruneQuery, Pruned, QueueEntry, ReroutedPage, RestoreQuery, Role, SpeedsQuery,
+    StepsPage, StepsQuery, Submission, Ticket, User, Verification, VerifyQuery, by_id,
 };
 use crate::token::{Token, random_hex};
 
@@ -175,9 +175,19 @@ impl Client {
     }
 
     /// Brings a job from the archive into the pool, under its own id or a new one.
-    pub async fn restore(&self, archived: &str, id: Option<String>, skip_damaged: bool) -> Answer<JobStatus> {
-        let query = RestoreQuery { id, skip_damaged };
-        self.long_task(&["archive", archived, "restore"], |call| call.query(&query)).await
+    pub async fn restore(
+        &self,
+        archived: &str,
+        query: &RestoreQuery,
+        job: Option<&Submission>,
+    ) -> Answer<JobStatus> {
+        let fill_in = |call: RequestBuilder| job.into_iter().fold(call.query(query), RequestBuilder::json);
+        self.long_task(&["archive", archived, "restore"], fill_in).await
+    }
+
+    /// Deletes from the pool's archive what later steps have superseded.
+    pub async fn prune(&self, query: PruneQuery) -> Answer<Pruned> {
+        self.long_task(&["archive", "prune"], |call| call.query(&query)).await
     }
 
     /// Every host that the pool knows.

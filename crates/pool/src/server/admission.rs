@@ -48,26 +48,47 @@ pub(super) fn admit(
     let code = code.map(Code::try_from).transpose().map_err(ApiError::invalid)?;
     spec.attach(code.as_ref(), probe).map_err(ApiError::invalid)?;
     let upload = code.map(|code| Upload { code, is_trusted: caller.role == Role::Admin });
-    spec.hosts.get_or_insert(trainers(leader).len().min(DEFAULT_HOSTS_MAX).max(spec.min_hosts()));
+    spec.hosts.get_or_insert(default_hosts(leader, &spec));
     let earlier = id.and_then(|id| leader.job(&id.try_into().ok()?).ok());
     let (view, earlier) = (earlier.as_ref(), earlier.as_ref().map(|view| &*view.submission.job));
     if spec.fork.is_some() && earlier.is_none() {
         // A lost fork comes with a new trial's probe, and not with its parent's.
         spec.accept_running_as_written();
     }
-    let data = open_checked(&server.data_roots, &spec.data.path, earlier)?;
+    let (job, data) = bind(&server.data_roots, spec, upload, earlier)?;
+    check_fits(leader, &job, view)?;
+    let shapes = host_shapes(trainers(leader).iter().filter_map(|host| host.info.as_ref()));
+    let estimate = estimate(&job, &data.source_names(), &shapes, speeds);
+    Ok((job, estimate))
+}
+
+fn bind(
+    roots: &DataRoots,
+    mut spec: JobSpec,
+    upload: Option<Upload>,
+    earlier: Option<&Job>,
+) -> Result<(Job, Dataset), ApiError> {
+    let data = open_checked(roots, &spec.data.path, earlier)?;
     if let Some(path) = spec.init.as_mut().map(|init| &mut init.path) {
-        *path = resolve(&server.data_roots, "init.path", path)?;
+        *path = resolve(roots, "init.path", path)?;
         if is_private(&path.canonicalize().unwrap_or_default()) {
             return Err(ApiError::forbidden("`init.path` holds the initial weights of another job"));
         }
     }
     let job = Job { upload, ..Job::bind_again(spec, &data, earlier).map_err(ApiError::invalid)? };
-    job.spec.init.iter().try_for_each(|init| check_bound(&server.data_roots, "init.path", &init.path))?;
-    check_fits(leader, &job, view)?;
-    let shapes = host_shapes(trainers(leader).iter().filter_map(|host| host.info.as_ref()));
-    let estimate = estimate(&job, &data.source_names(), &shapes, speeds);
-    Ok((job, estimate))
+    job.spec.init.iter().try_for_each(|init| check_bound(roots, "init.path", &init.path))?;
+    Ok((job, data))
+}
+
+/// Binds the job file of an archived job that has lost its indices. Its manifests will tell whether it is the right one.
+pub(super) fn bind_archived(roots: &DataRoots, given: Submission) -> Result<Job, ApiError> {
+    let mut spec = JobSpec::parse_resubmitted(&given.job_file, &[])?;
+    let code = given.code.map(Code::try_from).transpose().map_err(ApiError::invalid)?;
+    spec.attach(code.as_ref(), given.probe).map_err(ApiError::invalid)?;
+    if spec.fork.is_some() {
+        spec.accept_running_as_written();
+    }
+    Ok(bind(roots, spec, code.map(|code| Upload { code, is_trusted: false }), None)?.0)
 }
 
 pub(super) fn check_may_submit(server: &Server, caller: &User) -> Result<(), ApiError> {
@@ -77,6 +98,10 @@ pub(super) fn check_may_submit(server: &Server, caller: &User) -> Result<(), Api
         ));
     }
     Ok(())
+}
+
+fn default_hosts(leader: &Leader, spec: &JobSpec) -> usize {
+    trainers(leader).len().min(DEFAULT_HOSTS_MAX).max(spec.min_hosts())
 }
 
 fn trainers(leader: &Leader) -> Vec<HostView> {
@@ -112,6 +137,8 @@ pub(super) fn admit_restored(roots: &DataRoots, leader: &Leader, job: &mut Job) 
     let hosts = leader.hosts();
     let is_lasting = |host: &&HostView| !matches!(host.state, HostState::Draining | HostState::Drained);
     let copies_max = Some(hosts.iter().filter(is_lasting).count()).filter(|&count| count > 0);
+    let wanted = default_hosts(leader, &job.spec);
+    job.spec.hosts.get_or_insert(wanted);
     let copies = &mut job.spec.save.copies;
     *copies = (*copies).min(copies_max.unwrap_or(usize::MAX)).max(copies_min(leader));
     // Only a job of one host is valid with one copy.

@@ -1,29 +1,32 @@
 //! The routes to and from the archive.
 
-use axum::extract::State;
+use std::sync::Arc;
+
+use axum::extract::{FromRequest, Request, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
-use trimtab_archive::{Archive, ArchiveError};
+use trimtab_archive::{ArchiveError, Archiver, Restore};
 use trimtab_checkpoint::JobId;
-use trimtab_coordinator::{DesiredState, HostState, JobView, Leader, LeaderError};
+use trimtab_coordinator::{DesiredState, HostState, JobView, Leader, LeaderError, Submission};
 
 use super::Server;
-use super::admission::admit_restored;
-use super::error::{ApiError, Path, Query};
+use super::admission::{admit_restored, bind_archived};
+use super::budget::Work;
+use super::error::{ApiError, Body, Path, Query};
 use super::lookup::OwnJob;
-use crate::api::{Archived, JobStatus, RestoreQuery, Ticket, User, by_id};
+use crate::api::{self, Archived, JobStatus, PruneQuery, Pruned, RestoreQuery, Ticket, User, by_id};
 
 impl From<ArchiveError> for ApiError {
     fn from(error: ArchiveError) -> Self {
         match error {
             ArchiveError::Pool(error) => error.into(),
-            ArchiveError::Store(_) if !error.is_missing_or_damaged() => Self::unavailable(error),
+            _ if error.is_outage() => Self::unavailable(error),
             _ => Self::conflict(error),
         }
     }
 }
 
-fn archive_of(server: &Server) -> Result<Archive, ApiError> {
+fn archive_of(server: &Server) -> Result<Archiver, ApiError> {
     let none = || {
         ApiError::conflict("this pool has no archive; start it with --archive FOLDER or s3://BUCKET/PREFIX")
     };
@@ -106,16 +109,48 @@ pub(super) async fn restore(
     Query(query): Query<RestoreQuery>,
     Query(ticket): Query<Ticket>,
     headers: HeaderMap,
+    request: Request,
 ) -> Result<Response, ApiError> {
     caller.must_be_admin()?;
     let (leader, archive) = (server.leader_for(&caller, &headers)?, archive_of(&server)?);
     let archived: JobId = job.parse().map_err(ApiError::not_found)?;
     let id: JobId = query.id.unwrap_or(job).parse().map_err(ApiError::invalid)?;
-    let what = format!("restore {archived} as {id}{}", if query.skip_damaged { " in part" } else { "" });
+    let RestoreQuery { step, index, skip_damaged: skips_damaged, .. } = query;
+    let mut asked =
+        Restore { archived, id, step, index, skips_damaged, submission: None, earlier_bindings: Vec::new() };
+    if query.with_job_file {
+        let Body(given, _turn) = Body::<api::Submission>::from_request(request, &server).await?;
+        let (probe, roots) = (given.probe.clone(), server.data_roots.clone());
+        let job =
+            server.budgets.run(&caller, Work::Admission, async move { bind_archived(&roots, given) }).await?;
+        asked.earlier_bindings =
+            job.as_earlier_versions_bound_it(probe.as_ref()).into_iter().map(Arc::new).collect();
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        asked.submission = Some(Submission::new(&caller.user, job.into(), now));
+    }
+    let options =
+        (step, &asked.index, skips_damaged, asked.submission.as_ref().map(|it| it.job.fingerprint()));
+    let what = format!("restore {} as {} with {options:?}", asked.archived, asked.id);
     let roots = server.data_roots.clone();
     let work = async move {
         let admit = |job: &mut _| admit_restored(&roots, &leader, job);
-        Ok(JobStatus::from(&archive.restore(&leader, &archived, &id, query.skip_damaged, admit).await?))
+        Ok(JobStatus::from(&archive.restore(&leader, &asked, &admit).await?))
     };
     server.run_long_task(&caller, what, ticket, work).await
+}
+
+/// Delete from the archive the steps that later ones have superseded (administrators only)
+#[utoipa::path(
+    post, path = "/v1/archive/prune", params(PruneQuery, Ticket),
+    responses((status = OK, body = Pruned), (status = ACCEPTED, description = "Not finished; ask again")),
+)]
+pub(super) async fn prune(
+    State(server): State<Server>,
+    caller: User,
+    Query(PruneQuery { dry_run }): Query<PruneQuery>,
+    Query(ticket): Query<Ticket>,
+) -> Result<Response, ApiError> {
+    caller.must_be_admin()?;
+    let (archive, what) = (archive_of(&server)?.archive, if dry_run { "try a prune" } else { "prune" });
+    server.run_long_task(&caller, what.into(), ticket, async move { Ok(archive.prune(dry_run).await?) }).await
 }

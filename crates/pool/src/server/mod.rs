@@ -44,7 +44,7 @@ pub use tls::TlsFiles;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
-use trimtab_archive::Archive;
+use trimtab_archive::{Archive, Archiver};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::pool_id;
 use trimtab_coordinator::{Leader, Role};
@@ -101,7 +101,7 @@ pub(crate) struct Server {
     admin_token_hash: blake3::Hash,
     data_roots: Arc<DataRoots>,
     is_on_loopback: bool,
-    archive: Option<Archive>,
+    archive: Option<Archiver>,
     tls: watch::Receiver<Tls>,
     paces: Arc<pace::Paces>,
     budgets: Arc<Budgets>,
@@ -145,7 +145,8 @@ pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(),
         std::thread::Builder::new().spawn(|| files.keep_current(renewals)).map_err(cannot_listen)?;
     }
     let open = |place: &str| {
-        Archive::open(place, config.store.clone())
+        Archive::open(place)
+            .map(|archive| Archiver::new(archive, &pool_id(&config.secret)))
             .map_err(|error| ServeError::Settings(format!("--archive {place}: {error}")))
     };
     let archive = config.archive.as_deref().map(open).transpose()?;

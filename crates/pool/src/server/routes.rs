@@ -72,6 +72,7 @@ fn leader_routes() -> OpenApiRouter<Server> {
         .routes(routes!(history::verify))
         .routes(routes!(archive::store))
         .routes(routes!(archive::restore))
+        .routes(routes!(archive::prune))
         .routes(routes!(hosts::list))
         .routes(routes!(hosts::forget))
         .routes(routes!(hosts::drain, hosts::undrain))

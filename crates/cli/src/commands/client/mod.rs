@@ -25,6 +25,7 @@ use trimtab_launcher::failure::{Failure, Outcome};
 use trimtab_pool::api::{ID_PREFIX, JobStatus, QueueEntry};
 use trimtab_pool::{Client, ClientError};
 
+pub use self::archive::prepare_archive;
 pub use self::follow::until_done;
 pub use self::submit::{DryRun, JobFile, describe_estimate};
 use crate::output::Output;
@@ -60,8 +61,8 @@ pub enum Command {
     Cancel(Target),
     /// Forget a job that has ended, and free its space
     Delete(control::DeleteArgs),
-    /// Copy a job to the pool's archive now
-    Archive(Target),
+    /// Copy a job to the pool's archive now, or make or prune an archive
+    Archive(archive::Args),
     /// Bring a job from the archive into the pool
     Restore(archive::RestoreArgs),
     /// List the pool's hosts
@@ -91,7 +92,7 @@ impl Command {
             Self::Resume(target) => control::run(target, Client::resume, output).await,
             Self::Cancel(target) => control::run(target, Client::cancel, output).await,
             Self::Delete(args) => control::delete(args, output).await,
-            Self::Archive(target) => archive::store(target, output).await,
+            Self::Archive(args) => archive::run(args, output).await,
             Self::Restore(args) => archive::restore(args, output).await,
             Self::Hosts(pool) => hosts::list(pool, output).await,
             Self::Drain(args) => hosts::drain(args, output).await,

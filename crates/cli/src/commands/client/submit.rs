@@ -149,17 +149,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
             }
         }
     }
-    for (key, path) in spec.paths_mut() {
-        // A folder that is not on this machine is left for the server to find under its data roots.
-        if path.exists() {
-            *path = std::path::absolute(&*path)?;
-        }
-        if path.to_str().is_none() {
-            return Err(Failure::bad_input(format!(
-                "`{key}` leads to a folder whose path is not UTF-8; rename it"
-            )));
-        }
-    }
+    make_paths_absolute(&mut spec)?;
     let submission = Submission::new(args.id, &spec, code);
     let session = args.pool.connect().await?;
     if let Some(speeds) = args.dry_run.speeds() {
@@ -171,6 +161,32 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     let report = session.client.with_timeout(std::time::Duration::ZERO).report(&job.id).await;
     report.iter().flat_map(|it| &it.warnings).for_each(|it| output.note(format_args!("warning: {it}")));
     show_queued(session, &args.pool, &job, args.no_wait, output).await
+}
+
+fn make_paths_absolute(spec: &mut JobSpec) -> Outcome {
+    for (key, path) in spec.paths_mut() {
+        // A folder that is not on this machine is left for the server to find under its data roots.
+        if path.exists() {
+            *path = std::path::absolute(&*path)?;
+        }
+        if path.to_str().is_none() {
+            return Err(Failure::bad_input(format!(
+                "`{key}` leads to a folder whose path is not UTF-8; rename it"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// The submission of a job that has been admitted before.
+pub(super) fn read_admitted(path: PathBuf, sets: Vec<String>) -> Outcome<Submission> {
+    let (mut spec, code, asked) =
+        JobFile { path, hosts: None, sets, other_keys: false }.read_unprobed(true)?;
+    if let Some(code) = &code {
+        probe_own_model(&mut spec, code, &[], Asked { is_admitted: true, ..asked })?;
+    }
+    make_paths_absolute(&mut spec)?;
+    Ok(Submission::new(None, &spec, code))
 }
 
 /// Says that `job` is queued, and follows it if that is wanted and possible.

@@ -1,0 +1,127 @@
+//! Fills the gaps in a job's history with the files that were merged into the lost ones.
+//!
+//! Invariant: each list of files still covers the same steps, or the same bytes of a drop log, each exactly once.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::saved::fork::{Names, Share};
+use trimtab_checkpoint::saved::history::{self, Section};
+use trimtab_checkpoint::saved::{Manifest, Segment};
+use trimtab_history::sealed;
+
+use crate::ArchiveError;
+
+/// One file of the records, of the drops or of a rank's drop log.
+#[derive(Clone)]
+pub(crate) struct Piece {
+    /// Which of those it is part of, in that order.
+    list: usize,
+    /// Its steps, or its bytes in a drop log.
+    range: Range<u64>,
+    pub file: FileId,
+    index: Option<Section>,
+}
+
+const LISTS_OF_STEPS: usize = 2;
+
+impl Piece {
+    /// No earlier step has history in it.
+    pub fn first_step(&self) -> u64 {
+        if self.list < LISTS_OF_STEPS { self.range.start } else { 1 }
+    }
+
+    /// What stands for a `range` of this lost piece. No content has its name.
+    fn gap(&self, range: Range<u64>) -> Self {
+        let (step, bytes) = match self.list < LISTS_OF_STEPS {
+            true => (range.end - 1, self.file.bytes),
+            false => (self.file.step, range.end - range.start),
+        };
+        let file = Names { job: &self.file.job, step }.lost(&self.file, Share::Bytes(bytes));
+        Self { list: self.list, range, file, index: None }
+    }
+}
+
+/// The history that `manifest` names, in order.
+pub(crate) fn pieces(manifest: &Manifest) -> Vec<Piece> {
+    let mut pieces = Vec::new();
+    for (list, segments) in [&manifest.records, &manifest.drops].into_iter().enumerate() {
+        for Segment { first_step, file, index } in segments.iter().cloned() {
+            pieces.push(Piece { list, range: first_step..file.step.saturating_add(1), file, index });
+        }
+    }
+    for (rank, log) in manifest.drop_logs.iter().enumerate() {
+        let mut end = 0_u64;
+        for file in log.iter().cloned() {
+            let range = end..end.saturating_add(file.bytes);
+            end = range.end;
+            pieces.push(Piece { list: LISTS_OF_STEPS + rank, range, file, index: None });
+        }
+    }
+    pieces
+}
+
+/// The inverse of [`pieces`].
+pub(crate) fn set_pieces(manifest: &mut Manifest, pieces: Vec<Piece>) {
+    (manifest.records, manifest.drops) = Default::default();
+    manifest.drop_logs.iter_mut().for_each(Vec::clear);
+    for Piece { list, range, file, index } in pieces {
+        match list {
+            0 => manifest.records.push(Segment { first_step: range.start, file, index }),
+            1 => manifest.drops.push(Segment { first_step: range.start, file, index }),
+            _ => manifest.drop_logs[list - LISTS_OF_STEPS].push(file),
+        }
+    }
+}
+
+/// The pieces of one history, as its earlier manifests named them.
+#[derive(Default)]
+pub(crate) struct Earlier(BTreeMap<(usize, u64, u64), Piece>);
+
+impl Earlier {
+    pub fn add(&mut self, piece: Piece) {
+        self.0.entry((piece.list, piece.range.start, piece.range.end)).or_insert(piece);
+    }
+
+    /// Those that lie inside `lost`, by their starts, and the longest of each start first.
+    pub fn inside(&self, lost: &Piece) -> Vec<&Piece> {
+        let Piece { list, range, .. } = lost;
+        let later = self.0.range((*list, range.start, 0)..).map(|(_, piece)| piece);
+        let begun = later.take_while(|it| it.list == *list && it.range.start < range.end);
+        let mut inside = Vec::from_iter(begun.filter(|it| it.range.end <= range.end && !it.range.is_empty()));
+        inside.sort_by_key(|it| (it.range.start, std::cmp::Reverse(it.range.end)));
+        inside
+    }
+}
+
+/// What takes the place of `lost`, given the readable pieces [inside](Earlier::inside) it. Each says whether it is a gap.
+pub(crate) fn fill(lost: &Piece, inside: &[&Piece]) -> Vec<(Piece, bool)> {
+    if inside.is_empty() {
+        return vec![(lost.clone(), true)];
+    }
+    let (mut filled, mut end) = (Vec::new(), lost.range.start);
+    for &piece in inside {
+        if piece.range.start >= end {
+            filled.extend((piece.range.start > end).then(|| (lost.gap(end..piece.range.start), true)));
+            filled.push((piece.clone(), false));
+            end = piece.range.end;
+        }
+    }
+    filled.extend((end < lost.range.end).then(|| (lost.gap(end..lost.range.end), true)));
+    filled
+}
+
+/// The entries of the segment in `file`, one for each step.
+pub(crate) async fn entries(
+    file: &FileId,
+    content: Bytes,
+    is_sealed: bool,
+) -> Result<Vec<Bytes>, ArchiveError> {
+    if !is_sealed {
+        return Ok(history::entries(content).collect());
+    }
+    let decoded = tokio::task::spawn_blocking(|| sealed::records(content, 0..usize::MAX)).await;
+    decoded.ok().and_then(Result::ok).ok_or_else(|| ArchiveError::Damaged(file.to_string()))
+}

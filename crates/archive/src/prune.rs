@@ -1,0 +1,349 @@
+//! Deletes what later indices have superseded. Servers may go on writing meanwhile.
+//!
+//! Invariants:
+//! - An index goes only if those that stay give its kept steps, its last step if its job had ended, its history and its marks,
+//!   and only once all of their files have been read back intact. It gives way only to indices that rank before it, so two
+//!   prunes never remove each other's reasons.
+//! - Indices go before their files, so a prune can be killed at any point.
+//! - A file is first set aside, where readers find it and writers do not. It is deleted only if no index leads to it after that.
+//!   A writer looks for its files after it has written its index, so either it sees that a file has left and copies it again, or
+//!   the prune sees its index and puts the file back.
+//! - A file that no index has led to may be part of a copy in progress, so it stays for a day.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use futures::FutureExt;
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::FileId;
+use trimtab_coordinator::DesiredState;
+use utoipa::ToSchema;
+
+use crate::catalog::{Catalog, Entry};
+use crate::check::ReadRate;
+use crate::index::IndexName;
+use crate::objects::{FILES, INDICES, PRUNED, file_path, folder_of};
+use crate::{Archive, ArchiveError, folder, history, if_intact};
+
+const LEFTOVERS_STAY: Duration = Duration::from_secs(24 * 3600);
+
+/// What a prune has removed, or would remove.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Pruned {
+    /// If so, nothing was changed.
+    pub dry_run: bool,
+    /// The jobs that had something to remove, or that could not be pruned.
+    pub jobs: Vec<PrunedJob>,
+}
+
+/// What a prune has removed of one job, or would remove.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PrunedJob {
+    /// The job's id in the archive.
+    pub id: String,
+    /// The steps that can then no longer be restored. The job neither kept them nor ended with them.
+    pub steps: Vec<u64>,
+    /// How many indices.
+    pub indices: usize,
+    /// How many other files.
+    pub files: usize,
+    /// The size of those files.
+    pub bytes: u64,
+    /// Why the job could not be pruned.
+    pub problem: Option<String>,
+}
+
+/// What a manifest says of its step's state.
+struct State {
+    digest: [u8; 32],
+    shards: Vec<FileId>,
+}
+
+/// The pruning of one job.
+struct Pruner<'a> {
+    archive: &'a Archive,
+    id: &'a JobId,
+    now: SystemTime,
+    /// By manifest, since every index names all the kept ones again.
+    states: BTreeMap<FileId, State>,
+}
+
+/// What some indices lead to.
+#[derive(Default)]
+struct Reach {
+    indices: BTreeSet<IndexName>,
+    files: BTreeSet<FileId>,
+    steps: BTreeSet<u64>,
+    /// The manifests whose shards are all among the `files`.
+    whole: BTreeSet<FileId>,
+}
+
+impl Archive {
+    /// Removes the steps that were the newest when they were archived, and that their jobs did not keep. A job with any damage
+    /// is left alone, since an earlier step may then be the best that is left.
+    pub async fn prune(&self, dry_run: bool) -> Result<Pruned, ArchiveError> {
+        self.prune_at(SystemTime::now(), dry_run).boxed().await
+    }
+
+    pub(crate) async fn prune_at(&self, now: SystemTime, dry_run: bool) -> Result<Pruned, ArchiveError> {
+        self.check_marker().await?;
+        let mut jobs = Vec::new();
+        for id in self.jobs().await? {
+            let outcome = Pruner { archive: self, id: &id, now, states: BTreeMap::new() }.run(dry_run).await;
+            let job = outcome.unwrap_or_else(|error| PrunedJob {
+                problem: Some(error.to_string()),
+                ..PrunedJob::default()
+            });
+            if job != PrunedJob::default() {
+                jobs.push(PrunedJob { id: id.to_string(), ..job });
+            }
+        }
+        Ok(Pruned { dry_run, jobs })
+    }
+
+    async fn remove(&self, path: &Path) -> Result<(), ArchiveError> {
+        if_intact(self.objects.delete(path).await.map_err(Into::into)).map(drop)
+    }
+
+    /// Gives `file` another path. Returns false if it was not there, or if a request to delete `from` may yet arrive.
+    async fn move_file(&self, file: &FileId, from: &Path, to: &Path) -> Result<bool, ArchiveError> {
+        let moving = async {
+            if self.folder.is_some() {
+                return Ok(self.objects.rename(from, to).await.map(|()| true)?);
+            }
+            self.transfer(file, async { Ok(self.unhurried.copy(from, to).await?) }).await?;
+            match self.without_retries.delete(from).await {
+                Ok(()) => Ok(true),
+                Err(_) => self.remove(from).await.map(|()| false),
+            }
+        };
+        Ok(if_intact(moving.await)?.unwrap_or(false))
+    }
+}
+
+impl Pruner<'_> {
+    async fn run(mut self, dry_run: bool) -> Result<PrunedJob, ArchiveError> {
+        let catalog = self.archive.catalog(self.id).await?;
+        let (staying, going) = self.sort_indices(&catalog).await?;
+        // Files of a later step than any index has may be all that is left of it.
+        let last_step = staying.steps.last().copied();
+        let is_spent = |(file, written): &(&FileId, &SystemTime)| {
+            let is_a_leftover = Some(file.step) <= last_step && self.is_old(**written);
+            !staying.files.contains(file) && (going.files.contains(file) || is_a_leftover)
+        };
+        let spent = Vec::from_iter(catalog.files.iter().filter(is_spent).map(|(file, _)| file));
+        let (mut set_aside, unfinished) =
+            (self.left_by_other_prunes(&catalog), self.unfinished_files().await);
+        let unneeded = set_aside.iter().map(|(file, _)| file).filter(|file| !staying.files.contains(file));
+        let sizes = unneeded.chain(spent.iter().copied()).map(|file| file.bytes);
+        let sizes = Vec::from_iter(sizes.chain(unfinished.iter().map(|(_, bytes)| *bytes)));
+        let report = PrunedJob {
+            steps: going.steps.difference(&staying.steps).copied().collect(),
+            indices: going.indices.len(),
+            files: sizes.len(),
+            bytes: sizes.iter().sum(),
+            ..PrunedJob::default()
+        };
+        if report != PrunedJob::default() {
+            self.check_intact(&catalog, &staying.files).await?;
+        }
+        if dry_run {
+            return Ok(report);
+        }
+        for path in Vec::from_iter(going.indices.iter().flat_map(|name| &catalog.indices[name])) {
+            self.archive.remove(path).await?;
+        }
+        let run = self.fresh_folder()?;
+        for file in spent {
+            let from = file_path(file);
+            let aside = run.clone().join(from.parts().next_back().expect("it has a name"));
+            // Otherwise the copy stays for a later prune, by when no request is on its way any more.
+            if self.archive.move_file(file, &from, &aside).await? {
+                set_aside.push((file.clone(), aside));
+            }
+        }
+        self.delete_unless_needed(set_aside, staying).await?;
+        for (path, _) in unfinished {
+            tokio::fs::remove_file(path).await?;
+        }
+        Ok(report)
+    }
+
+    /// Gives what stays and what goes.
+    async fn sort_indices(&mut self, catalog: &Catalog) -> Result<(Reach, Reach), ArchiveError> {
+        let (mut staying, mut going) = (Reach::default(), Reach::default());
+        for lineage in catalog.lineages() {
+            let mut given = Given::default();
+            for step in catalog.steps(lineage) {
+                for entry in self.archive.entries(catalog, lineage, step).await? {
+                    self.read_states(&entry).await?;
+                    let lasting = lasting_steps(&entry).map(|name| (name.step, self.states[name].digest));
+                    let is_needed = given.add(&entry, lasting.collect());
+                    self.extend(if is_needed { &mut staying } else { &mut going }, &entry, catalog);
+                }
+            }
+        }
+        let is_damaged = |name: &&IndexName| !staying.indices.contains(name) && !going.indices.contains(name);
+        let damaged = catalog.indices.keys().find(is_damaged).map(|name| name.step);
+        match damaged.or(catalog.damaged_unnumbered_step) {
+            None => Ok((staying, going)),
+            Some(step) => Err(ArchiveError::conflict(format!(
+                "an index of step {step} is damaged, so what it needs is unknown; remove it by hand to give that up"
+            ))),
+        }
+    }
+
+    /// Fails if a manifest that `entry` leads to is damaged.
+    async fn read_states(&mut self, entry: &Entry) -> Result<(), ArchiveError> {
+        let earlier = entry.manifest.iter().flat_map(|it| it.earlier());
+        for name in Vec::from_iter(earlier.chain([&entry.index.manifest])) {
+            if entry.manifest.is_none() || !self.states.contains_key(name) && !entry.index.lost.contains(name)
+            {
+                let manifest = self.archive.whole_manifest(name).await?.filter(|_| entry.manifest.is_some());
+                let manifest = manifest.ok_or_else(|| ArchiveError::Damaged(name.to_string()))?;
+                let shards = manifest.shard_files().cloned().collect();
+                self.states.insert(name.clone(), State { digest: manifest.digest().into(), shards });
+            }
+        }
+        Ok(())
+    }
+
+    fn extend(&self, reach: &mut Reach, Entry { name, index, manifest }: &Entry, catalog: &Catalog) {
+        let is_there = |file: &&FileId| !index.lost.contains(file);
+        reach.indices.insert(*name);
+        reach.files.extend(manifest.iter().flat_map(|it| it.history_files()).filter(is_there).cloned());
+        for name in manifest.iter().flat_map(|it| it.earlier()).chain([&index.manifest]) {
+            if !is_there(&name) {
+                // A disk may return with the manifest alone.
+                let of_its_step = catalog.files.keys().filter(|file| file.step == name.step);
+                reach.files.extend(of_its_step.filter(is_there).cloned());
+            } else if !reach.whole.contains(name) {
+                reach.files.extend(self.states[name].shards.iter().chain([name]).filter(is_there).cloned());
+                reach.steps.insert(name.step);
+                reach.whole.extend(index.lost.is_empty().then(|| name.clone()));
+            }
+        }
+    }
+
+    async fn check_intact(&self, catalog: &Catalog, files: &BTreeSet<FileId>) -> Result<(), ArchiveError> {
+        let (in_place, elsewhere): (Vec<_>, Vec<_>) =
+            files.iter().cloned().partition(|it| catalog.files.contains_key(it));
+        for file in elsewhere {
+            self.archive.read(&file).await?;
+        }
+        let damaged = self.archive.damaged_files(in_place, ReadRate::Unlimited).await?;
+        damaged.first().map_or(Ok(()), |file| Err(ArchiveError::Damaged(file.to_string())))
+    }
+
+    /// Deletes the files that are `set_aside`, and puts back those that any index leads to now.
+    async fn delete_unless_needed(
+        &mut self,
+        set_aside: Vec<(FileId, Path)>,
+        mut needed: Reach,
+    ) -> Result<(), ArchiveError> {
+        if set_aside.is_empty() {
+            return Ok(());
+        }
+        let (archive, catalog) = (self.archive, self.archive.catalog(self.id).await?);
+        for name in catalog.indices.keys() {
+            if !needed.indices.contains(name) {
+                for entry in archive.entries(&catalog, name.lineage, name.step).await? {
+                    self.read_states(&entry).await?;
+                    self.extend(&mut needed, &entry, &catalog);
+                }
+            }
+            if !needed.indices.contains(name) {
+                return Err(ArchiveError::Damaged(format!("the index {name}")));
+            }
+        }
+        for (file, path) in set_aside {
+            if needed.files.contains(&file)
+                && let Some(read) = if_intact(archive.read_at(&path, &file).await)?
+            {
+                archive.write(&file, read.bytes().clone()).await?;
+            }
+            archive.remove(&path).await?;
+            if let Some((root, run)) = archive.folder.as_ref().zip(path.parent()) {
+                // This succeeds after the last file.
+                let _ = tokio::fs::remove_dir(root.join(run.as_ref())).await;
+            }
+        }
+        Ok(())
+    }
+
+    fn is_old(&self, time: SystemTime) -> bool {
+        self.now.duration_since(time).is_ok_and(|age| age >= LEFTOVERS_STAY)
+    }
+
+    /// Its name has the time, since a file that is renamed keeps its own.
+    fn fresh_folder(&self) -> Result<Path, ArchiveError> {
+        let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let random = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
+        Ok(folder_of(self.id).join(PRUNED).join(format!("{seconds}-{random:016x}")))
+    }
+
+    fn left_by_other_prunes(&self, catalog: &Catalog) -> Vec<(FileId, Path)> {
+        let set_aside_at = |path: &Path| {
+            let run = path.prefix_match(&folder_of(self.id).join(PRUNED))?.next()?;
+            SystemTime::UNIX_EPOCH
+                .checked_add(Duration::from_secs(run.as_ref().split_once('-')?.0.parse().ok()?))
+        };
+        let copies = catalog
+            .set_aside
+            .iter()
+            .flat_map(|(file, paths)| paths.iter().map(|it| (file.clone(), it.clone())));
+        copies.filter(|(_, path)| set_aside_at(path).is_some_and(|time| self.is_old(time))).collect()
+    }
+
+    /// Each comes with its size.
+    async fn unfinished_files(&self) -> Vec<(PathBuf, u64)> {
+        let Some(job) = self.archive.folder.as_ref().map(|root| root.join(folder_of(self.id).as_ref()))
+        else {
+            return Vec::new();
+        };
+        let list = move || [FILES, INDICES].map(|part| folder::unfinished_files(&job.join(part))).concat();
+        let files = tokio::task::spawn_blocking(list).await.unwrap_or_default().into_iter();
+        let old = files.filter(|(_, found)| found.modified().is_ok_and(|time| self.is_old(time)));
+        old.map(|(path, found)| (path, found.len())).collect()
+    }
+}
+
+/// The manifests of the steps that `entry` keeps, and of its own if its job had ended there.
+fn lasting_steps(entry: &Entry) -> impl Iterator<Item = &FileId> {
+    let (submission, own) = (&entry.index.submission, &entry.index.manifest);
+    let goes_on = matches!(submission.desired_state, DesiredState::Run | DesiredState::Pause)
+        && own.step < submission.job.spec.steps;
+    entry.kept().chain((!goes_on).then_some(own))
+}
+
+/// What the indices that stay give, of those of one job that have been seen so far.
+#[derive(Default)]
+struct Given {
+    /// Each lasting step, with its digest.
+    steps: BTreeSet<(u64, [u8; 32])>,
+    /// For each index, the history that it lacks, with the first step of each file.
+    gaps: Vec<Vec<(u64, FileId)>>,
+}
+
+impl Given {
+    /// Returns whether `entry` gives more. No earlier call may have been for an earlier step.
+    fn add(&mut self, entry: &Entry, lasting: BTreeSet<(u64, [u8; 32])>) -> bool {
+        let index = &entry.index;
+        let has_some_of = |(first_step, file): &(u64, FileId)| {
+            *first_step <= index.manifest.step && !index.lost.contains(file)
+        };
+        let has_more_history = self.gaps.iter().all(|gaps| gaps.iter().any(has_some_of));
+        let gives_more = has_more_history || !lasting.is_subset(&self.steps);
+        if gives_more {
+            let pieces = entry.manifest.iter().flat_map(history::pieces);
+            let gaps = pieces.filter(|piece| index.lost.contains(&piece.file));
+            self.gaps.push(gaps.map(|piece| (piece.first_step(), piece.file)).collect());
+            self.steps.extend(lasting);
+        }
+        gives_more
+    }
+}

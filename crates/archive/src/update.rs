@@ -1,0 +1,307 @@
+//! Brings the archive up to a job's newest saved step.
+//!
+//! Invariant: an update succeeds only if, after its index was written, the archive had its marker, that index, and every file
+//! that the index leads to and does not list as lost. [`prune`](crate::prune) relies on that order.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::{FileId, Kind, Source};
+use trimtab_checkpoint::saved::Manifest;
+use trimtab_coordinator::{DesiredState, Leader, SavedStep, Submission};
+use utoipa::ToSchema;
+
+use crate::catalog::Catalog;
+use crate::check::ReadRate;
+use crate::index::{Index, is_state};
+use crate::lineage::Lineage;
+use crate::{Archive, ArchiveError, FILES_AT_ONCE, if_intact};
+
+const DELETION_POLL: Duration = Duration::from_secs(1);
+const CONFIRMATION_ATTEMPTS: usize = 3;
+
+/// What the archive holds of a job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Archived {
+    /// The job's id, by which it is restored.
+    pub id: String,
+    /// Its newest archived step.
+    pub step: u64,
+    /// The files that it consists of.
+    pub files: usize,
+    /// How much of them had to be copied this time.
+    pub copied_bytes: u64,
+    /// The files of its history or of its earlier steps that the pool has lost, and that the archive therefore lacks.
+    #[serde(default)]
+    pub lost_files: usize,
+    /// The one of those that matters most.
+    #[serde(skip)]
+    lost_file: Option<FileId>,
+}
+
+/// One server's use of an archive. It is cheap to clone.
+#[derive(Clone)]
+pub struct Archiver {
+    /// Where it keeps the jobs.
+    pub archive: Archive,
+    pub(crate) pool_id: Arc<str>,
+    turns: Arc<Mutex<BTreeMap<JobId, Weak<tokio::sync::Mutex<()>>>>>,
+    /// The jobs whose last update by this server left files out, and when that was.
+    pub(crate) gaps: Arc<Mutex<BTreeMap<JobId, Instant>>>,
+}
+
+/// The files to archive, each with the chunk to replay if no host has it.
+type Files = BTreeMap<FileId, Option<Source>>;
+
+/// What an update has done so far.
+#[derive(Default)]
+struct Copied {
+    bytes: u64,
+    /// The files that neither the pool nor the archive has.
+    lost: BTreeSet<FileId>,
+}
+
+impl Archiver {
+    /// For a server of the pool with this id.
+    pub fn new(archive: Archive, pool_id: &str) -> Self {
+        Self { archive, pool_id: pool_id.into(), turns: Arc::default(), gaps: Arc::default() }
+    }
+
+    /// Brings the archive up to the job's newest saved step, with its kept steps and all its history.
+    /// Reads back what is there already of those, and replaces what is damaged.
+    pub async fn store(&self, leader: &Leader, id: &JobId) -> Result<Archived, ArchiveError> {
+        self.archive.check_marker().await?;
+        let files = self.replaceable_files(leader, id).boxed().await?;
+        let damaged = self.archive.damaged_files(files, ReadRate::Unlimited).await?;
+        let _turn = self.turn(id).lock_owned().await;
+        self.update(leader, id, &damaged).await
+    }
+
+    /// Likewise, but fails if the archive then lacks any file. A disk may yet return with that, or read it again.
+    pub async fn store_to_delete(&self, leader: &Leader, id: &JobId) -> Result<(), ArchiveError> {
+        let Archived { step, lost_file: Some(file), .. } = self.store(leader, id).await? else {
+            return Ok(());
+        };
+        let what = if is_state(&file) { format!("step {}", file.step) } else { "its history".into() };
+        Err(ArchiveError::conflict(format!(
+            "step {step} is archived, but not all of {what}, since no present disk has a good copy of {file}"
+        )))
+    }
+
+    /// A server's updates of one job take turns, only so that they send no file twice.
+    pub(crate) fn turn(&self, id: &JobId) -> Arc<tokio::sync::Mutex<()>> {
+        let mut turns = self.turns.lock();
+        turns.retain(|_, turn| turn.strong_count() > 0);
+        let turn = turns.get(id).and_then(Weak::upgrade).unwrap_or_default();
+        turns.insert(id.clone(), Arc::downgrade(&turn));
+        turn
+    }
+
+    /// The archived files that are still part of the job in the pool.
+    pub(crate) async fn replaceable_files(
+        &self,
+        leader: &Leader,
+        id: &JobId,
+    ) -> Result<Vec<FileId>, ArchiveError> {
+        let catalog = self.archive.catalog(id).await?;
+        let named = async { self.files_of(&leader.open(id, None).await?, &catalog).await };
+        let named = unless_deleted(leader, id, named.boxed()).await?;
+        Ok(named.into_keys().filter(|file| catalog.files.contains_key(file)).collect())
+    }
+
+    /// Copies the files that the archive lacks, and those in `damaged`. It does not check the others.
+    pub(crate) async fn update(
+        &self,
+        leader: &Leader,
+        id: &JobId,
+        damaged: &BTreeSet<FileId>,
+    ) -> Result<Archived, ArchiveError> {
+        let archived = unless_deleted(leader, id, self.copy_job(leader, id, damaged).boxed()).await?;
+        match archived.lost_files {
+            0 => self.gaps.lock().remove(id),
+            _ => self.gaps.lock().insert(id.clone(), Instant::now()),
+        };
+        Ok(archived)
+    }
+
+    async fn copy_job(
+        &self,
+        leader: &Leader,
+        id: &JobId,
+        damaged: &BTreeSet<FileId>,
+    ) -> Result<Archived, ArchiveError> {
+        let archive = &self.archive;
+        archive.check_marker().await?;
+        let (job, saved) = (leader.job(id)?, leader.open(id, None).await?);
+        archive.close_job(id).await;
+        let mut catalog = archive.catalog(id).await?;
+        let mut lineage = archive.lineage_of(leader, &job, &catalog).boxed().await?;
+        let (named, mut copied) = (self.files_of(&saved, &catalog).await?, Copied::default());
+        let is_due = |file: &FileId| !catalog.files.contains_key(file) || damaged.contains(file);
+        if self.copy_files(&saved, &named, is_due, &mut copied).await? {
+            // Copying may have taken hours, in which another pool may have taken the id.
+            catalog = archive.catalog(id).await?;
+            lineage = archive.lineage_of(leader, &job, &catalog).boxed().await?;
+        }
+
+        let (pool, manifest) = (Some(self.pool_id.to_string()), saved.manifest_id().clone());
+        let submission = self.submission_to_archive(job.submission, &manifest, &catalog, lineage).await?;
+        let index = Index { submission, pool, manifest, lost: copied.lost.clone() };
+        for _ in 0..CONFIRMATION_ATTEMPTS {
+            let lost = copied.lost.clone();
+            let name =
+                archive.add_index(&catalog, lineage, &Index { lost: lost.clone(), ..index.clone() }).await?;
+            catalog = archive.catalog(id).await?;
+            archive.check_marker().await?;
+            let is_gone = |file: &FileId| !catalog.files.contains_key(file) && !lost.contains(file);
+            if !self.copy_files(&saved, &named, is_gone, &mut copied).await?
+                && catalog.indices.contains_key(&name)
+            {
+                let lost_files = lost.len();
+                if lost_files > 0 {
+                    tracing::warn!(job = %id, "the archive lacks {lost_files} files of the history or of earlier steps, which the pool has lost");
+                }
+                return Ok(Archived {
+                    id: id.to_string(),
+                    step: name.step,
+                    files: named.len() - lost_files,
+                    copied_bytes: copied.bytes,
+                    lost_files,
+                    lost_file: lost.into_iter().min_by_key(|file| !is_state(file)),
+                });
+            }
+        }
+        Err(ArchiveError::conflict(format!("the files of job {id} keep vanishing from the archive")))
+    }
+
+    /// Returns whether any of those `named` was due.
+    async fn copy_files(
+        &self,
+        saved: &SavedStep,
+        named: &Files,
+        is_due: impl Fn(&FileId) -> bool,
+        copied: &mut Copied,
+    ) -> Result<bool, ArchiveError> {
+        let (manifests, others): (Vec<_>, Vec<_>) =
+            named.keys().filter(|file| is_due(file)).partition(|file| file.kind == Kind::Manifest);
+        // A restore that has no index to go by begins from a manifest, so those come after their files too.
+        for files in [&others, &manifests] {
+            let copies =
+                Vec::from_iter(files.iter().map(|file| self.copy_out(saved, file, &named[*file]).boxed()));
+            let outcomes: Vec<_> = stream::iter(copies).buffer_unordered(FILES_AT_ONCE).try_collect().await?;
+            for (file, is_copied) in outcomes {
+                if is_copied {
+                    copied.bytes += file.bytes;
+                } else {
+                    copied.lost.insert(file);
+                }
+            }
+        }
+        Ok(manifests.len() + others.len() > 0)
+    }
+
+    /// Gives `false` for a file of the history or of an earlier step that both the pool and the archive have lost.
+    async fn copy_out(
+        &self,
+        saved: &SavedStep,
+        file: &FileId,
+        to_replay: &Option<Source>,
+    ) -> Result<(FileId, bool), ArchiveError> {
+        let read = match to_replay {
+            Some(source) => saved.read(source, file.step).await,
+            None => saved.file(file).await.map(|file| file.bytes().clone()),
+        };
+        let bytes = match read {
+            Err(_) if saved.is_lost_from_the_past(file, to_replay.as_ref()) => {
+                match if_intact(self.archive.read(file).await)? {
+                    Some(archived) => archived.bytes().clone(),
+                    None => return Ok((file.clone(), false)),
+                }
+            }
+            read => read?,
+        };
+        self.archive.write(file, bytes).await?;
+        Ok((file.clone(), true))
+    }
+
+    /// The files of `saved`, of its history and of its earlier steps.
+    async fn files_of(&self, saved: &SavedStep, catalog: &Catalog) -> Result<Files, ArchiveError> {
+        let (id, newest) = (saved.manifest_id(), saved.manifest());
+        let mut files = BTreeMap::from_iter(saved.whole_shards(id, newest));
+        files.extend(newest.history_files().chain([id]).map(|file| (file.clone(), None)));
+        for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
+            let manifest = match saved.file(&earlier).await {
+                Ok(file) => Some(Manifest::from_file(&file)?),
+                Err(error) => match self.archive.manifest_if_intact(&earlier).await? {
+                    None if !saved.is_lost_from_the_past(&earlier, None) => return Err(error.into()),
+                    archived => archived,
+                },
+            };
+            match manifest {
+                Some(manifest) => files.extend(saved.whole_shards(&earlier, &manifest)),
+                // A disk may return with the manifest alone.
+                None => {
+                    let is_of_it = |file: &&FileId| file.kind == Kind::Shard && file.step == earlier.step;
+                    for shard in catalog.files.keys().filter(is_of_it) {
+                        files.entry(shard.clone()).or_default();
+                    }
+                }
+            }
+            files.insert(earlier, None);
+        }
+        Ok(files)
+    }
+
+    /// A restore may have fitted the job's paths, hosts and copies to this pool. The archived ones stay until it has trained here.
+    async fn submission_to_archive(
+        &self,
+        mut ours: Submission,
+        manifest: &FileId,
+        catalog: &Catalog,
+        lineage: Lineage,
+    ) -> Result<Submission, ArchiveError> {
+        if ours.desired_state.is_deleted() {
+            ours.desired_state = DesiredState::Cancel;
+        }
+        if ours.initial_step.as_ref().is_none_or(|initial| initial.manifest != *manifest) {
+            return Ok(ours);
+        }
+        let Some(index) = self.archive.newest_index(catalog, lineage).await? else { return Ok(ours) };
+        let (spec, mut archived) =
+            (&mut Arc::make_mut(&mut ours.job).spec, index.submission.job.spec.clone());
+        if spec.save.copies != archived.save.copies {
+            // Whether a number of copies is valid depends on the hosts.
+            (spec.hosts, spec.save.copies) = (archived.hosts, archived.save.copies);
+        }
+        for ((_, path), (_, archived)) in spec.paths_mut().zip(archived.paths_mut()) {
+            path.clone_from(archived);
+        }
+        Ok(ours)
+    }
+}
+
+/// Gives `work` up once the job is deleted, since it pins the job's files, and the archive may never answer.
+async fn unless_deleted<T>(
+    leader: &Leader,
+    id: &JobId,
+    work: impl Future<Output = Result<T, ArchiveError>>,
+) -> Result<T, ArchiveError> {
+    let deletion = async {
+        loop {
+            tokio::time::sleep(DELETION_POLL).await;
+            if let Err(error) = leader.with_deleted_jobs().job(id) {
+                return Err(error.into());
+            }
+        }
+    };
+    tokio::select! {
+        outcome = work => outcome,
+        outcome = deletion => outcome,
+    }
+}
