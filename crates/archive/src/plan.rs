@@ -265,6 +265,7 @@ impl Plan {
         let Some(lineage) = lineage else { return Ok(others) };
         for step in self.catalog.steps(lineage) {
             for entry in archive.entries(&self.catalog, lineage, step).await? {
+                self.index.submission.marks.merge(&entry.index.submission.marks);
                 for kept in entry.kept() {
                     others.kept.entry(kept.step).or_default().insert(kept.clone());
                 }

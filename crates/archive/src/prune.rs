@@ -20,7 +20,7 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::FileId;
-use trimtab_coordinator::DesiredState;
+use trimtab_coordinator::{DesiredState, Marks};
 use utoipa::ToSchema;
 
 use crate::catalog::{Catalog, Entry};
@@ -327,6 +327,7 @@ struct Given {
     steps: BTreeSet<(u64, [u8; 32])>,
     /// For each index, the history that it lacks, with the first step of each file.
     gaps: Vec<Vec<(u64, FileId)>>,
+    marks: Marks,
 }
 
 impl Given {
@@ -337,7 +338,9 @@ impl Given {
             *first_step <= index.manifest.step && !index.lost.contains(file)
         };
         let has_more_history = self.gaps.iter().all(|gaps| gaps.iter().any(has_some_of));
-        let gives_more = has_more_history || !lasting.is_subset(&self.steps);
+        let marks = self.marks.clone();
+        self.marks.merge(&index.submission.marks);
+        let gives_more = has_more_history || self.marks != marks || !lasting.is_subset(&self.steps);
         if gives_more {
             let pieces = entry.manifest.iter().flat_map(history::pieces);
             let gaps = pieces.filter(|piece| index.lost.contains(&piece.file));

@@ -57,6 +57,10 @@ impl Archiver {
         let imported = &Mutex::default();
         loop {
             let mut submission = as_restored(plan.index.submission.clone());
+            submission.marks = submission.marks.up_to(plan.manifest.step);
+            if plan.index.pool.as_deref().is_some_and(|pool| pool != &*self.pool_id) {
+                submission.marks.leave_pool(plan.manifest.step);
+            }
             admit(Arc::make_mut(&mut submission.job));
             check_is_readable(&submission)?;
             let (copies, names, lost) = (submission.job.spec.save.copies, BTreeMap::new(), Mutex::default());

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{FileId, Kind, Source};
 use trimtab_checkpoint::saved::Manifest;
-use trimtab_coordinator::{DesiredState, Leader, SavedStep, Submission};
+use trimtab_coordinator::{DesiredState, Leader, Marks, SavedStep, Submission};
 use utoipa::ToSchema;
 
 use crate::catalog::Catalog;
@@ -54,6 +54,8 @@ pub struct Archiver {
     turns: Arc<Mutex<BTreeMap<JobId, Weak<tokio::sync::Mutex<()>>>>>,
     /// The jobs whose last update by this server left files out, and when that was.
     pub(crate) gaps: Arc<Mutex<BTreeMap<JobId, Instant>>>,
+    /// The marks of each job that this server has archived, as they were then.
+    pub(crate) marks: Arc<Mutex<BTreeMap<JobId, Marks>>>,
 }
 
 /// The files to archive, each with the chunk to replay if no host has it.
@@ -70,7 +72,8 @@ struct Copied {
 impl Archiver {
     /// For a server of the pool with this id.
     pub fn new(archive: Archive, pool_id: &str) -> Self {
-        Self { archive, pool_id: pool_id.into(), turns: Arc::default(), gaps: Arc::default() }
+        let (turns, gaps, marks) = Default::default();
+        Self { archive, pool_id: pool_id.into(), turns, gaps, marks }
     }
 
     /// Brings the archive up to the job's newest saved step, with its kept steps and all its history.
@@ -152,6 +155,8 @@ impl Archiver {
 
         let (pool, manifest) = (Some(self.pool_id.to_string()), saved.manifest_id().clone());
         let submission = self.submission_to_archive(job.submission, &manifest, &catalog, lineage).await?;
+        let marks = leader.marks(id).await?;
+        let submission = Submission { marks: marks.clone(), ..submission };
         let index = Index { submission, pool, manifest, lost: copied.lost.clone() };
         for _ in 0..CONFIRMATION_ATTEMPTS {
             let lost = copied.lost.clone();
@@ -163,6 +168,7 @@ impl Archiver {
             if !self.copy_files(&saved, &named, is_gone, &mut copied).await?
                 && catalog.indices.contains_key(&name)
             {
+                self.marks.lock().insert(id.clone(), marks);
                 let lost_files = lost.len();
                 if lost_files > 0 {
                     tracing::warn!(job = %id, "the archive lacks {lost_files} files of the history or of earlier steps, which the pool has lost");

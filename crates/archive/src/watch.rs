@@ -1,4 +1,4 @@
-//! Background archiving, which runs after each kept step, when a job ends, and when a check finds damage.
+//! Background archiving, which runs after each kept step, when a job ends or is marked, and when a check finds damage.
 //!
 //! It also completes the deletion of a job that could not be read when it was deleted.
 
@@ -105,12 +105,15 @@ impl Archiver {
         // A disk may return with what was left out. A running job's next kept step brings another attempt anyway.
         let retries_a_gap = job.state != JobState::Running
             && self.gaps.lock().get(&job.id).is_some_and(|at| at.elapsed() >= PAUSE_AFTER_FAILURE);
-        if *archived < due || damaged.is_some() || retries_a_gap {
+        let marks = self.marks.lock().get(&job.id).filter(|_| job.is_current).cloned();
+        let has_new_marks = marks.is_some() && marks != Some(leader.marks(&job.id).await?);
+        if *archived < due || damaged.is_some() || retries_a_gap || has_new_marks {
             match self.update(leader, &job.id, damaged.unwrap_or(&BTreeSet::new())).await {
                 // Trying again is of no use until the job has caught up, and then a step is due anyway.
                 Err(ahead @ ArchiveError::Ahead { .. }) => {
                     *archived = due;
                     self.gaps.lock().remove(&job.id);
+                    self.marks.lock().remove(&job.id);
                     tracing::warn!(job = %job.id, "not archived: {ahead}")
                 }
                 outcome => {

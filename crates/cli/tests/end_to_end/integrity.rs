@@ -307,9 +307,39 @@ fn a_restored_job_is_marked_when_a_host_of_its_new_pool_is_caught() {
     assert_eq!(workspace.run("status moved --dir pool")[0]["suspect"][0]["host"], FAULTY);
 }
 
-/// Known issue N1188.
 #[test]
-#[should_panic(expected = "a sound job is marked")]
+fn a_mark_that_is_made_after_a_job_was_archived_follows_it_to_another_pool() {
+    let workspace = Workspace::new();
+    start_next_pool(&workspace);
+    workspace.run(&format!("{LONG_JOB} moved"));
+    let_a_sound_host_join(&workspace, "moved");
+    let step = workspace.ask("archive moved")["step"].as_u64();
+    // Another pool takes the job over before the mark, and will archive a later step without it.
+    workspace.run("cluster up --dir unaware --hosts 2 --archive archive");
+    workspace.run("restore moved --dir unaware");
+    workspace.run(&format!("{LONG_JOB} other"));
+    catch_a_faulty_host_in(&workspace, "other");
+    let marks = workspace.ask("status moved")["suspect"].take();
+    assert_eq!(marks[0]["host"], FAULTY);
+    wait_until("an index with the mark", || {
+        let mut indices = crate::archive::indices(&workspace, "moved").into_iter();
+        indices.any(|index| fs::read_to_string(index).unwrap().contains("last_step_before"))
+    });
+    workspace.run("resume moved --dir unaware");
+    wait_until("a later step", || {
+        workspace.run("status moved --dir unaware")[0]["saved_step"].as_u64() > step
+    });
+    for command in ["pause moved", "archive moved", "archive prune", "cluster down"] {
+        workspace.run(&format!("{command} --dir unaware"));
+    }
+
+    start_next_pool(&workspace);
+    assert!(workspace.ask("restore moved")["saved_step"].as_u64() > step);
+    assert_eq!(workspace.ask("status moved")["suspect"], marks);
+    assert_eq!(workspace.try_run("verify moved --dir pool").status, Some(1));
+}
+
+#[test]
 fn a_restored_job_is_not_marked_for_a_host_that_only_has_the_name_of_one_of_its_own() {
     let workspace = Workspace::new();
     start_next_pool(&workspace);
