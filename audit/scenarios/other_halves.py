@@ -217,7 +217,10 @@ model.heads=4 model.kv_heads=1 model.head_dim=4 model.qk_norm=true model.attenti
 model.rotary_dim=4 model.document_mask=true model.end_of_text=3 model.seq_len=32 model.experts=9 model.top_k=3
 model.expert_width=32 model.shared_experts=3 model.routed_scaling_factor=2.0 model.dense_layers=1 model.dense_width=8
 model.tie_embeddings=true model.vocab=5000 model.norm_eps=0.1 model.gate=sigmoid model.router_projection=false
-model.gate_scale=2.0 model.init_std=0.5"""
+model.gate_scale=2.0 model.init_std=0.5 model.family=mixtral model.kv_lora_rank=4 model.q_lora_rank=4
+model.value_head_dim=4 model.rope_scaling={rope_type="linear",factor=2} model.rope_interleave=false model.expert_groups=2
+model.top_groups=2 model.normalize_gates=false model.embedding_multiplier=2.0 model.attention_multiplier=2.0
+model.residual_multiplier=2.0 model.logits_scaling=2.0"""
 FREE = """steps=6 tokens_per_step=512 name=other hosts=3 min_hosts=3 priority=2 optimizer.muon_momentum=0.5
 optimizer.schedule=cosine optimizer.min_lr_factor=0.5 optimizer.lr=0.1 optimizer.warmup_steps=1 optimizer.decay_share=0.9
 optimizer.betas=[0.5,0.6] optimizer.eps=1e-12 optimizer.weight_decay=0.5 optimizer.decay_norms=false optimizer.z_loss=0.1

@@ -199,7 +199,7 @@ def test_bad_input_names_the_key_or_file(cluster, spec, trained, root, tmp_path)
         ({"init.path": root / "more"}, "has model.layers.7.input_layernorm.weight .* does not use"),
         ({"init.path": root / "trained", "model.rope_theta": 5e5}, "computes something else.*rope_theta"),
         ({"init.path": root / "trained", "model.top_k": 3}, "computes something else.*top_k"),
-        ({"init.path": root / "yarn"}, "config.json has rope_scaling = .*needs null"),
+        ({"init.path": root / "yarn"}, "config.json has rope_scaling = .*missing field `factor`"),
         ({"init.path": root / "grouped"}, "has no tensor model.layers.0.self_attn.k_proj.weight"),
         ({"model.vocab": 299}, "`model.vocab` is 299"),
         ({"model.gate": "softmax", "model.qk_norm": True}, "`model.qk_norm` does not exist"),

@@ -1,16 +1,19 @@
-"""The real trainer against transformers' stock Ernie4_5_Moe and Glm4Moe classes, and torch.optim.
+"""The real trainer against transformers' stock classes, and torch.optim.
 
 crates/train/examples/oracle.rs takes the steps on three hosts. A step's gradient is read back from AdamW's
 first moment, so what is checked is what the optimizer really received. Errors are relative to each tensor's norm.
 """
 
+import contextlib
 import json
+import os
 import re
 import subprocess
 from pathlib import Path
 
 import published
 import pytest
+import random_models
 import torch
 from safetensors.torch import load_file
 from torch.optim import lr_scheduler
@@ -193,6 +196,60 @@ def test_published_configurations_import_and_match_transformers(oracle, tmp_path
         model.load_state_dict(before.load().state_dict())
         check_step(before, after, model=model)
         check_step(before, after)
+
+
+class TiesBrokenAs(torch.overrides.TorchFunctionMode):
+    """Lets the routers take our `choices` where their scores are within rounding of the best."""
+
+    def __init__(self, choices, experts):
+        super().__init__()
+        self.choices, self.shape = list(choices.long()), (choices.shape[1], experts)
+
+    def __torch_function__(self, function, types, args=(), kwargs=None):
+        if function not in (torch.topk, torch.Tensor.topk) or args[0].shape != self.shape:
+            return function(*args, **kwargs or {})
+        bonus = torch.zeros(self.shape).scatter(1, self.choices.pop(0), TOLERANCE)
+        chosen = function(args[0] + bonus, *args[1:], **kwargs or {}).indices
+        return torch.return_types.topk((args[0].gather(1, chosen), chosen))
+
+
+def check_training_from(base, oracle, folder, steps):
+    """Each side trains on its own from the same folder. A large epsilon keeps AdamW from magnifying their rounding."""
+    more = f'eps = 1e-5\nschedule = "constant"\n[init]\npath = "{base}"'
+    pairs = train(oracle, folder, dict(seq_len=45), clip_norm=1.0, more=more, steps=steps)
+    model, start = random_models.load(base), random_models.load(base).state_dict()
+    # transformers would give the padding token's embedding no gradient.
+    model.get_input_embeddings().padding_idx = None
+    optimizer = torch.optim.AdamW(model.parameters(), LR, BETAS, 1e-5, WEIGHT_DECAY)
+    for step, (before, after) in enumerate([(None, pairs[0][0]), *pairs], 1):
+        experts = len(after.record["layers"][0]["demand"])
+        with TiesBrokenAs(before.next_logits["choices"], experts) if before else contextlib.nullcontext():
+            logits = model(after.batch[:, :-1]).logits
+        loss = torch.nn.functional.cross_entropy(logits.flatten(0, 1), after.batch[:, 1:].flatten())
+        optimizer.zero_grad()
+        loss.backward()
+        norm = torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)
+        optimizer.param_groups[0]["lr"] = LR * min(step / STEPS, 1)
+        optimizer.step()
+        if before:
+            assert_close(f"logits of step {step}", before.next_logits["logits"], logits)
+        assert_close(f"loss of step {step}", after.record["loss"], loss, 1e-5)
+        assert_close(f"gradient norm of step {step}", after.record["gradient_norm"], norm)
+    ours = after.load()
+    for name, weight in model.state_dict().items():
+        assert_close(f"change of {name}", ours.state_dict()[name] - start[name], weight - start[name], 1e-3)
+    assert_close("logits of the export", ours(after.batch).logits, model(after.batch).logits)
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("TRIMTAB_RANDOM_MODELS", 2))))
+@pytest.mark.parametrize("family", random_models.BUILT_IN)
+def test_ten_steps_from_a_random_model_match_transformers(oracle, tmp_path, family, seed):
+    check_training_from(random_models.save(family, seed, tmp_path / "base"), oracle, tmp_path, steps=10)
+
+
+@pytest.mark.parametrize("name", published.OTHER_FAMILIES)
+def test_the_other_families_published_configurations_train_as_in_transformers(oracle, tmp_path, name):
+    check_training_from(published.save(name, tmp_path / name), oracle, tmp_path, steps=2)
 
 
 def test_document_masks_and_z_loss_match(oracle, tmp_path):

@@ -208,6 +208,11 @@ impl BalanceConfig {
         self.slices.unwrap_or(for_few_sequences.max(if large_sample { 8 } else { 16 }))
     }
 
+    /// Whether the controller changes the bias at all.
+    pub fn moves_bias(&self) -> bool {
+        !matches!(self.controller, ControllerKind::None | ControllerKind::Aux)
+    }
+
     /// Whether the bias is corrected within a step.
     pub fn steers(&self) -> bool {
         self.controller == ControllerKind::Steer

@@ -200,7 +200,7 @@ fn token_chunk(engine: &dyn Engine, held: &Held, vocab: usize, options: PassOpti
                 engine.expert_backward(&**weights, 0, &sent[layer], d_rows_rd, gates_r, gradient).unwrap();
             }
         });
-        let moe = MoeGradient { d_inputs_td: &rows_td, d_gates_tk: &gates_tk, aux_e: None };
+        let moe = MoeGradient { d_inputs_td: &rows_td, d_gates_tk: &gates_tk, aux_e: None, bias_e: None };
         let gradient = &mut UnitGradient::new(&stage_sums[..=layer], 0);
         timer.time("layers backward", || pass.backward(stages, layer, moe, gradient).unwrap());
     }

@@ -1,5 +1,5 @@
-//! The native [`Engine`](trimtab_model::Engine): transformers' `Ernie4_5_MoeForCausalLM` (softmax gates) and
-//! `Glm4MoeForCausalLM` (sigmoid gates), forward and backward, with AdamW or Muon.
+//! The native [`Engine`](trimtab_model::Engine): the layers of every [`Family`](trimtab_model::Family), forward and
+//! backward, with AdamW or Muon.
 //!
 //! - [`NativeEngine`] and [`NativePass`] implement the traits, and only put the layers in order.
 //! - `layers/` holds the mathematics, each layer with its backward pass.

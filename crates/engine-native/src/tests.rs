@@ -53,6 +53,46 @@ fn every_option() -> ModelConfig {
     }
 }
 
+/// DeepSeek-V3 with YaRN, over several tiles of tokens.
+fn latent_sizes(q_lora_rank: Option<usize>) -> ModelConfig {
+    let rope_scaling = Some(RopeScaling::Yarn {
+        factor: 4.0,
+        original_max_position_embeddings: 40,
+        attention_factor: None,
+        beta_fast: None,
+        beta_slow: None,
+        mscale: Some(1.0),
+        mscale_all_dim: Some(0.5),
+        truncate: true,
+    });
+    ModelConfig {
+        family: Some(Family::DeepseekV3),
+        seq_len: 140,
+        head_dim: Some(39),
+        rotary_dim: Some(18),
+        value_head_dim: Some(13),
+        kv_lora_rank: Some(21),
+        q_lora_rank,
+        rope_scaling,
+        ..odd_sizes()
+    }
+}
+
+/// OLMoE's norms and gates, with Granite's factors.
+fn scaled_sizes() -> ModelConfig {
+    ModelConfig {
+        family: Some(Family::Olmoe),
+        qk_norm: true,
+        kv_heads: Some(1),
+        normalize_gates: Some(false),
+        embedding_multiplier: 2.0,
+        attention_multiplier: Some(0.3),
+        residual_multiplier: 0.7,
+        logits_scaling: 0.8,
+        ..softmax_sizes()
+    }
+}
+
 fn draws(purpose: &str, count: usize, bound: usize) -> Vec<u32> {
     (0..count as u64).map(|index| Random::new(1, purpose).below(index, bound as u64) as u32).collect()
 }
@@ -197,7 +237,12 @@ impl Rig {
             engine.expert_backward(&*expert, 0, &inputs_td, &mut d_td, &mut gates_t, gradient).unwrap();
             let d_gate = |at: usize| if at.is_multiple_of(top_k) { gates_t[at / top_k] } else { 0.0 };
             let d_gates_tk = &(0..tokens * top_k).map(d_gate).collect::<Vec<_>>();
-            let moe = MoeGradient { d_inputs_td: &d_td, d_gates_tk, aux_e: self.aux.then_some(&aux_e) };
+            let moe = MoeGradient {
+                d_inputs_td: &d_td,
+                d_gates_tk,
+                aux_e: self.aux.then_some(&aux_e),
+                bias_e: None,
+            };
             pass.backward(&stages[..=layer], layer, moe, &mut unit(0..layer + 1)).unwrap();
         }
         let take = |(sums, chunks): (&&GradientSums, &[ChunkSize])| {
@@ -253,6 +298,8 @@ fn every_path_gives_the_same_bits_whatever_the_scratch_held() {
         (ModelConfig::default(), 256),
         (short, VOCAB),
         (every_option(), VOCAB),
+        (latent_sizes(Some(25)), VOCAB),
+        (scaled_sizes(), VOCAB),
         (softmax_sizes(), VOCAB),
         (ModelConfig { top_k: 1, ..softmax_sizes() }, VOCAB),
         (long_sizes(), 2001),
@@ -274,9 +321,13 @@ fn every_path_gives_the_same_bits_whatever_the_scratch_held() {
 
 #[test]
 fn neither_recomputing_nor_the_runs_of_routing_change_a_bit() {
-    for (config, precision) in
-        [(odd_sizes(), Int16), (odd_sizes(), Bf16), (odd_sizes(), F32), (every_option(), Int16)]
-    {
+    for (config, precision) in [
+        (odd_sizes(), Int16),
+        (odd_sizes(), Bf16),
+        (odd_sizes(), F32),
+        (every_option(), Int16),
+        (latent_sizes(None), Int16),
+    ] {
         let rig = || Rig::new(&config, precision);
         assert!(rig().step() == Rig { recompute: true, ..rig() }.step());
         assert!(rig().step() == Rig { routed_together: 7, ..rig() }.step());
@@ -292,6 +343,9 @@ fn every_tensors_gradient_is_the_slope_of_the_loss() {
         (one_choice, VOCAB, false),
         (softmax_sizes(), VOCAB, true),
         (ModelConfig { top_k: 1, ..softmax_sizes() }, VOCAB, false),
+        (latent_sizes(None), VOCAB, false),
+        (latent_sizes(Some(25)), VOCAB, false),
+        (scaled_sizes(), VOCAB, false),
         // The head takes these in one band of tokens, and in several.
         (long_sizes(), 2001, false),
         (long_sizes(), 700, false),
@@ -301,7 +355,9 @@ fn every_tensors_gradient_is_the_slope_of_the_loss() {
         let (outcome, layout) = (rig.step(), ModelLayout::new(&config, vocab));
         for (vector, layout) in layout.stages.iter().chain([&layout.expert]).enumerate() {
             let (original, gradient) = (rig.vectors[vector].clone(), outcome.gradient(vector));
-            for Tensor { name, range, .. } in layout.tensors().iter().filter(|it| !it.range.is_empty()) {
+            for Tensor { name, range, .. } in
+                layout.tensors().iter().filter(|it| !it.range.is_empty() && it.role != Role::RouterInput)
+            {
                 let norm = gradient[range.clone()].iter().map(|value| value * value).sum::<f32>().sqrt();
                 let [before, after] = [-0.01, 0.01].map(|distance| {
                     range.clone().for_each(|at| rig.vectors[vector][at] += distance * gradient[at] / norm);
@@ -427,7 +483,7 @@ fn the_optimizer_knows_the_size_of_a_steady_gradient() {
 
 #[test]
 fn a_changed_parameter_changes_the_checksum() {
-    [odd_sizes(), every_option()].iter().for_each(check_checksums);
+    [odd_sizes(), every_option(), latent_sizes(Some(25))].iter().for_each(check_checksums);
 }
 
 fn check_checksums(config: &ModelConfig) {

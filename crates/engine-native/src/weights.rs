@@ -7,7 +7,10 @@ use std::sync::Arc;
 use trimtab_numerics::{Checksum, Products, Right, View};
 
 use crate::model::Model;
-use trimtab_model::{LayerOffsets, Weights};
+use trimtab_model::{BottleneckOffsets, LayerOffsets, ProjectionOffsets, QkvOffsets, Weights};
+
+/// In transformers, a latent's norm has this whatever the model's other norms have.
+const LATENT_NORM_EPS: f32 = 1e-6;
 
 /// A linear layer `y = x W^T`, packed for both directions.
 #[derive(Default)]
@@ -76,15 +79,91 @@ impl Weights for ExpertWeights {
     }
 }
 
+/// What makes a layer's queries, keys and values.
+pub(crate) enum Projections {
+    Qkv(Box<QkvWeights>),
+    Latent(Box<LatentWeights>),
+}
+
+/// The query, key and value projections of grouped-query attention.
+pub(crate) struct QkvWeights {
+    pub offsets: QkvOffsets,
+    pub linears: [Linear; 3],
+    pub biases: [Option<Vec<f32>>; 3],
+    pub norms: [Option<Norm>; 3],
+}
+
+pub(crate) struct LatentWeights {
+    pub queries: Bottleneck,
+    pub keys_and_values: Bottleneck,
+}
+
+/// A projection, and if that leads to a latent, its norm and its own projection.
+pub(crate) struct Bottleneck {
+    pub offsets: BottleneckOffsets,
+    pub first: Linear,
+    pub expansion: Option<(Norm, Linear)>,
+}
+
+impl Projections {
+    fn load(model: &Model, offsets: ProjectionOffsets, parameters: &[f32]) -> Self {
+        let (config, widths) = (&model.config, model.config.qkv_widths());
+        let vector = |offset: usize, width: usize| &parameters[offset..][..width];
+        let linear = |offset: usize, outputs, inputs| {
+            Linear::load(model.products, &parameters[offset..], outputs, inputs)
+        };
+        match offsets {
+            ProjectionOffsets::Qkv(offsets) => Self::Qkv(Box::new(QkvWeights {
+                offsets,
+                linears: from_fn(|index| linear(offsets.linears[index], widths[index], config.hidden)),
+                biases: from_fn(|index| Some(vector(offsets.biases[index]?, widths[index]).to_vec())),
+                norms: from_fn(|index| {
+                    Some(Norm::load(
+                        model,
+                        vector(offsets.norms[index]?, config.qk_norm_width(widths[index])),
+                    ))
+                }),
+            })),
+            ProjectionOffsets::Latent(offsets) => {
+                let [queries, keys_and_values] = offsets.map(|offsets| Bottleneck {
+                    offsets,
+                    first: linear(offsets.first, offsets.first_width, config.hidden),
+                    expansion: offsets.expansion.map(|it| {
+                        let norm = Norm { weight: vector(it.norm, it.rank).to_vec(), eps: LATENT_NORM_EPS };
+                        (norm, linear(it.second, it.outputs, it.rank))
+                    }),
+                });
+                Self::Latent(Box::new(LatentWeights { queries, keys_and_values }))
+            }
+        }
+    }
+
+    fn add_to(&self, checksum: &mut Checksum) {
+        match self {
+            Self::Qkv(weights) => {
+                weights.linears.iter().for_each(|linear| linear.add_to(checksum));
+                weights.biases.iter().flatten().for_each(|bias| checksum.add(bias));
+                weights.norms.iter().flatten().for_each(|norm| checksum.add(&norm.weight));
+            }
+            Self::Latent(weights) => {
+                for Bottleneck { first, expansion, .. } in [&weights.queries, &weights.keys_and_values] {
+                    first.add_to(checksum);
+                    if let Some((norm, second)) = expansion {
+                        checksum.add(&norm.weight);
+                        second.add_to(checksum);
+                    }
+                }
+            }
+        }
+    }
+}
+
 /// One decoder layer. A dense layer has an empty router, and its MLP as `shared`.
 pub(crate) struct LayerWeights {
     /// Where its gradients go.
     pub offsets: LayerOffsets,
     pub attention_norm: Norm,
-    /// The query, key and value projections.
-    pub qkv: [Linear; 3],
-    pub qkv_biases: [Option<Vec<f32>>; 3],
-    pub qkv_norms: [Option<Norm>; 3],
+    pub projections: Projections,
     pub out: Linear,
     pub expert_norm: Norm,
     pub router: Linear,
@@ -96,19 +175,15 @@ pub(crate) struct LayerWeights {
 impl LayerWeights {
     fn load(model: &Model, layer: usize, parameters: &[f32]) -> Self {
         let (products, offsets, config) = (model.products, model.layout.layers[layer], &model.config);
-        let (hidden, widths, mlp_width) = (config.hidden, config.qkv_widths(), config.mlp_width(layer));
+        let (hidden, mlp_width) = (config.hidden, config.mlp_width(layer));
         let norm = |offset: usize, width: usize| Norm::load(model, &parameters[offset..][..width]);
         let linear =
             |offset: usize, outputs, inputs| Linear::load(products, &parameters[offset..], outputs, inputs);
         Self {
             offsets,
             attention_norm: norm(offsets.attention_norm, hidden),
-            qkv: from_fn(|index| linear(offsets.qkv[index], widths[index], hidden)),
-            qkv_biases: from_fn(|index| {
-                offsets.qkv_biases[index].map(|offset| parameters[offset..][..widths[index]].to_vec())
-            }),
-            qkv_norms: offsets.qkv_norms.map(|offset| Some(norm(offset?, config.head_dim()))),
-            out: linear(offsets.out, hidden, widths[0]),
+            projections: Projections::load(model, offsets.projections, parameters),
+            out: linear(offsets.out, hidden, config.result_width()),
             expert_norm: norm(offsets.expert_norm, hidden),
             router: if layer < config.dense_layers {
                 Linear::default()
@@ -126,11 +201,11 @@ impl LayerWeights {
     }
 
     fn add_to(&self, checksum: &mut Checksum) {
-        for norm in self.qkv_norms.iter().flatten().chain([&self.attention_norm, &self.expert_norm]) {
-            checksum.add(&norm.weight);
+        for values in [&self.attention_norm.weight, &self.expert_norm.weight, &self.router_rows] {
+            checksum.add(values);
         }
-        self.qkv_biases.iter().flatten().chain([&self.router_rows]).for_each(|values| checksum.add(values));
-        self.qkv.iter().chain([&self.out, &self.router]).for_each(|linear| linear.add_to(checksum));
+        self.projections.add_to(checksum);
+        [&self.out, &self.router].into_iter().for_each(|linear| linear.add_to(checksum));
         self.shared.iter().for_each(|shared| shared.add_to(checksum));
     }
 }
@@ -175,16 +250,16 @@ impl Weights for StageWeights {
 
 /// The last stage.
 pub(crate) struct LastStage {
+    /// Its weight is divided by `model.logits_scaling`, which so reaches every logit.
     norm: Norm,
     head: Option<Linear>,
 }
 
 impl LastStage {
     pub fn load(model: &Model, parameters: &[f32]) -> Self {
-        Self {
-            norm: Norm::load(model, &parameters[model.layout.head_norm..][..model.config.hidden]),
-            head: load_head(model, model.config.moe_layers(), parameters),
-        }
+        let mut norm = Norm::load(model, &parameters[model.layout.head_norm..][..model.config.hidden]);
+        norm.weight.iter_mut().for_each(|weight| *weight /= model.config.logits_scaling as f32);
+        Self { norm, head: load_head(model, model.config.moe_layers(), parameters) }
     }
 }
 

@@ -79,7 +79,7 @@ impl TorchEngine {
                 pass.backward(
                     &stages,
                     layer,
-                    MoeGradient { d_inputs_td, d_gates_tk, aux_e: None },
+                    MoeGradient { d_inputs_td, d_gates_tk, aux_e: None, bias_e: None },
                     gradient,
                 )?;
             }

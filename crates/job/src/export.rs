@@ -46,20 +46,28 @@ pub fn exported_tensors(job: &Job, chunks: &Chunks) -> Result<(TensorList, Runs)
 /// experts of a layer.
 fn runs_of_tensors(job: &Job, chunks: &Chunks) -> Result<Runs, JobError> {
     let (experts, controllers) = (chunks.description().experts, chunks.controllers());
-    let values = |chunk| if controllers.contains(&chunk) { experts } else { chunks.parameters(chunk) };
+    let values = |chunk| chunks.parameters(chunk);
     let bytes = |values: Range<usize>| values.start * size_of::<f32>()..values.end * size_of::<f32>();
-    let Some(model) = job.spec.own_model()? else {
-        let layout = job.spec.model.router_projection.then(|| job.native().layout());
-        let exported = |chunk| match (&layout, chunks.get(chunk)) {
-            (Some(layout), Some(Content::Model(id))) => values(chunk) - layout.unexported_in(id),
-            _ => values(chunk),
-        };
-        return Ok((0..chunks.count()).map(|chunk| (chunk, bytes(0..exported(chunk)))).collect());
-    };
     let mut runs: Vec<(u32, Range<usize>)> = Vec::new();
     let mut add = |chunk, range: Range<usize>| match runs.last_mut() {
         Some((last, run)) if *last == chunk && run.end == range.start => run.end = range.end,
         _ => runs.push((chunk, range)),
+    };
+    let Some(model) = job.spec.own_model()? else {
+        let (layout, layers) = (job.native().layout(), chunks.description().moe_layers());
+        for layer in 0..layers {
+            let first = chunks.of_bucket(Bucket::Experts(layer)).start;
+            for (expert, part) in layout.expert_parts(layer) {
+                add(first + expert as u32, bytes(part.in_chunk));
+            }
+        }
+        for chunk in (0..=layers).flat_map(|stage| chunks.of_bucket(Bucket::Stage(stage))) {
+            add(chunk, bytes(0..values(chunk) - layout.unexported_in(chunks.id(chunk))));
+        }
+        if !job.spec.model.absorbs_bias() {
+            controllers.for_each(|chunk| add(chunk, bytes(0..experts)));
+        }
+        return Ok(runs);
     };
     let mut dense = chunks.of_bucket(Bucket::Stage(0));
     for (vector, part) in model.parts() {

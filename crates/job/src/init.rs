@@ -74,28 +74,20 @@ impl InitConfig {
         (model, vocab): (&ModelConfig, usize),
         (theirs, their_vocab): (&ModelConfig, usize),
     ) -> Result<(), JobError> {
-        let remedy = |(key, value)| format!("model.{key} = {value}");
-        let pairs = defining_keys(model).into_iter().zip(defining_keys(theirs));
-        let mut remedies: Vec<_> = pairs
-            .filter(|(ours, its)| ours != its && (ours.0 != "dense_width" || theirs.dense_layers > 0))
-            .map(|(_, theirs)| remedy(theirs))
-            .collect();
-        // A job may choose another base for longer sequences, but the default is more likely an omission.
-        if model.rope_theta != theirs.rope_theta && model.rope_theta == ModelConfig::default().rope_theta {
-            remedies.push(remedy(("rope_theta", theirs.rope_theta.into())));
-        }
+        let remedy = |(key, value): (&str, Option<Value>)| {
+            value.map_or(format!("no {key}"), |it| format!("{key} = {it}"))
+        };
+        let mut remedies = Vec::from_iter(model.differences(theirs).into_iter().map(remedy));
         let their_rows = theirs.padded_vocab(their_vocab);
         if their_rows > vocab && model.padded_vocab(vocab) != their_rows {
-            remedies.push(remedy(("vocab", (their_rows as i64).into())));
-        }
-        if !remedies.is_empty() && model.top_k != theirs.top_k {
-            remedies.push(remedy(("top_k", (theirs.top_k as i64).into())));
+            remedies.push(format!("model.vocab = {their_rows}"));
         }
         if !remedies.is_empty() {
-            return Err(JobError::key(
-                "init",
-                format!("holds a model of other sizes; set {}", remedies.join(", ")),
-            ));
+            let problem = format!(
+                "holds a model that computes something else; set {}, or edit the folder's config.json if you mean to change it",
+                remedies.join(", ")
+            );
+            return Err(JobError::key("init.path", problem));
         }
         if their_rows != model.padded_vocab(vocab) {
             return Err(Self::other_tokenizer());
@@ -137,12 +129,10 @@ impl InitConfig {
         }
         let mut tensors = spec.tensors(data.vocab())?;
         let own_model = spec.own_model()?;
-        match &own_model {
-            Some(_) if is_admitted => {}
-            Some(model) => model.check_config_of(folder)?,
-            None => self.check_native_config(&spec.model, data.opener())?,
-        }
         if let Some(model) = &own_model {
+            if !is_admitted {
+                model.check_config_of(folder)?;
+            }
             model.check_format_of(folder)?;
             let added: BTreeSet<_> =
                 model.parts().filter(|(_, it)| it.is_added).map(|(_, it)| it.name).collect();
@@ -166,22 +156,6 @@ impl InitConfig {
         Ok(Self { path, digest: Some(digest) })
     }
 
-    /// Compares the keys that change what the weights compute, and no tensor's shape.
-    fn check_native_config(&self, ours: &ModelConfig, opener: &Opener) -> Result<(), JobError> {
-        let (theirs, _) = ModelFolder::read_config_with(&self.path, &open_file(opener))?;
-        let keys = [
-            ("top_k", theirs.top_k as f64, ours.top_k as f64),
-            ("rope_theta", theirs.rope_theta, ours.rope_theta),
-        ];
-        keys.into_iter().find(|(_, their, our)| their != our).map_or(Ok(()), |(key, their, our)| {
-            let problem = format!(
-                "holds a model that computes something else: its {key} is {their}, and the job's is {our}; set \
-                 model.{key} = {their}, or edit the folder's config.json if you mean to change it"
-            );
-            Err(JobError::key("init.path", problem))
-        })
-    }
-
     /// The error for data whose tokenizer is not that of the initial weights.
     fn other_tokenizer() -> JobError {
         let problem = "was prepared with another tokenizer than the model in `init`; prepare it again, with \
@@ -193,32 +167,6 @@ impl InitConfig {
 fn open_file(opener: &Opener) -> OpenFile {
     let opener = opener.clone();
     Arc::new(move |path: &Path| opener.open(path))
-}
-
-/// What a job must share with the model that it starts from, with the values that unset keys imply.
-fn defining_keys(model: &ModelConfig) -> Vec<(&'static str, Value)> {
-    let sizes = [
-        ("layers", model.layers),
-        ("hidden", model.hidden),
-        ("heads", model.heads),
-        ("kv_heads", model.kv_heads()),
-        ("head_dim", model.head_dim()),
-        ("rotary_dim", model.rotary_dim()),
-        ("experts", model.experts),
-        ("expert_width", model.expert_width),
-        ("shared_experts", model.shared_experts),
-        ("dense_layers", model.dense_layers),
-        ("dense_width", model.dense_width()),
-    ];
-    let others = [
-        ("gate", model.gate.name().into()),
-        ("qk_norm", model.qk_norm.into()),
-        ("attention_bias", model.attention_bias.into()),
-        ("tie_embeddings", model.tie_embeddings.into()),
-        ("routed_scaling_factor", model.routed_scaling_factor.into()),
-        ("norm_eps", model.norm_eps.into()),
-    ];
-    sizes.into_iter().map(|(key, size)| (key, (size as i64).into())).chain(others).collect()
 }
 
 /// The keys of `[model]` that a folder's `config.json` gives. The length of sequences is the job's own.

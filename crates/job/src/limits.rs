@@ -187,6 +187,9 @@ impl JobSpec {
             let problem = "keeps each router on one host, and this model's are too large; set it to false";
             return Err(JobError::key("model.router_projection", problem));
         }
+        if model.absorbs_bias() {
+            at_most("model.experts", "times model.hidden", experts * hidden, EXPERT_PARAMETERS_MAX)?;
+        }
         let dense: u64 = layout.stages.iter().map(|stage| stage.parameters() as u64).sum();
         if dense <= DENSE_PARAMETERS_MAX {
             return Ok(());

@@ -18,9 +18,12 @@ impl JobSpec {
         self.torch.as_ref()?.probe.as_ref()
     }
 
-    /// Set if the job's own model lets a token use only some groups of experts.
+    /// Set if the model lets a token use only some groups of experts.
     pub fn group_limit(&self) -> Option<GroupLimit> {
-        let &Probe { groups, top_groups, ranks_groups_by_best: ranks_by_best, .. } = self.probe()?;
+        let (groups, top_groups, ranks_by_best) = match self.probe() {
+            Some(probe) => (probe.groups, probe.top_groups, probe.ranks_groups_by_best),
+            None => (self.model.expert_groups, self.model.top_groups, false),
+        };
         (groups != top_groups).then_some(GroupLimit { groups, top_groups, ranks_by_best })
     }
 
@@ -88,7 +91,7 @@ impl JobSpec {
     /// What the PyTorch engine needs to know of this job, on data with `vocab` tokens.
     pub fn torch_job(&self, vocab: usize) -> TorchJob {
         let layout = self.batch_layout();
-        let moves_bias = !matches!(self.balance.controller, ControllerKind::None | ControllerKind::Aux);
+        let moves_bias = self.balance.moves_bias();
         TorchJob {
             model: self.model.clone(),
             torch: self.torch.clone().unwrap_or_default(),

@@ -7,7 +7,7 @@ use trimtab_balance::BalanceConfig;
 use trimtab_data::{DataConfig, Packing};
 use trimtab_model::torch::TorchConfig;
 use trimtab_model::weights::BaseModel;
-use trimtab_model::{ModelConfig, OptimizerConfig};
+use trimtab_model::{Family, ModelConfig, OptimizerConfig};
 use trimtab_numerics::{Precision, RowPrecision};
 
 use crate::parse::apply_override;
@@ -112,6 +112,7 @@ impl JobSpec {
         spec.balance.spill = true;
         spec.data.packing.take_if(|packing| *packing == Packing::Wrapped);
         (spec.data.truncated_share, spec.data.stop_tokens) = (None, None);
+        spec.model.family.take_if(|family| *family == Family::usual_for(self.model.gate));
         spec.numerics.tiny_gradients.take_if(|is_set| !*is_set);
         let ParallelismConfig { microbatch_tokens, partition_tokens, .. } = self.parallelism;
         spec.parallelism = ParallelismConfig { microbatch_tokens, partition_tokens, ..Default::default() };

@@ -77,7 +77,7 @@ impl Import {
                 let mut sum = TensorSum::default();
                 for part in layout.parts_of(chunk).filter(|part| part.role != Role::RouterInput) {
                     sum +=
-                        self.folder.read(&part.name, part.shape, part.first, &mut weights[part.in_chunk])?;
+                        self.folder.read(&part.name, &part.shape, part.first, &mut weights[part.in_chunk])?;
                 }
                 Ok(sum.0)
             }
@@ -91,15 +91,15 @@ impl Import {
         }
     }
 
-    /// Reads the routing bias of one MoE layer.
+    /// Reads the routing bias of one MoE layer. It is zeros if the model has none.
     pub fn bias(&self, layer: usize) -> Result<(Vec<f32>, ImportSum), JobError> {
         let mut bias = vec![0.0; self.model.experts];
         let sum = match &self.layout {
             Layout::Own(model, _) => self.read(model, Vector::Bias(layer), 0, &mut bias)?,
-            Layout::Native(_) => {
-                let (name, shape) = hugging_face::bias_tensor(&self.model, layer);
-                self.folder.read(&name, &shape, 0, &mut bias)?.0
-            }
+            Layout::Native(layout) => match layout.bias_tensor(layer) {
+                Some((name, shape)) => self.folder.read(&name, &shape, 0, &mut bias)?.0,
+                None => ImportSum::default(),
+            },
         };
         Ok((bias, sum))
     }

@@ -1,11 +1,10 @@
-//! The `[model]` and `[optimizer]` sections of the job file.
+//! The `[model]` section of the job file.
 
-use std::f64::consts::PI;
+use std::ops::Range;
 use std::path::PathBuf;
 
-use crate::SCALE_BLOCK;
+use crate::{Family, RopeScaling, SCALE_BLOCK};
 use serde::{Deserialize, Serialize};
-use trimtab_numerics::math;
 
 /// A key of the job file whose value cannot be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -17,7 +16,7 @@ pub struct ConfigError {
     pub remedy: String,
 }
 
-fn require(holds: bool, key: &'static str, remedy: String) -> Result<(), ConfigError> {
+pub(crate) fn require(holds: bool, key: &'static str, remedy: String) -> Result<(), ConfigError> {
     if holds { Ok(()) } else { Err(ConfigError { key, remedy }) }
 }
 
@@ -25,6 +24,8 @@ fn require(holds: bool, key: &'static str, remedy: String) -> Result<(), ConfigE
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ModelConfig {
+    /// The architecture, if it is not the usual one for `gate`.
+    pub family: Option<Family>,
     /// Layers, each of attention and a mixture of experts, or in the first `dense_layers` an MLP.
     pub layers: usize,
     /// Width of the residual stream.
@@ -54,9 +55,15 @@ pub struct ModelConfig {
     pub kv_heads: Option<usize>,
     /// Width of a head, if it is not `hidden / heads`.
     pub head_dim: Option<usize>,
-    /// Whether each head's queries and keys go through an RMSNorm before RoPE.
+    /// Width of a head's values in latent attention, if it is not that of its keys.
+    pub value_head_dim: Option<usize>,
+    /// Width of the latent that keys and values are expanded from. It makes attention latent.
+    pub kv_lora_rank: Option<usize>,
+    /// The same for queries, which otherwise have one projection.
+    pub q_lora_rank: Option<usize>,
+    /// Whether queries and keys go through an RMSNorm before RoPE.
     // It bounds attention's logits, and lets a model that has the norm be loaded. Its effect on the loss was not
-    // measured. It is off because it needs sigmoid gates, and costs two more projections in the backward pass. Turn it
+    // measured. It is off because the default family lacks it, and it costs two more projections in the backward pass. Turn it
     // on to match such a model, or if the logits grow. See journal/published-models-and-muon.md.
     pub qk_norm: bool,
     /// Whether the query, key and value projections have biases.
@@ -66,7 +73,11 @@ pub struct ModelConfig {
     pub attention_bias: bool,
     /// The base of RoPE's frequencies.
     pub rope_theta: f64,
-    /// The leading part of a head that RoPE turns, if not all of it.
+    /// How RoPE is stretched over a longer context.
+    pub rope_scaling: Option<RopeScaling>,
+    /// Whether RoPE pairs neighbours, and not each value of the first half with one of the second.
+    pub rope_interleave: Option<bool>,
+    /// The values of a head that RoPE turns.
     // It lets a model with partial rotation be loaded. No other gain was measured. It is off because it needs sigmoid
     // gates. Set it to match such a model. See journal/published-models-and-muon.md.
     pub rotary_dim: Option<usize>,
@@ -77,6 +88,20 @@ pub struct ModelConfig {
     pub dense_layers: usize,
     /// Inner width of those MLPs, if it is not four times `hidden`.
     pub dense_width: Option<usize>,
+    /// The equal groups that a layer's experts form, for group-limited routing.
+    pub expert_groups: usize,
+    /// How many of them a token may use.
+    pub top_groups: usize,
+    /// Whether a token's gates are divided by their sum.
+    pub normalize_gates: Option<bool>,
+    /// Multiplies the embedding.
+    pub embedding_multiplier: f64,
+    /// Multiplies attention's scores, in place of one over the root of a head's width.
+    pub attention_multiplier: Option<f64>,
+    /// Multiplies all that a layer adds to the residual stream.
+    pub residual_multiplier: f64,
+    /// Divides the logits.
+    pub logits_scaling: f64,
     /// Multiplies the routed experts' gates.
     pub routed_scaling_factor: f64,
     /// Trains as if the routed experts' gates were multiplied by this. The factor is kept in their `down_proj`, which
@@ -116,13 +141,13 @@ pub struct ModelConfig {
     pub digest: Option<String>,
 }
 
-/// How the router's logits become scores. The choice also decides which transformers class the model is.
+/// How the router's logits become scores.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Gate {
-    /// A softmax over all experts, as in `Ernie4_5_MoeForCausalLM`.
+    /// A softmax over all experts.
     Softmax,
-    /// A sigmoid for each expert, as in `Glm4MoeForCausalLM`.
+    /// A sigmoid for each expert.
     Sigmoid,
 }
 
@@ -139,6 +164,7 @@ impl Gate {
 impl Default for ModelConfig {
     fn default() -> Self {
         Self {
+            family: None,
             layers: 2,
             hidden: 64,
             heads: 2,
@@ -151,12 +177,24 @@ impl Default for ModelConfig {
             init_std: 0.02,
             kv_heads: None,
             head_dim: None,
+            value_head_dim: None,
+            kv_lora_rank: None,
+            q_lora_rank: None,
             qk_norm: false,
             attention_bias: false,
             rope_theta: 10_000.0,
+            rope_scaling: None,
+            rope_interleave: None,
             rotary_dim: None,
             dense_layers: 0,
             dense_width: None,
+            expert_groups: 1,
+            top_groups: 1,
+            normalize_gates: None,
+            embedding_multiplier: 1.0,
+            attention_multiplier: None,
+            residual_multiplier: 1.0,
+            logits_scaling: 1.0,
             routed_scaling_factor: 1.0,
             gate_scale: 1.0,
             router_projection: false,
@@ -187,6 +225,11 @@ impl ModelConfig {
             ("model.shared_experts", self.shared_experts, 0, 64),
             ("model.kv_heads", self.kv_heads(), 1, heads),
             ("model.head_dim", self.head_dim.unwrap_or(2), 2, (1 << 16) / heads.max(1)),
+            ("model.value_head_dim", self.value_head_dim.unwrap_or(1), 1, (1 << 16) / heads.max(1)),
+            ("model.kv_lora_rank", self.kv_lora_rank.unwrap_or(1), 1, 1 << 15),
+            ("model.q_lora_rank", self.q_lora_rank.unwrap_or(1), 1, 1 << 15),
+            ("model.expert_groups", self.expert_groups, 1, (experts / 2).max(1)),
+            ("model.top_groups", self.top_groups, 1, self.expert_groups),
             ("model.dense_layers", self.dense_layers, 0, self.layers.saturating_sub(1)),
             ("model.dense_width", self.dense_width.unwrap_or(1), 1, 1 << 17),
             ("model.vocab", self.vocab.unwrap_or(1), 1, 1 << 24),
@@ -209,13 +252,25 @@ impl ModelConfig {
                 "is {heads}: choose a number that cuts model.hidden ({hidden}) into equal parts of 2 or more"
             ),
         )?;
+        let layers = &self.family().class().layers;
         require(
-            self.gate == Gate::Sigmoid || self.head_dim().is_multiple_of(2),
-            "model.gate",
+            layers.has_partial_rope || layers.has_latent_attention || self.head_dim().is_multiple_of(2),
+            if self.family.is_some() { "model.family" } else { "model.gate" },
             format!(
-                "is softmax, whose transformers class needs heads of even width, and these are {} wide: \
-                 set it to sigmoid, or change model.heads",
+                "makes the model one of the family {}, which needs heads of even width, and these are {} wide: \
+                 change it, or change model.heads",
+                self.family().name(),
                 self.head_dim()
+            ),
+        )?;
+        require(
+            experts.is_multiple_of(self.expert_groups)
+                && experts / self.expert_groups * self.top_groups >= top_k,
+            "model.expert_groups",
+            format!(
+                "is {}: choose a number that divides model.experts ({experts}), and leaves model.top_k experts in \
+                 model.top_groups groups",
+                self.expert_groups
             ),
         )?;
         require(
@@ -229,16 +284,16 @@ impl ModelConfig {
             "model.rotary_dim",
             format!("is {rotary_dim}: choose an even number from 2 to the width of a head ({head_dim})"),
         )?;
-        if let (Gate::Softmax, Some(key)) = (self.gate, self.key_that_needs_sigmoid()) {
-            let remedy = "does not exist in the transformers class of softmax gates: leave it out, or set model.gate to sigmoid";
-            return Err(ConfigError { key, remedy: remedy.into() });
-        }
         for (key, value, example) in [
             ("model.init_std", init_std, "0.02"),
             ("model.rope_theta", self.rope_theta, "10000"),
             ("model.routed_scaling_factor", self.routed_scaling_factor, "2.5"),
             ("model.gate_scale", self.gate_scale, "16"),
             ("model.norm_eps", self.norm_eps, "1e-5"),
+            ("model.embedding_multiplier", self.embedding_multiplier, "12"),
+            ("model.attention_multiplier", self.attention_multiplier.unwrap_or(1.0), "0.125"),
+            ("model.residual_multiplier", self.residual_multiplier, "0.22"),
+            ("model.logits_scaling", self.logits_scaling, "6"),
         ] {
             require(
                 value > 0.0 && value.is_finite(),
@@ -246,36 +301,77 @@ impl ModelConfig {
                 format!("is {value}: set it above 0, such as {example}"),
             )?;
         }
-        Ok(())
+        require(
+            self.rope_scaling.is_none_or(|scaling| scaling.is_valid(self.rope_theta)),
+            "model.rope_scaling",
+            "is out of range: give it a factor of 1 or more, other numbers above 0, and a low_freq_factor below its high_freq_factor".into(),
+        )?;
+        self.check_family()
     }
 
-    /// The first key in use that `Glm4MoeForCausalLM` has and `Ernie4_5_MoeForCausalLM` lacks.
-    pub fn key_that_needs_sigmoid(&self) -> Option<&'static str> {
-        [
-            ("model.qk_norm", self.qk_norm),
-            ("model.attention_bias", self.attention_bias),
-            ("model.rotary_dim", self.rotary_dim.is_some_and(|width| width != self.head_dim())),
-            ("model.routed_scaling_factor", self.routed_scaling_factor != 1.0),
-        ]
-        .into_iter()
-        .find_map(|(key, is_used)| is_used.then_some(key))
+    /// Gives the keys that a job file has not named the values that its family needs.
+    pub fn fill_in_family(&mut self, is_named: &dyn Fn(&str) -> bool) {
+        if !is_named("gate") {
+            self.gate = self.family.map_or_else(|| self.best_gate(), |family| family.class().layers.gate);
+        }
+        let layers = &self.family().class().layers;
+        self.qk_norm |= layers.always_has_qk_norm && !is_named("qk_norm");
+        if layers.has_latent_attention {
+            self.kv_lora_rank.get_or_insert(self.hidden.div_ceil(4));
+        }
+    }
+
+    /// Softmax trains better, but its usual family has no heads of odd width, and lacks some keys.
+    fn best_gate(&self) -> Gate {
+        let needs_sigmoid = self.qk_norm
+            || self.attention_bias
+            || self.rotary_dim() != self.head_dim()
+            || self.routed_scaling_factor != 1.0
+            || self.expert_groups != 1;
+        if needs_sigmoid { Gate::Sigmoid } else { Gate::Softmax }
+    }
+
+    /// The architecture.
+    pub fn family(&self) -> Family {
+        self.family.unwrap_or(Family::usual_for(self.gate))
+    }
+
+    /// Whether a token's gates are divided by their sum. A single one usually is not, or the router would get no gradient.
+    pub fn normalizes_gates(&self) -> bool {
+        self.normalize_gates.unwrap_or(self.top_k > 1 || self.family().class().layers.always_normalizes_gates)
+    }
+
+    /// Whether the gates are a softmax's probabilities, and so depend on the logits of experts that were not chosen.
+    pub fn gates_are_probabilities(&self) -> bool {
+        self.gate == Gate::Softmax && !self.normalizes_gates()
+    }
+
+    /// Whether the routers take over the controller's bias as they train, because the family's class has no place for it.
+    pub fn absorbs_bias(&self) -> bool {
+        self.family().class().tensors.bias.is_none()
+    }
+
+    /// Whether each router has a [`Role::RouterInput`](crate::Role::RouterInput), and so is one checkpoint chunk.
+    pub fn sums_router_input(&self) -> bool {
+        self.router_projection || self.absorbs_bias()
     }
 
     /// The `gate_scale` that trains best. A softmax's only gate is a probability, which is small among many experts.
     pub fn best_gate_scale(&self) -> f64 {
-        let is_probability = self.gate == Gate::Softmax && self.top_k == 1;
+        let is_probability = self.gates_are_probabilities() && self.top_k == 1;
         if is_probability { (self.experts as f64 / 8.0).max(1.0) } else { 1.0 }
     }
 
     /// The length of a layer's [`Role::RouterInput`](crate::Role::RouterInput). It begins with padding, so that the sums
     /// do not share their scale with the router's gradient.
     pub(crate) fn router_input_values(&self) -> usize {
-        (self.experts * self.hidden).wrapping_neg() % SCALE_BLOCK + self.hidden
+        let offsets = if self.absorbs_bias() { self.experts + 1 } else { 0 };
+        (self.experts * self.hidden).wrapping_neg() % SCALE_BLOCK + offsets + self.hidden
     }
 
     /// The values in the model's flat vectors that are no weights.
     pub fn unexported_values(&self) -> u64 {
-        if self.router_projection { (self.moe_layers() * self.router_input_values()) as u64 } else { 0 }
+        if self.sums_router_input() { (self.moe_layers() * self.router_input_values()) as u64 } else { 0 }
     }
 
     /// Layers that have routed experts.
@@ -298,9 +394,47 @@ impl ModelConfig {
         self.head_dim.unwrap_or(self.hidden / self.heads.max(1))
     }
 
-    /// The leading part of a head that RoPE turns. By default it is all, less the last value of an odd width.
+    /// Width of one head's values.
+    pub fn value_head_dim(&self) -> usize {
+        self.value_head_dim.unwrap_or(self.head_dim())
+    }
+
+    /// How many values of a head RoPE turns. By default it is all that have a partner, or half in latent attention.
     pub fn rotary_dim(&self) -> usize {
-        self.rotary_dim.unwrap_or(self.head_dim() & !1)
+        let most = if self.kv_lora_rank.is_some() { (self.head_dim() / 2).max(2) } else { self.head_dim() };
+        self.rotary_dim.unwrap_or(most & !1)
+    }
+
+    /// Those values. They begin a head, or end it in latent attention.
+    pub fn rotary_range(&self) -> Range<usize> {
+        let start = if self.kv_lora_rank.is_some() { self.head_dim() - self.rotary_dim() } else { 0 };
+        start..start + self.rotary_dim()
+    }
+
+    /// Whether RoPE pairs neighbours.
+    pub fn interleaves_rope(&self) -> bool {
+        self.rope_interleave.unwrap_or(self.family().class().layers.interleaves_rope)
+    }
+
+    pub(crate) fn usual_attention_multiplier(&self) -> f64 {
+        1.0 / (self.head_dim() as f64).sqrt()
+    }
+
+    /// What attention's scores are multiplied by.
+    pub fn score_scale(&self) -> f32 {
+        let scaling = self.rope_scaling.filter(|_| self.kv_lora_rank.is_some());
+        let plain = self.attention_multiplier.map_or(1.0 / (self.head_dim() as f32).sqrt(), |it| it as f32);
+        plain * scaling.map_or(1.0, RopeScaling::latent_score_factor) as f32
+    }
+
+    /// Width of the norm of a projection to `outputs` queries or keys.
+    pub fn qk_norm_width(&self, outputs: usize) -> usize {
+        if self.family().class().layers.qk_norm_spans_heads { outputs } else { self.head_dim() }
+    }
+
+    /// Inputs of attention's output projection.
+    pub fn result_width(&self) -> usize {
+        self.heads * self.value_head_dim()
     }
 
     /// Inner width of a dense layer's MLP.
@@ -308,9 +442,13 @@ impl ModelConfig {
         self.dense_width.unwrap_or(4 * self.hidden)
     }
 
-    /// Outputs of the query, key and value projections.
+    /// Widths of a token's queries, keys and values.
     pub fn qkv_widths(&self) -> [usize; 3] {
-        [self.heads, self.kv_heads(), self.kv_heads()].map(|heads| heads * self.head_dim())
+        [
+            self.heads * self.head_dim(),
+            self.kv_heads() * self.head_dim(),
+            self.kv_heads() * self.value_head_dim(),
+        ]
     }
 
     /// Standard deviation of the initial routers. A softmax router starts as PyTorch's linear layers do, which gives
@@ -325,133 +463,5 @@ impl ModelConfig {
     /// Inner width of what every token passes through in `layer`: its MLP, or its shared experts as one wide expert.
     pub fn mlp_width(&self, layer: usize) -> usize {
         if layer < self.dense_layers { self.dense_width() } else { self.shared_experts * self.expert_width }
-    }
-}
-
-/// How the hidden matrices are updated. All other tensors take AdamW.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum OptimizerKind {
-    /// `torch.optim.AdamW`.
-    AdamW,
-    /// `torch.optim.Muon`, with `adjust_lr_fn="match_rms_adamw"`.
-    // Muon orthogonalises each matrix's update. Its gain over AdamW was not measured for a whole model, only for
-    // routers (journal/router-projection.md). It is off so that earlier jobs keep their results, and because one matrix
-    // is then one thread's work. Choose it to follow a recipe that uses it. See journal/published-models-and-muon.md.
-    Muon,
-}
-
-/// What the learning rate does after its linear warm-up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Schedule {
-    /// Warmup-stable-decay: it stays flat, and then decays linearly.
-    Wsd,
-    /// It falls along half a cosine.
-    Cosine,
-    /// It stays flat.
-    Constant,
-}
-
-/// The optimizer and its learning rate.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct OptimizerConfig {
-    /// The peak learning rate.
-    pub lr: f64,
-    /// Steps until the peak.
-    pub warmup_steps: u64,
-    /// The last share of the job's steps, over which the rate of `wsd` decays.
-    pub decay_share: f64,
-    /// Decay of the first and second moments.
-    pub betas: [f64; 2],
-    /// Added to the root of the second moment.
-    pub eps: f64,
-    /// Decoupled weight decay.
-    pub weight_decay: f64,
-    /// The largest norm of the whole gradient; `inf` never clips.
-    pub clip_norm: f64,
-    /// How the hidden matrices are updated.
-    pub kind: OptimizerKind,
-    /// The decay of Muon's momentum.
-    pub muon_momentum: f64,
-    /// What the rate does after the warm-up.
-    pub schedule: Schedule,
-    /// The rate that the decay ends at, as a share of `lr`.
-    pub min_lr_factor: f64,
-    /// Whether weight decay also applies to norms and biases.
-    pub decay_norms: bool,
-    /// The weight in the loss of each token's squared log-sum-exp of the logits, as in PaLM.
-    // It keeps the logits from drifting. That gain was not measured. It is off because it changes the objective, and so
-    // the results of earlier jobs. Set it, as to PaLM's 1e-4, if the logits of a long job grow. No journal entry covers
-    // it.
-    pub z_loss: f64,
-}
-
-impl Default for OptimizerConfig {
-    fn default() -> Self {
-        Self {
-            lr: 3e-3,
-            warmup_steps: 20,
-            decay_share: 0.2,
-            betas: [0.9, 0.95],
-            eps: 1e-8,
-            weight_decay: 0.01,
-            clip_norm: 1.0,
-            kind: OptimizerKind::AdamW,
-            muon_momentum: 0.95,
-            schedule: Schedule::Wsd,
-            min_lr_factor: 0.0,
-            decay_norms: true,
-            z_loss: 0.0,
-        }
-    }
-}
-
-impl OptimizerConfig {
-    /// Checks every key.
-    pub fn validate(&self) -> Result<(), ConfigError> {
-        let Self { lr, decay_share, betas, eps, weight_decay, clip_norm, .. } = *self;
-        let check =
-            |key, value: f64, holds, wanted| require(holds, key, format!("is {value}: set it {wanted}"));
-        let from_zero = 0.0..f64::INFINITY;
-        check("optimizer.lr", lr, from_zero.contains(&lr), "to 0 or more, such as 3e-3")?;
-        check("optimizer.decay_share", decay_share, (0.0..=1.0).contains(&decay_share), "from 0 to 1")?;
-        for beta in betas {
-            check("optimizer.betas", beta, (0.0..1.0).contains(&beta), "from 0 to below 1")?;
-        }
-        check("optimizer.eps", eps, (1e-30..=1.0).contains(&eps), "from 1e-30 to 1, such as 1e-8")?;
-        check("optimizer.weight_decay", weight_decay, from_zero.contains(&weight_decay), "to 0 or more")?;
-        let Self { muon_momentum, min_lr_factor, z_loss, .. } = *self;
-        check(
-            "optimizer.muon_momentum",
-            muon_momentum,
-            (0.0..1.0).contains(&muon_momentum),
-            "from 0 to below 1",
-        )?;
-        check("optimizer.min_lr_factor", min_lr_factor, (0.0..=1.0).contains(&min_lr_factor), "from 0 to 1")?;
-        check("optimizer.z_loss", z_loss, (0.0..=1.0).contains(&z_loss), "from 0 to 1, such as 1e-4")?;
-        check("optimizer.clip_norm", clip_norm, clip_norm > 0.0, "above 0, or to inf for no clipping")
-    }
-
-    /// What the mean gradient is multiplied by, given its norm.
-    pub fn clip_factor(&self, gradient_norm: f64) -> f64 {
-        (self.clip_norm / (gradient_norm + 1e-6)).min(1.0)
-    }
-
-    /// The rate of `step`, counted from 1, in a job of `steps`. A decay would end one step after the last, so no step's
-    /// rate is zero.
-    pub fn learning_rate(&self, step: u64, steps: u64) -> f64 {
-        let (peak_step, steps_left) = (self.warmup_steps.max(1), (steps.saturating_sub(step) + 1) as f64);
-        let decaying = match self.schedule {
-            Schedule::Wsd => (steps_left / (self.decay_share * steps as f64).max(1.0)).min(1.0),
-            Schedule::Cosine => {
-                let steps_past = step.saturating_sub(peak_step) as f64;
-                0.5 + 0.5 * math::cos(PI * steps_past / (steps_past + steps_left))
-            }
-            Schedule::Constant => 1.0,
-        };
-        let warming = step as f64 / peak_step as f64;
-        self.lr * warming.min(self.min_lr_factor + (1.0 - self.min_lr_factor) * decaying)
     }
 }

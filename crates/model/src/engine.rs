@@ -176,6 +176,8 @@ pub struct MoeGradient<'a> {
     pub d_gates_tk: &'a [f32],
     /// For the `aux` controller, the `c` with which each token adds `c[e] * score[e] / sum(score)` to the loss.
     pub aux_e: Option<&'a [f32]>,
+    /// The bias with which the step began, if the router is to [absorb](crate::ModelConfig::absorbs_bias) a share of it.
+    pub bias_e: Option<&'a [f32]>,
 }
 
 /// The activations of one token chunk. Gradients are those of the sum of its tokens' losses.

@@ -16,25 +16,35 @@
 mod config;
 mod description;
 mod engine;
+mod families;
 mod gradient;
 pub mod hugging_face;
 mod layout;
 mod metrics;
 mod native;
+mod optimizer;
 mod preemption;
+mod rope_scaling;
+mod same_model;
 pub mod torch;
 pub mod weights;
 mod worker_time;
 
-pub use config::{ConfigError, Gate, ModelConfig, OptimizerConfig, OptimizerKind, Schedule};
+pub use config::{ConfigError, Gate, ModelConfig};
 pub use description::{ChunkId, ChunkSize, ModelDescription, Stage};
 pub use engine::{
     EVALUATION_UNIT, Engine, EngineError, Examples, IGNORED_TARGET, MoeGradient, Pass, PassOptions, Weights,
     chosen_scores,
 };
+pub use families::Family;
 pub use gradient::{ChunkGradient, GradientSums, SCALE_BLOCK, UnitGradient, comparable_bits};
-pub use layout::{LayerOffsets, Layout, ModelLayout, Role, Tensor, TensorPart};
+pub use layout::{
+    BottleneckOffsets, ExpansionOffsets, LayerOffsets, Layout, ModelLayout, ProjectionOffsets, QkvOffsets,
+    Role, Tensor, TensorPart,
+};
 pub use metrics::{METRICS_MAX, MetricSums};
-pub use native::{BAND_LOGITS_MAX, NativeJob, STATE_VALUES_PER_PARAMETER};
+pub use native::{ABSORBED_BIAS_SHARE, BAND_LOGITS_MAX, NativeJob, STATE_VALUES_PER_PARAMETER};
+pub use optimizer::{OptimizerConfig, OptimizerKind, Schedule};
 pub use preemption::{preemption_point, set_preemption_handler};
+pub use rope_scaling::RopeScaling;
 pub use worker_time::{note_worker_time, worker_time};

@@ -4,12 +4,17 @@
 
 use trimtab_numerics::{Path, Precision, Products, Right, SavedMatrix};
 
-use crate::{ChunkSize, ModelConfig, ModelDescription, ModelLayout, OptimizerConfig, OptimizerKind, Stage};
+use crate::{
+    ChunkSize, ModelConfig, ModelDescription, ModelLayout, OptimizerConfig, OptimizerKind, Role, Stage,
+    Tensor,
+};
 
 /// A weight, and the optimizer's two moments.
 pub const STATE_VALUES_PER_PARAMETER: usize = 3;
 /// The head computes its logits in bands of at most 128 MB of bfloat16, give or take a tile.
 pub const BAND_LOGITS_MAX: usize = 64 << 20;
+/// The part of the controller's bias that a router [absorbs](ModelConfig::absorbs_bias) in one step.
+pub const ABSORBED_BIAS_SHARE: f32 = 0.1;
 const F32_BYTES: usize = size_of::<f32>();
 /// The backward pass of a product is two more of the same size.
 const PRODUCTS_BOTH_WAYS: usize = 3;
@@ -42,62 +47,61 @@ impl NativeJob<'_> {
 
     /// The model's shape and costs. It is the same on every processor.
     pub fn description(&self) -> ModelDescription {
-        let ModelConfig { layers, hidden, seq_len, experts, top_k, expert_width, .. } = *self.model;
+        let ModelConfig { layers, hidden, seq_len, experts, top_k, dense_layers, .. } = *self.model;
         let (layout, vocab, moe_layers) =
             (self.layout(), self.model.padded_vocab(self.vocab), self.model.moe_layers());
-        let (widths @ [query_width, key_width, _], dense_layers) =
-            (self.model.qkv_widths(), self.model.dense_layers);
+        let (query_width, result_width) = (self.model.qkv_widths()[0], self.model.result_width());
         // No path packs weights less tightly than the portable one.
         let products = Products { path: Path::PORTABLE, rounding: self.precision.rounding() };
         // A matrix is packed once for each direction.
-        let linear_bytes =
-            |outputs| Right::bytes(products, hidden, outputs) + Right::bytes(products, outputs, hidden);
-        let mlp_bytes = |width| if width == 0 { 0 } else { 3 * linear_bytes(width) };
-        let row_bytes = hidden * F32_BYTES;
-        let bias_values = if self.model.attention_bias { query_width + 2 * key_width } else { 0 };
-        let norm_values = 2 * hidden + if self.model.qk_norm { 2 * self.model.head_dim() } else { 0 };
-        let layer_bytes = |layer| {
-            widths.map(linear_bytes).iter().sum::<usize>()
-                + linear_bytes(query_width)
-                + (bias_values + norm_values) * F32_BYTES
-                + if layer < dense_layers { 0 } else { linear_bytes(experts) + experts * row_bytes }
-                + mlp_bytes(self.model.mlp_width(layer))
+        let linear_bytes = |outputs, inputs| {
+            Right::bytes(products, inputs, outputs) + Right::bytes(products, outputs, inputs)
         };
-        let stage = |stage| {
-            let body_bytes = match stage {
-                0 => vocab * row_bytes + (0..=dense_layers).map(layer_bytes).sum::<usize>(),
-                _ if stage < moe_layers => layer_bytes(dense_layers + stage),
-                _ => row_bytes,
-            };
+        let row_bytes = hidden * F32_BYTES;
+        let tensor_bytes = |Tensor { shape, range, role, .. }: &Tensor| match role {
+            _ if range.is_empty() => 0,
+            Role::Projection | Role::ExpertOutput => linear_bytes(shape[0], shape[1]),
+            Role::Router => linear_bytes(experts, hidden) + experts * row_bytes,
+            Role::Norm | Role::Bias => range.len() * F32_BYTES,
+            Role::Vocabulary | Role::RouterInput => 0,
+        };
+        let stage = |stage: usize| {
+            let weights_bytes = layout.stages[stage].tensors().iter().map(tensor_bytes).sum::<usize>()
+                + if stage == 0 { vocab * row_bytes } else { 0 }
+                + if stage == layout.head.0 { linear_bytes(vocab, hidden) } else { 0 };
             Stage {
                 chunks: layout.chunks_of(stage).iter().map(|chunk| chunk_size(chunk.len())).collect(),
-                weights_bytes: (body_bytes + if stage == layout.head.0 { linear_bytes(vocab) } else { 0 })
-                    as u64,
+                weights_bytes: weights_bytes as u64,
             }
         };
 
         // A query meets half of the keys and half of the values, on average.
-        let attention_macs = 2 * hidden * (query_width + key_width) + seq_len * query_width;
-        let mlp_widths: usize = (0..layers).map(|layer| self.model.mlp_width(layer)).sum();
-        let dense_macs = layers * attention_macs + hidden * (moe_layers * experts + 3 * mlp_widths + vocab);
+        let attention_macs = seq_len * (query_width + result_width) / 2;
+        let tensors = layout.stages.iter().flat_map(|stage| stage.tensors());
+        let matrices = tensors.filter(|tensor| matches!(tensor.role, Role::Projection | Role::Router));
+        let dense_macs =
+            layers * attention_macs + matrices.map(|it| it.range.len()).sum::<usize>() + hidden * vocab;
         let choice_bytes = top_k * (size_of::<u32>() + F32_BYTES);
         let live_bytes = 2 * row_bytes + moe_layers * choice_bytes;
         let saved_layer_bytes = 2 * SavedMatrix::row_bytes(self.precision, hidden)
             + saved_attention_bytes_per_token(self.model, self.precision);
         // The backward pass of a dense layer packs three activations of its whole width.
         let mlp_scratch_bytes = dense_layers.min(1) * 3 * self.model.dense_width() * F32_BYTES;
+        let latent_width: usize =
+            [self.model.q_lora_rank, self.model.kv_lora_rank].into_iter().flatten().sum();
+        let widest = hidden.max(query_width).max(result_width).max(latent_width);
         ModelDescription {
             hidden,
             experts,
             top_k,
             stages: (0..=moe_layers).map(stage).collect(),
             expert: chunk_size(layout.expert.parameters()),
-            expert_weights_bytes: mlp_bytes(expert_width) as u64,
+            expert_weights_bytes: layout.expert.tensors().iter().map(tensor_bytes).sum::<usize>() as u64,
             dense_macs_per_token: (PRODUCTS_BOTH_WAYS * dense_macs) as u64,
             expert_macs_per_row: (PRODUCTS_BOTH_WAYS * layout.expert.parameters()) as u64,
             activation_bytes_per_token: (live_bytes + layers * saved_layer_bytes) as u64,
             recomputed_activation_bytes_per_token: (live_bytes + layers * row_bytes) as u64,
-            scratch_bytes_per_token: (SCRATCH_ROWS * hidden.max(query_width) * F32_BYTES
+            scratch_bytes_per_token: (SCRATCH_ROWS * widest * F32_BYTES
                 + mlp_scratch_bytes
                 + head_scratch_bytes_per_token(self.precision, vocab, hidden))
                 as u64,
@@ -118,7 +122,9 @@ fn head_scratch_bytes_per_token(precision: Precision, vocab: usize, hidden: usiz
 
 /// Queries, keys, values and results, two numbers of each head's softmax, and the start of the token's document.
 fn saved_attention_bytes_per_token(config: &ModelConfig, precision: Precision) -> usize {
-    2 * (config.heads + config.kv_heads()) * SavedMatrix::row_bytes(precision, config.head_dim())
+    let [key_bytes, value_bytes] =
+        [config.head_dim(), config.value_head_dim()].map(|width| SavedMatrix::row_bytes(precision, width));
+    (config.heads + config.kv_heads()) * (key_bytes + value_bytes)
         + config.heads * 2 * F32_BYTES
         + if config.document_mask { size_of::<u32>() } else { 0 }
 }

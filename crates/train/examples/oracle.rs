@@ -1,8 +1,8 @@
-//! Takes real training steps under a frozen, non-zero bias, and writes out all that
+//! Takes real training steps under a frozen, non-zero bias if the family has one, and writes out all that
 //! `python/tests/test_oracle.py` compares with transformers.
 //!
 //! Usage: `oracle JOB.toml HOSTS OUT`. Each `OUT/STEP/` holds the model after that step as transformers loads it,
-//! AdamW's moments, the step's batch and record, and this model's logits for the *next* batch.
+//! AdamW's moments, the step's batch and record, and this model's logits and choices for the *next* batch.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -13,15 +13,13 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use safetensors::tensor::{Dtype, TensorView};
-use trimtab_balance::{Controller, Shape, top_k};
+use trimtab_balance::Controller;
 use trimtab_data::{Dataset, Sequence, write_synthetic};
 use trimtab_engine_native::NativeEngine;
 use trimtab_job::export::{NamedTensor, named_tensors};
 use trimtab_job::placement::{HostShape, Placement};
 use trimtab_job::{Job, JobSpec, StepRecord};
-use trimtab_model::{
-    Engine, Examples, Layout, ModelLayout, Pass, PassOptions, Role, chosen_scores, hugging_face,
-};
+use trimtab_model::{ChunkId, Engine, Examples, Pass, PassOptions, Role, chosen_scores, hugging_face};
 use trimtab_net::collectives::Communicator;
 use trimtab_train::{Checkpoint, Compute, Trainer, check_step};
 
@@ -40,7 +38,7 @@ async fn main() -> Result<()> {
     let mut saved = None;
     for step in 1..=job.spec.steps {
         let (record, mut state) = take_step(&job, &data, hosts.parse()?, saved).await?;
-        if step == 1 {
+        if step == 1 && job.spec.init.is_none() && !job.spec.model.absorbs_bias() {
             plant_bias(&job, &mut state);
         }
         let folder = Path::new(out).join(step.to_string());
@@ -53,7 +51,7 @@ async fn main() -> Result<()> {
         let figures = serde_json::json!({ "record": record, "batch": tokens });
         fs::write(folder.join("step.json"), figures.to_string())?;
         write_tensors(&folder.join("model.safetensors"), &weights)?;
-        write_tensors(&folder.join("next_logits.safetensors"), &[logits])?;
+        write_tensors(&folder.join("next_logits.safetensors"), &logits)?;
         write_tensors(&folder.join("exp_avg.safetensors"), &moment(&job, &state, 1)?)?;
         write_tensors(&folder.join("exp_avg_sq.safetensors"), &moment(&job, &state, 2)?)?;
         saved = Some(Checkpoint::unguarded(step, state));
@@ -100,14 +98,7 @@ async fn take_step(
 fn plant_bias(job: &Job, state: &mut State) {
     let model = &job.spec.model;
     for (layer, (_, bytes)) in state.iter_mut().rev().take(model.moe_layers()).rev().enumerate() {
-        let shape = Shape {
-            experts: model.experts,
-            top_k: model.top_k,
-            group_limit: None,
-            seed: job.spec.seed,
-            layer,
-        };
-        let mut controller = Controller::new(&job.spec.balance, shape);
+        let mut controller = Controller::new(&job.spec.balance, job.controller_shape(layer));
         controller.set_bias(
             &(0..model.experts)
                 .map(|expert| ((expert * 7 + layer) % 5) as f32 * 0.05 - 0.11)
@@ -133,24 +124,24 @@ fn batch(job: &Job, data: &Arc<Dataset>, step: u64) -> Result<Vec<Sequence>> {
 }
 
 /// The trainer never holds a batch's logits, so these come from the same passes, called in the plainest way.
-fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Sequence]) -> Result<NamedTensor> {
+fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Sequence]) -> Result<[NamedTensor; 2]> {
     let config = &job.spec.model;
-    let (engine, layout) = (NativeEngine::new(job.native()), ModelLayout::new(config, job.vocab));
+    let (engine, layout) = (NativeEngine::new(job.native()), job.native().layout());
     let named: BTreeMap<&str, &[f32]> =
         tensors.iter().map(|tensor| (&*tensor.name, &*tensor.values)).collect();
-    let flat = |prefix: &str, layout: &Layout| -> Vec<f32> {
-        layout
-            .tensors()
-            .iter()
-            .filter(|tensor| !tensor.range.is_empty())
-            .flat_map(|tensor| match tensor.role {
-                Role::RouterInput => vec![0.0; tensor.range.len()],
-                _ => named[&*format!("{prefix}{}", tensor.name)].to_vec(),
-            })
-            .collect()
+    let flat = |chunk| -> Vec<f32> {
+        let values = layout.parts_of(chunk).flat_map(|part| match part.role {
+            Role::RouterInput => vec![0.0; part.in_chunk.len()],
+            _ => named[&*part.name][part.first..][..part.in_chunk.len()].to_vec(),
+        });
+        values.collect()
     };
-    let stages =
-        layout.stages.iter().enumerate().map(|(stage, layout)| engine.load_stage(stage, flat("", layout)));
+    let stages = engine.description().stages.iter().enumerate().map(|(stage, it)| {
+        engine.load_stage(
+            stage,
+            (0..it.chunks.len()).flat_map(|index| flat(ChunkId::Dense { stage, index })).collect(),
+        )
+    });
     let stages = stages.collect::<Result<Vec<_>, _>>()?;
     let tokens: Vec<u32> = batch.iter().flat_map(Sequence::inputs).copied().collect();
     let options = PassOptions {
@@ -164,21 +155,21 @@ fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Sequence]) -> Result<Name
     let document_starts_t = batch.iter().flat_map(|it| it.document_starts(config.end_of_text)).collect();
     let examples = Examples { inputs_t: tokens.clone(), targets_t: tokens.clone(), document_starts_t };
     let mut pass = engine.begin_native_pass(examples, options);
+    let mut choices = Vec::new();
     for layer in 0..config.moe_layers() {
         pass.forward(&stages, layer)?;
-        let bias = named[&*hugging_face::bias_tensor(config, layer).0];
+        let mut controller = Controller::new(&job.spec.balance, job.controller_shape(layer));
+        layout.bias_tensor(layer).inspect(|(name, _)| controller.set_bias(named[&**name]));
         let (mut scores_te, mut chosen_tk) =
             (vec![0.0; tokens.len() * config.experts], vec![0; tokens.len() * config.top_k]);
         pass.score(&stages, &Vec::from_iter(0..tokens.len() as u32), &mut scores_te);
-        top_k(&scores_te, bias, config.top_k, &mut chosen_tk);
+        controller.steering(1, 0).choose_for_evaluation(&scores_te, &mut chosen_tk);
+        choices.extend(chosen_tk.iter().map(|&expert| expert as f32));
         pass.set_choices(&chosen_tk, &Vec::from_iter(chosen_scores(&scores_te, &chosen_tk, config.top_k)))?;
         let (mut output_td, mut output_d) =
             (vec![0.0; tokens.len() * config.hidden], vec![0.0; config.hidden]);
         for (assignment, (&expert, gate)) in chosen_tk.iter().zip(pass.gates()?).enumerate() {
-            let weights = flat(
-                &hugging_face::expert_prefix(config.dense_layers + layer, expert as usize),
-                &layout.expert,
-            );
+            let weights = flat(ChunkId::Expert { layer, expert: expert as usize });
             let row =
                 assignment / config.top_k * config.hidden..(assignment / config.top_k + 1) * config.hidden;
             engine.expert_forward(
@@ -192,7 +183,9 @@ fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Sequence]) -> Result<Name
         pass.add_moe_output(&output_td)?;
     }
     let shape = vec![batch.len(), config.seq_len, config.padded_vocab(job.vocab)];
-    Ok(NamedTensor { name: "logits".into(), shape, values: pass.logits(&stages) })
+    let logits = NamedTensor { name: "logits".into(), shape, values: pass.logits(&stages) };
+    let shape = vec![config.moe_layers(), choices.len() / config.moe_layers() / config.top_k, config.top_k];
+    Ok([logits, NamedTensor { name: "choices".into(), shape, values: choices }])
 }
 
 fn write_tensors(file: &Path, tensors: &[NamedTensor]) -> Result<()> {

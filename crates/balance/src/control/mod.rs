@@ -172,6 +172,11 @@ impl Controller {
         self.state.bias.copy_from_slice(bias);
     }
 
+    /// Gives up a part of the bias, which the router's weights have taken over.
+    pub fn lower_bias(&mut self, absorbed: &[f32]) {
+        self.state.bias.iter_mut().zip(absorbed).for_each(|(bias, absorbed)| *bias -= absorbed);
+    }
+
     /// The length of a round's statistics; 0 for a controller that acts once a step.
     pub fn round_words(&self) -> usize {
         if self.config.steers() { self.shape.experts * margins::BINS } else { 0 }

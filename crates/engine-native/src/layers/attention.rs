@@ -4,85 +4,15 @@
 //! in [`Heads`], where each head's rows are together. The forward pass reads them from there too, so both passes see the
 //! same rounded values.
 
-use std::ops::Range;
-
 use trimtab_model::{ModelConfig, UnitGradient, preemption_point};
-use trimtab_numerics::{
-    Left, LeftView, Matrix, Right, SavedMatrix, View, ViewMut, add_scaled, dispatch, tiles,
-};
+use trimtab_numerics::{Left, Matrix, Right, View, add_scaled, dispatch, scale, tiles};
 
 use super::attention_head::{HeadScratch, Softmax};
+use super::heads::{Heads, Part};
 use super::linear::{Place, Run, TILE_ROWS, add_weight_gradient};
-use super::{norm, rope};
+use super::{latent, norm, qkv};
 use crate::model::Model;
-use crate::weights::LayerWeights;
-
-/// What each head has for each token.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Part {
-    Query,
-    Key,
-    Value,
-    Result,
-}
-
-/// In the order of [`LayerWeights::qkv`].
-const PROJECTED: [Part; 3] = [Part::Query, Part::Key, Part::Value];
-
-/// One sequence's activations or their gradients, as `[part, head, position, head_dim]`. Keys and values may have fewer
-/// heads than queries and results.
-#[derive(Default)]
-pub(super) struct Heads(SavedMatrix);
-
-impl Heads {
-    /// The heads of all parts.
-    fn count(config: &ModelConfig) -> usize {
-        2 * (config.heads + config.kv_heads())
-    }
-
-    fn reshape(&mut self, Model { config, precision, .. }: &Model) {
-        self.0.reshape(*precision, Self::count(config) * config.seq_len, config.head_dim());
-    }
-
-    fn row_of(model: &Model, part: Part, head: usize, position: usize) -> usize {
-        let (heads, kv_heads) = (model.config.heads, model.config.kv_heads());
-        let earlier_heads = match part {
-            Part::Query => 0,
-            Part::Key => heads,
-            Part::Value => heads + kv_heads,
-            Part::Result => heads + 2 * kv_heads,
-        };
-        (earlier_heads + head) * model.config.seq_len + position
-    }
-
-    /// Writes `rows` from `position` on. Their columns are the heads from `first_head` on.
-    pub fn write(&mut self, model: &Model, part: Part, first_head: usize, position: usize, rows: View) {
-        for (head, columns) in (first_head..).zip(tiles(rows.width(), model.config.head_dim())) {
-            self.0.write(model.path(), Self::row_of(model, part, head, position), rows.columns(columns));
-        }
-    }
-
-    /// Reads some positions of some heads into `room`.
-    pub fn read<'a>(
-        &self,
-        model: &Model,
-        part: Part,
-        heads: Range<usize>,
-        positions: Range<usize>,
-        room: &'a mut Matrix,
-    ) -> ViewMut<'a> {
-        let head_dim = model.config.head_dim();
-        let mut rows = room.shaped(positions.len(), heads.len() * head_dim);
-        for (head, columns) in heads.zip(tiles(rows.width(), head_dim)) {
-            self.0.read(
-                model.path(),
-                Self::row_of(model, part, head, positions.start),
-                rows.columns_mut(columns),
-            );
-        }
-        rows
-    }
-}
+use crate::weights::{LayerWeights, Projections};
 
 /// What the backward pass needs of one sequence, besides its input.
 #[derive(Default)]
@@ -94,28 +24,21 @@ pub(crate) struct SavedAttention {
     first_keys: Vec<u32>,
 }
 
-impl SavedAttention {}
-
 #[derive(Default)]
 pub(super) struct Scratch {
     rows: Matrix,
-    projected: Matrix,
-    /// Queries or keys before their norm, and their gradient.
-    raw: Matrix,
-    d_raw: Matrix,
     left: Left,
-    normed: Left,
+    qkv: qkv::Scratch,
+    latent: latent::Scratch,
     head: HeadScratch,
     d_heads: Heads,
+    d_outputs: Matrix,
     /// The factors of the weights' gradients, for a whole sequence.
     input_columns: Right,
-    d_output_columns: [Right; 3],
+    d_output_columns: Right,
     /// The weights' gradients over the sequences so far.
-    d_qkv: [Matrix; 3],
     d_out: Matrix,
     d_norm: Matrix,
-    d_biases: [Vec<f32>; 3],
-    d_head_norms: [Vec<f32>; 3],
 }
 
 impl Model {
@@ -136,22 +59,11 @@ impl Model {
             let mut rows = scratch.rows.shaped(tile.len(), hidden);
             dispatch!(self.path(), norm::forward(&weights.attention_norm, inputs, rows.view_mut()));
             let normed = scratch.left.pack(products, rows.view());
-            for (index, (part, width)) in PROJECTED.into_iter().zip(self.config.qkv_widths()).enumerate() {
-                let mut rows = scratch.rows.shaped(tile.len(), width);
-                if let Some(head_norm) = &weights.qkv_norms[index] {
-                    let mut raw = scratch.raw.shaped(tile.len(), width);
-                    self.project(weights, index, normed, raw.view_mut());
-                    for row in 0..tile.len() {
-                        let heads = ViewMut::new(rows.row_mut(row), self.config.head_dim());
-                        dispatch!(self.path(), norm::forward(head_norm, raw.row(row), heads));
-                    }
-                } else {
-                    self.project(weights, index, normed, rows.view_mut());
+            match &weights.projections {
+                Projections::Qkv(it) => it.forward(self, normed, tile, &mut saved.heads, &mut scratch.qkv),
+                Projections::Latent(it) => {
+                    it.forward(self, normed, tile, &mut saved.heads, &mut scratch.latent)
                 }
-                if part != Part::Value {
-                    dispatch!(self.path(), rope::turn(&self.rope, tile.start, rows.view_mut(), 1.0));
-                }
-                saved.heads.write(self, part, 0, tile.start, rows.view());
             }
         }
         for (head, softmaxes) in saved.softmaxes.chunks_exact_mut(seq_len).enumerate() {
@@ -159,23 +71,15 @@ impl Model {
         }
         for (tile, hidden_td) in tiles(seq_len, TILE_ROWS).zip(hidden_td.chunks_mut(TILE_ROWS * hidden)) {
             preemption_point();
-            let results = saved.heads.read(self, Part::Result, 0..heads, tile.clone(), &mut scratch.rows);
+            let results = saved.heads.read_all(self, Part::Result, tile.clone(), &mut scratch.rows);
             let results = scratch.left.pack(products, results.view());
             let mut rows = scratch.rows.shaped(tile.len(), hidden);
             products.multiply(results, weights.out.forward.all(), rows.view_mut());
             for (row, state) in hidden_td.chunks_exact_mut(hidden).enumerate() {
-                dispatch!(self.path(), add_scaled(state, 1.0, rows.row(row)));
-            }
-        }
-    }
-
-    /// Applies the projection that has `index` in [`PROJECTED`], with its bias.
-    fn project(&self, weights: &LayerWeights, index: usize, normed: LeftView, mut outputs: ViewMut) {
-        preemption_point();
-        self.products.multiply(normed, weights.qkv[index].forward.all(), outputs.view_mut());
-        if let Some(bias) = &weights.qkv_biases[index] {
-            for row in 0..outputs.height() {
-                dispatch!(self.path(), add_scaled(outputs.row_mut(row), 1.0, bias));
+                dispatch!(
+                    self.path(),
+                    add_scaled(state, self.config.residual_multiplier as f32, rows.row(row))
+                );
             }
         }
     }
@@ -193,17 +97,10 @@ impl Model {
         scratch: &mut Scratch,
     ) {
         let (products, hidden, offsets) = (self.products, self.config.hidden, weights.offsets);
-        let (place, widths) =
-            (|offset, stride| Place { vector: offsets.stage, offset, stride }, self.config.qkv_widths());
         self.output_backward(weights, saved, View::new(d_hidden_td, hidden), scratch);
-        let factors = [&scratch.d_output_columns[0], &scratch.input_columns];
-        add_weight_gradient(
-            products,
-            factors,
-            (run, &mut scratch.d_out),
-            place(offsets.out, widths[0]),
-            gradient,
-        );
+        let factors = [&scratch.d_output_columns, &scratch.input_columns];
+        let place = Place { vector: offsets.stage, offset: offsets.out, stride: self.config.result_width() };
+        add_weight_gradient(products, factors, (run, &mut scratch.d_out), place, gradient);
         for (head, softmaxes) in saved.softmaxes.chunks_exact(self.config.seq_len).enumerate() {
             self.attend_backward(
                 head,
@@ -216,24 +113,12 @@ impl Model {
         }
         if run.first {
             scratch.d_norm.zeroed(1, hidden);
-            scratch.d_biases =
-                weights.qkv_biases.each_ref().map(|bias| vec![0.0; bias.as_ref().map_or(0, Vec::len)]);
-            scratch.d_head_norms = weights
-                .qkv_norms
-                .each_ref()
-                .map(|norm| vec![0.0; norm.as_ref().map_or(0, |it| it.weight.len())]);
         }
-        self.projections_backward(weights, input_td, d_hidden_td, scratch);
-        for ((d_outputs, sum), offset) in
-            scratch.d_output_columns.iter().zip(&mut scratch.d_qkv).zip(offsets.qkv)
-        {
-            add_weight_gradient(
-                products,
-                [d_outputs, &scratch.input_columns],
-                (run, sum),
-                place(offset, hidden),
-                gradient,
-            );
+        self.projections_backward(weights, run, input_td, d_hidden_td, scratch);
+        let (unit, inputs) = ((offsets.stage, run), &scratch.input_columns);
+        match &weights.projections {
+            Projections::Qkv(it) => it.add_gradients(self, unit, inputs, gradient, &mut scratch.qkv),
+            Projections::Latent(it) => it.add_gradients(self, unit, inputs, gradient, &mut scratch.latent),
         }
         if run.last {
             gradient.add(
@@ -242,12 +127,6 @@ impl Model {
                 hidden,
                 scratch.d_norm.shaped(1, hidden).view(),
             );
-            let sums = scratch.d_biases.iter().chain(&scratch.d_head_norms);
-            for (offset, sum) in offsets.qkv_biases.into_iter().chain(offsets.qkv_norms).zip(sums) {
-                if let Some(offset) = offset {
-                    gradient.add(offsets.stage, offset, sum.len(), View::new(sum, sum.len()));
-                }
-            }
         }
     }
 
@@ -259,16 +138,28 @@ impl Model {
         d_hidden: View,
         scratch: &mut Scratch,
     ) {
-        let Scratch { rows, left, d_heads, input_columns, d_output_columns: [d_columns, ..], .. } = scratch;
+        let Scratch { rows, left, d_heads, input_columns, d_output_columns: d_columns, d_outputs, .. } =
+            scratch;
         let (products, seq_len) = (self.products, self.config.seq_len);
         d_heads.reshape(self);
-        input_columns.reshape(products, seq_len, self.config.qkv_widths()[0]);
+        input_columns.reshape(products, seq_len, self.config.result_width());
         d_columns.reshape(products, seq_len, self.config.hidden);
         for tile in tiles(seq_len, TILE_ROWS) {
             preemption_point();
-            let mut rows = saved.heads.read(self, Part::Result, 0..self.config.heads, tile.clone(), rows);
+            let mut rows = saved.heads.read_all(self, Part::Result, tile.clone(), rows);
             input_columns.pack_rows(products, tile.start, rows.view());
-            let d_outputs = left.pack_beside(products, d_hidden.rows(tile.clone()), d_columns, tile.start);
+            let (d_added, mut scaled) =
+                (d_hidden.rows(tile.clone()), d_outputs.shaped(tile.len(), d_hidden.width()));
+            let d_outputs = match self.config.residual_multiplier as f32 {
+                1.0 => d_added,
+                factor => {
+                    for row in 0..tile.len() {
+                        dispatch!(self.path(), scale(d_added.row(row), factor, scaled.row_mut(row)));
+                    }
+                    scaled.view()
+                }
+            };
+            let d_outputs = left.pack_beside(products, d_outputs, d_columns, tile.start);
             products.multiply(d_outputs, weights.out.backward.all(), rows.view_mut());
             d_heads.write(self, Part::Result, 0, tile.start, rows.view());
         }
@@ -278,56 +169,27 @@ impl Model {
     fn projections_backward(
         &self,
         weights: &LayerWeights,
+        run: Run,
         input_td: &[f32],
         d_hidden_td: &mut [f32],
         scratch: &mut Scratch,
     ) {
-        let Scratch { rows, projected, left, d_heads, input_columns, d_output_columns, d_norm, .. } = scratch;
+        let Scratch { rows, qkv, latent, d_heads, input_columns, d_norm, .. } = scratch;
         let (products, hidden, seq_len) = (self.products, self.config.hidden, self.config.seq_len);
         let (norm_weight, mut d_norm) = (&weights.attention_norm, d_norm.shaped(1, hidden));
-        let (widths, head_dim) = (self.config.qkv_widths(), self.config.head_dim());
         input_columns.reshape(products, seq_len, hidden);
-        d_output_columns
-            .iter_mut()
-            .zip(widths)
-            .for_each(|(columns, width)| columns.reshape(products, seq_len, width));
+        match &weights.projections {
+            Projections::Qkv(it) => it.begin_backward(self, run, qkv),
+            Projections::Latent(it) => it.begin_backward(self, run, latent),
+        }
         let by_tile = input_td.chunks(TILE_ROWS * hidden).zip(d_hidden_td.chunks_mut(TILE_ROWS * hidden));
         for (tile, (inputs, d_inputs)) in tiles(seq_len, TILE_ROWS).zip(by_tile) {
             let mut rows = rows.shaped(tile.len(), hidden);
             dispatch!(self.path(), norm::forward(norm_weight, inputs, rows.view_mut()));
             input_columns.pack_rows(products, tile.start, rows.view());
-            if self.config.qk_norm {
-                scratch.normed.pack(products, rows.view());
-            }
-            for (index, (part, d_columns)) in PROJECTED.into_iter().zip(&mut *d_output_columns).enumerate() {
-                preemption_point();
-                let mut d_outputs =
-                    d_heads.read(self, part, 0..widths[index] / head_dim, tile.clone(), projected);
-                if let Some(head_norm) = &weights.qkv_norms[index] {
-                    // Projecting again costs less than keeping the norm's input for every layer.
-                    let mut raw = scratch.raw.shaped(tile.len(), widths[index]);
-                    let mut d_raw = scratch.d_raw.zeroed(tile.len(), widths[index]);
-                    self.project(weights, index, scratch.normed.all(), raw.view_mut());
-                    for row in 0..tile.len() {
-                        let (d_heads, d_weight) =
-                            (View::new(d_outputs.row(row), head_dim), &mut scratch.d_head_norms[index]);
-                        dispatch!(
-                            self.path(),
-                            norm::backward(head_norm, raw.row(row), d_heads, d_raw.row_mut(row), d_weight)
-                        );
-                    }
-                    d_outputs = d_raw;
-                }
-                if weights.qkv_biases[index].is_some() {
-                    for row in 0..tile.len() {
-                        dispatch!(
-                            self.path(),
-                            add_scaled(&mut scratch.d_biases[index], 1.0, d_outputs.row(row))
-                        );
-                    }
-                }
-                let d_outputs = left.pack_beside(products, d_outputs.view(), d_columns, tile.start);
-                products.accumulate(d_outputs, weights.qkv[index].backward.all(), rows.view_mut(), index > 0);
+            match &weights.projections {
+                Projections::Qkv(it) => it.backward(self, rows.view_mut(), tile, d_heads, qkv),
+                Projections::Latent(it) => it.backward(self, rows.view_mut(), tile, d_heads, latent),
             }
             dispatch!(
                 self.path(),

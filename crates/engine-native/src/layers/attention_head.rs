@@ -15,7 +15,7 @@ use std::ops::Range;
 use trimtab_model::preemption_point;
 use trimtab_numerics::{LANES, Left, Matrix, Products, Right, Vector, ViewMut, dispatch, for_lanes, tiles};
 
-use super::attention::{Heads, Part};
+use super::heads::{Heads, Part};
 use super::linear::Run;
 use super::{rope, softmax};
 use crate::model::Model;
@@ -62,10 +62,6 @@ impl Model {
         (head / size, Run::new(head % size, size))
     }
 
-    fn score_scale(&self) -> f32 {
-        1.0 / (self.config.head_dim() as f32).sqrt()
-    }
-
     fn read_head<'a>(
         &self,
         heads: &Heads,
@@ -101,16 +97,17 @@ impl Model {
             preemption_point();
             let first_keys = first_keys.get(tile.clone()).unwrap_or_default();
             let (mut scores, softmaxes) = (scores.shaped(tile.len(), tile.end), &mut softmaxes[tile.clone()]);
-            let mut rows = self.read_head(heads, Part::Query, head, tile.clone(), rows);
+            let query_rows = self.read_head(heads, Part::Query, head, tile.clone(), rows);
             along_head.multiply(
-                left.pack(along_head, rows.view()),
+                left.pack(along_head, query_rows.view()),
                 keys_transposed.columns(0..tile.end),
                 scores.view_mut(),
             );
             dispatch!(
                 self.path(),
-                causal_softmax(scores.view_mut(), self.score_scale(), softmaxes, first_keys)
+                causal_softmax(scores.view_mut(), self.config.score_scale(), softmaxes, first_keys)
             );
+            let mut rows = rows.shaped(tile.len(), self.config.value_head_dim());
             over_tokens.multiply(
                 left.pack(over_tokens, scores.view()),
                 values.rows(0..tile.end),
@@ -145,10 +142,10 @@ impl Model {
                 self.read_head(heads, Part::Value, kv_head, 0..seq_len, rows).view(),
             );
             scratch.d_keys.zeroed(seq_len, self.config.head_dim());
-            scratch.d_values.zeroed(seq_len, self.config.head_dim());
+            scratch.d_values.zeroed(seq_len, self.config.value_head_dim());
         }
-        let [mut d_keys, mut d_values] = [&mut scratch.d_keys, &mut scratch.d_values]
-            .map(|matrix| matrix.shaped(seq_len, self.config.head_dim()));
+        let mut d_keys = scratch.d_keys.shaped(seq_len, self.config.head_dim());
+        let mut d_values = scratch.d_values.shaped(seq_len, self.config.value_head_dim());
         for tile in tiles(seq_len, TILE_QUERIES) {
             preemption_point();
             let (seen, first_keys) = (0..tile.end, first_keys.get(tile.clone()).unwrap_or_default());
@@ -161,14 +158,14 @@ impl Model {
                 keys_transposed.columns(seen.clone()),
                 scores.view_mut(),
             );
-            let mut d_rows = self.read_head(d_heads, Part::Result, head, tile.clone(), rows);
+            let d_rows = self.read_head(d_heads, Part::Result, head, tile.clone(), rows);
             d_results.pack(over_tokens, d_rows.view());
             along_head.multiply(
                 left.pack(along_head, d_rows.view()),
                 values.columns(seen.clone()),
                 d_scores.view_mut(),
             );
-            let (softmaxes, scale) = (&softmaxes[tile.clone()], self.score_scale());
+            let (softmaxes, scale) = (&softmaxes[tile.clone()], self.config.score_scale());
             dispatch!(
                 self.path(),
                 causal_softmax_backward(scores.view_mut(), d_scores.view_mut(), scale, softmaxes, first_keys)
@@ -177,6 +174,7 @@ impl Model {
             let probabilities = by_key.pack(over_tokens, scores.view()).transposed();
             over_tokens.multiply_add(probabilities, d_results.all(), d_values.rows_mut(seen.clone()));
             let by_query = left.pack_both(over_tokens, d_scores.view(), by_key);
+            let mut d_rows = rows.shaped(tile.len(), self.config.head_dim());
             over_tokens.multiply(by_query, keys.rows(seen.clone()), d_rows.view_mut());
             over_tokens.multiply_add(by_key.transposed(), queries.all(), d_keys.rows_mut(seen));
             dispatch!(self.path(), rope::turn(&self.rope, tile.start, d_rows.view_mut(), -1.0));

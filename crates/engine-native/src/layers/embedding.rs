@@ -9,10 +9,11 @@ use crate::weights::StageWeights;
 impl Model {
     /// Returns the first hidden states. Tokens must lie within the vocabulary.
     pub fn embed(&self, weights: &StageWeights, tokens_t: &[u32]) -> Vec<f32> {
-        let hidden = self.config.hidden;
+        let (hidden, factor) = (self.config.hidden, self.config.embedding_multiplier as f32);
         let mut hidden_td = Vec::with_capacity(tokens_t.len() * hidden);
         for &token in tokens_t {
-            hidden_td.extend_from_slice(&weights.embedding[token as usize * hidden..][..hidden]);
+            hidden_td
+                .extend(weights.embedding[token as usize * hidden..][..hidden].iter().map(|it| it * factor));
         }
         hidden_td
     }
@@ -30,6 +31,7 @@ impl Model {
             for &key in &uses[1..] {
                 dispatch!(self.path(), add_scaled(&mut sum, 1.0, d_row_of(key)));
             }
+            sum.iter_mut().for_each(|it| *it *= self.config.embedding_multiplier as f32);
             let offset = self.layout.embedding + token_of(&uses[0]) as usize * hidden;
             gradient.add(0, offset, hidden, View::new(&sum, hidden));
         }

@@ -93,12 +93,9 @@ impl Model {
             );
             rows.copy_from_slice(d_rows);
         }
-        gradient.add(
-            self.config.moe_layers(),
-            self.layout.head_norm,
-            hidden,
-            scratch.d_norm_weight.shaped(1, hidden).view(),
-        );
+        let mut d_norm_weight = scratch.d_norm_weight.shaped(1, hidden);
+        d_norm_weight.row_mut(0).iter_mut().for_each(|it| *it /= self.config.logits_scaling as f32);
+        gradient.add(self.config.moe_layers(), self.layout.head_norm, hidden, d_norm_weight.view());
         losses
     }
 

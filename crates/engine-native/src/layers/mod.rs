@@ -8,8 +8,11 @@ mod embedding;
 mod expert;
 mod gates;
 mod head;
+mod heads;
+mod latent;
 mod linear;
 mod norm;
+mod qkv;
 mod rope;
 mod router;
 mod softmax;
@@ -106,7 +109,7 @@ impl Model {
         if let Some(shared) = &weights.shared {
             let outputs_td = scratch.shared_rows.flat(hidden_td.len());
             self.expert_forward(shared, normed_td, outputs_td, &mut scratch.expert);
-            dispatch!(self.path(), add_scaled(hidden_td, 1.0, outputs_td));
+            dispatch!(self.path(), add_scaled(hidden_td, self.config.residual_multiplier as f32, outputs_td));
         }
         saved
     }
@@ -143,19 +146,24 @@ impl Model {
             let d_router =
                 self.router_backward(weights, normed_td, choices, moe, d_normed_td, &mut scratch.router);
             gradient.add(offsets.stage, offsets.router, hidden, d_router.view());
-            if let Some(offset) = offsets.router_input {
-                gradient.add(
-                    offsets.stage,
-                    offset,
-                    hidden,
-                    View::new(&self.router_input_sum(normed_td), hidden),
-                );
+            if let Some(offset) =
+                offsets.router_input.filter(|_| self.config.router_projection || moe.bias_e.is_some())
+            {
+                let mut sums = moe
+                    .bias_e
+                    .map_or(Vec::new(), |bias_e| self.logit_offset_sums(bias_e, &choices.scores_tk));
+                let start = offset - sums.len();
+                sums.extend(self.router_input_sum(normed_td));
+                gradient.add(offsets.stage, start, sums.len(), View::new(&sums, sums.len()));
             }
         } else {
             d_normed_td.fill(0.0);
         }
         if let Some(shared) = &weights.shared {
-            let (d_rows_td, gates_t) = (scratch.shared_rows.flat(values), &mut vec![1.0; values / hidden]);
+            let (d_rows_td, gates_t) = (
+                scratch.shared_rows.flat(values),
+                &mut vec![self.config.residual_multiplier as f32; values / hidden],
+            );
             d_rows_td.copy_from_slice(d_hidden_td);
             let place = ExpertPlace { gradient, vector: offsets.stage, offset: offsets.shared };
             self.expert_backward(shared, normed_td, d_rows_td, gates_t, place, &mut scratch.expert);

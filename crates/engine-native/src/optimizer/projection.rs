@@ -16,7 +16,7 @@ use crate::model::Model;
 
 /// Only the mean's direction matters. At this size it fits the scales that suit a gradient, and the finest step of the
 /// integer sums still resolves the mean of thousands of token chunks to 1%.
-const INPUT_SCALE: f32 = 1.0 / (1 << 15) as f32;
+pub(super) const INPUT_SCALE: f32 = 1.0 / (1 << 15) as f32;
 
 impl Model {
     /// What a token chunk adds to the gradient at [`Role::RouterInput`](trimtab_model::Role::RouterInput).

@@ -12,7 +12,7 @@ mod twin;
 
 use std::path::{Path, PathBuf};
 
-use crate::{Gate, Layout, ModelConfig, ModelLayout, Role, hugging_face};
+use crate::{Layout, ModelConfig, ModelLayout, Role};
 pub use base::BaseModel;
 pub use digest::TensorSum;
 pub use export::{
@@ -41,23 +41,17 @@ impl FolderError {
 }
 
 /// The name and shape of every tensor of the native model, in the order of an export: the experts layer by layer, the
-/// dense stages, and each layer's bias. A saved step's chunks come in the same order.
+/// dense stages, and each layer's bias if the family has one.
 pub fn tensors(config: &ModelConfig, vocab: usize) -> TensorList {
-    let mut tensors = Vec::new();
-    let mut add = |prefix: &str, layout: &Layout| {
-        let weights = layout.tensors().iter().filter(|it| it.role != Role::RouterInput);
-        tensors.extend(weights.map(|it| (format!("{prefix}{}", it.name), it.shape.clone())));
-    };
-    let layout = ModelLayout::new(config, vocab);
-    for layer in config.dense_layers..config.layers {
-        (0..config.experts)
-            .for_each(|expert| add(&hugging_face::expert_prefix(layer, expert), &layout.expert));
-    }
-    layout.stages.iter().for_each(|stage| add("", stage));
-    tensors.extend((0..config.moe_layers()).map(|layer| hugging_face::bias_tensor(config, layer)));
-    if config.gate == Gate::Softmax {
-        // Without shared experts, Glm4Moe expects empty tensors for them and Ernie4_5_Moe expects none.
-        tensors.retain(|(_, shape)| !shape.contains(&0));
-    }
-    tensors
+    let (layout, layers) = (ModelLayout::new(config, vocab), 0..config.moe_layers());
+    let experts =
+        layers.clone().flat_map(|layer| layout.expert_parts(layer)).filter(|(_, part)| part.first == 0);
+    let dense = layout.stages.iter().flat_map(Layout::tensors).filter(|tensor| {
+        tensor.role != Role::RouterInput
+            && (config.family().class().tensors.keeps_empty || !tensor.range.is_empty())
+    });
+    (experts.map(|(_, part)| (part.name, part.shape)))
+        .chain(dense.map(|tensor| (tensor.name.clone(), tensor.shape.clone())))
+        .chain(layers.filter_map(|layer| layout.bias_tensor(layer)))
+        .collect()
 }

@@ -143,7 +143,7 @@ fn with_one_spelling(rope: &Keys) -> impl Iterator<Item = (String, Value)> {
     rope.iter().map(|(key, it)| (if key == "type" { "rope_type".into() } else { key.clone() }, it.clone()))
 }
 
-fn are_equal(their: &Value, our: &Value) -> bool {
+pub(crate) fn are_equal(their: &Value, our: &Value) -> bool {
     match (their, our) {
         (Value::Number(their), Value::Number(our)) => their.as_f64() == our.as_f64(),
         (Value::Array(theirs), Value::Array(ours)) => {

@@ -1,4 +1,4 @@
-//! transformers' Glm4Moe cannot run with one routed expert, since its router takes the best two of each group.
+//! transformers' classes with sigmoid gates cannot run with one routed expert, since they take the best two of each group.
 //!
 //! Such a model is exported with that expert twice, and with its row of the router and its bias twice. Whichever
 //! twin a token goes to, the output is the same.

@@ -31,13 +31,28 @@ struct Beginning {
 /// A call of the [`Pass`] method of the same name.
 #[derive(Serialize, Deserialize)]
 enum Call {
-    Forward { layer: usize },
-    Score { tokens: Vec<u32> },
-    SetChoices { experts_tk: Vec<u32>, scores_tk: Bytes },
+    Forward {
+        layer: usize,
+    },
+    Score {
+        tokens: Vec<u32>,
+    },
+    SetChoices {
+        experts_tk: Vec<u32>,
+        scores_tk: Bytes,
+    },
     Gates,
-    AddMoeOutput { output_td: Bytes },
+    AddMoeOutput {
+        output_td: Bytes,
+    },
     LossAndBackward,
-    Backward { layer: usize, d_inputs_td: Bytes, d_gates_tk: Bytes, aux_e: Option<Bytes> },
+    Backward {
+        layer: usize,
+        d_inputs_td: Bytes,
+        d_gates_tk: Bytes,
+        aux_e: Option<Bytes>,
+        bias_e: Option<Bytes>,
+    },
 }
 
 struct Recording {
@@ -215,6 +230,7 @@ impl Pass for CheckedPass {
             d_inputs_td: to_bytes(moe.d_inputs_td),
             d_gates_tk: to_bytes(moe.d_gates_tk),
             aux_e: moe.aux_e.map(to_bytes),
+            bias_e: moe.bias_e.map(to_bytes),
         });
         self.run_backward(layer == 0, gradient, |pass, gradient| pass.backward(stages, layer, moe, gradient))
     }
@@ -293,10 +309,15 @@ impl Replay {
             Call::Gates => pass.gates().map(drop),
             Call::AddMoeOutput { output_td } => pass.add_moe_output(&from_bytes(&output_td)),
             Call::LossAndBackward => pass.loss_and_backward(stages, &mut UnitGradient::discarded()).map(drop),
-            Call::Backward { layer, d_inputs_td, d_gates_tk, aux_e } => {
+            Call::Backward { layer, d_inputs_td, d_gates_tk, aux_e, bias_e } => {
                 let (d_inputs_td, d_gates_tk) = (&from_bytes(&d_inputs_td), &from_bytes(&d_gates_tk));
-                let aux_e = aux_e.map(|bytes| from_bytes(&bytes));
-                let moe = MoeGradient { d_inputs_td, d_gates_tk, aux_e: aux_e.as_deref() };
+                let [aux_e, bias_e] = [aux_e, bias_e].map(|bytes| bytes.map(|bytes| from_bytes(&bytes)));
+                let moe = MoeGradient {
+                    d_inputs_td,
+                    d_gates_tk,
+                    aux_e: aux_e.as_deref(),
+                    bias_e: bias_e.as_deref(),
+                };
                 pass.backward(&stages[..=layer], layer, moe, &mut UnitGradient::discarded())
             }
         };

@@ -4,13 +4,15 @@
 //! names and in its row-major `[out, in]` order, so export is a copy. Gradients and AdamW's moments have the same
 //! layout. Only [`Role::RouterInput`] is no tensor of transformers, and it always ends its router's chunk.
 
-use std::array::from_fn;
+mod layer;
+
 use std::ops::Range;
 
 use trimtab_numerics::tiles;
 
-use crate::hugging_face::expert_prefix;
+use crate::families::Tensors;
 use crate::{ChunkId, ModelConfig};
+pub use layer::{BottleneckOffsets, ExpansionOffsets, LayerOffsets, ProjectionOffsets, QkvOffsets};
 
 /// Small enough that every host owns a similar share of a small model's dense parameters.
 const CHUNK_PARAMETERS: usize = 1 << 14;
@@ -21,7 +23,7 @@ const LARGE_CHUNK_PARAMETERS: usize = 1 << 16;
 /// One named tensor of a flat vector.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tensor {
-    /// The Hugging Face name. An expert's lacks the prefix that [`expert_prefix`] gives.
+    /// The Hugging Face name. An expert's is only the end of what [`ModelLayout::parts_of`] gives.
     pub name: String,
     /// `[out, in]`, or `[width]` for a norm or a bias.
     pub shape: Vec<usize>,
@@ -43,6 +45,7 @@ pub enum Role {
     /// A router's matrix.
     Router,
     /// No weights, but the place in the gradient where hosts add up a router's inputs, in its last `hidden` values.
+    /// Before those, a router that absorbs its bias has an offset for each expert's logit, and a count of the tokens.
     RouterInput,
     /// The weight of an RMSNorm.
     Norm,
@@ -82,43 +85,18 @@ impl Layout {
         start
     }
 
-    fn push_swiglu(&mut self, prefix: &str, hidden: usize, width: usize, output: Role) -> usize {
-        let start = self.push(&format!("{prefix}gate_proj"), Role::Projection, &[width, hidden]);
-        self.push(&format!("{prefix}up_proj"), Role::Projection, &[width, hidden]);
-        self.push(&format!("{prefix}down_proj"), output, &[hidden, width]);
+    fn push_swiglu(
+        &mut self,
+        prefix: &str,
+        names: [&str; 3],
+        [width, hidden]: [usize; 2],
+        output: Role,
+    ) -> usize {
+        let [gate, up, down] = names.map(|name| format!("{prefix}{name}"));
+        let start = self.push(&gate, Role::Projection, &[width, hidden]);
+        self.push(&up, Role::Projection, &[width, hidden]);
+        self.push(&down, output, &[hidden, width]);
         start
-    }
-
-    fn push_layer(&mut self, config: &ModelConfig, layer: usize) -> LayerOffsets {
-        let (hidden, name) = (config.hidden, |part: &str| format!("model.layers.{layer}.{part}"));
-        let (widths, is_dense) = (config.qkv_widths(), layer < config.dense_layers);
-        let projection = |index: usize| name(&format!("self_attn.{}_proj", ["q", "k", "v"][index]));
-        let mlp_prefix = name(if is_dense { "mlp." } else { "mlp.shared_experts." });
-        // The order of these fields is the order of the tensors.
-        LayerOffsets {
-            stage: layer.saturating_sub(config.dense_layers),
-            attention_norm: self.push(&name("input_layernorm"), Role::Norm, &[hidden]),
-            qkv: from_fn(|index| self.push(&projection(index), Role::Projection, &[widths[index], hidden])),
-            out: self.push(&name("self_attn.o_proj"), Role::Projection, &[hidden, widths[0]]),
-            qkv_biases: from_fn(|index| {
-                config.attention_bias.then(|| self.push(&projection(index), Role::Bias, &[widths[index]]))
-            }),
-            qkv_norms: [Some("self_attn.q_norm"), Some("self_attn.k_norm"), None].map(|part| {
-                part.filter(|_| config.qk_norm)
-                    .map(|part| self.push(&name(part), Role::Norm, &[config.head_dim()]))
-            }),
-            expert_norm: self.push(&name("post_attention_layernorm"), Role::Norm, &[hidden]),
-            router: if is_dense {
-                self.parameters()
-            } else {
-                self.push(&name("mlp.gate"), Role::Router, &[config.experts, hidden])
-            },
-            router_input: (config.router_projection && !is_dense).then(|| {
-                self.push(&name("mlp.gate.input"), Role::RouterInput, &[config.router_input_values()]);
-                self.parameters() - hidden
-            }),
-            shared: self.push_swiglu(&mlp_prefix, hidden, config.mlp_width(layer), Role::Projection),
-        }
     }
 
     /// Chunks of which each is a whole matrix that Muon updates, or a run of one other tensor.
@@ -167,44 +145,21 @@ pub struct ModelLayout {
     pub head_norm: usize,
     /// The head's stage, and where it starts there.
     pub head: (usize, usize),
+    names: &'static Tensors,
+    experts: usize,
     dense_layers: usize,
     chunk_parameters: usize,
     /// Each stage's chunks, if they are not all of one size.
     uneven_chunks: Option<Vec<Vec<Range<usize>>>>,
 }
 
-/// Where a layer's tensors start in its stage.
-#[derive(Clone, Copy, Debug)]
-pub struct LayerOffsets {
-    /// The stage that holds the layer.
-    pub stage: usize,
-    /// The norm before attention.
-    pub attention_norm: usize,
-    /// The query, key and value projections.
-    pub qkv: [usize; 3],
-    /// Attention's output projection.
-    pub out: usize,
-    /// With `model.attention_bias`.
-    pub qkv_biases: [Option<usize>; 3],
-    /// Values have no norm.
-    pub qkv_norms: [Option<usize>; 3],
-    /// The norm before the router and the experts.
-    pub expert_norm: usize,
-    /// Empty in a dense layer.
-    pub router: usize,
-    /// Where the router's inputs are added up, with `model.router_projection`.
-    pub router_input: Option<usize>,
-    /// The shared experts or a dense layer's MLP, laid out as one routed expert is.
-    pub shared: usize,
-}
-
 /// The values of one tensor that lie in one checkpoint chunk.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct TensorPart<'a> {
+pub struct TensorPart {
     /// The tensor's full Hugging Face name.
     pub name: String,
     /// The shape of the whole tensor.
-    pub shape: &'a [usize],
+    pub shape: Vec<usize>,
     /// What the tensor is for.
     pub role: Role,
     /// The index of the part's first value in the tensor.
@@ -219,7 +174,8 @@ impl ModelLayout {
         let (last, dense_layers, table) =
             (config.moe_layers(), config.dense_layers, [config.padded_vocab(vocab), config.hidden]);
         let (mut stages, mut expert) = (vec![Layout::default(); last + 1], Layout::default());
-        expert.push_swiglu("", config.hidden, config.expert_width, Role::ExpertOutput);
+        let names = &config.family().class().tensors;
+        expert.push_swiglu("", names.expert, [config.expert_width, config.hidden], Role::ExpertOutput);
         let embedding = stages[0].push("model.embed_tokens", Role::Vocabulary, &table);
         let layers = (0..config.layers)
             .map(|layer| stages[layer.saturating_sub(dense_layers)].push_layer(config, layer))
@@ -242,6 +198,8 @@ impl ModelLayout {
             layers,
             head_norm,
             head,
+            names,
+            experts: config.experts,
             dense_layers,
             chunk_parameters,
             uneven_chunks,
@@ -277,19 +235,43 @@ impl ModelLayout {
             .sum()
     }
 
-    /// What a chunk holds, in order. No part is empty.
-    pub fn parts_of(&self, chunk: ChunkId) -> impl Iterator<Item = TensorPart<'_>> {
-        let prefix = match chunk {
-            ChunkId::Expert { layer, expert } => expert_prefix(self.dense_layers + layer, expert),
-            ChunkId::Dense { .. } => String::new(),
-        };
-        self.places_in(chunk).map(move |(tensor, in_chunk, first)| TensorPart {
-            name: format!("{prefix}{}", tensor.name),
-            shape: &tensor.shape,
-            role: tensor.role,
-            first,
-            in_chunk,
+    /// What a chunk holds, in order, as parts of the tensors of a model folder. No part is empty.
+    pub fn parts_of(&self, chunk: ChunkId) -> impl Iterator<Item = TensorPart> {
+        self.places_in(chunk).map(move |(tensor, in_chunk, mut first)| {
+            let Tensor { mut name, mut shape, role, .. } = tensor.clone();
+            if let ChunkId::Expert { layer, expert } = chunk {
+                if self.names.stacks_experts {
+                    let joined = Vec::from_iter(self.expert.tensors.iter().filter(|it| it.name == name));
+                    shape = vec![self.experts, joined.len() * shape[0], shape[1]];
+                    first = expert * shape[1] * shape[2] + tensor.range.start - joined[0].range.start;
+                } else {
+                    name = format!("experts.{expert}.{name}");
+                }
+                name = self.in_block(layer, &name);
+            }
+            TensorPart { name, shape, role, first, in_chunk }
         })
+    }
+
+    /// The parts of an MoE layer's experts, each with its expert's number, in an order in which no tensor is interrupted.
+    pub fn expert_parts(&self, layer: usize) -> Vec<(usize, TensorPart)> {
+        let parts_of =
+            |expert| self.parts_of(ChunkId::Expert { layer, expert }).map(move |part| (expert, part));
+        let mut parts = Vec::from_iter((0..self.experts).flat_map(parts_of));
+        if self.names.stacks_experts {
+            parts.sort_by(|(_, a), (_, b)| a.name.cmp(&b.name));
+        }
+        parts
+    }
+
+    /// The name and shape of an MoE layer's selection bias, if the family has one.
+    pub fn bias_tensor(&self, layer: usize) -> Option<(String, Vec<usize>)> {
+        let (name, leading) = self.names.bias?;
+        Some((self.in_block(layer, name), [leading, &[self.experts]].concat()))
+    }
+
+    fn in_block(&self, moe_layer: usize, name: &str) -> String {
+        format!("model.layers.{}.{}.{name}", self.dense_layers + moe_layer, self.names.block)
     }
 
     /// Each tensor with values in a chunk, their place in the chunk, and the index of the first of them in the tensor.

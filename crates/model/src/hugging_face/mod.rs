@@ -1,0 +1,98 @@
+//! The built-in model's `config.json`. This file has the keys that all [families](crate::Family) share.
+
+mod reader;
+mod rope;
+#[cfg(test)]
+mod tests;
+
+use serde_json::{Value, json};
+
+use crate::{Family, ModelConfig};
+pub(crate) use reader::ConfigReader;
+pub use reader::Unsupported;
+
+/// The contents of `config.json`.
+pub fn config_json(config: &ModelConfig, vocab: usize) -> Value {
+    let class = config.family().class();
+    let mut json = json!({
+        "architectures": [class.architecture],
+        "model_type": class.model_type,
+        "dtype": "float32",
+        "vocab_size": config.padded_vocab(vocab),
+        "hidden_size": config.hidden,
+        "num_hidden_layers": config.layers,
+        "num_attention_heads": config.heads,
+        "num_key_value_heads": config.kv_heads(),
+        "head_dim": config.head_dim(),
+        "max_position_embeddings": config.seq_len,
+        class.keys.experts[0]: config.experts,
+        class.keys.top_k[0]: config.top_k,
+        class.keys.expert_width: config.expert_width,
+        "hidden_act": "silu",
+        "rms_norm_eps": config.norm_eps,
+        "tie_word_embeddings": config.tie_embeddings,
+        "initializer_range": config.init_std,
+    });
+    if config.dense_layers > 0 && json.get("intermediate_size").is_none() {
+        json["intermediate_size"] = json!(config.dense_width());
+    }
+    joined(joined(json, rope::write(config)), (class.write)(config))
+}
+
+/// The inverse of [`config_json`]: the model and its vocabulary. It also reads the files that were published with each
+/// family. An optional key of the model is left unset where it has the value that this implies.
+pub fn parse_config(json: &Value) -> Result<(ModelConfig, usize), Unsupported> {
+    read(&mut ConfigReader::new(json))
+}
+
+/// Fails unless transformers is sure to read `json` as [`parse_config`] does. Only a new job has to pass this.
+pub fn check_understood(json: &Value) -> Result<(), Unsupported> {
+    let mut reader = ConfigReader::new(json);
+    read(&mut reader)?;
+    reader.finish()
+}
+
+fn read(json: &mut ConfigReader) -> Result<(ModelConfig, usize), Unsupported> {
+    let Some(family) = json.get::<String>("model_type")?.as_deref().and_then(Family::named) else {
+        return Err(
+            json.refuse("model_type", &format!("one of {}", Family::ALL.map(Family::name).join(", ")))
+        );
+    };
+    let (keys, layers) = (&family.class().keys, &family.class().layers);
+    let mut config = ModelConfig {
+        family: Some(family),
+        gate: layers.gate,
+        qk_norm: layers.always_has_qk_norm,
+        layers: json.size("num_hidden_layers")?,
+        hidden: json.size("hidden_size")?,
+        heads: json.size("num_attention_heads")?.max(1),
+        kv_heads: Some(json.size("num_key_value_heads")?),
+        head_dim: json.get::<u32>("head_dim")?.map(|width| width as usize),
+        seq_len: json.size("max_position_embeddings")?,
+        experts: json.size_of_any(keys.experts)?,
+        top_k: json.size_of_any(keys.top_k)?,
+        expert_width: json.size(keys.expert_width)?,
+        init_std: json.or("initializer_range", 0.02)?,
+        tie_embeddings: json.or("tie_word_embeddings", keys.ties_embeddings)?,
+        norm_eps: json.or("rms_norm_eps", keys.norm_eps)?,
+        ..ModelConfig::default()
+    };
+    json.require("hidden_act", "silu")?;
+    json.require("quantization_config", Value::Null)?;
+    if !json.or("is_causal", true)? {
+        json.doubt("is_causal", "true");
+    }
+    rope::read(json, &mut config)?;
+    (family.class().read)(json, &mut config)?;
+    json.pass_over(&["intermediate_size"]);
+    if config.dense_layers > 0 {
+        config.dense_width = Some(json.size("intermediate_size")?);
+    }
+    Ok((config.without_implied_keys(), json.size("vocab_size")?))
+}
+
+/// Two objects as one. The second's keys replace the first's.
+pub(crate) fn joined(mut first: Value, second: Value) -> Value {
+    second.as_object().into_iter().flatten().for_each(|(key, value)| first[key] = value.clone());
+    first
+}

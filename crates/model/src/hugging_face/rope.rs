@@ -1,0 +1,69 @@
+//! RoPE's keys in `config.json`. Newer files have them in `rope_parameters`, and older ones in `rope_scaling` and at the top.
+
+use serde_json::{Map, Value, json};
+
+use super::{ConfigReader, Unsupported, joined};
+use crate::{ModelConfig, RopeScaling};
+
+const THETA: &str = "rope_theta";
+const PART: &str = "partial_rotary_factor";
+
+pub(super) fn read(json: &mut ConfigReader, config: &mut ModelConfig) -> Result<(), Unsupported> {
+    let class = config.family().class();
+    let (newer, older) = (json.get("rope_parameters")?, json.get::<Map<String, Value>>("rope_scaling")?);
+    // As in transformers, the older table replaces the newer one whole, and either comes before the keys at the top.
+    let (name, mut table) = match older.filter(|table| !table.is_empty()) {
+        Some(older) => ("rope_scaling", older),
+        None => ("rope_parameters", newer.unwrap_or_default()),
+    };
+    json.pass_over(&[THETA, PART]);
+    json.require("rope_type", "default")?;
+    let name_of_part = if table.contains_key(PART) { name } else { PART };
+    let mut number = |key, default| match table.remove(key) {
+        None => json.or(key, default),
+        Some(Value::Null) => {
+            json.doubt(name, "no null");
+            json.or(key, default)
+        }
+        Some(value) => value.as_f64().ok_or_else(|| json.refuse(name, &format!("a number as its {key}"))),
+    };
+    config.rope_theta = number(THETA, class.keys.rope_theta)?;
+    let part = number(PART, if class.layers.has_partial_rope { 0.5 } else { 1.0 })?;
+    if class.layers.has_partial_rope {
+        config.rotary_dim = Some((config.head_dim() as f64 * part) as u32 as usize);
+        if !config.rotary_dim().is_multiple_of(2) {
+            return Err(json.refuse(name_of_part, "an even number of values in each head"));
+        }
+    } else if part != 1.0 {
+        json.doubt(name_of_part, "a RoPE that turns whole heads");
+    }
+
+    let older_kind = table.remove("type").unwrap_or("default".into());
+    let kind = table.entry("rope_type").or_insert(older_kind).clone();
+    if kind == "default" {
+        if table.len() > 1 {
+            json.doubt(name, "a rope_type that uses these keys");
+        }
+        return Ok(());
+    } else if kind != "linear" {
+        table.entry("original_max_position_embeddings").or_insert(json!(config.seq_len));
+    }
+    let refuse = |error| json.refuse(name, &format!("a scaling that it has ({error})"));
+    config.rope_scaling = Some(serde_json::from_value::<RopeScaling>(table.into()).map_err(refuse)?);
+    Ok(())
+}
+
+pub(super) fn write(config: &ModelConfig) -> Value {
+    let scaling = config.rope_scaling.map_or(json!({ "rope_type": "default" }), |scaling| json!(scaling));
+    let mut json = json!({ "rope_parameters": joined(scaling, json!({ THETA: config.rope_theta })) });
+    if config.family().class().layers.has_partial_rope {
+        // transformers truncates `head_dim * factor`, so where the plain ratio might fall short, aim between two integers.
+        let (rotary_dim, head_dim) = (config.rotary_dim(), config.head_dim());
+        let is_exact = head_dim.is_multiple_of(rotary_dim) && (head_dim / rotary_dim).is_power_of_two();
+        let part = (rotary_dim as f64 + if is_exact { 0.0 } else { 0.5 }) / head_dim as f64;
+        json["rope_parameters"][PART] = json!(part);
+        // For older versions of transformers. Newer ones leave it out when they save.
+        json[PART] = json!(part);
+    }
+    json
+}
