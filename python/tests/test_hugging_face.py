@@ -130,7 +130,8 @@ def test_a_published_model_trains_alike_on_1_and_5_hosts_and_exports(cluster, ro
         data.path = "{root / "data"}"
         init.path = "{folder}"
         model = {{ seq_len = 50, document_mask = true }}
-        optimizer = {{ kind = "{kind}", schedule = "cosine", warmup_steps = 1, z_loss = 1e-4 }}
+        balance.controller = "steer"
+        optimizer = {{ kind = "{kind}", lr = 0.003, schedule = "cosine", warmup_steps = 1, z_loss = 1e-4 }}
     """)
     one, five = (
         _program.run("run", job_file, f"--dir={tmp_path / str(hosts)}", f"--hosts={hosts}")

@@ -215,12 +215,12 @@ class TiesBrokenAs(torch.overrides.TorchFunctionMode):
 
 def check_training_from(base, oracle, folder, steps):
     """Each side trains on its own from the same folder. A large epsilon keeps AdamW from magnifying their rounding."""
-    more = f'eps = 1e-5\nschedule = "constant"\n[init]\npath = "{base}"'
+    more = f'eps = 1e-4\nschedule = "constant"\n[init]\npath = "{base}"'
     pairs = train(oracle, folder, dict(seq_len=45), clip_norm=1.0, more=more, steps=steps)
     model, start = random_models.load(base), random_models.load(base).state_dict()
     # transformers would give the padding token's embedding no gradient.
     model.get_input_embeddings().padding_idx = None
-    optimizer = torch.optim.AdamW(model.parameters(), LR, BETAS, 1e-5, WEIGHT_DECAY)
+    optimizer = torch.optim.AdamW(model.parameters(), LR, BETAS, 1e-4, WEIGHT_DECAY)
     for step, (before, after) in enumerate([(None, pairs[0][0]), *pairs], 1):
         experts = len(after.record["layers"][0]["demand"])
         with TiesBrokenAs(before.next_logits["choices"], experts) if before else contextlib.nullcontext():

@@ -237,3 +237,31 @@ def test_a_server_that_never_answers_is_given_up_on(s3, remote):
         assert not isinstance(failure.value, trimtab.BadInput)
     finally:
         s3.pause_gateway(False)
+
+
+def test_a_job_starts_from_weights_on_s3_within_the_roots_and_refuses_changed_ones(s3, local, tmp_path):
+    def upload(folder, prefix):
+        for file in folder.iterdir():
+            s3.client.upload_file(str(file), "bucket", f"{prefix}/{file.name}")
+
+    keys = {"steps": 2, "tokens_per_step": 256, "eval.tokens": 256, "model.seq_len": 16, "data.path": local["path"]}
+    with trimtab.Cluster(tmp_path / "pool", 2, data_roots=[local["path"], tmp_path, "s3://bucket/models"]) as pool:
+        base = pool.submit(keys | {"model.family": "mixtral", "model.experts": 4}).wait(TIMEOUT_S)
+        base.export(tmp_path / "base")
+        for prefix in ("models/base", "private/base"):
+            upload(tmp_path / "base", prefix)
+        on_disk, on_s3 = (
+            pool.submit(keys | {"init.path": path}).wait(TIMEOUT_S)
+            for path in (tmp_path / "base", "s3://bucket/models/base/")
+        )
+        assert on_s3.status().digest == on_disk.status().digest
+        with pytest.raises(trimtab.BadInput, match="--data-root"):
+            pool.submit(keys | {"init.path": "s3://bucket/private/base"})
+        on_s3.export(tmp_path / "tuned")
+    waiting = pool.submit(keys | {"init.path": "s3://bucket/models/base"})
+    upload(tmp_path / "tuned", "models/base")
+    with pool:
+        deadline = time.monotonic() + TIMEOUT_S
+        while "put those back" not in ((status := waiting.status()).reason or ""):
+            assert status.saved_step == 0 and time.monotonic() < deadline, status
+            time.sleep(0.1)

@@ -145,6 +145,7 @@ def test_several_steps_follow_a_plain_training_loop(addition, tmp_path):
         "exchange.precision": "f32",
         "balance": {"controller": "none", "capacity_factor": float("inf")},
         "optimizer": {"schedule": "constant", "warmup_steps": 1, "clip_norm": float("inf"), "eps": 1e-4},
+        "optimizer.lr": 3e-3,
         "save.keep_every": 1,
     }
     code, job, cluster = import_code(tmp_path / "code"), tmp_path / "job.toml", tmp_path / "cluster"

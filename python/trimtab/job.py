@@ -166,9 +166,12 @@ class Job:
         """What has happened to the job lately: starts, faults, waits and changes of hosts."""
         return table(self._run("logs"), index="number", first_columns=["at", "level", "message"])
 
-    def export(self, out: Path, step: int | None = None) -> int:
-        """Writes a saved step, by default the newest, as a folder that transformers loads. Returns the step."""
-        return int(self._run("export", out, *options(step=step))[0]["step"])
+    def export(self, out: Path, step: int | None = None, *, dtype: str = "f32") -> int:
+        """Writes a saved step, by default the newest, as a folder that transformers loads. Returns the step.
+
+        `dtype` is `"f32"` or `"bf16"`.
+        """
+        return int(self._run("export", out, *options(step=step, dtype=dtype))[0]["step"])
 
     def load(self, step: int | None = None) -> tuple[PreTrainedModel, PreTrainedTokenizerBase]:
         """A saved step as a transformers model in eval mode, with its tokenizer.

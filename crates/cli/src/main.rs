@@ -6,6 +6,7 @@
 //! However a command ends, it leaves nothing running unless it was asked to.
 
 mod commands;
+mod hub;
 mod log_queue;
 mod output;
 mod process;

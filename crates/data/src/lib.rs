@@ -37,7 +37,7 @@ pub use manifest::{TOKENIZER_FILE, VOCAB_MAX};
 pub use mounts::within_time;
 pub use packing::PackedSource;
 pub use roots::{DataRoots, Opener, follow_links, is_private, name_of, open_without_links};
-pub use s3::{canonical_s3_url, is_s3, s3_settings};
+pub use s3::{S3File, canonical_s3_url, is_s3, s3_settings};
 pub use sequence::Sequence;
 pub use special_tokens::{SpecialTokens, Token};
 pub use staging::StagedFolder;

@@ -19,7 +19,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::mounts::within_time;
-use crate::s3::{canonical_s3_url, is_s3};
+use crate::s3::{S3File, canonical_s3_url, is_s3};
 
 /// As in Linux.
 const LINKS_MAX: usize = 40;
@@ -96,6 +96,12 @@ impl Opener {
         let Some(confinement) = &self.0 else { return File::open(path) };
         let handle = confinement.find(path).ok_or_else(missing)?;
         File::open(name_of(&handle))
+    }
+
+    /// Opens an object on S3 for reading.
+    pub fn open_s3(&self, url: &Path) -> io::Result<S3File> {
+        let url = canonical_s3_url(url).filter(|url| self.0.as_ref().is_none_or(|it| it.allows(url)));
+        S3File::open(&url.ok_or_else(missing)?)
     }
 
     pub(crate) fn is_file(&self, path: &Path) -> bool {

@@ -7,7 +7,9 @@ use crate::placement::{Bucket, Chunks, Content};
 use crate::{Job, JobError};
 use bytes::Bytes;
 use trimtab_balance::Controller;
-use trimtab_model::weights::{TensorList, Vector, twin_tensors, with_twin_experts};
+use trimtab_model::weights::{
+    ExportDtype, TensorList, Vector, safetensors_header, twin_tensors, with_twin_experts,
+};
 
 /// Why a saved step cannot be exported.
 #[derive(Debug, thiserror::Error)]
@@ -23,8 +25,30 @@ pub enum ExportError {
 /// Chunks, with ranges of their [`exported_bytes`].
 pub type Runs = Vec<(u32, Range<usize>)>;
 
-/// The tensors of an export, and their values.
-pub fn exported_tensors(job: &Job, chunks: &Chunks) -> Result<(TensorList, Runs), JobError> {
+/// The header of an export's weights, the size of that whole file, and the values that follow the header.
+pub fn weights_file(
+    job: &Job,
+    chunks: &Chunks,
+    dtype: ExportDtype,
+) -> Result<(Vec<u8>, u64, Runs), JobError> {
+    let (mut tensors, mut runs) = exported_tensors(job, chunks)?;
+    let has_finer_biases = dtype != ExportDtype::F32 && !job.spec.model.absorbs_bias();
+    let biases = if has_finer_biases { chunks.controllers().len() } else { 0 };
+    if has_finer_biases {
+        // They move from the end to the start, where they are aligned whatever the other tensors' sizes are.
+        tensors.rotate_right(biases);
+        runs.sort_by_key(|(chunk, _)| !chunks.controllers().contains(chunk));
+    }
+    for (_, run) in runs.iter_mut().filter(|(chunk, _)| !chunks.controllers().contains(chunk)) {
+        *run = run.start / size_of::<f32>() * dtype.bytes()..run.end / size_of::<f32>() * dtype.bytes();
+    }
+    let (header, file_bytes) =
+        safetensors_header(tensors, |index| if index < biases { ExportDtype::F32 } else { dtype });
+    Ok((header, file_bytes, runs))
+}
+
+/// The tensors of an export in f32, and their values.
+fn exported_tensors(job: &Job, chunks: &Chunks) -> Result<(TensorList, Runs), JobError> {
     let (tensors, runs) = (job.spec.tensors(job.vocab)?, runs_of_tensors(job, chunks)?);
     if job.spec.own_model()?.is_some() || with_twin_experts(&job.spec.model).is_none() {
         return Ok((tensors, runs));
@@ -83,13 +107,20 @@ fn runs_of_tensors(job: &Job, chunks: &Chunks) -> Result<Runs, JobError> {
     Ok(runs)
 }
 
-/// The weights or the bias in a saved chunk.
-pub fn exported_bytes(job: &Job, chunks: &Chunks, number: u32, saved: Bytes) -> Result<Bytes, ExportError> {
+/// The weights or the bias in a saved chunk. A bias stays in f32, since the small differences of its values choose experts.
+pub fn exported_bytes(
+    job: &Job,
+    chunks: &Chunks,
+    number: u32,
+    saved: Bytes,
+    dtype: ExportDtype,
+) -> Result<Bytes, ExportError> {
     let exported = chunks.get(number).and_then(|content| match content {
         Content::Model(id) => {
             let size = chunks.description().size_of(id);
             let fits = saved.len() == size.state_values * size_of::<f32>();
-            fits.then(|| saved.slice(..size.parameters * size_of::<f32>()))
+            let weights = fits.then(|| saved.slice(..size.parameters * size_of::<f32>()))?;
+            Some(dtype.rounded(&weights).map_or(weights, Bytes::from))
         }
         Content::Controller { layer } => {
             let controller =
@@ -117,8 +148,14 @@ pub fn named_tensors(job: &Job, saved: &BTreeMap<u32, Bytes>) -> Result<Vec<Name
     for (number, range) in runs_of_tensors(job, &chunks)? {
         let missing = || ExportError::BadChunk(format!("{} is missing", chunks.describe(number)));
         bytes.extend(
-            exported_bytes(job, &chunks, number, saved.get(&number).ok_or_else(missing)?.clone())?
-                .slice(range),
+            exported_bytes(
+                job,
+                &chunks,
+                number,
+                saved.get(&number).ok_or_else(missing)?.clone(),
+                ExportDtype::F32,
+            )?
+            .slice(range),
         );
     }
     let mut values = bytes.as_chunks().0.iter().map(|value| f32::from_le_bytes(*value));

@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use toml::{Table, Value};
-use trimtab_data::{Dataset, Opener};
+use toml::Value;
+use trimtab_data::{Dataset, Opener, canonical_s3_url, is_s3};
 use trimtab_model::ModelConfig;
-use trimtab_model::weights::{BaseModel, ModelFolder, OpenFile, with_twin_experts};
+use trimtab_model::weights::{BaseModel, FolderFile, ModelFolder, OpenFile, with_twin_experts};
 
 use crate::{JobError, JobSpec};
 
@@ -22,7 +22,7 @@ const EMBEDDING: &str = "model.embed_tokens.weight";
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct InitConfig {
-    /// A Hugging Face folder, such as `trimtab export` writes.
+    /// A Hugging Face folder, such as `trimtab export` writes. It may be on S3.
     pub path: PathBuf,
     /// The digest that the weights must have. Binding fills it in.
     pub digest: Option<String>,
@@ -151,7 +151,8 @@ impl InitConfig {
             }
         }
         self.check_digest(&digest)?;
-        let path = data.opener().canonicalize(&self.path).ok().filter(|path| path.to_str().is_some());
+        let path = canonical_s3_url(&self.path).or_else(|| data.opener().canonicalize(&self.path).ok());
+        let path = path.filter(|path| path.to_str().is_some());
         let path = path.ok_or_else(|| JobError::key("init.path", "must be a folder with a UTF-8 path"))?;
         Ok(Self { path, digest: Some(digest) })
     }
@@ -164,16 +165,16 @@ impl InitConfig {
     }
 }
 
-fn open_file(opener: &Opener) -> OpenFile {
+pub(crate) fn open_file(opener: &Opener) -> OpenFile {
     let opener = opener.clone();
-    Arc::new(move |path: &Path| opener.open(path))
-}
-
-/// The keys of `[model]` that a folder's `config.json` gives. The length of sequences is the job's own.
-pub(crate) fn model_keys_in(folder: &Path) -> Result<Table, JobError> {
-    let (model, vocab) = ModelFolder::read_config(folder)?;
-    let mut keys =
-        Table::try_from(ModelConfig { vocab: Some(vocab), ..model }).expect("sizes that fit in 32 bits");
-    keys.remove("seq_len");
-    Ok(keys)
+    Arc::new(move |path: &Path| {
+        if !is_s3(path) {
+            return opener.open(path)?.try_into();
+        }
+        let object = opener.open_s3(path)?;
+        Ok(FolderFile {
+            bytes: object.bytes(),
+            read_at: Box::new(move |buffer, at| object.read_exact_at(buffer, at)),
+        })
+    })
 }

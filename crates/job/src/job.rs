@@ -35,6 +35,7 @@ impl Job {
     /// `numerics.tiny_gradients` does not get that key unless the spec sets it, and so keeps its fingerprint and its bits.
     /// The folder of `[init]` is not judged anew, so the caller must refuse other initial weights than `earlier` has.
     pub fn bind_again(mut spec: JobSpec, data: &Dataset, earlier: Option<&Self>) -> Result<Self, JobError> {
+        spec.settle_left_out(earlier.map(|job| &job.spec));
         let is_asked_for = spec.numerics.tiny_gradients == Some(true);
         if data.path().to_str().is_none() {
             return Err(JobError::key("data.path", "leads to a folder whose path is not UTF-8; rename it"));
@@ -82,7 +83,9 @@ impl Job {
                 if let (Some(torch), Some(probe)) = (&mut job.spec.torch, &probe) {
                     torch.probe = Some(probe.clone());
                 }
-                jobs.extend(job.spec.validate().is_ok().then_some(job));
+                let specs =
+                    job.spec.with_defaults_of_pre_training().into_iter().filter(|it| it.validate().is_ok());
+                jobs.extend(specs.map(|spec| Self { spec, ..job.clone() }));
             }
         }
         jobs

@@ -17,6 +17,7 @@ mod fingerprint;
 mod fork;
 mod history_size;
 mod init;
+mod init_defaults;
 mod job;
 mod limits;
 mod model;

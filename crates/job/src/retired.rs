@@ -76,10 +76,11 @@ fn take(table: &mut Table, key: &str) -> Option<Value> {
 }
 
 impl JobSpec {
-    /// This spec as a job file that can be submitted, with every default written out.
+    /// This spec as a job file that can be submitted, with every default written out that is settled.
     pub fn to_job_file(&self) -> String {
         let mut table = self.to_current_table();
         FILLED_IN.into_iter().for_each(|key| drop(take(&mut table, key)));
+        self.left_out.iter().for_each(|key| drop(take(&mut table, key)));
         table.to_string()
     }
 

@@ -74,6 +74,9 @@ pub struct JobSpec {
     /// By dotted key, what an earlier version saved this job with and this one no longer offers.
     #[serde(skip)]
     pub retired: toml::Table,
+    /// The dotted keys that a job file with `[init]` has left out, and whose values only binding the job settles.
+    #[serde(skip)]
+    pub left_out: Vec<String>,
 }
 
 const USUAL_EPSILON: f64 = 1e-8;

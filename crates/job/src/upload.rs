@@ -3,7 +3,7 @@
 //! Invariant: a job holds only the code that its `model.digest` names, so its fingerprint covers every byte of it.
 
 use serde::{Deserialize, Serialize};
-use trimtab_model::torch::{Code, Probe};
+use trimtab_model::torch::{Code, Probe, STOCK_CODE};
 
 use crate::{Job, JobError, JobSpec};
 
@@ -21,10 +21,14 @@ impl JobSpec {
     pub fn pack_code(&mut self) -> Result<Option<Code>, JobError> {
         let Some(folder) = &self.model.code else { return Ok(None) };
         let refuse = |why: String| JobError::key("model.code", format!("({}) {why}", folder.display()));
-        if !folder.join("model.py").is_file() {
+        let code = if folder.as_os_str() == STOCK_CODE {
+            let problem = "needs an init.path whose config.json this machine can read";
+            self.model.args.get("config_json").map(|_| Code::stock()).ok_or_else(|| refuse(problem.into()))?
+        } else if folder.join("model.py").is_file() {
+            Code::pack(folder).map_err(|error| refuse(format!("cannot be uploaded: {error}")))?
+        } else {
             return Err(refuse("is not a folder with a model.py; name one".into()));
-        }
-        let code = Code::pack(folder).map_err(|error| refuse(format!("cannot be uploaded: {error}")))?;
+        };
         self.model.digest = Some(code.digest().to_string());
         Ok(Some(code))
     }
@@ -41,6 +45,11 @@ impl JobSpec {
     pub fn check_code(&self, code: Option<&Code>) -> Result<(), JobError> {
         match (code.map(|code| code.digest().to_string()), &self.model.code) {
             (None, None) => Ok(()),
+            (None, Some(named)) if named.as_os_str() == STOCK_CODE => Err(JobError::key(
+                "init.path",
+                "holds a class for the PyTorch engine; submit the job with `trimtab submit`, and with a path at which that \
+                 command can read the folder too",
+            )),
             (None, Some(_)) => {
                 Err(JobError::key("model.code", "was not uploaded; submit the job with `trimtab submit`"))
             }

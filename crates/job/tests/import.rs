@@ -39,8 +39,10 @@ fn the_chunks_are_an_exports_body_and_their_sum_shows_any_change() {
         upload: None,
     };
     assert!(job.import(&Default::default()).unwrap().is_none());
-    let (folder, (header, file_bytes)) =
-        (tempfile::tempdir().unwrap(), safetensors_header(job.spec.tensors(job.vocab).unwrap()));
+    let (folder, (header, file_bytes)) = (
+        tempfile::tempdir().unwrap(),
+        safetensors_header(job.spec.tensors(job.vocab).unwrap(), |_| Default::default()),
+    );
     let write = |values: &[f32]| {
         let bytes = header.iter().copied().chain(values.iter().flat_map(|value| value.to_le_bytes()));
         fs::write(folder.path().join(ExportFile::Weights.name()), bytes.collect::<Vec<_>>()).unwrap();
@@ -69,7 +71,8 @@ fn only_a_new_job_is_refused_for_a_folder_whose_meaning_is_in_doubt() {
     let data = trimtab_data::write_synthetic(&folder.path().join("data"), 64, &[("a", 600_000)]).unwrap();
     let text = "steps = 1\ndata.path = 'data'\nmodel = { hidden = 16, heads = 1, experts = 3, seq_len = 32 }";
     let source = Job::bind(JobSpec::parse(text, &[]).unwrap(), &data).unwrap();
-    let (mut weights, file_bytes) = safetensors_header(source.spec.tensors(source.vocab).unwrap());
+    let (mut weights, file_bytes) =
+        safetensors_header(source.spec.tensors(source.vocab).unwrap(), |_| Default::default());
     weights.resize(file_bytes as usize, 0);
     let write = |name: &str, bytes: &[u8]| fs::write(folder.path().join(name), bytes).unwrap();
     write(ExportFile::Weights.name(), &weights);

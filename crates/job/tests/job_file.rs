@@ -324,3 +324,37 @@ fn the_first_probe_counts_toward_the_size_of_a_job_that_is_submitted_again() {
     assert!(Job::bind(second.clone(), &data).is_ok());
     assert!(Job::bind_again(second, &data, Some(&Job::bind(first, &data).unwrap())).is_err());
 }
+
+#[test]
+fn a_family_sets_what_it_needs_and_refuses_what_its_class_lacks() {
+    assert_eq!(job(&["model.family=ernie4_5_moe"]).fingerprint(), job(&[]).fingerprint());
+    assert_eq!(job(&["model.family=glm4_moe"]).fingerprint(), job(&["model.gate=sigmoid"]).fingerprint());
+    assert_ne!(job(&["model.family=mixtral"]).fingerprint(), job(&[]).fingerprint());
+    assert!(job(&["model.family=olmoe"]).spec.model.qk_norm);
+    for (family, key, value) in [
+        ("mixtral", "model.gate", "sigmoid"),
+        ("mixtral", "model.normalize_gates", "false"),
+        ("mixtral", "model.dense_layers", "1"),
+        ("qwen3_moe", "model.qk_norm", "false"),
+        ("qwen3_moe", "model.shared_experts", "1"),
+        ("olmoe", "model.expert_groups", "2"),
+        ("granitemoe", "model.attention_bias", "true"),
+        ("glm4_moe", "model.kv_lora_rank", "8"),
+        ("glm4_moe", "model.expert_groups", "3"),
+        ("deepseek_v3", "model.kv_heads", "1"),
+        ("deepseek_v3", "model.logits_scaling", "2"),
+        ("deepseek_v3", "model.rope_scaling", "{ rope_type = 'linear', factor = 0.5 }"),
+    ] {
+        let refusal =
+            parse(LEAST, &[&format!("model.family={family}"), &format!("{key}={value}")]).unwrap_err();
+        assert!(refusal.to_string().starts_with(&format!("`{key}`")), "{family}: {refusal}");
+    }
+}
+
+#[test]
+fn the_steps_of_a_job_that_was_tuned_with_the_defaults_of_pre_training_are_found_by_its_job_file() {
+    let earlier = job(&["init.path=/x", "optimizer.lr=0.003", "balance.controller=steer"]).fingerprint();
+    let finds =
+        |keys| job(keys).as_earlier_versions_bound_it(None).iter().any(|it| it.fingerprint() == earlier);
+    assert!(finds(&["init.path=/x"]) && !finds(&["init.path=/x", "optimizer.lr=0.001"]));
+}

@@ -24,8 +24,6 @@ pub(crate) fn require(holds: bool, key: &'static str, remedy: String) -> Result<
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ModelConfig {
-    /// The architecture, if it is not the usual one for `gate`.
-    pub family: Option<Family>,
     /// Layers, each of attention and a mixture of experts, or in the first `dense_layers` an MLP.
     pub layers: usize,
     /// Width of the residual stream.
@@ -47,6 +45,8 @@ pub struct ModelConfig {
     pub shared_experts: usize,
     /// How the router's logits become scores.
     pub gate: Gate,
+    /// The architecture, if it is not the usual one for `gate`.
+    pub family: Option<Family>,
     /// Standard deviation of the initial matrices, except a softmax router's.
     pub init_std: f64,
     /// Key and value heads, for grouped-query attention. They divide `heads`.

@@ -393,12 +393,16 @@ pub struct DropsQuery {
 /// The header that says which step an exported file is of.
 pub const EXPORTED_STEP_HEADER: &str = "trimtab-step";
 
-/// Which step to export.
+/// Which step to export, and how.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct ExportQuery {
     /// A step that `save.keep_every` kept. Default: the newest saved step.
     pub step: Option<u64>,
+    /// What the weights are rounded to: `f32`, the default, or `bf16`.
+    #[serde(default)]
+    #[param(value_type = Option<String>)]
+    pub dtype: trimtab_model::weights::ExportDtype,
 }
 
 /// Dropped assignments.

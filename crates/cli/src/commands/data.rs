@@ -10,6 +10,7 @@ use trimtab_data::prepare::{Progress, Recipe, Vocabulary, prepare};
 use trimtab_data::{DataError, Dataset};
 use trimtab_launcher::failure::{Failure, Outcome};
 
+use crate::hub::HubName;
 use crate::output::Output;
 
 const SKIPPED_NAMED_MAX: usize = 5;
@@ -36,7 +37,7 @@ pub struct PrepareArgs {
     /// 256 is bytes; more trains a byte-level BPE, one token of which is <|endoftext|>
     #[arg(long, value_name = "N", default_value_t = 256, conflicts_with = "tokenizer")]
     vocab: usize,
-    /// Use this Hugging Face tokenizer, or the one in this folder, with its end-of-text token and chat template
+    /// Use this Hugging Face tokenizer, or that of this folder or model on the hub, with its end-of-text token and chat template
     #[arg(long, value_name = "tokenizer.json")]
     tokenizer: Option<PathBuf>,
     /// The JSONL field or Parquet column that holds the text or the messages [default: text, or else messages]
@@ -59,7 +60,14 @@ fn parse_source(argument: &str) -> Result<(String, PathBuf), &'static str> {
 
 pub fn run(command: Command, output: Output) -> Outcome {
     let data = match command {
-        Command::Prepare(args) => prepare_with_bar(args, output),
+        Command::Prepare(mut args) => {
+            let is_a_folder = |path: &&PathBuf| path.extension().is_none_or(|it| it != "json");
+            if let Some(name) = args.tokenizer.as_ref().filter(is_a_folder).and_then(|path| HubName::of(path))
+            {
+                args.tokenizer = Some(name.fetch()?.folder);
+            }
+            prepare_with_bar(args, output)
+        }
         Command::Verify { path } => Dataset::open(path).and_then(|data| data.verify_all().map(|()| data)),
     };
     describe(&data.map_err(failure)?, output)

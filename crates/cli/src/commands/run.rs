@@ -24,7 +24,7 @@ use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_pool::api::{JobState, JobStatus, LogsQuery, Submission, by_id};
 use trimtab_pool::{Client, ClientError};
 
-use super::client::{DryRun, JobFile, default_folder, describe_estimate, until_done};
+use super::client::{DryRun, JobFile, default_folder, describe_estimate, note_engine, until_done};
 use super::data::failure as data_failure;
 use crate::output::Output;
 use crate::session::{client_of, list_hosts};
@@ -98,8 +98,12 @@ pub(super) async fn past_deleted_ids(
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
+    if let Some(name) = args.job.hub_name()? {
+        args.job.fetch(&name, output)?;
+    }
     let job = load(&args.job, &args.cluster, args.dir.as_deref())?;
     job.spec.truncation_warning().inspect(|warning| output.note(format_args!("warning: {warning}")));
+    note_engine(&job.spec, output);
     if let Some(speeds) = args.dry_run.speeds() {
         job.spec.check_cost().bad_input()?;
         let cores = std::thread::available_parallelism()?.get();

@@ -7,6 +7,7 @@
 mod bucket;
 mod cache;
 mod dataset;
+mod file;
 mod per_process;
 #[cfg(feature = "prepare")]
 mod reader;
@@ -16,6 +17,7 @@ mod upload;
 use std::path::Path;
 
 pub use self::bucket::s3_settings;
+pub use self::file::S3File;
 pub(crate) use self::{bucket::Bucket, dataset::S3Dataset};
 #[cfg(feature = "prepare")]
 pub(crate) use self::{reader::Object, upload::Upload};

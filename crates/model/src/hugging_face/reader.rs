@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
+use crate::torch::STOCK_CODE;
 use crate::weights::same_config::{are_equal, is_ignored};
 
 /// Keys of published or resaved files that change nothing in the logits of any family.
@@ -28,7 +29,8 @@ const IDLE_KEYS: [&str; 11] = [
 /// A `config.json` that does not describe a model that the built-in engine trains.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "config.json has {key} = {found:.200}, where the built-in engine needs {needed}: edit the file, or set model.code"
+    "config.json has {key} = {found:.200}, where the built-in engine needs {needed}: edit the file, or use the \
+     PyTorch engine with model.code = \"{STOCK_CODE}\""
 )]
 pub struct Unsupported {
     pub(super) key: String,

@@ -3,6 +3,7 @@
 mod code;
 mod config;
 mod probe;
+mod stock;
 
 use serde::{Deserialize, Serialize};
 use trimtab_numerics::RowPrecision;
@@ -10,6 +11,7 @@ use trimtab_numerics::RowPrecision;
 pub use code::{Code, CodeError, Files, write_files};
 pub use config::{Kernels, TorchConfig};
 pub use probe::{Costs, Probe, TensorShape};
+pub use stock::{STOCK_CODE, stock_config};
 
 use crate::{ModelConfig, OptimizerConfig};
 

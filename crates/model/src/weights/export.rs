@@ -5,6 +5,7 @@
 
 use safetensors::Dtype;
 use safetensors::tensor::{Metadata, TensorInfo};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::weights::base::EOS;
@@ -26,7 +27,7 @@ pub const TOKENIZER_MODULE: (&str, &str) = (
 /// A file of an export.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ExportFile {
-    /// The weights and biases, in f32.
+    /// The weights and biases.
     Weights,
     /// The model's sizes.
     Config,
@@ -62,16 +63,59 @@ impl ExportFile {
     }
 }
 
-/// The start of [`ExportFile::Weights`], and the size of the whole file. The values of
-/// `tensors` follow it, end to end, so the file can be streamed.
-pub fn safetensors_header(tensors: TensorList) -> (Vec<u8>, u64) {
+/// What the weights of an export are rounded to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ExportDtype {
+    /// As they were trained.
+    #[default]
+    F32,
+    /// The nearest bfloat16, as `model.bfloat16()` gives it.
+    Bf16,
+}
+
+impl ExportDtype {
+    /// The size of one value.
+    pub fn bytes(self) -> usize {
+        self.in_safetensors().bitsize() / 8
+    }
+
+    /// The values in the bytes of `f32s`, in this type. `None` if those are the same bytes.
+    pub fn rounded(self, f32s: &[u8]) -> Option<Vec<u8>> {
+        let round = |value: &[u8; 4]| half::bf16::from_f32(f32::from_le_bytes(*value)).to_le_bytes();
+        (self == Self::Bf16).then(|| f32s.as_chunks().0.iter().flat_map(round).collect())
+    }
+
+    /// The contents of [`ExportFile::Config`] for weights of this type, given those for [`Self::F32`].
+    pub fn declared_in(self, config_json: Vec<u8>) -> Vec<u8> {
+        if self == Self::F32 {
+            return config_json;
+        }
+        let mut config: Value = serde_json::from_slice(&config_json).unwrap_or_default();
+        for key in ["dtype", "torch_dtype"] {
+            config.get_mut(key).into_iter().for_each(|it| *it = json!("bfloat16"));
+        }
+        pretty(&config)
+    }
+
+    fn in_safetensors(self) -> Dtype {
+        match self {
+            Self::F32 => Dtype::F32,
+            Self::Bf16 => Dtype::BF16,
+        }
+    }
+}
+
+/// The start of [`ExportFile::Weights`], and the size of the whole file. The values of `tensors` follow it, end to end,
+/// so the file can be streamed. `dtype_of` takes a tensor's index.
+pub fn safetensors_header(tensors: TensorList, dtype_of: impl Fn(usize) -> ExportDtype) -> (Vec<u8>, u64) {
     let mut end = 0;
-    let describe = |(name, shape): (String, Vec<usize>)| {
-        let start = end;
-        end += shape.iter().product::<usize>() * size_of::<f32>();
-        (name, TensorInfo { dtype: Dtype::F32, shape, data_offsets: (start, end) })
+    let describe = |(index, (name, shape)): (usize, (String, Vec<usize>))| {
+        let (start, dtype) = (end, dtype_of(index));
+        end += shape.iter().product::<usize>() * dtype.bytes();
+        (name, TensorInfo { dtype: dtype.in_safetensors(), shape, data_offsets: (start, end) })
     };
-    let tensors = tensors.into_iter().map(describe).collect();
+    let tensors = tensors.into_iter().enumerate().map(describe).collect();
     let metadata = Metadata::new(Some([("format".into(), "pt".into())].into()), tensors);
     let mut json = serde_json::to_vec(&metadata.expect("the offsets are contiguous")).expect("plain data");
     json.resize(json.len().next_multiple_of(8), b' ');

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -33,7 +33,7 @@ const HEADER_VALUES_MAX: usize = 8 << 20;
 /// For a tensor's type, shape and offsets.
 const ENTRY_BYTES_MAX: usize = 1 << 10;
 /// Bounds the memory that taking a digest needs.
-const READ_VALUES: usize = 1 << 18;
+const READ_VALUES: usize = 1 << 21;
 
 /// A Hugging Face folder, open for reading.
 pub struct ModelFolder {
@@ -47,7 +47,38 @@ pub struct ModelFolder {
 }
 
 /// Opens each file of a folder. A server gives its own, which checks where the open file lies.
-pub type OpenFile = Arc<dyn Fn(&Path) -> io::Result<File> + Send + Sync>;
+pub type OpenFile = Arc<dyn Fn(&Path) -> io::Result<FolderFile> + Send + Sync>;
+type ReadAt = Box<dyn Fn(&mut [u8], u64) -> io::Result<()> + Send + Sync>;
+
+/// An open file of a folder, on a disk or elsewhere.
+pub struct FolderFile {
+    /// Its size.
+    pub bytes: u64,
+    /// Fills a buffer with the bytes from an offset on.
+    pub read_at: ReadAt,
+}
+
+impl TryFrom<File> for FolderFile {
+    type Error = io::Error;
+
+    fn try_from(file: File) -> io::Result<Self> {
+        Ok(Self {
+            bytes: file.metadata()?.len(),
+            read_at: Box::new(move |buffer, at| file.read_exact_at(buffer, at)),
+        })
+    }
+}
+
+impl FolderFile {
+    fn read(&self, offset: u64, bytes: u64) -> io::Result<Vec<u8>> {
+        let mut buffer = vec![0; bytes as usize];
+        (self.read_at)(&mut buffer, offset).map(|()| buffer)
+    }
+}
+
+fn open_any_file() -> OpenFile {
+    Arc::new(|path: &Path| File::open(path)?.try_into())
+}
 
 impl std::fmt::Debug for ModelFolder {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
@@ -57,14 +88,14 @@ impl std::fmt::Debug for ModelFolder {
 
 struct Shard {
     path: PathBuf,
-    file: File,
+    file: FolderFile,
     data_offset: u64,
 }
 
 impl ModelFolder {
     /// Reads the files' headers, but no weights.
     pub fn open(path: &Path) -> Result<Self, FolderError> {
-        Self::open_with(path, Arc::new(|path: &Path| File::open(path)))
+        Self::open_with(path, open_any_file())
     }
 
     /// The same, with every file opened by `open`.
@@ -118,14 +149,31 @@ impl ModelFolder {
 
     /// Reads only `config.json`, as that of a native model: its sizes and its vocabulary.
     pub fn read_config(path: &Path) -> Result<(ModelConfig, usize), FolderError> {
-        Self::read_config_with(path, &(Arc::new(|path: &Path| File::open(path)) as OpenFile))
+        Self::read_config_with(path, &open_any_file())
     }
 
     /// The same, with the file opened by `open`.
     pub fn read_config_with(path: &Path, open: &OpenFile) -> Result<(ModelConfig, usize), FolderError> {
-        let file = path.join(ExportFile::Config.name());
-        hugging_face::parse_config(&open(&file).and_then(read_json).map_err(unreadable(&file))?)
+        hugging_face::parse_config(&Self::config_in(path, open)?)
             .map_err(|error| FolderError::new(path, format!("cannot be used: {error}")))
+    }
+
+    /// Reads only `config.json`, whatever it describes.
+    pub fn config_in(path: &Path, open: &OpenFile) -> Result<Value, FolderError> {
+        let file = path.join(ExportFile::Config.name());
+        open(&file).and_then(read_json).map_err(unreadable(&file))
+    }
+
+    /// Whether it has a selection bias for which its class has no place, and which is not all zeros.
+    pub fn has_added_bias(&self) -> Result<bool, FolderError> {
+        for (name, (_, info)) in self.tensors.iter().filter(|(name, _)| name.ends_with(".steering.bias")) {
+            let mut bias = vec![0.0; info.shape.iter().product()];
+            self.read(name, &info.shape, 0, &mut bias)?;
+            if bias.iter().any(|&value| value != 0.0) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether the folder has a tensor of this name.
@@ -213,7 +261,7 @@ impl ModelFolder {
         let (mut hasher, mut buffer) = (crc32fast::Hasher::new(), vec![0; READ_VALUES]);
         for at in (start..end).step_by(READ_VALUES) {
             let bytes = &mut buffer[..READ_VALUES.min(end - at)];
-            file.read_exact_at(bytes, data_offset + at as u64).map_err(unreadable(path))?;
+            (file.read_at)(bytes, data_offset + at as u64).map_err(unreadable(path))?;
             hasher.update(bytes);
         }
         Ok(hasher.finalize())
@@ -280,7 +328,7 @@ impl ModelFolder {
         };
         let (mut bytes, start) =
             (vec![0; values.len() * value_bytes], info.data_offsets.0 + first * value_bytes);
-        file.read_exact_at(&mut bytes, data_offset + start as u64).map_err(unreadable(path))?;
+        (file.read_at)(&mut bytes, data_offset + start as u64).map_err(unreadable(path))?;
         decode(&bytes, values);
         if !values.iter().all(|value| value.is_finite()) {
             return Err(FolderError::new(
@@ -347,14 +395,14 @@ struct HeaderRoom {
 }
 
 /// The file, where its data starts, and what lies there.
-fn read_header(mut file: File, room: &mut HeaderRoom) -> io::Result<(File, u64, Metadata)> {
+fn read_header(file: FolderFile, room: &mut HeaderRoom) -> io::Result<(FolderFile, u64, Metadata)> {
     let mut length = [0; 8];
-    file.read_exact(&mut length)?;
-    let (json_bytes, mut text) = (u64::from_le_bytes(length), Vec::new());
+    (file.read_at)(&mut length, 0)?;
+    let json_bytes = u64::from_le_bytes(length);
     let too_large =
         || io::Error::other("its header is damaged, or the folder's headers have too many values");
     room.bytes = room.bytes.checked_sub(json_bytes).ok_or_else(too_large)?;
-    (&file).take(json_bytes).read_to_end(&mut text)?;
+    let text = file.read(length.len() as u64, json_bytes)?;
     let values = text.iter().filter(|byte| b",:".contains(byte)).count();
     room.values = room.values.checked_sub(values).ok_or_else(too_large)?;
     // The library's own parser first builds a tree of the whole header, which can take dozens of times its length.
@@ -370,19 +418,18 @@ fn read_header(mut file: File, room: &mut HeaderRoom) -> io::Result<(File, u64, 
     tensors.sort_by_key(|(_, info)| info.data_offsets);
     let metadata = Metadata::new(None, tensors).map_err(io::Error::other)?;
     let data_offset = length.len() as u64 + json_bytes;
-    if file.metadata()?.len().checked_sub(data_offset) != Some(metadata.data_len() as u64) {
+    if file.bytes.checked_sub(data_offset) != Some(metadata.data_len() as u64) {
         return Err(io::Error::other("its size is not what its header says"));
     }
     Ok((file, data_offset, metadata))
 }
 
-fn read_json(file: File) -> io::Result<Value> {
+fn read_json(file: FolderFile) -> io::Result<Value> {
     parse_json(&read_text(file)?)
 }
 
-fn read_text(file: File) -> io::Result<Vec<u8>> {
-    let mut text = Vec::new();
-    file.take(JSON_BYTES_MAX).read_to_end(&mut text).map(|_| text)
+fn read_text(file: FolderFile) -> io::Result<Vec<u8>> {
+    file.read(0, file.bytes.min(JSON_BYTES_MAX))
 }
 
 /// Parsed JSON can take a hundred times the memory of its text, so that is estimated first.
@@ -438,7 +485,7 @@ fn added_tokens(tokenizer_json: &[u8]) -> io::Result<BTreeMap<String, u64>> {
 fn read_if_present<T>(
     path: &Path,
     open: &OpenFile,
-    read: impl FnOnce(File) -> io::Result<T>,
+    read: impl FnOnce(FolderFile) -> io::Result<T>,
 ) -> Result<Option<T>, FolderError> {
     match open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),

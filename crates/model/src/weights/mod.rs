@@ -16,10 +16,10 @@ use crate::{Layout, ModelConfig, ModelLayout, Role};
 pub use base::BaseModel;
 pub use digest::TensorSum;
 pub use export::{
-    ExportFile, TOKENIZER_MODULE, config_json, generation_config_json, safetensors_header,
+    ExportDtype, ExportFile, TOKENIZER_MODULE, config_json, generation_config_json, safetensors_header,
     tokenizer_config_json,
 };
-pub use import::{ModelFolder, OpenFile};
+pub use import::{FolderFile, ModelFolder, OpenFile};
 pub use own_model::{OwnModel, OwnModelSizes, TensorPart, Vector};
 pub use twin::{twin_tensors, with_twin_experts};
 

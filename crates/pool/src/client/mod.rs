@@ -135,10 +135,10 @@ impl Client {
     }
 
     /// Writes one file of an export to `path`, and returns the step that it is of.
-    pub async fn export(&self, id: &str, file: ExportFile, step: Option<u64>, path: &Path) -> Answer<u64> {
+    pub async fn export(&self, id: &str, file: ExportFile, query: ExportQuery, path: &Path) -> Answer<u64> {
         let call =
             Call { method: Method::GET, path: &["jobs", &by_id(id), "export", file.name()], timeout: SLOW };
-        let headers = self.transport.save(call, |request| request.query(&ExportQuery { step }), path).await?;
+        let headers = self.transport.save(call, |request| request.query(&query), path).await?;
         Ok(serde_json::from_slice(headers.get(EXPORTED_STEP_HEADER).map_or(&[], |step| step.as_bytes()))?)
     }
 

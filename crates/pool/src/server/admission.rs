@@ -36,7 +36,7 @@ pub(super) fn admit(
     check_may_submit(server, caller)?;
     // `Leader::submit` checks that a job with this id is the same job, and lets no submission create a fork.
     let known_id = id.as_ref().and_then(|id| id.parse().ok());
-    let mut spec = JobSpec::parse_resubmitted(&job_file, &[])?;
+    let mut spec = parse(&server.data_roots, &job_file)?;
     if spec.fork.is_some() && known_id.as_ref().is_none_or(|id| leader.is_unused(id)) {
         leader.check_informed()?;
         if !known_id.is_some_and(|id| leader.has_steps_without_a_job(&id)) {
@@ -80,9 +80,15 @@ fn bind(
     Ok((job, data))
 }
 
+/// Parses a submitted job file, with the keys that it leaves to its `init.path`.
+fn parse(roots: &DataRoots, job_file: &str) -> Result<JobSpec, ApiError> {
+    let find = |named: &Path| resolve(roots, "init.path", named).ok();
+    Ok(JobSpec::parse_with_folder(job_file, &[], &roots.opener(), find)?)
+}
+
 /// Binds the job file of an archived job that has lost its indices. Its manifests will tell whether it is the right one.
 pub(super) fn bind_archived(roots: &DataRoots, given: Submission) -> Result<Job, ApiError> {
-    let mut spec = JobSpec::parse_resubmitted(&given.job_file, &[])?;
+    let mut spec = parse(roots, &given.job_file)?;
     let code = given.code.map(Code::try_from).transpose().map_err(ApiError::invalid)?;
     spec.attach(code.as_ref(), given.probe).map_err(ApiError::invalid)?;
     if spec.fork.is_some() {

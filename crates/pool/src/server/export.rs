@@ -22,9 +22,9 @@ use tokio_util::task::AbortOnDropHandle;
 use trimtab_coordinator::SavedStep;
 use trimtab_data::{DataError, DataRoots, Dataset};
 use trimtab_job::Job;
-use trimtab_job::export::{Runs, exported_bytes, exported_tensors};
+use trimtab_job::export::{Runs, exported_bytes, weights_file};
 use trimtab_job::placement::Chunks;
-use trimtab_model::weights::{ExportFile, generation_config_json, safetensors_header, tokenizer_config_json};
+use trimtab_model::weights::{ExportDtype, ExportFile, generation_config_json, tokenizer_config_json};
 
 use super::Server;
 use super::budget::Work;
@@ -63,7 +63,7 @@ pub(super) async fn export(
     caller: User,
     request_headers: HeaderMap,
     Path((job, name)): Path<(String, String)>,
-    Query(ExportQuery { step }): Query<ExportQuery>,
+    Query(ExportQuery { step, dtype }): Query<ExportQuery>,
 ) -> Result<Response, ApiError> {
     let leader = for_step(&server.leader()?, &job, step);
     let id = find_own(&leader, &caller, &job)?.id;
@@ -88,7 +88,7 @@ pub(super) async fn export(
             Some(saved) => saved,
             None => opener.open(&id, step).await?,
         });
-        let (extent, mut contents) = contents(&saved, &roots, file, &conditions).await?;
+        let (extent, mut contents) = contents(&saved, &roots, file, dtype, &conditions).await?;
         let _ = opened.send((saved, extent));
         while let Some(piece) = contents.next().await
             && pieces.send(piece).await.is_ok()
@@ -140,6 +140,7 @@ async fn contents(
     saved: &Arc<SavedStep>,
     roots: &DataRoots,
     file: ExportFile,
+    dtype: ExportDtype,
     conditions: &HeaderMap,
 ) -> Result<(Extent, Contents), ApiError> {
     let job = saved.job();
@@ -155,7 +156,7 @@ async fn contents(
                 .config_json(stop_tokens.clone(), saved.manifest().numerics)
                 .map_err(ApiError::internal)?;
             match file {
-                ExportFile::Config => config,
+                ExportFile::Config => dtype.declared_in(config),
                 _ => generation_config_json(&config, &base, &stop_tokens)
                     .ok_or_else(|| ApiError::not_found("the model has no settings for generation"))?,
             }
@@ -176,8 +177,8 @@ async fn contents(
             // Once the response has begun, it can no longer say why it ends.
             saved.check_readable().await?;
             let chunks = Chunks::of(job);
-            let (tensors, mut runs) = exported_tensors(job, &chunks).map_err(ApiError::internal)?;
-            let (mut header, file_bytes) = safetensors_header(tensors);
+            let (mut header, file_bytes, mut runs) =
+                weights_file(job, &chunks, dtype).map_err(ApiError::internal)?;
             // Another version may lay out the same step in another way.
             let entity_tag =
                 format!("\"{}-{:.16}\"", saved.manifest().digest(), blake3::hash(&header).to_hex());
@@ -191,17 +192,17 @@ async fn contents(
                 run.start < run.end
             });
             let extent = Extent { file_bytes, first_byte, entity_tag: Some(entity_tag) };
-            return Ok((extent, once(header).chain(weights(saved.clone(), chunks, runs)).boxed()));
+            return Ok((extent, once(header).chain(weights(saved.clone(), chunks, runs, dtype)).boxed()));
         }
     };
     Ok((Extent { file_bytes: whole.len() as u64, first_byte: 0, entity_tag: None }, once(whole).boxed()))
 }
 
-fn weights(saved: Arc<SavedStep>, chunks: Chunks, runs: Runs) -> Contents {
+fn weights(saved: Arc<SavedStep>, chunks: Chunks, runs: Runs, dtype: ExportDtype) -> Contents {
     let read = move |(number, range)| {
         let (saved, chunks) = (saved.clone(), chunks.clone());
         async move {
-            exported_bytes(saved.job(), &chunks, number, saved.chunk(number).await?)
+            exported_bytes(saved.job(), &chunks, number, saved.chunk(number).await?, dtype)
                 .map(|bytes| bytes.slice(range))
                 .map_err(ApiError::internal)
         }

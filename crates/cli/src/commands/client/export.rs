@@ -8,9 +8,9 @@ use serde_json::{Value, json};
 use trimtab_data::StagedFolder;
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 use trimtab_model::torch::Code;
-use trimtab_model::weights::{ExportFile, TOKENIZER_MODULE};
+use trimtab_model::weights::{ExportFile, ModelFolder, TOKENIZER_MODULE};
 use trimtab_pool::ClientError;
-use trimtab_pool::api::SuspectSteps;
+use trimtab_pool::api::{ExportQuery, SuspectSteps};
 
 use super::Target;
 use crate::output::Output;
@@ -24,14 +24,21 @@ pub struct Args {
     /// A step that `save.keep_every` kept [default: the newest saved step]
     #[arg(long, value_name = "N")]
     step: Option<u64>,
+    /// What the weights are rounded to. The routers' selection bias stays in f32
+    #[arg(long, default_value = "f32", value_parser = ["f32", "bf16"])]
+    dtype: String,
 }
 
-pub async fn run(Args { target, out, step }: Args, output: Output) -> Outcome {
+pub async fn run(Args { target, out, step, dtype }: Args, output: Output) -> Outcome {
     let staged = StagedFolder::create(&out).bad_input()?;
     let session = target.connect().await?;
     let job = target.find_step(&session.client, step).await?;
+    let dtype = serde_json::from_value(dtype.into())?;
     let fetch = async |file: ExportFile, step| {
-        session.client.export(&job.id, file, step, &staged.path().join(file.name())).await
+        session
+            .client
+            .export(&job.id, file, ExportQuery { step, dtype }, &staged.path().join(file.name()))
+            .await
     };
     let read_json = |file: ExportFile| -> Outcome<Value> {
         Ok(serde_json::from_slice(&fs::read(staged.path().join(file.name()))?)?)
@@ -79,7 +86,7 @@ pub async fn run(Args { target, out, step }: Args, output: Output) -> Outcome {
         fs::remove_file(&path)?;
         code.unpack(&path)?;
         loader = "trimtab.torch";
-        if own_model["adds_bias"] == true {
+        if own_model["adds_bias"] == true && ModelFolder::open(staged.path())?.has_added_bias()? {
             output.note(format_args!(
                 "warning: this model's class has no place for the router's bias, which is exported as \
                  `steering.bias`. Loaded by transformers alone, the model routes without it"

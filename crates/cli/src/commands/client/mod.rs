@@ -27,7 +27,7 @@ use trimtab_pool::{Client, ClientError};
 
 pub use self::archive::prepare_archive;
 pub use self::follow::until_done;
-pub use self::submit::{DryRun, JobFile, describe_estimate};
+pub use self::submit::{DryRun, JobFile, describe_estimate, note_engine};
 use crate::output::Output;
 use crate::session::{self, Session};
 

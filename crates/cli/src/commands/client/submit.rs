@@ -2,23 +2,25 @@
 
 use std::num::NonZeroU32;
 use std::path::PathBuf;
+use std::sync::OnceLock;
 
 use indicatif::{HumanBytes, HumanCount};
 use trimtab_engine_torch::sandbox::{Contents, Environment, Isolation, Limits, Sandbox};
 use trimtab_job::JobSpec;
 use trimtab_launcher::cluster::NamedPython;
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
-use trimtab_model::torch::{Asked, Code, TorchJob};
+use trimtab_model::torch::{Asked, Code, STOCK_CODE, TorchJob};
 use trimtab_pool::api::{Estimate, JobStatus, SpeedsQuery, Submission};
 
 use super::follow::until_done;
 use super::{ClientError, ID_PREFIX, Pool, note_if_stopped};
+use crate::hub::{CACHE_VARIABLE, HubName};
 use crate::output::Output;
 use crate::process::memory;
 use crate::session::Session;
 
 /// A job file, and changes to it.
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 pub struct JobFile {
     /// The job file; docs/job-file.md lists its keys
     #[arg(value_name = "JOB.toml")]
@@ -32,6 +34,12 @@ pub struct JobFile {
     /// For the Python package: a table in `model.args` had keys that were not strings
     #[arg(long, hide = true)]
     other_keys: bool,
+    /// A pipe cannot be read twice.
+    #[arg(skip)]
+    text: OnceLock<String>,
+    /// The override of an `init.path` that has been fetched from the hub.
+    #[arg(skip)]
+    fetched: OnceLock<String>,
 }
 
 impl JobFile {
@@ -45,21 +53,44 @@ impl JobFile {
         Ok((spec, code))
     }
 
-    /// The job's name, if it has a model of its own. A pipe has been read already.
+    /// The job's name, if it has a model of its own.
     pub fn name_of_own_model(&self) -> Option<String> {
-        let (spec, code, _) = self.path.is_file().then(|| self.read_unprobed(false))?.ok()?;
+        let (spec, code, _) = self.read_unprobed(false).ok()?;
         code.map(|_| spec.name)
     }
 
-    fn read_unprobed(&self, has_id: bool) -> Outcome<(JobSpec, Option<Code>, Asked)> {
-        let read = if has_id { JobSpec::read_resubmitted } else { JobSpec::read };
+    fn parse(&self) -> Outcome<(JobSpec, Vec<String>)> {
+        let text = match self.text.get() {
+            Some(text) => text,
+            None => JobSpec::read_text(&self.path).map(|text| self.text.get_or_init(|| text)).bad_input()?,
+        };
         let hosts = self.hosts.map(|hosts| format!("hosts={hosts}"));
-        let sets: Vec<String> = self.sets.iter().cloned().chain(hosts).collect();
-        let mut spec = read(&self.path, &sets).bad_input()?;
+        let texts = Vec::from_iter(
+            [text].into_iter().chain(&self.sets).chain(&hosts).chain(self.fetched.get()).cloned(),
+        );
+        Ok((JobSpec::parse_file(&self.path, text, &texts[1..]).bad_input()?, texts))
+    }
+
+    /// The job's `init.path`, if that is no folder here and could be a model's name on the hub.
+    pub fn hub_name(&self) -> Outcome<Option<HubName>> {
+        Ok(self.parse()?.0.init.and_then(|init| HubName::of(&init.path)))
+    }
+
+    /// Fetches that model, and has the job start from it.
+    pub fn fetch(&self, name: &HubName, output: Output) -> Outcome {
+        let snapshot = name.fetch()?;
+        let folder = snapshot.folder.display().to_string();
+        self.fetched.get_or_init(|| format!("init.path={}", toml::Value::from(folder.as_str())));
+        // A model that cannot be trained is refused before its weights are fetched.
+        self.parse()?;
+        output.note(format_args!("`init.path` names a model on the hub, which is kept in {folder}"));
+        snapshot.fetch_weights()
+    }
+
+    fn read_unprobed(&self, has_id: bool) -> Outcome<(JobSpec, Option<Code>, Asked)> {
+        let (spec, texts) = self.parse()?;
+        let mut spec = if has_id { spec } else { spec.refuse_fork().bad_input()? };
         let code = spec.pack_code().bad_input()?;
-        // A pipe cannot be read twice.
-        let text = self.path.is_file().then(|| std::fs::read_to_string(&self.path).ok()).flatten();
-        let texts = text.into_iter().chain(sets).collect();
         Ok((spec, code, Asked { texts, has_other_keys: self.other_keys, has_id, is_admitted: false }))
     }
 }
@@ -72,6 +103,16 @@ async fn is_admitted(pool: &Pool, id: Option<&str>) -> bool {
         Ok(_) => true,
         Err(ClientError::Refused { status: 410, message }) => message.contains("The disks still have steps"),
         Err(_) => false,
+    }
+}
+
+/// Says which engine trains a job that has left that to its `init.path`.
+pub fn note_engine(spec: &JobSpec, output: Output) {
+    match spec.init.as_ref().map(|_| &spec.model.code) {
+        Some(None) => output.note("the built-in engine trains the model in `init.path`"),
+        Some(Some(code)) if code.as_os_str() == STOCK_CODE => output
+            .note("the PyTorch engine trains the model in `init.path`, with its class from transformers"),
+        _ => {}
     }
 }
 
@@ -136,6 +177,25 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
+    // A relative path may be a folder that only the pool has, and that comes before the hub's model of the same name.
+    let outcome = submit(&args, output).await;
+    let Err(Failure::BadInput(error) | Failure::Other(error)) = &outcome else { return outcome };
+    let Ok(Some(name)) = args.job.hub_name() else { return outcome };
+    let complaint = error.to_string();
+    let says = |words| complaint.contains("init.path") && complaint.contains(words);
+    let has_roots = says("is not a folder under");
+    if !(has_roots || says("cannot be read") || says("this machine can read")) {
+        return outcome;
+    } else if has_roots && std::env::var_os(CACHE_VARIABLE).is_none() {
+        return Err(Failure::bad_input(format!(
+            "{complaint}. To fetch a model of that name from the hub, set {CACHE_VARIABLE} to a folder there"
+        )));
+    }
+    args.job.fetch(&name, output)?;
+    submit(&args, output).await
+}
+
+async fn submit(args: &Args, output: Output) -> Outcome {
     let (mut spec, code, asked) = args.job.read_unprobed(args.id.is_some())?;
     if let Some(code) = &code {
         let unprobed = spec.clone();
@@ -150,16 +210,18 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         }
     }
     make_paths_absolute(&mut spec)?;
-    let submission = Submission::new(args.id, &spec, code);
+    let submission = Submission::new(args.id.clone(), &spec, code);
     let session = args.pool.connect().await?;
     if let Some(speeds) = args.dry_run.speeds() {
         let estimate = session.client.estimate(&submission, speeds).await?;
+        note_engine(&spec, output);
         return output.result(&estimate, describe_estimate(&estimate));
     }
     let job = session.client.submit(submission).await?;
     // The job is queued whatever becomes of this request.
     let report = session.client.with_timeout(std::time::Duration::ZERO).report(&job.id).await;
     report.iter().flat_map(|it| &it.warnings).for_each(|it| output.note(format_args!("warning: {it}")));
+    note_engine(&spec, output);
     show_queued(session, &args.pool, &job, args.no_wait, output).await
 }
 
@@ -180,8 +242,7 @@ fn make_paths_absolute(spec: &mut JobSpec) -> Outcome {
 
 /// The submission of a job that has been admitted before.
 pub(super) fn read_admitted(path: PathBuf, sets: Vec<String>) -> Outcome<Submission> {
-    let (mut spec, code, asked) =
-        JobFile { path, hosts: None, sets, other_keys: false }.read_unprobed(true)?;
+    let (mut spec, code, asked) = JobFile { path, sets, ..Default::default() }.read_unprobed(true)?;
     if let Some(code) = &code {
         probe_own_model(&mut spec, code, &[], Asked { is_admitted: true, ..asked })?;
     }
