@@ -98,11 +98,14 @@ build_launchers() {
 run_launchers() { cargo test --locked --workspace --test end_to_end -- --ignored launchers; }
 
 build_lint() {
+    await_python_packages
     cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
     cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
 }
 
 run_lint() {
+    python -m ruff check
+    python -m ruff format --check
     cargo fmt --all --check
     cargo clippy --locked --workspace --all-targets --features trimtab-python/extension,trimtab-fuzz/targets -- -D warnings
 }
@@ -179,7 +182,7 @@ need "${wanted[@]}"
 declare -A running=()
 work=$(mktemp -d)
 trap stop_all EXIT
-if [[ " ${parts[*]} " =~ \ (python|known|launchers)\  ]]; then
+if [[ " ${parts[*]} " =~ \ (python|known|launchers|lint)\  ]]; then
     make_venv
     start pip
 fi
