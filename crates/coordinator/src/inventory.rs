@@ -55,7 +55,7 @@ pub(crate) async fn wait_out_listing(deadline: Instant, file_count: &AtomicU64) 
 }
 
 /// The sources and the target of copies that have failed, and until when other targets are preferred. If the target is the
-/// first of the sources, they themselves have failed.
+/// only source, a check has hung there.
 pub(crate) type FailedRoutes = Arc<Mutex<BTreeMap<(Vec<HostId>, HostId), Instant>>>;
 
 #[derive(Clone)]
@@ -102,7 +102,18 @@ impl Holders {
     }
 }
 
+/// Where the copies of a file should come from and go, as far as those hosts can be trusted.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Preferences<'a> {
+    /// The same content under another job's name, and its holders. They make a link, so nothing travels and no space is taken.
+    pub twin: Option<(&'a FileId, &'a [usize])>,
+    pub source: Option<usize>,
+    pub targets: &'a [usize],
+}
+
 pub(crate) struct Inventory {
+    /// It shows all that the hosts had done by this time.
+    pub begun_at: Instant,
     /// The hosts that answered, sorted by id.
     pub hosts: Vec<HostInventory>,
     /// The hosts that are connected but did not answer.
@@ -140,6 +151,7 @@ impl Inventory {
     pub fn of_hosts(hosts: Vec<HostInventory>, client: FileClient) -> Self {
         let (unanswered, overdue, jobs, commits, job_lists, drains, logs, added_bytes) = Default::default();
         Self {
+            begun_at: Instant::now(),
             hosts,
             unanswered,
             overdue,
@@ -175,6 +187,7 @@ impl Inventory {
             BTreeMap::from_iter(all.get(job).map(|files| (job.clone(), files.clone())))
         };
         Self {
+            begun_at: self.begun_at,
             unanswered: self.unanswered.clone(),
             overdue: self.overdue.clone(),
             named_by: self.named_by.clone(),
@@ -182,6 +195,7 @@ impl Inventory {
             jobs: part(&self.jobs),
             commits: part(&self.commits),
             pool_size: self.pool_size,
+            failed_routes: self.failed_routes.clone(),
             ..Self::of_hosts(self.hosts.clone(), self.client.clone())
         }
     }
@@ -416,28 +430,50 @@ impl Inventory {
     /// Whether `holders` are enough for so many `copies`, and yet in fewer failure domains, or on fewer stable hosts, than
     /// trusted hosts allow.
     pub fn are_too_close(&self, holders: &[usize], copies: usize) -> bool {
-        let spread = Spread::of(holders.iter().map(|&host| self.hosts[host].site()), copies);
+        let spread = self.spread(holders, copies);
         let helps = |(index, host): (usize, &HostInventory)| {
             !host.draining && !host.in_backoff && !holders.contains(&index) && spread.gains_from(host.site())
         };
         holders.len() >= copies && self.hosts.iter().enumerate().any(helps)
     }
 
+    /// Whether `holders` are fewer than so many `copies`, or are spot hosts alone, which one fault can take together.
+    pub fn are_too_few(&self, holders: &[usize], copies: usize) -> bool {
+        holders.len() < copies || !self.spread(holders, copies).survives_without_spot()
+    }
+
+    fn spread(&self, holders: &[usize], copies: usize) -> Spread<'_> {
+        Spread::of(holders.iter().map(|&host| self.hosts[host].site()), copies)
+    }
+
+    /// Whether the hosts that have `file` and stay are too few.
+    pub fn lacks_a_copy(&self, file: &FileId, copies: usize) -> bool {
+        self.are_too_few(&self.lasting_holders(file), copies)
+    }
+
+    /// Whether it lacks a copy, could be placed more safely, or has a damaged copy.
+    pub fn needs_repair(&self, file: &FileId, copies: usize) -> bool {
+        let holders = self.lasting_holders(file);
+        self.are_too_few(&holders, copies)
+            || self.are_too_close(&holders, copies)
+            || !self.holders(file).damaged.is_empty()
+    }
+
     /// Replicates `file` until `copies` hosts that are not draining have it, if possible, and replaces
     /// damaged copies. It is copied from host to host unless its `content` is given. Returns those holders.
     pub async fn replicate(&self, file: &FileId, content: Option<&File>, copies: usize) -> Vec<usize> {
-        self.replicate_beside(file, content, copies, None).await
+        self.replicate_with(file, content, copies, Preferences::default()).await
     }
 
-    /// Like [`Self::replicate`], but prefers the hosts that have `twin`, which has the same content under another job's
-    /// name. They make a link, so nothing travels and no space is taken.
-    pub async fn replicate_beside(
+    /// The same, with these `preferences`.
+    pub async fn replicate_with(
         &self,
         file: &FileId,
         content: Option<&File>,
         copies: usize,
-        twin: Option<(&FileId, &[usize])>,
+        preferences: Preferences<'_>,
     ) -> Vec<usize> {
+        let twin = preferences.twin;
         let twin_on = |host: usize| twin.filter(|(_, holders)| holders.contains(&host)).map(|(twin, _)| twin);
         let Holders { intact, damaged, .. } = self.holders(file);
         let mut holders = self.lasting_holders(file);
@@ -445,7 +481,7 @@ impl Inventory {
             return holders;
         }
         let sites: Vec<Site<'_>> = self.hosts.iter().map(HostInventory::site).collect();
-        let (mut tried, first_began) = (Vec::new(), Instant::now());
+        let mut tried = Vec::new();
         let sources = if content.is_none() { &intact[..] } else { &[] };
         let has_failed = |target: usize| self.has_failed(sources, target);
         let mut targets = damaged.clone();
@@ -454,7 +490,9 @@ impl Inventory {
             for target in targets {
                 tried.push(target);
                 let (host, began) = (&self.hosts[target], Instant::now());
-                if self.link(host, twin_on(target), file).await || self.write(host, file, content).await {
+                if self.link(host, twin_on(target), file).await
+                    || self.write_with(host, file, content, preferences).await
+                {
                     holders.push(target);
                 } else if began.elapsed() >= SLOW_FAILURE || damaged.contains(&target) {
                     self.note_failure(sources, target, began);
@@ -474,23 +512,23 @@ impl Inventory {
             let can_link =
                 |host: usize| open(host) && !self.hosts[host].in_backoff && twin_on(host).is_some();
             targets = repair_targets(&sites, &holders, can_link, copies);
+            let has_room = |host: usize| trusted(host) && self.room_bytes(host) >= file.bytes;
             if targets.is_empty() {
-                let has_room = |host: usize| trusted(host) && self.room_bytes(host) >= file.bytes;
+                let is_preferred = |host: usize| preferences.targets.contains(&host) && has_room(host);
+                targets = repair_targets(&sites, &holders, is_preferred, copies);
+            }
+            if targets.is_empty() {
                 targets = repair_targets(&sites, &holders, has_room, copies);
             }
             // A copy matters more than a disk's reserve, or than a host's reputation.
-            if targets.is_empty() && holders.len() < copies {
+            if targets.is_empty() && self.are_too_few(&holders, copies) {
                 targets = repair_targets(&sites, &holders, trusted, copies);
             }
-            if targets.is_empty() && holders.len() < copies {
+            if targets.is_empty() && self.are_too_few(&holders, copies) {
                 targets = repair_targets(&sites, &holders, open, copies);
             }
             // The attempts are limited, because if the sources are at fault then every target would fail.
             if targets.is_empty() || tried.len() > 2 * copies + 2 {
-                let is_stuck = holders.len() < copies && first_began.elapsed() >= SLOW_FAILURE;
-                if let Some(&first) = sources.first().filter(|_| is_stuck) {
-                    self.note_failure(sources, first, first_began);
-                }
                 return holders;
             }
         }
@@ -511,12 +549,6 @@ impl Inventory {
             .lock()
             .get(&self.route(sources, target))
             .is_some_and(|until| Instant::now() < *until)
-    }
-
-    /// Whether the holders of `file` have just been slow to fail at giving one its copies.
-    pub fn is_stuck(&self, file: &FileId) -> bool {
-        let sources = self.holders(file).intact;
-        sources.first().is_some_and(|&first| self.has_failed(&sources, first))
     }
 
     /// Like [`Self::check`], but a host on which that has just timed out is not asked again.
@@ -555,11 +587,23 @@ impl Inventory {
 
     /// Stores `file` on `target`, and says whether that worked.
     pub async fn write(&self, target: &HostInventory, file: &FileId, content: Option<&File>) -> bool {
+        self.write_with(target, file, content, Preferences::default()).await
+    }
+
+    async fn write_with(
+        &self,
+        target: &HostInventory,
+        file: &FileId,
+        content: Option<&File>,
+        preferences: Preferences<'_>,
+    ) -> bool {
+        let mut sources = self.sources(file);
+        sources.sort_by_key(|peer| preferences.source.is_none_or(|first| self.hosts[first].peer != *peer));
         *self.added_bytes.lock().entry(target.peer.id.clone()).or_default() += file.bytes;
         let write = async {
             match content {
                 Some(content) => self.client.put(&target.peer, content).await,
-                None => self.client.copy(&target.peer, file, &self.sources(file)).await,
+                None => self.client.copy(&target.peer, file, &sources).await,
             }
         };
         let outcome = target.gone.run_until_cancelled(write).await;

@@ -18,7 +18,7 @@ use crate::tasks::election::{self, Tenure};
 use crate::tasks::jobs::{self, handover, records};
 use crate::tasks::membership;
 use crate::tasks::register::{self, upkeep};
-use crate::tasks::repair::Repairer;
+use crate::tasks::repair::{Repairer, copier};
 use crate::tasks::term::Term;
 
 /// What this server is at the moment.
@@ -93,9 +93,13 @@ async fn lead(
         let repair = async {
             config.platform.compute(async move { repairer.run().await }).await.map_err(|_| Deposed)?
         };
+        let copying = term.clone();
+        let copy = async {
+            config.platform.compute(async move { copier::run(&copying).await }).await.map_err(|_| Deposed)
+        };
         register::publish(&term).await?;
         role.send_replace(Role::Leading(Leader::new(term.clone())));
-        futures::try_join!(jobs::run(&term).map(Ok), repair, membership::remember(&term))
+        futures::try_join!(jobs::run(&term).map(Ok), repair, copy, membership::remember(&term))
     };
     tokio::select! {
         biased;

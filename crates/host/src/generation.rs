@@ -137,9 +137,14 @@ async fn train_and_save(
 ) -> Result<(), Fault> {
     tracing::debug!(target: "phase", step = assignment.saved_step, phase = "recover");
     let resident = Resident::default();
-    let in_memory = std::mem::replace(&mut *host.resident.lock(), resident.clone()).take();
-    let chunks = load(host, &assignment.job, &assignment.sources, in_memory).await?;
-    tracing::debug!(step = assignment.saved_step, chunks = chunks.len(), "loaded the saved step");
+    let mut in_memory = std::mem::replace(&mut *host.resident.lock(), resident.clone()).take();
+    let still_owned = assignment.sources.iter().filter_map(|source| in_memory.remove_entry(&source.index));
+    still_owned.for_each(|(index, chunk)| resident.insert(index, chunk));
+    drop(in_memory);
+    load(host, &assignment.job, &assignment.sources, &resident).await?;
+    tracing::debug!(step = assignment.saved_step, chunks = assignment.sources.len(), "loaded the saved step");
+    leader.give_way_to_repair().await;
+    let chunks = resident.take();
     let (serving, is_serving) = oneshot::channel();
     let start = Start {
         serving,
@@ -177,20 +182,22 @@ async fn train_and_save(
     futures::try_join!(saving, training).map(drop)
 }
 
-/// Reads the chunks of `sources`, apart from those that are still `in_memory` as they were saved.
+/// Reads the chunks of `sources` into `resident`, apart from those that it has as they were saved. If the generation ends
+/// meanwhile, the next one finds them there.
 pub(super) async fn load(
     host: &Host,
     job: &Arc<Job>,
     sources: &[Source],
-    mut in_memory: BTreeMap<u32, Bytes>,
-) -> Result<BTreeMap<u32, Bytes>, Fault> {
+    resident: &Resident,
+) -> Result<(), Fault> {
     let reader = &ChunkReader::new(host.files.clone(), host.config.machine.platform, job.clone());
     let mut reads = Vec::new();
     for source in sources {
-        let candidate = in_memory.remove(&source.index);
-        reads.push(async move { Ok((source.index, reader.read(source.clone(), candidate).await?)) });
+        reads.push(async move {
+            let chunk = reader.read(source.clone(), resident.get(source.index)).await;
+            chunk.map(|chunk| resident.insert(source.index, chunk))
+        });
     }
-    drop(in_memory);
     let chunks = stream::iter(reads).buffer_unordered(host.config.info.threads.max(READS_AT_ONCE_MIN));
     chunks.try_collect().await.map_err(|error| match error {
         ReadError::File(_, FileError::Unreachable(host, _)) => Fault::Cut(host),

@@ -1,6 +1,7 @@
 //! A generation's channels to and from the leader.
 
 use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, timeout_at};
 use trimtab_model::Engine;
 use trimtab_protocol::{CommitAck, GenerationId, Report};
 
@@ -10,9 +11,19 @@ pub(super) struct LeaderLink {
     pub commit_acks: mpsc::Receiver<CommitAck>,
     /// Whether the leader has ordered a save.
     pub must_save: watch::Receiver<bool>,
+    /// Whether the leader has said that the saved step has its copies again.
+    pub is_repaired: watch::Receiver<bool>,
+    /// When the first step begins even if it has not.
+    pub awaits_repair_until: Instant,
 }
 
 impl LeaderLink {
+    pub async fn give_way_to_repair(&mut self) {
+        if Instant::now() < self.awaits_repair_until {
+            let _ = timeout_at(self.awaits_repair_until, self.is_repaired.wait_for(|it| *it)).await;
+        }
+    }
+
     pub async fn report(&self, report: Report) {
         // If the leader is gone, this generation is about to be dropped.
         let _ = self.reports.send((self.generation.clone(), report)).await;

@@ -150,7 +150,9 @@ async fn compute_with(
     request: &Request,
 ) -> Result<blake3::Hash, Fault> {
     let Request { job, data_roots, saved_step, sources, last_step, .. } = request;
-    let chunks = load(host, job, sources, Default::default()).await?;
+    let loaded = trimtab_train::Resident::default();
+    load(host, job, sources, &loaded).await?;
+    let chunks = loaded.take();
     let before = (*saved_step > 0).then(|| Checkpoint::unguarded(*saved_step, chunks));
     let digest = host
         .train(|compute| steps_alone(engine, job.clone(), data_roots.clone(), compute, before, *last_step))

@@ -111,6 +111,8 @@ pub enum Order {
     Committed(GenerationId, CommitAck),
     /// Likewise. If the generation has saved nothing yet, it saves its next step, whatever `save.every` says.
     Save(GenerationId),
+    /// Likewise. The step that the generation starts from has its copies again.
+    Repaired(GenerationId),
     /// Call the other servers for some seconds, so that each can count the hosts that reach it. If one has taken the lead, go there.
     CallStandbys,
 }
@@ -177,6 +179,8 @@ pub struct Assignment {
     pub shown_records: Vec<Bytes>,
     /// Likewise for rank 0 alone: how often each member has been found faulty, by rank.
     pub times_quarantined: Vec<u32>,
+    /// Likewise: for how long at most the first step waits for [`Order::Repaired`], which leaves the links to repair.
+    pub awaits_repair_for: Duration,
     /// A step in which every unit must be computed again on another host.
     pub confirm_step: Option<u64>,
     /// The ranks for whose units that holds in every step.

@@ -60,7 +60,8 @@ impl Leader {
         let state = self.term.state();
         let (last, holder_sets) = state.jobs.get(id)?.live.copies.as_ref()?;
         let domain_of = |id: &HostId| Some(state.session(id)?.info.domain.as_str());
-        Some(Copies::count(last.wanted, holder_sets, domain_of, last.lost.clone()))
+        let shortages = state.jobs[id].live.shortages.latest.clone().into();
+        Some(Copies { shortages, ..Copies::count(last.wanted, holder_sets, domain_of, last.lost.clone()) })
     }
 
     /// Every job, or an error, because a list that left one out would suggest that it was lost. The caller

@@ -20,6 +20,7 @@ use crate::state::health::{self, Case, links};
 use crate::state::jobs::generation::{Ending, Generation, Plan};
 use crate::state::lacked::Lacked;
 use crate::state::register::{self, CachedSuspects};
+use crate::state::repair::shortages::Progress;
 use crate::state::{Copies, HolderSets, Order, Session, State};
 
 /// Something that one of the leader's tasks has seen or done.
@@ -107,6 +108,7 @@ pub(crate) enum Event<'a> {
     /// A job's newest records are not worth their memory.
     EvictRecords(&'a JobId),
     Counted(&'a JobId, (Copies, HolderSets)),
+    Repair(&'a JobId, Progress<'a>),
     /// A repair pass is about to look at the pool.
     RepairBegins,
     /// A repair pass has ended, and no file depends on these hosts.
@@ -196,6 +198,7 @@ impl State {
             Event::Adopted(job) => self.note_adoption(job),
             Event::EvictRecords(job) => self.job(job).live.recent.clear(),
             Event::Counted(job, copies) => self.job(job).live.copies = Some(copies),
+            Event::Repair(job, progress) => self.note_repair(job, progress),
             Event::RepairBegins => self.draining_all_pass = self.hosts.keys().cloned().collect(),
             Event::Repaired(unneeded) => self.mark_drained(unneeded),
 

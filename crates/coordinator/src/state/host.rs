@@ -26,6 +26,8 @@ pub(crate) struct HostEntry {
     pub lost_at: Option<Instant>,
     /// How it had introduced itself in that session.
     pub lost_info: Option<HostInfo>,
+    /// Until when the copies that it has sent explain a link that looks slow.
+    pub sends_repairs_until: Option<Instant>,
     pub draining: bool,
     /// Whether this term was told that, so that no older revision may undo it.
     pub has_drain_order: bool,

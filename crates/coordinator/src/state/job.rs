@@ -20,6 +20,7 @@ use crate::state::jobs::output::HeldOutput;
 use crate::state::jobs::own_code::Strikes;
 use crate::state::lacked::Lacked;
 use crate::state::register::CachedSuspects;
+use crate::state::repair::shortages::{Shortage, Shortages};
 use crate::state::{Order, State};
 
 /// A job as the leader knows it.
@@ -116,6 +117,7 @@ pub(crate) struct Live {
     pub awaits_adoption: bool,
     /// From the last repair pass.
     pub copies: Option<(Copies, HolderSets)>,
+    pub shortages: Shortages,
     /// The step that `verify` has come to, while it runs.
     pub verified_step: Weak<AtomicU64>,
     /// The newest records, in order and with no gaps.
@@ -260,6 +262,9 @@ pub struct Copies {
     pub files_short: usize,
     /// Describes a file that no connected host has, if there is one.
     pub lost: Option<String>,
+    /// The latest times for which the job has lacked copies under this leader, oldest first.
+    #[serde(default)]
+    pub shortages: Vec<Shortage>,
 }
 
 impl Copies {
@@ -281,6 +286,7 @@ impl Copies {
             fewest_domains: sets().map(|(domains, _)| BTreeSet::from_iter(domains).len()).min().unwrap_or(0),
             files_short: sets().filter(|(domains, _)| domains.len() < wanted).map(|(_, files)| files).sum(),
             lost,
+            shortages: Vec::new(),
         }
     }
 }

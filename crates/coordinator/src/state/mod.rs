@@ -1,6 +1,6 @@
 //! What a leader knows of hosts and jobs. No I/O.
 //!
-//! Tasks say what has happened with an [`Event`], and the state answers with [`Order`]s. `jobs`, `health` and `register` hold
+//! Tasks say what has happened with an [`Event`], and the state answers with [`Order`]s. `jobs`, `health`, `register` and `repair` hold
 //! the decisions on their subjects.
 //!
 //! Invariants:
@@ -16,6 +16,7 @@ pub(crate) mod jobs;
 pub(crate) mod lacked;
 mod order;
 pub(crate) mod register;
+pub(crate) mod repair;
 #[cfg(test)]
 pub(crate) mod tests;
 

@@ -1,5 +1,7 @@
 //! Everything that a leader's state can ask to have done.
 
+use std::time::Duration;
+
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::SelfTest;
@@ -31,6 +33,8 @@ pub(crate) enum Order {
 pub(crate) enum Task {
     /// Form generations for a job for as long as it has hosts.
     Drive(JobId),
+    /// Tell this rank 0, which waits so long at most, when the saved step has its copies again.
+    Release(protocol::GenerationId, HostId, Duration),
     /// Probe the links of the hosts that are to join a job.
     ProbeJoining(JobId),
     /// Find out whether a job's data can be read on a host.

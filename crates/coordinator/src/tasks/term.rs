@@ -31,6 +31,7 @@ use crate::store::{POLL, TermStore};
 use crate::tasks::election::{self, Tenure};
 use crate::tasks::health::{self, links};
 use crate::tasks::jobs::{driver, hung_data, hung_disks};
+use crate::tasks::repair::copier::{self, Copier};
 use crate::tasks::repair::log_copies::LogCopies;
 
 pub(crate) struct Term {
@@ -42,6 +43,7 @@ pub(crate) struct Term {
     progress: watch::Sender<()>,
     /// Asks the repairer for a pass soon.
     pub repair: Notify,
+    pub copier: Copier,
     /// Imports hold this for reading, and a sweep for writing.
     pub imports: Arc<RwLock<()>>,
     /// The imports in the register that this term has put there. No earlier term can add their records.
@@ -70,6 +72,7 @@ impl Term {
             control,
             progress,
             repair,
+            copier: Copier::default(),
             imports,
             own_imports,
             log_copies,
@@ -104,6 +107,9 @@ impl Term {
         let work = async {
             match task {
                 Task::Drive(job) => driver::drive(&self, &job).await?,
+                Task::Release(generation, rank_0, waits) => {
+                    copier::release(&self, &generation, &rank_0, waits).await
+                }
                 Task::ProbeJoining(job) => links::verify_joining(&self, &job).await,
                 Task::ProbeData(job, host, occasion) => hung_data::probe(&self, &job, &host, occasion).await,
                 Task::ProbeDisk(job, host) => hung_disks::probe(&self, &job, &host).await,

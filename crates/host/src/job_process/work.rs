@@ -10,7 +10,7 @@ use trimtab_checkpoint::HostId;
 
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use trimtab_checkpoint::files::{BlobStore, FileClient};
 use trimtab_net::collectives::MeshListener;
@@ -63,6 +63,7 @@ struct Current {
     id: GenerationId,
     commit_acks: mpsc::Sender<CommitAck>,
     must_save: watch::Sender<bool>,
+    is_repaired: watch::Sender<bool>,
     work: AbortOnDropHandle<()>,
 }
 
@@ -102,14 +103,18 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
                         // At most one commit is outstanding at a time.
                         let (commit_acks, inbox) = mpsc::channel(1);
                         let must_save = watch::Sender::new(false);
+                        let is_repaired = watch::Sender::new(false);
                         let leader = LeaderLink {
                             generation: id.clone(),
                             reports: reports.clone(),
                             commit_acks: inbox,
+                            is_repaired: is_repaired.subscribe(),
+                            awaits_repair_until: Instant::now() + assignment.awaits_repair_for,
                             must_save: must_save.subscribe(),
                         };
                         let work = tokio::spawn(generation::run(host.clone(), *assignment, leader));
-                        current = Some(Current { id, commit_acks, must_save, work: AbortOnDropHandle::new(work) });
+                        let work = AbortOnDropHandle::new(work);
+                        current = Some(Current { id, commit_acks, must_save, is_repaired, work });
                     }
                     Some(ToJob::Order(Order::Stop(_))) => drop(answers.spawn(stop(host.clone(), current.take()))),
                     Some(ToJob::Order(Order::Committed(id, commit_ack))) => {
@@ -120,6 +125,11 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
                     Some(ToJob::Order(Order::Save(id))) => {
                         if let Some(current) = current.as_ref().filter(|current| current.id == id) {
                             current.must_save.send_replace(true);
+                        }
+                    }
+                    Some(ToJob::Order(Order::Repaired(id))) => {
+                        if let Some(current) = current.as_ref().filter(|current| current.id == id) {
+                            current.is_repaired.send_replace(true);
                         }
                     }
                     Some(ToJob::Order(Order::CallStandbys)) => {}

@@ -18,6 +18,16 @@ impl Resident {
         std::mem::take(&mut self.0.lock())
     }
 
+    /// The chunk with this number, which stays here.
+    pub fn get(&self, index: u32) -> Option<Bytes> {
+        self.0.lock().get(&index).cloned()
+    }
+
+    /// Adds or replaces a chunk.
+    pub fn insert(&self, index: u32, chunk: Bytes) {
+        self.0.lock().insert(index, chunk);
+    }
+
     pub(super) fn fill(&self, chunks: BTreeMap<u32, Bytes>) {
         *self.0.lock() = chunks;
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use indicatif::HumanCount;
+use indicatif::{HumanBytes, HumanCount};
 use serde::Serialize;
 use trimtab_launcher::failure::Outcome;
 use trimtab_pool::ClientError;
@@ -57,6 +57,7 @@ fn lines(Status { job, report }: &Status) -> Vec<(&'static str, String)> {
     if let Some(report) = report {
         lines.extend(report.recent.iter().flat_map(recent_lines));
         lines.extend(report.copies.iter().map(|copies| ("copies", describe_copies(copies))));
+        lines.extend(report.copies.as_ref().and_then(describe_repair));
         lines.extend(report.recoveries.last().map(|last| {
             let count = report.recoveries.len();
             (
@@ -89,6 +90,18 @@ fn lines(Status { job, report }: &Status) -> Vec<(&'static str, String)> {
 fn describe_serving(seconds: Option<f64>) -> String {
     let describe = |seconds| format!("; every expert had processed tokens again after {seconds:.1} s");
     seconds.map(describe).unwrap_or_default()
+}
+
+fn describe_repair(copies: &Copies) -> Option<(&'static str, String)> {
+    let shortage = copies.shortages.last()?;
+    let (step, copied) = (shortage.step, HumanBytes(shortage.copied_bytes));
+    let words = match shortage.seconds {
+        Some(seconds) => {
+            format!("the copies lost at step {step} were back after {seconds:.1} s; {copied} were copied")
+        }
+        None => format!("{copied} have been copied since copies were lost at step {step}"),
+    };
+    Some(("repair", words))
 }
 
 fn describe_copies(copies: &Copies) -> String {

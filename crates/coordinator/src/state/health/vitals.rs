@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
 use trimtab_protocol::vitals::{Pulse, Usage, VITALS_EVERY, Vitals};
 
-pub(super) const WINDOW: Duration = Duration::from_secs(5);
+pub(crate) const WINDOW: Duration = Duration::from_secs(5);
 /// A timer that is late by less than this only shows a busy machine.
 const STOP_MIN: Duration = Duration::from_millis(500);
 /// A computation that gets less than this share of one core is waiting for something else.

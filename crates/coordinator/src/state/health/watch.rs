@@ -276,7 +276,12 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
         symptoms.insert(symptoms.partition_point(|it| it.part < symptom.part), symptom);
     }
     let health = &state.jobs[job].live.health;
-    found.retain(|&rank, _| !health.tolerates(now, &health.members[rank].0));
+    found.retain(|&rank, symptoms| {
+        let id = &health.members[rank].0;
+        let sends_repairs = state.hosts.get(id).is_some_and(|host| Some(now) < host.sends_repairs_until);
+        symptoms.retain(|symptom| !sends_repairs || symptom.part != Part::Link);
+        !symptoms.is_empty() && !health.tolerates(now, id)
+    });
     let mut holders = outside_holders::symptoms(state, job, &readings, now);
     holders.retain(|(id, _)| !health.tolerates(now, id));
     let spares = if found.is_empty() { 0 } else { spare_trainers(state, job, now) };

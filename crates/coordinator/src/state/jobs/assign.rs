@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::{Peer, Source};
+use trimtab_checkpoint::files::{FileId, Peer, Source};
 use trimtab_checkpoint::saved::{
     Manifest, Site, Spread, drop_log, history, repair_targets, scattered_copysets,
 };
@@ -15,10 +15,32 @@ use trimtab_protocol::{Assignment, DropLogEnd, GenerationId, Head, HostInfo, Las
 use crate::inventory::{HostInventory, Inventory};
 use crate::record::JobRecord;
 
+/// The copies of the saved step that repair is about to make.
+#[derive(Default)]
+pub(crate) struct PlannedCopies {
+    pub targets: BTreeMap<FileId, Vec<Peer>>,
+    /// The most that one host has to send.
+    pub sent_bytes_max: u64,
+}
+
+impl PlannedCopies {
+    /// A log may count on these, since its owner lists the disks before each save, and sends a snapshot if one has not come.
+    fn added_to(&self, source: &Source) -> Source {
+        let mut source = source.clone();
+        for extent in source.extents_mut() {
+            let targets = self.targets.get(&extent.file).map_or(&[][..], Vec::as_slice);
+            extent.holders.retain(|holder| !targets.contains(holder));
+            extent.holders.extend_from_slice(targets);
+        }
+        source
+    }
+}
+
 /// The assignments by rank. The first of `hosts` are the `trainers`, given with what they did last. The rest may be
 /// asked to keep copies.
 pub(crate) fn assignments(
     restored: &Restored,
+    planned_copies: &PlannedCopies,
     generation: &GenerationId,
     mesh_id: u128,
     data_roots: &trimtab_job::DataRoots,
@@ -65,7 +87,8 @@ pub(crate) fn assignments(
         copyset: peers(&copysets[0]),
         state_copysets: copysets.iter().map(peers).collect(),
         log_holders: (sources[rank].iter().filter(|_| plan.has_log()))
-            .filter_map(|it| Some((it.index, log_holders(it, &writable, &copysets[0], &sites)?)))
+            .map(|source| planned_copies.added_to(source))
+            .filter_map(|it| Some((it.index, log_holders(&it, &writable, &copysets[0], &sites)?)))
             .collect(),
         saved_step: record.saved_step(),
         saved_manifest: record.saved.as_ref().map(|saved| saved.manifest.clone()),
@@ -74,6 +97,7 @@ pub(crate) fn assignments(
         head: head.take(),
         shown_records: if rank == 0 { shown_records.clone() } else { Vec::new() },
         times_quarantined: Vec::new(),
+        awaits_repair_for: Default::default(),
         confirm_step: None,
         ranks_on_probation: Vec::new(),
         reference: record.submission.reference.clone(),

@@ -16,7 +16,7 @@ use crate::state::jobs::assign::Restored;
 use crate::state::jobs::ranks::in_rank_order;
 use crate::state::jobs::suitability::{could_add_a_domain, must_add_a_domain, spare_holders};
 use crate::state::register::Change;
-use crate::state::{Duty, HostEntry, Order, State};
+use crate::state::{Duty, HostEntry, Order, State, Task};
 
 /// Why a generation ended.
 pub(crate) enum Ending {
@@ -59,6 +59,8 @@ pub(crate) struct Plan {
     pub trainers: Vec<(HostInfo, Option<LastRank>)>,
     pub confirm_step: Option<u64>,
     pub assignments: Vec<Assignment>,
+    /// The most that one host has to send before the saved step has all its copies.
+    pub repair_bytes: u64,
     pub saved_at: Option<f64>,
 }
 
@@ -100,7 +102,16 @@ impl Plan {
         }
         let with_session = |id: &HostId| Some((id.clone(), state.session(id)?.number));
         let hosts = hosts.iter().filter_map(|host| with_session(&host.peer.id)).collect();
-        Ok(Self { id, grant, hosts, trainers, confirm_step, assignments: Vec::new(), saved_at })
+        Ok(Self {
+            id,
+            grant,
+            hosts,
+            trainers,
+            confirm_step,
+            assignments: Vec::new(),
+            repair_bytes: 0,
+            saved_at,
+        })
     }
 }
 
@@ -137,7 +148,7 @@ impl State {
 
     /// Orders the plan's hosts to start, unless they or the job's grant have changed since it was made.
     pub fn start_generation(&mut self, plan: Plan) {
-        let Plan { id, grant, hosts, trainers, confirm_step, mut assignments, saved_at } = plan;
+        let Plan { id, grant, hosts, trainers, confirm_step, mut assignments, repair_bytes, saved_at } = plan;
         let members = Vec::from_iter(trainers.into_iter().map(|(info, _)| info.peer.id));
         let planned_sessions = BTreeMap::from_iter(hosts);
         assignments.iter_mut().for_each(|assignment| assignment.confirm_step = confirm_step);
@@ -147,6 +158,12 @@ impl State {
             involved.filter_map(|peer| Some((peer.id.clone(), *planned_sessions.get(&peer.id)?))).collect();
         if self.jobs[&id.job].live.grant != grant || !self.lost_sessions(&sessions).is_empty() {
             return;
+        }
+        // All hosts need rank 0's weights, so holding it back is enough.
+        assignments[0].awaits_repair_for = self.time_for_repair(&id.job, repair_bytes);
+        if !assignments[0].awaits_repair_for.is_zero() {
+            let release = Task::Release(id.clone(), members[0].clone(), assignments[0].awaits_repair_for);
+            self.order([Order::Start(release)]);
         }
         let assignments = links::read_over_dead_links_last(self, assignments);
         let Assignment { copyset, saved_step, job, reference, .. } = &assignments[0];

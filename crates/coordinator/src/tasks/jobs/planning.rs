@@ -24,6 +24,7 @@ use crate::state::register::Change;
 use crate::tasks::jobs::fence;
 use crate::tasks::jobs::restore::restore;
 use crate::tasks::register;
+use crate::tasks::repair::plan::repair_newest_step;
 use crate::tasks::term::Term;
 
 impl Plan {
@@ -86,6 +87,8 @@ impl Plan {
         let given_up = inventory.files(job).filter(unsaved).filter(|_| is_fenced);
         term.unless_lapsed(inventory.remove_where(given_up.collect(), may_go)).await;
         term.handle(Event::Register(Change::GenerationUsed(job)));
+        // Only now, since the files that were just removed may have taken the room.
+        let planned_copies = repair_newest_step(term, job, &restored);
         let saved_at = saved_at(term, job, &restored).await;
         let age = |at_s| Duration::try_from_secs_f64((term.config.platform.unix_time_s)() - at_s).ok();
         if let Some(instant) = saved_at.and_then(age).and_then(|age| Instant::now().checked_sub(age)) {
@@ -103,7 +106,16 @@ impl Plan {
             let hosts = Vec::from_iter(plan.hosts.iter().filter_map(|(id, _)| restored.inventory.host(id)));
             let trainers = Vec::from_iter(plan.trainers.iter().map(|(info, last)| (info, last.as_ref())));
             Self {
-                assignments: assignments(&restored, &plan.id, mesh_id, &data_roots, &hosts, &trainers),
+                assignments: assignments(
+                    &restored,
+                    &planned_copies,
+                    &plan.id,
+                    mesh_id,
+                    &data_roots,
+                    &hosts,
+                    &trainers,
+                ),
+                repair_bytes: planned_copies.sent_bytes_max,
                 ..plan
             }
         });

@@ -68,8 +68,6 @@ async fn read(term: &Arc<Term>, inventory: &Inventory, wanted: impl Fn(&FileId) 
 
 /// Publishes what has changed, gives the newest revision to the hosts that lack it or a seal, and clears away older ones.
 pub(crate) async fn refresh(term: &Arc<Term>, inventory: &Inventory) -> Result<(), Deposed> {
-    // Even an old revision may come from a history that the store has lost, and contain a revoked token.
-    examine_all(term, inventory).await;
     if !term.state().register.has_quorum {
         return Ok(());
     }

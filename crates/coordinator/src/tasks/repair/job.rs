@@ -3,18 +3,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use futures::{StreamExt, stream};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, Shard};
 
 use crate::inventory::Inventory;
 use crate::record::DesiredState;
+use crate::state::repair::shortages::Progress;
 use crate::state::{Copies, Event, JobEntry};
-use crate::tasks::jobs::loadable::{describe_chunks, describe_file, read_manifest};
+use crate::tasks::jobs::loadable::{describe_chunks, describe_file, read_manifest, salvage};
 use crate::tasks::jobs::restore::has_its_shards;
 use crate::tasks::repair::Snapshot;
 use crate::tasks::repair::needs::{Manifests, Needs, Wanted};
+use crate::tasks::repair::plan::Want;
 use crate::tasks::term::Term;
+
+const SALVAGES_AT_ONCE: usize = 8;
 
 /// The files that name all others of a job.
 pub(super) struct JobFiles {
@@ -81,39 +86,60 @@ impl JobFiles {
 impl<'a> JobRepair<'a> {
     pub fn new(files: &'a JobFiles, inventory: &Inventory) -> Self {
         let JobFiles { snapshot, submission, manifests, .. } = files;
-        let mut needs = Needs::new(&snapshot.record, submission.id(), manifests, snapshot.is_short_lived);
+        let mut needs = Needs::new(&snapshot.record, submission.id(), manifests);
         needs.keep(files.whole_forms());
         let holders =
             Vec::from_iter(needs.wanted.iter().map(|wanted| inventory.lasting_holders(wanted.file)));
-        for (wanted, holders) in needs.wanted.iter_mut().zip(&holders) {
-            // What replaces such a file may lie in the same rack, and the job may stop at any step.
-            wanted.is_short_lived =
-                wanted.is_short_lived && !inventory.are_too_close(holders, files.copies());
-        }
         Self { files, needs, holders }
     }
 
-    fn short(&self) -> impl Iterator<Item = (&Wanted<'a>, &Vec<usize>)> {
-        self.needs.wanted.iter().zip(&self.holders).filter(|(_, holders)| holders.len() < self.files.copies())
+    fn short(&self, inventory: &Inventory) -> impl Iterator<Item = (&Wanted<'a>, &Vec<usize>)> {
+        let files = self.needs.wanted.iter().zip(&self.holders);
+        files.filter(|(_, holders)| inventory.are_too_few(holders, self.files.copies()))
     }
 
-    /// Whether the wanted file with this index lacks a copy or a failure domain, or has a damaged copy.
-    pub fn needs_repair(&self, index: usize, inventory: &Inventory) -> bool {
-        let (holders, copies) = (&self.holders[index], self.files.copies());
-        holders.len() < copies
-            || inventory.are_too_close(holders, copies)
-            || !inventory.holders(self.needs.wanted[index].file).damaged.is_empty()
+    pub fn wants(&self) -> impl Iterator<Item = Want<'a>> {
+        let JobFiles { submission, copies, .. } = self.files;
+        let content = move |file| Some(submission).filter(|submission| submission.id() == file);
+        self.needs.wanted.iter().map(move |&wanted| Want {
+            wanted,
+            copies: *copies,
+            content: content(wanted.file),
+        })
+    }
+
+    /// Pieces together the files of which every copy is damaged. That cannot be queued, since they would be reported as lost.
+    pub async fn salvage(&mut self, inventory: &Inventory) {
+        let is_damaged = |(_, wanted): &(usize, Wanted<'_>)| {
+            let holders = inventory.holders(wanted.file);
+            !holders.have_its_content() && !holders.damaged.is_empty()
+        };
+        let copies = self.files.copies();
+        let mend = async |(index, Wanted { file, shard, .. }): (usize, Wanted<'a>)| {
+            let content = match shard {
+                Some(shard) => salvage(inventory, shard).await.ok(),
+                None => inventory.fetch(file).await.ok(),
+            };
+            (index, inventory.replicate(file, content.as_ref(), copies).await)
+        };
+        let mends =
+            Vec::from_iter(self.needs.wanted.iter().copied().enumerate().filter(is_damaged).map(mend));
+        for (index, holders) in
+            stream::iter(mends).buffer_unordered(SALVAGES_AT_ONCE).collect::<Vec<_>>().await
+        {
+            self.holders[index] = holders;
+        }
     }
 
     /// Whether it is running, and some of its files are in fewer failure domains than they could be.
     pub fn saves_too_close(&self, inventory: &Inventory) -> bool {
-        self.files.snapshot.is_short_lived
+        self.files.snapshot.is_running
             && self.holders.iter().any(|holders| inventory.are_too_close(holders, self.files.copies()))
     }
 
-    /// Tells of missing copies before they are made. A file that has none may yet be salvaged, so that verdict waits.
+    /// Tells of missing copies before they are queued. A file that has none may yet be salvaged, so that verdict waits.
     pub fn publish_if_short(&self, term: &Arc<Term>, inventory: &Inventory) {
-        if self.short().next().is_some() && self.lost(inventory).is_none() {
+        if self.short(inventory).next().is_some() && self.lost(inventory).is_none() {
             self.publish(term, inventory);
         }
     }
@@ -135,7 +161,13 @@ impl<'a> JobRepair<'a> {
         }
         let domain_of = |id: &_| Some(inventory.host(id)?.domain.as_str());
         let copies = Copies::count(self.files.copies(), &holder_sets, domain_of, self.lost(inventory));
-        let is_safe = copies.files_short == 0 && term.state().jobs[&self.files.id].live.is_witnessed();
+        let short_bytes =
+            self.short(inventory).map(|(wanted, _)| wanted.file.bytes).reduce(u64::saturating_add);
+        let is_safe = short_bytes.is_none() && term.state().jobs[&self.files.id].live.is_witnessed();
+        let progress = short_bytes.map_or(Progress::Whole(inventory.begun_at), Progress::Lacks);
+        if self.files.newest().is_some() {
+            term.handle(Event::Repair(&self.files.id, progress));
+        }
         term.handle(Event::Counted(&self.files.id, (copies, holder_sets)));
         is_safe
     }
@@ -147,7 +179,7 @@ impl<'a> JobRepair<'a> {
                 && wanted.file.kind != Kind::Submission
                 && !inventory.holders(wanted.file).have_its_content()
         };
-        let (Wanted { file, shard, .. }, _) = self.short().find(is_gone)?;
+        let (Wanted { file, shard, .. }, _) = self.short(inventory).find(is_gone)?;
         let job = &self.files.snapshot.record.submission.job;
         let chunks = shard.map(|shard| shard.chunks.iter().map(|chunk| chunk.index).collect());
         let what = chunks.map_or_else(|| describe_file(file), |it| describe_chunks(job, file.step, it));
@@ -217,7 +249,7 @@ impl<'a> JobRepair<'a> {
             .filter(move |file| self.needs.is_in_doubt(file, known_step) && !is_safe(file));
         // A submission alone is no reason to wait for a third disk, which may be full.
         let has_steps = self.files.snapshot.record.saved.is_some();
-        let short = self.short().filter(move |(_, holders)| has_steps || holders.len() < 2);
+        let short = self.short(inventory).filter(move |(_, holders)| has_steps || holders.len() < 2);
         short.map(|(wanted, _)| wanted.file).chain(in_doubt)
     }
 }

@@ -5,15 +5,17 @@
 //!   provided that the saved step stays saved. While it [may be given up](may_be_given_up), nothing of the job is removed.
 //!   Nor is anything while a later generation may have saved that step again, with other files.
 //! - Only `spread` removes a copy of a file that is needed.
-//! - A pass counts the copies before it makes any, and stops making them after a while, so it soon sees a new loss.
+//! - A missing copy is replaced at once. Nothing counts on a save that has not happened.
+//! - A pass only counts copies and queues the missing ones, so it soon sees a new loss. The `copier` makes them meanwhile.
 //! - A host is drained only once each of its files has enough copies elsewhere, or belongs to no saved step.
 //! - Steps are pinned before the inventory is taken, so a file that the inventory lacks is really missing.
 
+pub(crate) mod copier;
 mod job;
 pub(crate) mod log_copies;
 mod needs;
 mod orphans;
-mod queue;
+pub(crate) mod plan;
 mod returned;
 mod spread;
 mod spread_plan;
@@ -26,15 +28,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::saved::{Manifest, adoptable};
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_job::placement::SavePlan;
 
 use crate::error::Deposed;
 use crate::inventory::{FailedRoutes, Inventory};
 use crate::record::{DesiredState, JobRecord, Saved};
 use crate::state::register::{Change, register_id};
+use crate::state::repair::queue::Urgency;
 use crate::state::{Event, JobEntry, Pin};
 use crate::tasks::jobs::fence::fence_idle_jobs;
 use crate::tasks::jobs::loadable::read_manifest;
@@ -43,21 +46,18 @@ use crate::tasks::jobs::restore::{adopt_submission, readable_submissions, restor
 use crate::tasks::register::{upkeep, witness};
 use crate::tasks::repair::job::{JobFiles, JobRepair};
 use crate::tasks::repair::log_copies::Listing;
-use crate::tasks::repair::needs::Manifests;
-use crate::tasks::repair::queue::RepairQueue;
+use crate::tasks::repair::needs::{Manifests, Wanted};
+use crate::tasks::repair::plan::Want;
 use crate::tasks::repair::spread::Spread;
 use crate::tasks::term::Term;
 
 const PASS_EVERY: Duration = Duration::from_secs(10);
 const PASS_EVERY_WHILE_UNSAFE: Duration = Duration::from_secs(1);
-/// This gives a crashed process time to come back with its disk, which avoids copying its files.
+/// Requests for a pass come in bursts.
 const PAUSE_BEFORE_PASS: Duration = Duration::from_millis(700);
-/// A host that arrives may be the first in a second rack, and until it has its copies one rack holds them all.
-const PAUSE_AFTER_ARRIVAL: Duration = Duration::from_millis(100);
-/// A running job replaces its state sooner than repair could copy it, unless its steps take this long.
-const STATE_IS_STALE_AFTER: Duration = Duration::from_secs(5);
-/// Or unless they take as long as repair would, at about this rate, to copy what one host has of a job with a gradient log.
-const REPAIR_BYTES_PER_S: f64 = 50e6;
+/// So do hosts that leave or arrive, but their copies cannot wait. One that arrives may be the first in a second rack.
+const PAUSE_BEFORE_URGENT_PASS: Duration = Duration::from_millis(100);
+const OLD_REVISIONS_AWAITED_FOR: Duration = Duration::from_secs(2);
 /// After this long without a step a job's records are read from the disks, so old jobs cost no memory.
 const RECORDS_CACHED_FOR: Duration = Duration::from_secs(3600);
 
@@ -65,42 +65,14 @@ const RECORDS_CACHED_FOR: Duration = Duration::from_secs(3600);
 struct Snapshot {
     record: JobRecord,
     adoptions: u64,
-    /// Whether its state is about to be replaced.
-    is_short_lived: bool,
+    /// Whether a generation is saving further steps.
+    is_running: bool,
     /// Whether somebody is reading an older step.
     in_use: bool,
     may_be_given_up: bool,
     /// Whether a later generation may have committed steps that the record lacks.
     may_be_behind: bool,
     pin: Option<Pin>,
-}
-
-/// What a pass has left to do.
-#[derive(Clone, Copy)]
-enum Outlook {
-    /// Every file has all its copies, and every drain is complete.
-    Safe,
-    /// Something waits for hosts or for room.
-    Unsafe,
-    /// The pass ran out of time.
-    Unfinished,
-}
-
-/// Whether a job whose saved step is `age` old will soon save another. That one gets all its copies: a chunk whose log has
-/// lost one gets a new snapshot.
-fn is_about_to_save(JobEntry { record, live }: &JobEntry, age: Duration) -> bool {
-    if live.grant.is_empty() && live.involved.is_empty() {
-        return false;
-    }
-    let plan = SavePlan::new(&record.submission.job, live.grant.len());
-    match plan.has_log() {
-        // Between two generations too, since copying a lost host's logs would take the links from its recovery.
-        true => {
-            age < STATE_IS_STALE_AFTER
-                .max(Duration::from_secs_f64(plan.state_bytes as f64 / REPAIR_BYTES_PER_S))
-        }
-        false => !live.involved.is_empty() && age < STATE_IS_STALE_AFTER,
-    }
 }
 
 /// Whether a record that is rebuilt after a loss of the store could stop short of the saved step.
@@ -113,21 +85,37 @@ fn may_be_given_up(JobEntry { record, live }: &JobEntry) -> bool {
         && (!live.is_witnessed() || record.is_past_its_stop_marker())
 }
 
+/// Makes the queue hold all that the `jobs` lack, and the files `in_doubt`, each of which comes with its number of copies.
+fn queue_repairs<'a>(
+    term: &Term,
+    inventory: &Arc<Inventory>,
+    jobs: &[JobRepair<'a>],
+    in_doubt: Vec<(&'a FileId, usize)>,
+) {
+    let in_doubt = in_doubt.into_iter().map(|(file, copies)| Want {
+        wanted: Wanted { file, shard: None, urgency: Urgency::Unknown },
+        copies,
+        content: None,
+    });
+    let mut repairs = plan::repairs(term, inventory, jobs.iter().flat_map(JobRepair::wants).chain(in_doubt));
+    repairs.extend(jobs.iter().flat_map(|job| whole_forms::repairs(inventory, job.files)));
+    term.copier.replace(repairs, inventory);
+}
+
 pub(crate) struct Repairer {
     term: Arc<Term>,
     /// The manifests that the last pass read. They never change.
     manifests: BTreeMap<FileId, Arc<Manifest>>,
     /// Each job's saved step, and when it was first seen to be that.
     seen: BTreeMap<JobId, (u64, Instant)>,
-    queue: RepairQueue,
     failed_routes: FailedRoutes,
-    next_whole_form: Option<whole_forms::Position>,
+    reading_revisions: Option<AbortOnDropHandle<()>>,
 }
 
 impl Repairer {
     pub fn new(term: Arc<Term>) -> Self {
-        let (manifests, seen, queue, failed_routes, next_whole_form) = Default::default();
-        Self { term, manifests, seen, queue, failed_routes, next_whole_form }
+        let (manifests, seen, failed_routes) = Default::default();
+        Self { term, manifests, seen, failed_routes, reading_revisions: None }
     }
 
     /// Moves the store forward to whatever the disks prove.
@@ -139,19 +127,29 @@ impl Repairer {
     }
 
     pub async fn run(&mut self) -> Result<Infallible, Deposed> {
+        let term = self.term.clone();
+        let sessions = || {
+            let state = term.state();
+            (
+                state.arrivals,
+                state.hosts.values().filter(|host| host.session.is_some() && !host.draining).count(),
+            )
+        };
         loop {
-            let arrivals = self.term.state().arrivals;
-            let pause = match self.pass().await? {
-                Outlook::Safe => PASS_EVERY,
-                Outlook::Unsafe => PASS_EVERY_WHILE_UNSAFE,
-                Outlook::Unfinished => {
-                    sleep(PAUSE_AFTER_ARRIVAL).await;
-                    continue;
-                }
+            let (mut changes, before) = (term.changes(), sessions());
+            let pause = if self.pass().await? { PASS_EVERY } else { PASS_EVERY_WHILE_UNSAFE };
+            let is_due = async {
+                let _ = timeout(pause, term.repair.notified()).await;
+                sleep(PAUSE_BEFORE_PASS - PAUSE_BEFORE_URGENT_PASS).await;
             };
-            let _ = timeout(pause, self.term.repair.notified()).await;
-            let has_arrivals = self.term.state().arrivals > arrivals;
-            sleep(if has_arrivals { PAUSE_AFTER_ARRIVAL } else { PAUSE_BEFORE_PASS }).await;
+            let hosts_change = async { while sessions() == before && changes.changed().await.is_ok() {} };
+            tokio::select! {
+                biased;
+                () = hosts_change => term.copier.end_backoffs(),
+                () = term.copier.has_finished.notified() => {}
+                () = is_due => {}
+            }
+            sleep(PAUSE_BEFORE_URGENT_PASS).await;
         }
     }
 
@@ -210,8 +208,24 @@ impl Repairer {
         Ok(())
     }
 
-    /// Runs one pass over all jobs.
-    async fn pass(&mut self) -> Result<Outlook, Deposed> {
+    /// Even an old revision may come from a history that the store has lost, and contain a revoked token. But its only holder's
+    /// reads may hang, so once every job is confirmed, passes go on beside the attempt.
+    async fn read_old_revisions(&mut self, inventory: &Arc<Inventory>) {
+        if !self.term.state().has_confirmed_every_job() {
+            upkeep::examine_all(&self.term, inventory).await;
+        } else if self.reading_revisions.as_ref().is_none_or(AbortOnDropHandle::is_finished) {
+            let (term, inventory) = (self.term.clone(), inventory.clone());
+            let read = tokio::spawn(async move { upkeep::examine_all(&term, &inventory).await });
+            let _ = timeout(
+                OLD_REVISIONS_AWAITED_FOR,
+                self.reading_revisions.insert(AbortOnDropHandle::new(read)),
+            )
+            .await;
+        }
+    }
+
+    /// Runs one pass over all jobs. Says whether every file has all its copies, and every drain is complete.
+    async fn pass(&mut self) -> Result<bool, Deposed> {
         confirm_last_writes(&self.term).await?;
         self.term.handle(Event::RepairBegins);
         let (snapshots, mut drained) = self.snapshot();
@@ -221,11 +235,13 @@ impl Repairer {
         let mut inventory = term.fencing_inventory(None).await;
         self.failed_routes.lock().retain(|_, until| Instant::now() < *until);
         inventory.failed_routes = self.failed_routes.clone();
+        let inventory = Arc::new(inventory);
         listing.end(&term, &inventory);
         self.catch_up(&inventory).await?;
         if let Some(_no_import) = no_import {
             sweep::sweep(&term, &inventory).await?;
         }
+        self.read_old_revisions(&inventory).await;
         upkeep::refresh(&self.term, &inventory).await?;
 
         let mut known = std::mem::take(&mut self.manifests);
@@ -241,8 +257,8 @@ impl Repairer {
         let mut files = Vec::new();
         for (id, mut snapshot) in snapshots {
             let manifests = self.read_manifests(&snapshot.record, &inventory, &mut known).await;
-            // Its state is not copied, and the pin would make its hosts keep old steps for as long as the pass lasts.
-            snapshot.pin.take_if(|_| snapshot.is_short_lived);
+            // The pin would make its hosts keep old steps for as long as the pass lasts.
+            snapshot.pin.take_if(|_| snapshot.is_running);
             files.push(JobFiles::new(id, snapshot, manifests, &inventory));
         }
         let mut jobs = Vec::from_iter(files.iter().map(|files| JobRepair::new(files, &inventory)));
@@ -259,46 +275,40 @@ impl Repairer {
             .filter(|file| !linked.contains(file))
             .chain(logs.garbage);
         inventory.remove(garbage.chain(witness::spent_commits(&term, &inventory)).collect()).await;
-        let is_finished = self.queue.run(&mut jobs, &inventory).await;
+        for job in &jobs {
+            let stranded = job.stranded(&term, &inventory).await;
+            orphans.extend(stranded.into_iter().map(|file| (file, job.files.copies())));
+        }
+        orphans.retain(|&(file, copies)| {
+            inventory.lacks_a_copy(file, copies) && inventory.holders(file).have_its_content()
+        });
+        for peer in orphans.iter().flat_map(|(file, _)| inventory.sources(file)) {
+            drained.remove(&peer.id);
+        }
+        queue_repairs(&term, &inventory, &jobs, orphans);
+        for job in &mut jobs {
+            job.salvage(&inventory).await;
+        }
         for job in &jobs {
             all_safe &= job.publish(&term, &inventory);
             for peer in job.needing_every_copy(&term, &inventory).flat_map(|file| inventory.sources(file)) {
                 drained.remove(&peer.id);
             }
         }
-        for job in &jobs {
-            let stranded = job.stranded(&term, &inventory).await;
-            orphans.extend(stranded.into_iter().map(|file| (file, job.files.copies())));
-        }
-        let (orphans_short, has_tried_all) = orphans::repair(orphans, &inventory).await;
-        all_safe &= has_tried_all;
-        for peer in orphans_short.into_iter().flat_map(|file| inventory.sources(file)) {
-            drained.remove(&peer.id);
-        }
-        let spread = is_finished.then(|| Spread::plan(&term, &jobs, &inventory));
+        let is_pressed = term.copier.queue().has_pressing_work();
+        let spread = if is_pressed { Spread::default() } else { Spread::plan(&term, &jobs, &inventory) };
         drop(jobs);
-        // Every step is safe without what follows.
-        let inventory = inventory.sparing_reserves();
-        if is_finished {
-            self.next_whole_form =
-                whole_forms::store(&term, &inventory, &files, self.next_whole_form.take()).await;
-        }
         drop(files);
         term.handle(Event::Repaired(&drained));
         all_safe &=
             term.state().hosts.values().all(|host| host.drained == host.draining || host.session.is_none());
-        let Some(spread) = spread else { return Ok(Outlook::Unfinished) };
         let has_moved = spread.carry_out(&term, &inventory).await;
-        if self.next_whole_form.is_some() {
-            return Ok(Outlook::Unfinished);
-        }
         let awaits_room = |entry: &JobEntry| {
             entry.record.wants_hosts()
                 && entry.live.grant.is_empty()
                 && entry.live.full_disks.reasons().next().is_some()
         };
-        let is_idle = all_safe && !has_moved && !term.state().jobs.values().any(awaits_room);
-        Ok(if is_idle { Outlook::Safe } else { Outlook::Unsafe })
+        Ok(all_safe && !is_pressed && !has_moved && !term.state().jobs.values().any(awaits_room))
     }
 
     /// The files of jobs that had no record when the `snapshots` were taken, and have one now or may get one: from an
@@ -339,7 +349,7 @@ impl Repairer {
             let snapshot = Snapshot {
                 record: entry.record.clone(),
                 adoptions: entry.live.adoptions,
-                is_short_lived: is_about_to_save(entry, now - seen.1),
+                is_running: !entry.live.involved.is_empty(),
                 in_use,
                 may_be_given_up: may_be_given_up(entry),
                 may_be_behind: !entry.live.is_current

@@ -10,16 +10,32 @@ use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, Shard};
 
 use crate::record::{DesiredState, JobRecord};
+use crate::state::repair::queue::Urgency;
 
 /// The saved step's manifest and then those of the earlier steps that stay; `None` where unreadable.
 pub(crate) type Manifests = Vec<(FileId, Option<Arc<Manifest>>)>;
 
 /// One file that should exist.
+#[derive(Clone, Copy)]
 pub(crate) struct Wanted<'a> {
     pub file: &'a FileId,
     pub shard: Option<&'a Shard>,
-    /// Whether it will be replaced sooner than it could be repaired.
-    pub is_short_lived: bool,
+    pub urgency: Urgency,
+}
+
+fn of_step<'a>(id: &'a FileId, manifest: Option<&'a Manifest>, urgency: Urgency) -> Vec<Wanted<'a>> {
+    let state = manifest.into_iter().flat_map(Manifest::state).map(|shard| (&shard.file, Some(shard)));
+    [(id, None)].into_iter().chain(state).map(|(file, shard)| Wanted { file, shard, urgency }).collect()
+}
+
+/// What a job needs to go on from the step `id`: its manifest, its state, and the history that later steps continue.
+pub(super) fn of_newest_step<'a>(id: &'a FileId, manifest: &'a Manifest) -> Vec<Wanted<'a>> {
+    let (mut named, urgency) = (BTreeSet::from_iter(manifest.closed_history_files()), Urgency::NewestStep);
+    let mut wanted =
+        Vec::from_iter(manifest.history_files().map(|file| Wanted { file, shard: None, urgency }));
+    wanted.extend(of_step(id, Some(manifest), urgency));
+    wanted.retain(|it| named.insert(it.file));
+    wanted
 }
 
 /// What one job needs of the disks.
@@ -33,33 +49,22 @@ pub(crate) struct Needs<'a> {
 }
 
 impl<'a> Needs<'a> {
-    /// `saves_often` says that the job is saving steps in quick succession.
-    pub fn new(
-        record: &'a JobRecord,
-        submission: &'a FileId,
-        manifests: &'a Manifests,
-        saves_often: bool,
-    ) -> Self {
-        let lasting = |file| Wanted { file, shard: None, is_short_lived: false };
-        let mut wanted = vec![lasting(submission)];
-        let newest = manifests.first().and_then(|(_, manifest)| manifest.as_deref());
-        wanted.extend(newest.into_iter().flat_map(Manifest::history_files).map(lasting));
-        for (id, manifest) in manifests {
-            let is_short_lived = saves_often
-                && !record.submission.keeps(id.step)
-                && newest.is_some_and(|newest| newest.kept.binary_search(id).is_err());
-            wanted.push(Wanted { file: id, shard: None, is_short_lived });
-            let shards = manifest.iter().flat_map(|manifest| manifest.state());
-            wanted.extend(shards.map(|shard| Wanted {
-                file: &shard.file,
-                shard: Some(shard),
-                is_short_lived,
-            }));
+    pub fn new(record: &'a JobRecord, submission: &'a FileId, manifests: &'a Manifests) -> Self {
+        let mut wanted = vec![Wanted { file: submission, shard: None, urgency: Urgency::NewestStep }];
+        for (index, (id, manifest)) in manifests.iter().enumerate() {
+            match (index, manifest.as_deref()) {
+                (0, Some(newest)) => {
+                    let closed = |file| Wanted { file, shard: None, urgency: Urgency::ClosedHistory };
+                    wanted
+                        .extend(newest.closed_history_files().map(closed).chain(of_newest_step(id, newest)));
+                }
+                (0, None) => wanted.extend(of_step(id, None, Urgency::NewestStep)),
+                (_, earlier) => wanted.extend(of_step(id, earlier, Urgency::EarlierStep)),
+            }
         }
-        // Steps with a gradient log share most of their files. One that any of them needs for long is not short-lived.
-        let lasting = BTreeSet::from_iter(wanted.iter().filter(|it| !it.is_short_lived).map(|it| it.file));
+        // Steps with a gradient log share most of their files.
         let mut named = BTreeSet::new();
-        wanted.retain(|it| it.is_short_lived != lasting.contains(it.file) && named.insert(it.file));
+        wanted.retain(|it| named.insert(it.file));
         let unread = manifests.iter().filter(|(_, read)| read.is_none()).map(|(id, _)| id.step).collect();
         Self { wanted, named, unread, record }
     }
@@ -102,10 +107,8 @@ impl<'a> Needs<'a> {
 
 #[cfg(test)]
 mod tests {
-    use trimtab_checkpoint::files::File;
-
     use super::*;
-    use crate::record::tests::{file, record_at, submission};
+    use crate::record::tests::{file, record_at};
 
     #[test]
     fn the_log_of_an_earlier_step_stays_while_its_manifest_cannot_be_read() {
@@ -113,7 +116,7 @@ mod tests {
         let newest = Manifest { step: 20, ..Manifest::before_first_step(0, blake3::hash(b"")) };
         let manifests =
             vec![(file(20, 1, Kind::Manifest), Some(newest.into())), (file(13, 1, Kind::Manifest), None)];
-        let needs = Needs::new(&record, &submission, &manifests, false);
+        let needs = Needs::new(&record, &submission, &manifests);
         for (step, kind, stays) in [
             (8, Kind::Shard, true),
             (12, Kind::Gradients, true),
@@ -134,7 +137,7 @@ mod tests {
         let manifests = vec![(file(5, 1, Kind::Manifest), Some(restored.into()))];
         for sought_step in [None, Some(10)] {
             record.submission.sought_step = sought_step;
-            let needs = Needs::new(&record, &submission, &manifests, false);
+            let needs = Needs::new(&record, &submission, &manifests);
             for file in [file(1, 1, Kind::Shard), file(4, 1, Kind::Gradients), file(3, 1, Kind::Records)] {
                 let stays = [!needs.is_garbage(&file, true), needs.is_in_doubt(&file, 5)];
                 assert_eq!(stays, [sought_step.is_some(); 2], "{file}");
@@ -142,23 +145,18 @@ mod tests {
         }
     }
 
-    /// Its copies are for good, though no manifest lists it as kept until the next step is saved.
     #[test]
-    fn the_newest_step_of_a_fast_job_is_repaired_only_if_it_will_be_kept() {
-        let record = JobRecord::new(submission("save.keep_every = 5"));
-        let file = |step, kind| File::new("j".parse().unwrap(), step, 1, kind, "".into()).id().clone();
-        let submission = file(1, Kind::Submission);
-        for (step, is_short_lived) in [(4, true), (5, false)] {
-            let shards = vec![Shard { file: file(step, Kind::Shard), chunks: Vec::new() }];
+    fn every_file_of_both_steps_is_wanted_and_what_they_share_is_as_urgent_as_the_newest() {
+        let (record, submission) = (record_at(5), file(1, 0, Kind::Submission));
+        let manifests = [(5, [3, 5]), (4, [2, 3])].map(|(step, snapshots)| {
+            let shards =
+                snapshots.map(|step| Shard { file: file(step, 1, Kind::Shard), chunks: Vec::new() }).into();
             let manifest = Manifest { step, shards, ..Manifest::before_first_step(0, blake3::hash(b"")) };
-            let manifests = vec![(file(step, Kind::Manifest), Some(manifest.into()))];
-            let needs = Needs::new(&record, &submission, &manifests, true);
-            let found: Vec<bool> = needs.wanted.iter().map(|wanted| wanted.is_short_lived).collect();
-            assert_eq!(
-                found,
-                [false, is_short_lived, is_short_lived],
-                "submission, manifest and shard at step {step}"
-            );
-        }
+            (file(step, 1, Kind::Manifest), Some(manifest.into()))
+        });
+        let manifests = manifests.into();
+        let needs = Needs::new(&record, &submission, &manifests);
+        let found = needs.wanted.iter().map(|it| (it.file.step, it.urgency == Urgency::NewestStep));
+        assert!(found.eq([(1, true), (5, true), (3, true), (5, true), (4, false), (2, false)]));
     }
 }

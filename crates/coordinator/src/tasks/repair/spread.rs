@@ -19,7 +19,9 @@ use trimtab_checkpoint::saved::history;
 
 use crate::inventory::Inventory;
 use crate::state::JobEntry;
+use crate::state::repair::queue::Urgency;
 use crate::tasks::repair::job::JobRepair;
+use crate::tasks::repair::needs::Wanted;
 use crate::tasks::repair::spread_plan::{Content, Move, Site, plan};
 use crate::tasks::term::Term;
 
@@ -62,7 +64,13 @@ impl Spread {
         for JobRepair { files, needs, .. } in jobs {
             let Some(manifest) = files.newest() else { continue };
             let (closed, copies) = (BTreeSet::from_iter(manifest.closed_history_files()), files.copies());
-            let lasting = needs.wanted.iter().filter(|it| !it.is_short_lived).map(|it| it.file);
+            // Rereading the step before the saved one is in vain if the next save removes it.
+            let is_passing = |wanted: &Wanted<'_>| {
+                files.snapshot.is_running
+                    && wanted.urgency == Urgency::EarlierStep
+                    && manifest.kept.last().is_none_or(|kept| kept.step < wanted.file.step)
+            };
+            let lasting = needs.wanted.iter().filter(|it| !is_passing(it)).map(|it| it.file);
             // A new leader asks the first holders for the newest manifest, and the submission is small.
             let may_be_surplus = |file: &&FileId| {
                 !closed.contains(file)

@@ -2,92 +2,88 @@
 //!
 //! A later version of trimtab may have another optimizer, and must still be able to export and fork those steps.
 //!
-//! Invariants:
-//! - The log stays as it is. The step is safe without its whole forms, so a failure here only costs a retry.
-//! - A pass begins none after a while, and the next goes on from there. So they keep no lost copy waiting for long, and
-//!   those that always fail keep no others from their turn.
+//! Invariant: the log stays as it is. The step is safe without its whole forms, so they come last in the queue, take none of a
+//! disk's reserve, and a failure only costs a retry.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use futures::{StreamExt, stream};
-use tokio::time::Instant;
-use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{DiskLimit, FileId, Source};
 use trimtab_protocol::replay::encode_job;
 
 use crate::inventory::Inventory;
+use crate::state::repair::queue::{Rank, Repair, Urgency};
+use crate::state::repair::routes::Route;
+use crate::tasks::repair::copier::{Action, Outcome, Work};
 use crate::tasks::repair::job::{JobFiles, LoggedStep};
-use crate::tasks::repair::queue::COPYING_TIME;
 use crate::tasks::term::Term;
 
-const CHUNKS_AT_ONCE: usize = 16;
-
-/// The job, and the number of its whole forms, with which a pass that ran out of time is to be continued.
-pub(super) type Position = (JobId, usize);
-
-/// Gives each whole form its copies. Those of the newest step get them only for as long as the job stays at rest.
-///
-/// The `jobs` are sorted by id. It begins at `from`, and returns where to go on if it has not come to the end.
-pub(super) async fn store(
-    term: &Term,
-    inventory: &Inventory,
-    jobs: &[JobFiles],
-    from: Option<Position>,
-) -> Option<Position> {
-    let deadline = Instant::now() + COPYING_TIME;
-    for files in jobs {
-        let first = match &from {
-            Some((id, _)) if files.id < *id => continue,
-            Some((id, first)) if files.id == *id => *first,
-            _ => 0,
-        };
-        if let Some(next) = store_job(term, inventory, files, first, deadline).await {
-            return Some((files.id.clone(), next));
-        }
-    }
-    None
+/// One that lacks copies.
+pub(super) struct WholeForm {
+    pub file: FileId,
+    source: Source,
+    encoded_job: Bytes,
+    copies: usize,
+    is_kept: bool,
 }
 
-/// Returns the number of the first whole form for which there was no time.
-async fn store_job(
-    term: &Term,
-    inventory: &Inventory,
-    files: &JobFiles,
-    first: usize,
-    deadline: Instant,
-) -> Option<usize> {
-    let (record, mut forms) = (&files.snapshot.record, Vec::new());
-    for LoggedStep { manifest, whole_forms, is_kept } in
+/// A repair for each whole form that needs one. Those of the newest step are stored only while the job is at rest.
+pub(super) fn repairs(inventory: &Inventory, files: &JobFiles) -> Vec<Repair<Work>> {
+    let (record, copies) = (&files.snapshot.record, files.copies());
+    let (mut repairs, mut shared, mut bytes_ahead) = (Vec::new(), None, 0);
+    for &LoggedStep { ref manifest, ref whole_forms, is_kept } in
         files.logged_steps.iter().filter(|step| step.is_kept || !record.wants_hosts())
     {
         let logged = inventory.chunk_sources(manifest).into_iter().filter(|it| !it.log.is_empty());
-        forms.extend(whole_forms.iter().zip(logged).map(|(shard, source)| (&shard.file, source, *is_kept)));
+        for (shard, source) in whole_forms.iter().zip(logged) {
+            if !inventory.needs_repair(&shard.file, copies) {
+                continue;
+            }
+            let first_holder = |file| inventory.holders(file).intact.first().copied();
+            let worker = first_holder(&shard.file).or_else(|| first_holder(&source.snapshot.file));
+            let share = || {
+                (encode_job(&record.submission.job), Arc::new(inventory.of_job(&files.id).sparing_reserves()))
+            };
+            let (encoded_job, inventory) = shared.get_or_insert_with(share).clone();
+            let whole_form = WholeForm { file: shard.file.clone(), source, encoded_job, copies, is_kept };
+            let work = Work {
+                inventory,
+                route: Route { source: worker, targets: Vec::new() },
+                action: Action::Store(whole_form.into()),
+            };
+            repairs.push(work.ranked(Rank {
+                has_its_copies: true,
+                urgency: Urgency::WholeForm,
+                bytes_ahead,
+            }));
+            bytes_ahead += shard.file.bytes;
+        }
     }
-    if forms.is_empty() {
-        return None;
-    }
-    let (encoded_job, copies) = (encode_job(&record.submission.job), files.copies());
-    let store = async |(number, (file, source, is_kept)): (usize, (&FileId, Source, bool))| {
-        if Instant::now() >= deadline {
-            return Some(number);
-        }
-        if !is_kept && term.state().jobs[&file.job].record.wants_hosts() {
-            return None;
-        }
-        if inventory.holders(file).intact.is_empty() {
-            replay_on_holders(term, inventory, &encoded_job, &source, file, copies).await;
-        } else {
-            inventory.replicate(file, None, copies).await;
-        }
-        None
-    };
-    let stores = Vec::from_iter(forms.into_iter().enumerate().skip(first).map(store));
-    let left: Vec<_> = stream::iter(stores).buffered(CHUNKS_AT_ONCE).collect().await;
-    left.into_iter().flatten().next()
+    repairs
 }
 
-/// Has up to `copies` hosts that hold a chunk's snapshot replay it, and store the result as `name`. The next inventory
-/// shows which of them did. None takes any of its disk's reserve.
+impl WholeForm {
+    pub async fn store(&self, term: &Term, inventory: &Inventory) -> Outcome {
+        let &Self { ref file, ref source, ref encoded_job, copies, is_kept } = self;
+        let is_wanted = {
+            let record = &term.state().jobs[&file.job].record;
+            is_kept || !record.wants_hosts() && record.saved_step() == file.step
+        };
+        let stored = if !is_wanted {
+            copies
+        } else if inventory.holders(file).intact.is_empty() {
+            replay_on_holders(term, inventory, encoded_job, source, file, copies).await
+        } else {
+            inventory.replicate(file, None, copies).await.len()
+        };
+        let has_failed = is_wanted && stored <= inventory.lasting_holders(file).len();
+        Outcome { holders: Vec::new(), has_failed }
+    }
+}
+
+/// Has up to `copies` hosts that hold a chunk's snapshot replay it, and store the result as `name`. Returns how many
+/// did. None takes any of its disk's reserve.
 pub(crate) async fn replay_on_holders(
     term: &Term,
     inventory: &Inventory,
@@ -95,15 +91,14 @@ pub(crate) async fn replay_on_holders(
     source: &Source,
     name: &FileId,
     copies: usize,
-) {
+) -> usize {
     let holders = source.snapshot.holders.iter().filter_map(|peer| inventory.host(&peer.id)).take(copies);
     let files = &term.files.within(DiskLimit { estimate_bytes: 0 });
-    join_all(holders.map(|host| async move {
+    let outcomes = join_all(holders.map(|host| async move {
         let source = source.clone().nearest_first(&host.peer);
         let replay = files.replay(&host.peer, encoded_job, vec![source], Some(name));
-        if let Some(Err(error)) = host.gone.run_until_cancelled(replay).await {
-            tracing::debug!(file = %name, "a replay failed: {error}");
-        }
-    }))
-    .await;
+        let outcome = host.gone.run_until_cancelled(replay).await?;
+        outcome.inspect_err(|error| tracing::debug!(file = %name, "a replay failed: {error}")).ok()
+    }));
+    outcomes.await.into_iter().flatten().count()
 }

@@ -1,0 +1,188 @@
+//! Carries out the queue of repairs, beside the passes that fill it, so that neither ever waits for the other.
+//!
+//! Invariant: it only adds copies. So it may work from an inventory of any age, and pins no step. A copy of a file that has been
+//! superseded meanwhile fails, or is garbage to the next pass.
+
+use std::convert::Infallible;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+use trimtab_checkpoint::HostId;
+use trimtab_checkpoint::files::{File, FileId};
+use trimtab_protocol::GenerationId;
+
+use crate::inventory::{Inventory, Preferences};
+use crate::state::Event;
+use crate::state::repair::queue::{Rank, Repair, RepairQueue, Running, Urgency};
+use crate::state::repair::routes::Route;
+use crate::state::repair::shortages::Progress;
+use crate::tasks::repair::whole_forms::WholeForm;
+use crate::tasks::term::Term;
+
+const RELEASE_POLL: Duration = Duration::from_millis(100);
+
+/// One name of a content that is to be copied.
+pub(super) struct Name {
+    pub file: FileId,
+    pub copies: usize,
+    /// If the leader has it.
+    pub content: Option<File>,
+    /// A later generation of its job may have given the file up, and its copies must not make it look committed then.
+    pub only_in_generation: Option<u64>,
+}
+
+pub(super) enum Action {
+    /// The hosts that have `twin`, or else those that get the first name, make links.
+    Copy {
+        names: Vec<Name>,
+        twin: Option<FileId>,
+    },
+    Store(Box<WholeForm>),
+}
+
+pub(crate) struct Work {
+    /// The one that it was planned from.
+    pub(super) inventory: Arc<Inventory>,
+    pub(super) route: Route,
+    pub(super) action: Action,
+}
+
+/// What became of one repair.
+pub(super) struct Outcome {
+    /// Of its first file.
+    pub holders: Vec<usize>,
+    pub has_failed: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Copier {
+    queue: Mutex<RepairQueue<Work>>,
+    has_work: Notify,
+    /// Asks for a pass at once, to count the copies of a job that has no repair left.
+    pub(super) has_finished: Notify,
+}
+
+impl Copier {
+    pub(super) fn queue(&self) -> impl Deref<Target = RepairQueue<Work>> {
+        self.queue.lock()
+    }
+
+    pub(super) fn add(&self, repairs: Vec<Repair<Work>>) {
+        self.queue.lock().add(repairs, Instant::now());
+        self.has_work.notify_one();
+    }
+
+    pub(super) fn replace(&self, repairs: Vec<Repair<Work>>, inventory: &Inventory) {
+        self.queue.lock().replace(repairs, inventory.begun_at, Instant::now());
+        self.has_work.notify_one();
+    }
+
+    pub(super) fn end_backoffs(&self) {
+        self.queue.lock().end_backoffs();
+    }
+}
+
+/// Makes copies until the term ends.
+pub(crate) async fn run(term: &Arc<Term>) -> Infallible {
+    let (copier, mut running) = (&term.copier, FuturesUnordered::new());
+    loop {
+        let begun = Vec::from_iter(std::iter::from_fn(|| copier.queue.lock().begin()));
+        running.extend(begun.into_iter().map(|repair| carry_out(term, repair)));
+        tokio::select! {
+            biased;
+            Some(()) = running.next() => {}
+            () = copier.has_work.notified() => {}
+        }
+    }
+}
+
+/// Tells a generation's `rank_0` that it may train, once its saved step has its copies, for as long as it `waits`. A process that
+/// is still starting would miss a single order.
+pub(crate) async fn release(term: &Arc<Term>, generation: &GenerationId, rank_0: &HostId, waits: Duration) {
+    let deadline = Instant::now() + waits;
+    while Instant::now() < deadline {
+        sleep(RELEASE_POLL).await;
+        if term.copier.queue().most_pressing(&generation.job) != Some(Urgency::NewestStep) {
+            term.handle(Event::Repair(&generation.job, Progress::MayTrain(rank_0, generation)));
+        }
+    }
+}
+
+async fn carry_out(term: &Arc<Term>, running: Running<Work>) {
+    let Repair { files, rank, source, work, .. } = &running.repair;
+    let (file, inventory) = (&files[0], &*work.inventory);
+    let Outcome { mut holders, has_failed } = match &work.action {
+        Action::Copy { names, twin } => copy(term, inventory, &work.route, names, twin.as_ref()).await,
+        Action::Store(whole_form) => whole_form.store(term, inventory).await,
+    };
+    let before = inventory.holders(file).intact;
+    holders.retain(|host| !before.contains(host));
+    if !holders.is_empty() && rank.urgency < Urgency::Unknown {
+        let (bytes, is_of_newest_step) =
+            (file.bytes * holders.len() as u64, rank.urgency == Urgency::NewestStep);
+        let copied = Progress::Copied { bytes, is_of_newest_step, source: source.as_ref() };
+        term.handle(Event::Repair(&file.job, copied));
+    }
+    let mut queue = term.copier.queue.lock();
+    let was_pressed = queue.most_pressing(&file.job).is_some();
+    queue.end(&running, &work.ids(&holders), has_failed, Instant::now());
+    if !has_failed
+        && (!queue.has_work_for(&file.job) || was_pressed && queue.most_pressing(&file.job).is_none())
+    {
+        term.copier.has_finished.notify_one();
+    }
+}
+
+async fn copy(
+    term: &Term,
+    inventory: &Inventory,
+    route: &Route,
+    names: &[Name],
+    twin: Option<&FileId>,
+) -> Outcome {
+    let mut twin = twin.map(|twin| (twin, inventory.lasting_holders(twin)));
+    let (mut first_holders, mut has_failed) = (None, false);
+    for Name { file, copies, content, only_in_generation } in names {
+        if only_in_generation.is_some_and(|it| it != term.state().jobs[&file.job].record.generation) {
+            continue;
+        }
+        let content = match content {
+            // A disk that cannot sync lists every file as damaged, and yet its copy may have the right hash.
+            None if inventory.holders(file).intact.is_empty() => inventory.fetch(file).await.ok(),
+            known => known.clone(),
+        };
+        let preferences = Preferences {
+            twin: twin.as_ref().map(|(twin, holders)| (*twin, &holders[..])),
+            source: route.source,
+            targets: &route.targets,
+        };
+        let holders = inventory.replicate_with(file, content.as_ref(), *copies, preferences).await;
+        has_failed |= inventory.are_too_few(&holders, *copies)
+            || inventory.are_too_close(&holders, *copies)
+            || inventory.holders(file).damaged.iter().any(|host| !holders.contains(host));
+        first_holders.get_or_insert_with(|| holders.clone());
+        twin.get_or_insert((file, holders));
+    }
+    Outcome { holders: first_holders.unwrap_or_default(), has_failed }
+}
+
+impl Work {
+    pub(super) fn ranked(self, rank: Rank) -> Repair<Self> {
+        let files = match &self.action {
+            Action::Copy { names, .. } => names.iter().map(|name| name.file.clone()).collect(),
+            Action::Store(whole_form) => vec![whole_form.file.clone()],
+        };
+        let (source, targets) = (self.ids(self.route.source.as_slice()).pop(), self.ids(&self.route.targets));
+        Repair { files, rank, source, targets, seen_at: self.inventory.begun_at, work: self }
+    }
+
+    fn ids(&self, hosts: &[usize]) -> Vec<HostId> {
+        hosts.iter().map(|&host| self.inventory.hosts[host].peer.id.clone()).collect()
+    }
+}
