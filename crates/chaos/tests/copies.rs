@@ -139,6 +139,22 @@ fn no_further_step_is_saved_in_one_rack_once_another_has_returned() {
 }
 
 #[test]
+fn a_job_that_asks_for_two_racks_saves_nothing_while_one_is_away() {
+    run(2, None, &["save.keep_every=0", "save.min_racks=2"], |cluster| {
+        let layout = cluster.layout();
+        let away = Vec::from_iter(layout.hosts().filter(|&host| layout.rack(host) != layout.rack(0)));
+        cluster.disrupt(&away, Disruption::Kill);
+        cluster.wait(10_000);
+        let view = cluster.job("job").unwrap();
+        assert!(view.hosts.is_empty() && view.reason.unwrap().contains("save.min_racks"));
+        assert_eq!(fewest_racks(cluster, cluster.committed_step().unwrap()), 2);
+        cluster.revive(away[0]);
+        let step = save_more(cluster, 1);
+        assert_eq!(fewest_racks(cluster, step), 2);
+    });
+}
+
+#[test]
 fn a_rack_that_comes_and_goes_does_not_stop_a_job() {
     for up_ms in [150, 400, 1500] {
         run(2, None, &["save.keep_every=0"], |cluster| {

@@ -107,6 +107,7 @@ impl JobSpec {
         let copies_min = if self.hosts == Some(1) { 1 } else { 2 };
         within("save.copies", self.save.copies as u64, copies_min..=COPIES_MAX)?;
         within("checks.one_in", self.checks.one_in, 1..=CHECKS_ONE_IN_MAX)?;
+        within("save.min_racks", self.save.min_racks.unwrap_or(1) as u64, 1..=self.save.copies as u64)?;
         within("save.every", self.save.every, 1..=SAVE_EVERY_MAX)?;
         // Only the built-in optimizers can be replayed without a job's own code.
         let snapshot_every_max = if self.torch.is_some() { 1 } else { SNAPSHOT_EVERY_MAX };

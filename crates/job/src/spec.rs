@@ -228,6 +228,12 @@ pub struct NumericsConfig {
 pub struct SaveConfig {
     /// Hosts that hold each part of a step before it counts as saved.
     pub copies: usize,
+    /// The job stalls while the hosts that could keep its copies are in fewer racks than this.
+    // No saved step is then lost with one rack, even just after another has returned. It is off because a pool of one rack
+    // could run nothing, and one of two would stand still whenever either is away. Set it to 2 where racks are lost with
+    // their disks. See journal/repair-at-once.md.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_racks: Option<usize>,
     /// Save every step that is a multiple of this, every kept step, and the last.
     // Skipping saves gains what saving costs, which was nothing measurable for tide at 262,144 tokens a step, and 35%
     // and 57% of the processor time of two jobs with small batches. It is off because a fault then costs up to this
@@ -268,7 +274,7 @@ impl SaveConfig {
 
 impl Default for SaveConfig {
     fn default() -> Self {
-        Self { copies: 2, every: 1, keep_every: 0, snapshot_every: None }
+        Self { copies: 2, min_racks: None, every: 1, keep_every: 0, snapshot_every: None }
     }
 }
 

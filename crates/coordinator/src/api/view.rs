@@ -13,6 +13,7 @@ use utoipa::ToSchema;
 
 use crate::record::{DesiredState, JobRecord, Recovery, Submission};
 use crate::state::health::Stall;
+use crate::state::jobs::suitability::lack_of_racks;
 use crate::state::{Copies, JobEntry, State};
 use crate::tasks::jobs::restore::describe_search;
 
@@ -166,7 +167,10 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
         DesiredState::Cancel | DesiredState::DeleteOnceArchived => (JobState::Cancelled, lost()),
         DesiredState::Pause => (JobState::Paused, lost()),
         DesiredState::Run if live.is_unwitnessed || search.is_some() => (JobState::Stalled, lost()),
-        DesiredState::Run => state_of_a_runnable_job(entry, trainers),
+        DesiredState::Run => match lack_of_racks(state, id, Instant::now()) {
+            Some(why) if live.blocked.is_none() => (JobState::Stalled, Some(why)),
+            _ => state_of_a_runnable_job(entry, trainers),
+        },
     };
     let set_back = register
         .lost_step(id, &entry.record)

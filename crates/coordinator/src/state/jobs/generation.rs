@@ -14,7 +14,7 @@ use trimtab_protocol::{Assignment, Fault, GenerationId, HostInfo, LastRank, Repo
 use crate::state::health::{is_too_slow_to_hold, links};
 use crate::state::jobs::assign::Restored;
 use crate::state::jobs::ranks::in_rank_order;
-use crate::state::jobs::suitability::{could_add_a_domain, must_add_a_domain, spare_holders};
+use crate::state::jobs::suitability::{could_add_a_domain, must_add_a_domain, spare_holders, too_few_racks};
 use crate::state::register::Change;
 use crate::state::{Duty, HostEntry, Order, State, Task};
 
@@ -92,6 +92,10 @@ impl Plan {
         if !complete || hosts.len() < copies {
             let unlisted = restored.inventory.unanswered.clone();
             return Err(if unlisted.is_empty() { Ending::Dismissed } else { Ending::Unlisted(unlisted) });
+        }
+        let min_racks = restored.record.submission.job.spec.save.min_racks.unwrap_or(1);
+        if let Some(why) = too_few_racks(hosts.iter().map(|host| &host.domain), min_racks) {
+            return Err(Ending::Unformed(why));
         }
 
         let trainer = |id| Some((state.session(id)?.info.clone(), state.hosts[id].last_rank.clone()));

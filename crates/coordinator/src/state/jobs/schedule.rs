@@ -15,7 +15,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use crate::policy::{Claim, Grant};
 use crate::record::JobRecord;
 use crate::state::health::links;
-use crate::state::jobs::suitability::offers;
+use crate::state::jobs::suitability::{lack_of_racks, offers};
 use crate::state::{HostEntry, JobEntry, Live, Order, State, Task};
 
 /// How long a new leader keeps a job's hosts for it while some of them are yet to report.
@@ -139,6 +139,8 @@ fn move_toward(live: &mut Live, hosts: Vec<HostId>, min_hosts: usize) -> bool {
 
 fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<Claim> {
     let mut claims = Vec::new();
+    let lack_racks =
+        BTreeSet::from_iter(state.jobs.keys().filter(|id| lack_of_racks(state, id, now).is_some()).cloned());
     for (id, entry) in &mut state.jobs {
         let (record, live) = (&entry.record, &mut entry.live);
         live.avoid.retain(|_, (until, _)| now < *until);
@@ -151,6 +153,7 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
             && offered.iter().filter(|host| !live.full_disks.has(host)).take(copies).count() == copies
             && live.is_witnessed()
             && live.blocked.is_none()
+            && !lack_racks.contains(id)
             && live.trail.hold(now).is_none()
         {
             let left_out = live.left_out();
