@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Layout, Node, Testbed};
+use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Layout, Node, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::Manifest;
@@ -122,6 +122,25 @@ fn logs_go_on_from_the_copies_that_repair_has_made_and_the_status_counts_those()
         assert!(
             (link_seconds..1.0 + 1.5 * link_seconds).contains(&shortage.seconds.unwrap()),
             "{shortage:?}"
+        );
+    });
+}
+
+#[test]
+fn a_job_whose_files_are_away_names_a_host_that_had_them() {
+    let mut scenario = Scenario { hosts_wanted: 2, ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count: 5, racks: 5, copies: 2, ..scenario.layout };
+    SIMULATOR.run_script(0, &scenario, &[], |cluster| {
+        save_up_to(cluster, 2);
+        assert!(cluster.order(Order::Pause, 30_000));
+        cluster.wait(3000);
+        let holders = Vec::from_iter((0..5).filter(|&host| !state_on(cluster, host).is_empty()));
+        cluster.disrupt(&holders, Disruption::Kill);
+        cluster.wait(3000);
+        let reason = cluster.job("job").unwrap().reason.unwrap();
+        assert!(
+            reason.contains(&format!("bring back a host that has one, such as h{}", holders[0])),
+            "{reason}"
         );
     });
 }

@@ -3,6 +3,8 @@
 //! This is the only source of file locations. A host that does not answer is left out, so an inventory may
 //! count too few copies, but never counts one that the disk did not list.
 //! A disk whose syncs are too slow for a listing may still name its files. Those are read as a last resort, and are no copies.
+//!
+//! A file is *present* if a host has listed it, *lost* if all hosts have answered and none has, and otherwise *away*.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -18,7 +20,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::files::{
-    Continuity, DiskLimit, File, FileClient, FileError, FileId, Kind, Peer, Source, disk_reserve,
+    Continuity, DiskLimit, DiskListing, File, FileClient, FileError, FileId, Kind, KnownFiles, Peer, Source,
+    disk_reserve,
 };
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::{Manifest, Site, Spread, repair_targets};
@@ -57,6 +60,9 @@ pub(crate) async fn wait_out_listing(deadline: Instant, file_count: &AtomicU64) 
 /// The sources and the target of copies that have failed, and until when other targets are preferred. If the target is the
 /// only source, a check has hung there.
 pub(crate) type FailedRoutes = Arc<Mutex<BTreeMap<(Vec<HostId>, HostId), Instant>>>;
+
+/// What each host had when it last listed all jobs. It then reports only its changes. None of this ever counts as a copy.
+pub(crate) type LastListings = Arc<Mutex<BTreeMap<HostId, Arc<KnownFiles>>>>;
 
 #[derive(Clone)]
 pub(crate) struct HostInventory {
@@ -141,6 +147,8 @@ pub(crate) struct Inventory {
     pub pool_size: usize,
     /// The repairer passes these from one inventory to the next.
     pub failed_routes: FailedRoutes,
+    /// All of a term's inventories share these.
+    pub last_listings: LastListings,
     /// What [`Inventory::write`] has added to each host since, or is adding.
     added_bytes: Mutex<BTreeMap<HostId, u64>>,
     client: FileClient,
@@ -166,6 +174,7 @@ impl Inventory {
             logs,
             pool_size: usize::MAX,
             failed_routes: FailedRoutes::default(),
+            last_listings: LastListings::default(),
             added_bytes,
             client,
         }
@@ -196,6 +205,7 @@ impl Inventory {
             commits: part(&self.commits),
             pool_size: self.pool_size,
             failed_routes: self.failed_routes.clone(),
+            last_listings: self.last_listings.clone(),
             ..Self::of_hosts(self.hosts.clone(), self.client.clone())
         }
     }
@@ -219,8 +229,7 @@ impl Inventory {
         let answers = join_all(asked.iter().map(async |host| {
             let limit = if is_hurried(host) { TIMEOUT_IN_BACKOFF } else { TIMEOUT };
             let file_count = AtomicU64::new(host.file_count);
-            let listing =
-                inventory.client.counted_listing(&host.peer, job, fences || host.is_unlisted, &file_count);
+            let listing = inventory.list(&host.peer, job, fences || host.is_unlisted, &file_count);
             let (mut names, mut is_late, began) = (None, false, Instant::now());
             let time_is_up = async {
                 if wants_names {
@@ -285,6 +294,22 @@ impl Inventory {
         inventory
     }
 
+    async fn list(
+        &self,
+        peer: &Peer,
+        job: Option<&JobId>,
+        fences: bool,
+        file_count: &AtomicU64,
+    ) -> Result<DiskListing, FileError> {
+        if job.is_some() {
+            return self.client.counted_listing(peer, job, fences, file_count).await;
+        }
+        let known = self.last_listings.lock().get(&peer.id).cloned().unwrap_or_default();
+        let (listing, known) = self.client.listing_since(peer, &known, fences, file_count).await?;
+        self.last_listings.lock().insert(peer.id.clone(), known.into());
+        Ok(listing)
+    }
+
     fn holders_mut(&mut self, file: FileId) -> &mut Holders {
         let files = match file.kind {
             Kind::JobList => &mut self.job_lists,
@@ -318,7 +343,10 @@ impl Inventory {
                  the job from the archive"
             )
         } else {
-            format!("no present host has a good copy of {what}; bring back a host that has one")
+            let listings = self.last_listings.lock();
+            let holder = listings.iter().find(|(host, files)| self.host(host).is_none() && files.has(file));
+            let example = holder.map(|(host, _)| format!(", such as {host}")).unwrap_or_default();
+            format!("no present host has a good copy of {what}; bring back a host that has one{example}")
         }
     }
 

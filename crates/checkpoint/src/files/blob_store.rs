@@ -7,7 +7,7 @@
 //! - Every file that a listing reports as intact would survive a power loss. One that this process did not write may
 //!   have been restored from a backup, so the first listing that finds it syncs it.
 //! - A listing is read from the disk every time, so a disk that was wiped or swapped under a running host
-//!   does not report files that it lacks.
+//!   does not report files that it lacks. Of a crowded folder, only the files that the kernel reports as changed are read.
 //! - Puts with a limit never pass it, however many run at once in this folder. Between folders on one file system,
 //!   a file that passes it is removed before it gets its final name.
 //! - A folder that is new or a restored copy is listed as unsealed, until it is given a revision of the register. Only a
@@ -40,6 +40,7 @@ use tokio::time::{Instant, sleep, timeout};
 use trimtab_net::Platform;
 
 use super::acknowledged::{Acknowledged, Continuity};
+use super::changes::{Changes, Reported};
 use super::disk_limit::{Usage, has_ample_room, stored_bytes};
 use super::file::PARTIAL_SUFFIX;
 use super::{Disk, DiskEntry, DiskLimit, File, FileId, Kind, NoRoom};
@@ -84,7 +85,7 @@ pub enum BlobStoreError {
 }
 
 /// One file of a listing.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Held {
     /// Its name.
     pub id: FileId,
@@ -120,6 +121,7 @@ struct Inner {
     disk: Arc<dyn Disk>,
     damaged: Mutex<BTreeSet<FileId>>,
     acknowledged: Mutex<Acknowledged>,
+    reported: Reported,
     fencing_token: AtomicU64,
     /// Held for reading while a file is removed under a token.
     removing: RwLock<()>,
@@ -154,6 +156,7 @@ impl BlobStore {
                 disk,
                 damaged: Mutex::default(),
                 acknowledged: Mutex::default(),
+                reported: Reported::default(),
                 fencing_token: AtomicU64::new(0),
                 removing: RwLock::default(),
                 writing: Mutex::default(),
@@ -196,6 +199,7 @@ impl BlobStore {
     /// Gives this process a number that is far from that of any other which has served these files.
     pub fn begin_incarnation(&self, number: u64) {
         self.0.acknowledged.lock().begin(number);
+        self.0.reported.begin(number);
         self.0.fencing_token.store(number, Ordering::SeqCst);
     }
 
@@ -409,6 +413,12 @@ impl BlobStore {
     pub async fn listing(&self, job: Option<&JobId>) -> Result<DiskListing, BlobStoreError> {
         let (this, job) = (self.clone(), job.cloned());
         self.compute(async move { this.list_here(job.as_ref()).await }).await
+    }
+
+    /// Lists the files of all jobs for a caller that has the listing with the number `known`.
+    pub(super) async fn changes(&self, known: Option<u64>) -> Result<Changes, BlobStoreError> {
+        let this = self.clone();
+        self.compute(async move { Ok(this.0.reported.changes(known, this.list_here(None).await?)) }).await
     }
 
     async fn list_here(&self, job: Option<&JobId>) -> Result<DiskListing, BlobStoreError> {

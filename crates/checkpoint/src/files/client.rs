@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 use trimtab_net::{Endpoint, Purpose, Receiver, Sender};
 
 use super::{
-    BlobStore, BlobStoreError, DiskLimit, DiskListing, Extent, File, FileId, Source,
+    BlobStore, BlobStoreError, DiskLimit, DiskListing, Extent, File, FileId, KnownFiles, Source,
     hedging::Hedging,
     messages::{Envelope, FILE_BYTES_MAX, Peer, Reply, Request},
 };
@@ -185,6 +185,23 @@ impl FileClient {
     ) -> Result<DiskListing, FileError> {
         match self.counted_call(peer, Request::List(job.cloned(), fences), Bytes::new(), file_count).await? {
             (Reply::Listed(listing), _) => Ok(listing),
+            _ => Err(FileError::Unreachable(peer.id.clone(), "it answered out of turn".into())),
+        }
+    }
+
+    /// The same for all jobs, but `peer` sends only how its files differ from the `known` ones. Also returns those for the next call.
+    pub async fn listing_since(
+        &self,
+        peer: &Peer,
+        known: &KnownFiles,
+        fences: bool,
+        file_count: &AtomicU64,
+    ) -> Result<(DiskListing, KnownFiles), FileError> {
+        match self
+            .counted_call(peer, Request::ListChanges(known.number, fences), Bytes::new(), file_count)
+            .await?
+        {
+            (Reply::Changed(changes), _) => Ok(known.apply(changes)),
             _ => Err(FileError::Unreachable(peer.id.clone(), "it answered out of turn".into())),
         }
     }

@@ -4,6 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
+use super::changes::Changes;
 use super::{BlobStoreError, DiskLimit, DiskListing, FileId, Source};
 use crate::{HostId, JobId};
 
@@ -42,6 +43,8 @@ pub(super) enum Request {
     ReadReplayed(Source),
     /// Name the job's files, or the submissions and manifests of all jobs, without making them durable.
     Name(Option<JobId>),
+    /// Like `List` of all jobs, from a caller that has the listing with this number.
+    ListChanges(Option<u64>, bool),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -55,4 +58,5 @@ pub(super) enum Reply {
     Named(Vec<FileId>),
     /// Like `Working`, from a host that has so many files.
     WorkingAmong(u64),
+    Changed(Changes),
 }

@@ -5,10 +5,12 @@
 
 mod acknowledged;
 mod blob_store;
+mod changes;
 mod client;
 mod disk;
 mod disk_limit;
 mod file;
+mod folder_index;
 mod hedging;
 mod identity;
 mod messages;
@@ -19,6 +21,7 @@ mod watch;
 
 pub use acknowledged::Continuity;
 pub use blob_store::{BlobStore, BlobStoreError, DiskListing, Held, JobWrites};
+pub use changes::KnownFiles;
 pub use client::{FileClient, FileError};
 pub use disk::{Disk, DiskEntry, LocalDisk};
 pub use disk_limit::{DiskLimit, NoRoom, disk_margin, disk_reserve};

@@ -40,7 +40,7 @@ pub async fn serve(
                 0 => (Reply::Working, Bytes::new()),
                 count => (Reply::WorkingAmong(count), Bytes::new()),
             });
-            let is_listing = matches!(reply, Reply::Listed(_) | Reply::Named(_));
+            let is_listing = matches!(reply, Reply::Listed(_) | Reply::Changed(_) | Reply::Named(_));
             let send = async move { Ok(sender.send(&reply, payload).await.map(|()| sender)) };
             // Encoding a listing takes long too.
             let sent = if is_listing { blob_store.compute(send).await } else { send.await };
@@ -61,12 +61,15 @@ async fn answer(
     request: Request,
     payload: Bytes,
 ) -> Result<(Reply, Bytes), BlobStoreError> {
+    if matches!(request, Request::List(_, true) | Request::ListChanges(_, true)) {
+        blob_store.fence_removals().await;
+    }
     match request {
         Request::Read(id, range) => return Ok((Reply::Done, blob_store.read(&id, range).await?)),
-        Request::List(job, fences) => {
-            if fences {
-                blob_store.fence_removals().await;
-            }
+        Request::ListChanges(known, _) => {
+            return Ok((Reply::Changed(blob_store.changes(known).await?), Bytes::new()));
+        }
+        Request::List(job, _) => {
             return Ok((Reply::Listed(blob_store.listing(job.as_ref()).await?), Bytes::new()));
         }
         Request::Name(job) => return Ok((Reply::Named(blob_store.names(job.as_ref()).await?), Bytes::new())),

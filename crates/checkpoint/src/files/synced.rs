@@ -19,13 +19,16 @@ use std::{
 use parking_lot::Mutex;
 
 use super::DiskEntry;
+use super::folder_index::FolderIndex;
 
 /// A scan that finds no file for this long may never return, so the next one begins without it.
 const SCAN_STALL_MAX: Duration = Duration::from_secs(5);
+/// A folder with fewer files is scanned in a few hundredths of a second.
+const INDEXED_FILES_MIN: u64 = 10_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct FileVersion {
-    inode: u64,
+pub(super) struct FileVersion {
+    pub inode: u64,
     changed_at: (i64, i64),
     bytes: u64,
 }
@@ -46,6 +49,8 @@ pub(super) struct Synced {
     /// The folder whose own name is durable.
     folder: Mutex<Option<FolderIdentity>>,
     scans: Scans,
+    /// A running scan has taken it out.
+    index: Mutex<Option<FolderIndex>>,
     /// What the last scan found, or the running one if that is more.
     file_count: AtomicU64,
 }
@@ -163,20 +168,42 @@ impl Synced {
         self.file_count.load(Relaxed)
     }
 
-    fn scan(&self, folder: &Path) -> io::Result<Vec<DiskEntry>> {
-        let mut gone = self.files.lock().clone();
-        let (mut found, mut synced) = (Vec::new(), BTreeSet::new());
+    fn read_folder(&self, folder: &Path) -> io::Result<Vec<(String, FileVersion)>> {
+        let mut found = Vec::new();
         for entry in fs::read_dir(folder)? {
             let entry = entry?;
             self.scans.progress.fetch_add(1, Relaxed);
             // Garbage collection may remove a file between the listing and this call.
             if let (Ok(name), Ok(metadata)) = (entry.file_name().into_string(), entry.metadata()) {
-                let version = FileVersion::from(&metadata);
-                synced.extend(gone.remove(&name).filter(|known| *known == version));
-                found.push((name, version));
+                found.push((name, FileVersion::from(&metadata)));
                 self.file_count.fetch_max(found.len() as u64, Relaxed);
             }
         }
+        Ok(found)
+    }
+
+    fn read_index_or_folder(&self, folder: &Path) -> io::Result<Vec<(String, FileVersion)>> {
+        let index = self.index.lock().take();
+        let index = match index.and_then(|index| index.refresh(folder)) {
+            Some(index) => index,
+            None if self.file_count() < INDEXED_FILES_MIN => return self.read_folder(folder),
+            None => {
+                let Some(mut index) = FolderIndex::begin(folder) else { return self.read_folder(folder) };
+                index.files = self.read_folder(folder)?.into_iter().collect();
+                index
+            }
+        };
+        let found = index.files.iter().map(|(name, version)| (name.clone(), *version)).collect();
+        *self.index.lock() = Some(index);
+        Ok(found)
+    }
+
+    fn scan(&self, folder: &Path) -> io::Result<Vec<DiskEntry>> {
+        let mut gone = self.files.lock().clone();
+        let found = self.read_index_or_folder(folder)?;
+        let synced =
+            found.iter().filter_map(|(name, version)| gone.remove(name).filter(|known| known == version));
+        let synced = BTreeSet::from_iter(synced);
         self.file_count.store(found.len() as u64, Relaxed);
         self.files.lock().retain(|name, _| !gone.contains_key(name));
         // A sync under one name holds for the file's others.

@@ -25,7 +25,7 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use crate::config::CoordinatorConfig;
 use crate::error::Deposed;
-use crate::inventory::{HostInventory, Inventory};
+use crate::inventory::{HostInventory, Inventory, LastListings};
 use crate::state::{Duty, Event, Order, State, Task};
 use crate::store::{POLL, TermStore};
 use crate::tasks::election::{self, Tenure};
@@ -44,6 +44,7 @@ pub(crate) struct Term {
     /// Asks the repairer for a pass soon.
     pub repair: Notify,
     pub copier: Copier,
+    last_listings: LastListings,
     /// Imports hold this for reading, and a sweep for writing.
     pub imports: Arc<RwLock<()>>,
     /// The imports in the register that this term has put there. No earlier term can add their records.
@@ -73,6 +74,7 @@ impl Term {
             progress,
             repair,
             copier: Copier::default(),
+            last_listings: LastListings::default(),
             imports,
             own_imports,
             log_copies,
@@ -165,6 +167,7 @@ impl Term {
         });
         let mut inventory = Inventory::of_hosts(hosts.collect(), self.files.clone());
         inventory.pool_size = state.hosts.len().max(state.hosts_expected());
+        inventory.last_listings = self.last_listings.clone();
         inventory.trusted_revision = state.register.trusted_revision();
         inventory
     }
@@ -197,6 +200,8 @@ impl Term {
         let is_needed = |host: &HostId| is_patient || needed.contains(host);
         let inventory = self.present_hosts().fill(job, is_needed, fences, wants_names).await;
         self.handle(Event::Inventoried(&inventory, job));
+        let state = self.state();
+        self.last_listings.lock().retain(|host, _| state.hosts.contains_key(host));
         inventory
     }
 
