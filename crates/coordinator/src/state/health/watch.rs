@@ -22,7 +22,7 @@ use crate::state::health::symptoms::{self, Part, Reading, SlowAlike};
 use crate::state::health::vitals::Work;
 use crate::state::health::{loading, outside_holders, spare_disks};
 use crate::state::jobs::suitability::{can_do_without, spare_trainers};
-use crate::state::{Interruption, JobEntry, Order, State, Task};
+use crate::state::{HostEntry, Interruption, JobEntry, Order, State, Task};
 
 /// Regrouping costs this much, and the time to move a host's state at this rate, or else one step.
 const REGROUP_MIN_S: f64 = 4.0;
@@ -34,6 +34,7 @@ const SLOWER_THAN_TOLERATED: f64 = 1.5;
 const TOLERATED_FOR: Duration = Duration::from_secs(300);
 /// Only a generation's own vitals count for this, since heartbeats may still show the stop for which the host was lost.
 const SECOND_STOP_MIN: Duration = Duration::from_secs(2);
+const RELAPSE_WITHIN: Duration = Duration::from_secs(30);
 const INHERITED_RUNS: usize = 12;
 
 /// What is known of how one job advances.
@@ -216,6 +217,10 @@ fn look_at(state: &mut State, job: &JobId, now: Instant) {
 /// Their loss has already cost a restart, so the job does not wait for them a second time.
 fn stop_again(state: &State, job: &JobId, now: Instant) -> Vec<HostId> {
     let live = &state.jobs[job].live;
+    // Of hosts that are lost together, the first ends the generation, and a backoff counts only that loss.
+    let was_lost_lately = |host: &HostEntry| {
+        host.backoff.was_lost_lately() || host.lost_at.is_some_and(|at| now - at < RELAPSE_WITHIN)
+    };
     let has_relapsed = |(id, suspect): &(&HostId, &Suspect)| {
         suspect.stops_severely()
             && live
@@ -223,10 +228,7 @@ fn stop_again(state: &State, job: &JobId, now: Instant) -> Vec<HostId> {
                 .ranks
                 .get(*id)
                 .is_some_and(|&rank| live.health.work[rank].stopped_for(now) >= SECOND_STOP_MIN)
-            && state
-                .hosts
-                .get(*id)
-                .is_some_and(|it| it.backoff.was_lost_lately() && it.backoff.slow.is_none())
+            && state.hosts.get(*id).is_some_and(|it| was_lost_lately(it) && it.backoff.slow.is_none())
             && can_do_without(state, job, &[id], now)
     };
     live.health.suspects.iter().filter(has_relapsed).map(|(id, _)| id.clone()).collect()
