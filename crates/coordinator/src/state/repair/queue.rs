@@ -3,6 +3,7 @@
 //! Invariants:
 //! - The only limits are each host's, so all holders send at once, and one that is stuck holds up no other's files.
 //! - A host sends its files in the order of their [`Rank`]. Half of its slots are kept for missing copies that have not failed yet.
+//!   While it sends such a copy of a newest step, it begins nothing else, which would share the link.
 //! - A repair that has failed waits for its job's backoff, and then comes behind those that have failed less often. The job's
 //!   other files do not wait.
 //! - No file is repaired twice for one lack, however old the inventory is that shows it.
@@ -93,12 +94,16 @@ pub(crate) struct RepairQueue<Work> {
     serial: u64,
     jobs: BTreeMap<JobId, JobQueue>,
     destinations: BTreeMap<FileId, Destination>,
-    sends: BTreeMap<Option<HostId>, usize>,
+    sends: BTreeMap<Option<HostId>, BTreeSet<Turn>>,
     incoming_bytes: BTreeMap<HostId, u64>,
 }
 
 fn is_pressing((failures, rank, _): &Turn) -> bool {
     *failures == 0 && !rank.has_its_copies
+}
+
+fn is_vital(turn: &Turn) -> bool {
+    is_pressing(turn) && turn.1.urgency == Urgency::NewestStep
 }
 
 impl<Work> Repair<Work> {
@@ -140,7 +145,7 @@ impl<Work> RepairQueue<Work> {
         });
         self.destinations.retain(|_, it| it.ended_at.is_none_or(|at| seen_at < at + OUTCOMES_KEPT_FOR));
         self.waiting.retain(|_, waiting| !waiting.is_empty());
-        self.sends.retain(|_, sends| *sends > 0);
+        self.sends.retain(|_, sends| !sends.is_empty());
         self.incoming_bytes.retain(|_, bytes| *bytes > 0);
         self.add(repairs, now);
     }
@@ -169,14 +174,18 @@ impl<Work> RepairQueue<Work> {
         let has_room =
             |host: &HostId| self.incoming_bytes.get(host).is_none_or(|it| *it < INCOMING_BYTES_MAX);
         let next_of_each = self.waiting.iter().filter_map(|(source, waiting)| {
-            let sends = self.sends.get(source).copied().unwrap_or(0);
-            let has_slot = |turn: &Turn| sends < SENDS_PER_HOST / if is_pressing(turn) { 1 } else { 2 };
+            let sends = self.sends.get(source);
+            let (count, first) = (sends.map_or(0, BTreeSet::len), sends.and_then(BTreeSet::first));
+            let has_slot = |turn: &Turn| {
+                count < SENDS_PER_HOST / if is_pressing(turn) { 1 } else { 2 }
+                    && (is_vital(turn) || !first.is_some_and(is_vital))
+            };
             let mut next = waiting.iter().take(LOOKAHEAD).take_while(|(turn, _)| has_slot(turn));
             next.find(|(_, repair)| repair.targets.iter().all(has_room)).map(|(turn, _)| (*turn, source))
         });
         let (turn, source) = next_of_each.min().map(|(turn, source)| (turn, source.clone()))?;
         let repair = self.waiting.get_mut(&source)?.remove(&turn)?;
-        *self.sends.entry(source).or_default() += 1;
+        self.sends.entry(source).or_default().insert(turn);
         for target in &repair.targets {
             *self.incoming_bytes.entry(target.clone()).or_default() += repair.incoming_bytes();
         }
@@ -186,7 +195,7 @@ impl<Work> RepairQueue<Work> {
     /// Takes in that a repair has given its file these `new_holders`, and whether they are too few.
     pub fn end(&mut self, running: &Running<Work>, new_holders: &[HostId], has_failed: bool, now: Instant) {
         let Running { repair, turn } = running;
-        self.sends.entry(repair.source.clone()).and_modify(|sends| *sends -= 1);
+        self.sends.entry(repair.source.clone()).or_default().remove(turn);
         for target in &repair.targets {
             self.incoming_bytes.entry(target.clone()).and_modify(|bytes| *bytes -= repair.incoming_bytes());
         }
@@ -288,9 +297,10 @@ mod tests {
         queue.add(shards("j", 0..20, route, Urgency::EarlierStep), now);
         queue.add(shards("j", 20..23, route, Urgency::NewestStep), now);
         let begun = begin_all(&mut queue);
-        assert!(begun.iter().map(|it| it.repair.files[0].step).eq([20, 21, 22, 0]));
+        assert!(begun.iter().map(|it| it.repair.files[0].step).eq([20, 21, 22]));
         begun[..3].iter().for_each(|running| queue.end(running, &[], false, now));
         assert_eq!(queue.most_pressing(&"j".parse().unwrap()), Some(Urgency::EarlierStep));
+        assert_eq!(begin_all(&mut queue).len(), 4);
     }
 
     #[tokio::test(start_paused = true)]
