@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
+use trimtab_job::placement::MemoryNeed;
 
 /// A job that wants hosts.
 #[derive(Clone, Debug)]
@@ -41,6 +42,8 @@ pub struct Offer {
     pub domain: String,
     /// The memory that a job may use.
     pub memory_bytes: u64,
+    /// Its compute threads.
+    pub threads: usize,
     /// Its free disk space at the last inventory.
     pub free_bytes: Option<u64>,
     /// For how much longer it is in backoff. It is then only for a job that too few other hosts suit.
@@ -55,7 +58,7 @@ pub struct Grant {
     /// The fewest of them that it could run on, if that is more than its job file says.
     pub min_hosts: usize,
     /// The memory that it needs on each of them.
-    pub memory_bytes: u64,
+    pub memory: MemoryNeed,
     /// Why it has fewer than it wants.
     pub reason: Option<String>,
     /// Whether it must save its next step, whatever `save.every` says, because another job waits for that.

@@ -13,6 +13,7 @@ use tokio::sync::{Mutex, Notify, Semaphore, watch};
 use tokio::time::timeout;
 use trimtab_checkpoint::saved::state_digest;
 use trimtab_engine_native::NativeEngine;
+use trimtab_job::placement::footprint;
 use trimtab_job::{DataRoots, Job};
 use trimtab_model::Engine;
 use trimtab_net::{Connection, ConnectionError};
@@ -86,7 +87,10 @@ impl Lender {
         {
             let alone = async {
                 self.wants_memory.notify_one();
-                in_a_process(&self.starter, request.clone()).await
+                let (mut starter, need) = (self.starter.clone(), footprint(&request.job, 1).memory);
+                let info = &mut starter.config.info;
+                info.threads = need.threads_within(info.memory_bytes).clamp(1, info.threads);
+                in_a_process(&starter, request.clone()).await
             };
             tokio::select! {
                 biased;

@@ -45,7 +45,7 @@ fn experts_are_spread_wider_when_their_replicas_do_not_fit() {
     let (job, mut hosts) = (job(REEF, 16 << 15), HostShape::uniform(16, 1, 1));
     hosts
         .iter_mut()
-        .for_each(|host| host.memory_bytes = footprint(&job, 16).memory_bytes * 5 / 4 + (200 << 20));
+        .for_each(|host| host.memory_bytes = footprint(&job, 16).memory.bytes(1) * 5 / 4 + (200 << 20));
     let parallelism = Parallelism::choose(&job, &hosts);
     assert!(
         parallelism.groups.len() < 16 && parallelism.memory_bytes <= hosts[0].memory_bytes,

@@ -309,7 +309,7 @@ pub struct SaveCost {
 pub struct HostNeeds {
     /// How many hosts.
     pub hosts: usize,
-    /// The least memory with which each could take part. The plan uses more, if the hosts have it.
+    /// The least memory with which each could take part, with its threads. The plan uses more, if the hosts have it.
     pub memory_bytes: u64,
     /// Free disk space on each, copies included.
     pub disk_bytes: u64,

@@ -19,5 +19,5 @@ pub use client::{Client, ClientConfig, ClientError};
 pub use job_log::collect_job_logs;
 pub use printable::printable;
 pub use scalars::Scalars;
-pub use server::{ApiConfig, ServeError, TlsFiles, estimate, openapi, serve};
+pub use server::{ApiConfig, ServeError, TlsFiles, check_room, estimate, openapi, serve};
 pub use token::Token;

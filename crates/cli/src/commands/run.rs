@@ -42,6 +42,12 @@ pub struct Args {
     dir: Option<PathBuf>,
     #[command(flatten)]
     dry_run: DryRun,
+    /// With --dry-run: plan for hosts that each offer so much memory, and refuse a job that does not fit
+    #[arg(long, value_name = "N", requires = "dry_run")]
+    memory_mib: Option<u64>,
+    /// Likewise for their disks
+    #[arg(long, value_name = "N", requires = "dry_run")]
+    disk_mib: Option<u64>,
     #[command(flatten)]
     cluster: LocalSettings,
 }
@@ -111,7 +117,14 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         let per_machine = if speeds.link_mb_per_s.is_some() { 1 } else { hosts };
         let threads = args.cluster.threads.map_or(cores / per_machine, usize::from).max(1) as u32;
         let shapes = HostShape::uniform(hosts, per_machine, threads);
-        let shapes = Vec::from_iter(shapes.into_iter().map(|host| HostShape { rack: host.machine, ..host }));
+        let [memory, disk] = [args.memory_mib, args.disk_mib].map(|mib| Some(mib?.saturating_mul(1 << 20)));
+        let shape = |host: HostShape| HostShape {
+            rack: host.machine,
+            memory_bytes: memory.unwrap_or(u64::MAX),
+            ..host
+        };
+        let shapes = Vec::from_iter(shapes.into_iter().map(shape));
+        trimtab_pool::check_room(&job, None, &shapes, disk).map_err(Failure::bad_input)?;
         let data = job.open_data(&Default::default()).bad_input()?;
         let estimate = trimtab_pool::estimate(&job, &data.source_names(), &shapes, speeds.into());
         return output.result(&estimate, describe_estimate(&estimate));

@@ -19,9 +19,27 @@ const SLACK_BYTES: u64 = 256 << 20;
 const HOST_SHARE: u64 = 16;
 
 /// This process's cgroup, in the hierarchy of version 2.
-pub(super) fn own() -> Option<PathBuf> {
+fn own() -> Option<PathBuf> {
     let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
     Some(Path::new("/sys/fs/cgroup").join(groups.lines().find_map(|line| line.strip_prefix("0::/"))?))
+}
+
+/// The limits of the cgroups that `/proc/self/cgroup` lists as `groups`, and of those above them, in either version. A
+/// container may have its own cgroup mounted in the place of the topmost.
+pub(super) fn memory_limits(root: &Path, groups: &str) -> Vec<u64> {
+    let mut limits = Vec::new();
+    for (controllers, group) in groups.lines().filter_map(|line| line.split_once(':')?.1.split_once(":/")) {
+        let (top, file) = match controllers {
+            "" => (root.to_owned(), "memory.max"),
+            _ if controllers.split(',').any(|it| it == "memory") => {
+                (root.join("memory"), "memory.limit_in_bytes")
+            }
+            _ => continue,
+        };
+        let limit = |group| fs::read_to_string(top.join(group).join(file)).ok()?.trim().parse::<u64>().ok();
+        limits.extend(Path::new(group).ancestors().filter_map(limit));
+    }
+    limits
 }
 
 /// In a host: divides its cgroup between itself and its job, which may allocate `job_bytes`.
@@ -70,4 +88,26 @@ fn divide(group: &Path, max_bytes: u64) -> io::Result<()> {
 
 fn enter(group: &Path) -> io::Result<()> {
     fs::write(group.join("cgroup.procs"), process::id().to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limits_are_read_in_both_versions_up_to_the_top() {
+        let root = tempfile::tempdir().unwrap();
+        for (file, text) in [
+            ("a/memory.max", "7\n"),
+            ("a/b/memory.max", "max\n"),
+            ("memory/memory.limit_in_bytes", "9\n"),
+            ("memory/slurm/job/memory.limit_in_bytes", "5\n"),
+        ] {
+            fs::create_dir_all(root.path().join(file).parent().unwrap()).unwrap();
+            fs::write(root.path().join(file), text).unwrap();
+        }
+        assert_eq!(memory_limits(root.path(), "0::/a/b\n"), [7]);
+        assert_eq!(memory_limits(root.path(), "5:cpu:/a\n4:memory:/slurm/job/step\n0::/\n"), [5, 9]);
+        assert_eq!(memory_limits(root.path(), "4:cpu,memory:/docker/unseen\n"), [9]);
+    }
 }

@@ -77,10 +77,34 @@ pub fn job_limit_bytes() -> u64 {
     limit_bytes() / 5 * 4
 }
 
-/// The machine's memory, or less if a container, Slurm or systemd has set a limit.
+/// The machine's memory, or less if a container, systemd, Slurm or Ray has set a limit.
 pub fn limit_bytes() -> u64 {
     let machine = rustix::system::sysinfo();
-    let limit = |group: &Path| fs::read_to_string(group.join("memory.max")).ok()?.trim().parse().ok();
-    let group = super::cgroup::own().unwrap_or("/sys/fs/cgroup".into());
-    group.ancestors().filter_map(limit).fold(machine.totalram * u64::from(machine.mem_unit), u64::min)
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let limits = super::cgroup::memory_limits(Path::new("/sys/fs/cgroup"), &groups).into_iter();
+    (limits.chain(granted_bytes(|name| std::env::var(name).ok()?.parse().ok())))
+        .fold(machine.totalram * u64::from(machine.mem_unit), u64::min)
+}
+
+/// What the numbers in the environment say that a scheduler has granted. It need not enforce that with a cgroup.
+fn granted_bytes(variable: impl Fn(&str) -> Option<u64>) -> Option<u64> {
+    let by_cpus = || variable("SLURM_MEM_PER_CPU")?.checked_mul(variable("SLURM_CPUS_ON_NODE")?);
+    let of_slurm = variable("SLURM_MEM_PER_NODE").or_else(by_cpus).map(|mib| mib.saturating_mul(1 << 20));
+    // To Slurm, 0 is the whole machine. The other variable is set by our Ray task.
+    [of_slurm, variable("TRIMTAB_MEMORY_BYTES")].into_iter().flatten().filter(|&bytes| bytes > 0).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slurm_and_ray_limit_the_memory_without_a_cgroup() {
+        let with =
+            |set: &[(&str, u64)]| granted_bytes(|name| set.iter().find(|it| it.0 == name).map(|it| it.1));
+        assert_eq!([with(&[]), with(&[("SLURM_MEM_PER_NODE", 0)])], [None; 2]);
+        assert_eq!(with(&[("SLURM_MEM_PER_NODE", 1024)]), Some(1 << 30));
+        assert_eq!(with(&[("SLURM_MEM_PER_CPU", 1024), ("SLURM_CPUS_ON_NODE", 8)]), Some(8 << 30));
+        assert_eq!(with(&[("SLURM_MEM_PER_NODE", 1024), ("TRIMTAB_MEMORY_BYTES", 5)]), Some(5));
+    }
 }

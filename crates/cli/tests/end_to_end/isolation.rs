@@ -118,6 +118,26 @@ fn admission_counts_router_scores_and_the_drop_log() {
 }
 
 #[test]
+fn admission_counts_every_thread_of_a_host() {
+    let workspace = Workspace::new();
+    let job =
+        "job.toml --hosts 2 --set model.hidden=512 --set model.seq_len=1024 --set tokens_per_step=65536";
+    let dry_run = |flags: &str| workspace.try_run(&format!("run {job} --dry-run --json {flags}"));
+    let mib = (dry_run("--threads 1").records()[0]["wanted"]["memory_bytes"].as_u64().unwrap() >> 20) + 1;
+    assert_eq!(dry_run(&format!("--threads 1 --memory-mib {mib} --disk-mib 100000")).status, Some(0));
+    assert_eq!(dry_run("--disk-mib 1").status, Some(2));
+
+    // Slurm's grant is shared by the two hosts, less a fifth.
+    let mut limited = Workspace::new();
+    limited.environment.insert("SLURM_MEM_PER_NODE", (mib * 5 / 2 + 2).to_string());
+    limited.run("cluster up --dir pool --hosts 2 --threads 8");
+    let submitted = limited.try_run(&format!("submit {job} --dir pool --no-wait"));
+    for refusal in [dry_run(&format!("--threads 8 --memory-mib {mib}")), submitted] {
+        assert!(refusal.status == Some(2) && refusal.stderr.contains("--threads 1"), "{}", refusal.stderr);
+    }
+}
+
+#[test]
 fn a_job_that_takes_more_memory_than_estimated_fails_alone() {
     let workspace = Workspace::new();
     let mut hosts = pool_with(&workspace, "--memory-mib 96 --overstate-memory");

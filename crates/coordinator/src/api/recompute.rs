@@ -55,7 +55,7 @@ pub(super) async fn recompute(saved: &SavedStep) -> Answer {
         Some(id) => (id.step, saved.sources_of(id, &read_manifest(&saved.inventory, id).await?)),
         None => (0, Vec::new()),
     };
-    let (memory_bytes, last_step) = (footprint(&job, 1).memory_bytes, manifest.step);
+    let (memory_bytes, last_step) = (footprint(&job, 1).memory.bytes(1), manifest.step);
     let request = Request {
         job,
         data_roots: term.config.data_roots.clone(),

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
-use trimtab_job::placement::footprint;
+use trimtab_job::placement::{MemoryNeed, footprint};
 
 use crate::policy::{Claim, Grant, Offer, Policy};
-use crate::scheduler::{self as schedule, History, Room};
+use crate::scheduler::{self as schedule, History, Need, Room};
 
 /// Sizing a job takes time in proportion to its layers, while no other event is handled. So one decision sizes queued jobs with at
 /// most this many between them. The others keep their last size, or wait, until a later decision.
@@ -20,17 +20,20 @@ const LAYERS_SIZED_MAX: usize = 4096;
 #[derive(Default)]
 pub struct FairShare {
     history: History,
-    /// The memory sizes of the trusted hosts and of all, largest first.
-    memories: [Vec<u64>; 2],
+    /// Those of the trusted hosts and of all, sorted.
+    memories: [Vec<Memory>; 2],
     sizes: BTreeMap<JobId, Size>,
 }
+
+/// A host's memory, and the threads that share it.
+type Memory = (u64, usize);
 
 struct Size {
     job: Arc<Job>,
     /// Every order causes a decision, which must not take longer for long job files in the queue.
     hosts_wanted: usize,
     min_hosts: usize,
-    need: Room,
+    need: Need,
     /// Whether the hosts have changed since it was worked out.
     is_stale: bool,
 }
@@ -52,23 +55,29 @@ fn too_small_for_its_hosts(job: &Job) -> Option<String> {
 
 impl Size {
     /// The job's size on the `trusted` hosts if they can hold it, and otherwise on `all`.
-    fn among(job: &Arc<Job>, [trusted, all]: &[Vec<u64>; 2]) -> Self {
+    fn among(job: &Arc<Job>, [trusted, all]: &[Vec<Memory>; 2]) -> Self {
         let size = Self::of(job, trusted);
         if size.fits(trusted) || trusted.len() == all.len() { size } else { Self::of(job, all) }
     }
 
-    fn fits(&self, memories: &[u64]) -> bool {
-        memories.get(self.min_hosts - 1).is_some_and(|&memory| memory >= self.need.memory_bytes)
+    fn fits(&self, memories: &[Memory]) -> bool {
+        memories.iter().filter(|&&(bytes, threads)| bytes >= self.need.memory.bytes(threads)).count()
+            >= self.min_hosts
     }
 
     /// A job may not shrink so far that its share no longer fits in a host's memory. The memory that counts
     /// is that of the smallest host in the job's widest run. Otherwise a few large hosts would keep it off
     /// many small ones.
-    fn of(job: &Arc<Job>, memories: &[u64]) -> Self {
+    fn of(job: &Arc<Job>, memories: &[Memory]) -> Self {
         let hosts_wanted = hosts_wanted(job);
         let most = hosts_wanted.min(memories.len()).max(job.min_hosts());
+        let of_threads = MemoryNeed { shared_bytes: 0, ..footprint(job, most).memory };
+        let mut memories = Vec::from_iter(
+            memories.iter().map(|&(bytes, threads)| bytes.saturating_sub(of_threads.bytes(threads))),
+        );
+        memories.sort_unstable_by(|one, other| other.cmp(one));
         // Fewer hosts seldom need less, so most numbers of hosts need not be tried.
-        let needed_bytes = |hosts: usize| footprint(job, hosts).memory_bytes;
+        let needed_bytes = |hosts: usize| footprint(job, hosts).memory.shared_bytes;
         let mut widest = most.min(memories.len());
         while widest >= job.min_hosts() {
             let needed_bytes = needed_bytes(widest);
@@ -82,18 +91,15 @@ impl Size {
         let too_few =
             if sizes.first().is_some_and(fits) { 0 } else { sizes.partition_point(|hosts| !fits(hosts)) };
         let min_hosts = sizes.get(too_few).copied().unwrap_or(most);
-        let need = Room {
-            memory_bytes: footprint(job, min_hosts).memory_bytes,
-            disk_bytes: footprint(job, most).disk_bytes,
-        };
+        let need =
+            Need { memory: footprint(job, min_hosts).memory, disk_bytes: footprint(job, most).disk_bytes };
         Self { job: job.clone(), hosts_wanted, min_hosts, need, is_stale: false }
     }
 }
 
 /// Whether `job` could run if it had hosts with these `memories` to itself.
-pub(crate) fn fits_in_memory(job: &Arc<Job>, memories: impl Iterator<Item = u64>) -> bool {
-    let mut memories = Vec::from_iter(memories);
-    memories.sort_unstable_by(|one, other| other.cmp(one));
+pub(crate) fn fits_in_memory(job: &Arc<Job>, memories: impl Iterator<Item = Memory>) -> bool {
+    let memories = Vec::from_iter(memories);
     Size::of(job, &memories).fits(&memories)
 }
 
@@ -121,13 +127,7 @@ impl Policy for FairShare {
             let Size { min_hosts, need, .. } = self.sizes[&claim.id];
             (
                 claim.id.clone(),
-                Grant {
-                    hosts,
-                    min_hosts,
-                    memory_bytes: need.memory_bytes,
-                    reason,
-                    must_save: grant.must_save,
-                },
+                Grant { hosts, min_hosts, memory: need.memory, reason, must_save: grant.must_save },
             )
         });
         grants.collect()
@@ -146,8 +146,8 @@ impl FairShare {
     fn update_sizes(&mut self, claims: &[Claim], offers: &[Offer]) {
         let memories = [false, true].map(|with_backoff| {
             let counted = offers.iter().filter(|offer| with_backoff || offer.backoff.is_none());
-            let mut memories = Vec::from_iter(counted.map(|offer| offer.memory_bytes));
-            memories.sort_unstable_by(|one, other| other.cmp(one));
+            let mut memories = Vec::from_iter(counted.map(|offer| (offer.memory_bytes, offer.threads)));
+            memories.sort_unstable();
             memories
         });
         let jobs = BTreeMap::from_iter(claims.iter().map(|claim| (&claim.id, &claim.job)));
@@ -182,7 +182,7 @@ fn index(claim: &Claim, size: &Size, indices: &BTreeMap<&HostId, usize>) -> sche
         hosts_wanted: size.hosts_wanted,
         min_hosts: size.min_hosts,
         // Once a job has begun, its own files are part of what fills the disks.
-        need: Room { disk_bytes: if claim.saved_step == 0 { size.need.disk_bytes } else { 0 }, ..size.need },
+        need: Need { disk_bytes: if claim.saved_step == 0 { size.need.disk_bytes } else { 0 }, ..size.need },
         has_full_disks: claim.has_full_disks,
         held: indexed(&claim.held),
         avoid: indexed(&claim.avoid),
@@ -194,7 +194,11 @@ fn index(claim: &Claim, size: &Size, indices: &BTreeMap<&HostId, usize>) -> sche
 }
 
 fn host(offer: &Offer) -> schedule::Host {
-    let room = Room { memory_bytes: offer.memory_bytes, disk_bytes: offer.free_bytes.unwrap_or(u64::MAX) };
+    let room = Room {
+        memory_bytes: offer.memory_bytes,
+        threads: offer.threads,
+        disk_bytes: offer.free_bytes.unwrap_or(u64::MAX),
+    };
     schedule::Host { failure_domain: offer.domain.clone(), room, is_in_backoff: offer.backoff.is_some() }
 }
 
@@ -215,14 +219,23 @@ mod tests {
     #[test]
     fn a_few_large_hosts_do_not_keep_a_job_off_many_small_ones() {
         let job = Arc::new(job(4_194_304, 128));
-        let [large, small, tiny] = [3, 10, 500].map(|hosts| footprint(&job, hosts).memory_bytes);
+        let [large, small, tiny] = [3, 10, 500].map(|hosts| footprint(&job, hosts).memory.bytes(1));
         let size = |memories: &[&[u64]]| {
-            let size = Size::of(&job, &memories.concat());
-            (size.min_hosts, size.need.memory_bytes)
+            let size = Size::of(&job, &Vec::from_iter(memories.concat().into_iter().map(|bytes| (bytes, 1))));
+            (size.min_hosts, size.need.memory.bytes(1))
         };
         assert_eq!(size(&[&[large; 3], &[small; 229]]), (10, small));
         assert_eq!(size(&[&[large; 3], &[tiny; 229]]), (3, large));
         assert_eq!(size(&[&[large; 128], &[small; 229]]), (3, large));
+    }
+
+    #[test]
+    fn hosts_with_more_threads_must_be_more_or_larger() {
+        let job = Arc::new(job(4_194_304, 128));
+        let bytes = footprint(&job, 10).memory.bytes(8);
+        assert_eq!(Size::of(&job, &[(bytes, 8); 16]).min_hosts, 10);
+        assert!(Size::of(&job, &[(bytes, 1); 16]).min_hosts < 10);
+        assert!(!fits_in_memory(&job, [(bytes, 8); 9].into_iter()));
     }
 
     #[test]
@@ -233,6 +246,7 @@ mod tests {
             id: id.parse().unwrap(),
             domain: id.into(),
             memory_bytes: 1 << 40,
+            threads: 1,
             free_bytes: None,
             backoff: None,
         };

@@ -41,14 +41,23 @@ pub(crate) struct Host {
 pub(crate) struct Room {
     /// Memory.
     pub memory_bytes: u64,
+    /// The threads that would share it.
+    pub threads: usize,
     /// Disk.
+    pub disk_bytes: u64,
+}
+
+/// What a job needs of each host.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Need {
+    pub memory: trimtab_job::placement::MemoryNeed,
     pub disk_bytes: u64,
 }
 
 impl Room {
     /// Whether there is room for `need`.
-    pub fn holds(self, need: Room) -> bool {
-        self.memory_bytes >= need.memory_bytes && self.disk_bytes >= need.disk_bytes
+    pub fn holds(self, need: Need) -> bool {
+        self.memory_bytes >= need.memory.bytes(self.threads) && self.disk_bytes >= need.disk_bytes
     }
 }
 
@@ -66,7 +75,7 @@ pub(crate) struct Claim {
     /// The fewest that it can run on; at least one.
     pub min_hosts: usize,
     /// What it needs of each host.
-    pub need: Room,
+    pub need: Need,
     /// Whether some disks have had no room for it.
     pub has_full_disks: bool,
     /// The hosts that it has now.

@@ -103,6 +103,7 @@ fn count_suitable(claims: &[Claim], hosts: &[Host]) -> Vec<usize> {
     let least = |of: fn(&Host) -> u64| hosts.iter().map(of).min().unwrap_or(0);
     let smallest = super::Room {
         memory_bytes: least(|host| host.room.memory_bytes),
+        threads: hosts.iter().map(|host| host.room.threads).max().unwrap_or(0),
         disk_bytes: least(|host| host.room.disk_bytes),
     };
     let trusted = hosts.iter().filter(|host| !host.is_in_backoff).count();

@@ -45,7 +45,7 @@ pub(crate) struct Live {
     /// The fewest hosts that it can run on, for its `min_hosts` and its memory.
     pub hosts_needed: usize,
     /// The memory that it needs on each of those.
-    pub memory_needed_bytes: u64,
+    pub memory_need: trimtab_job::placement::MemoryNeed,
     pub health: JobHealth,
     /// The scheduler's reason for giving it less than it wants.
     pub note: Option<String>,

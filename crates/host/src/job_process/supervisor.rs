@@ -132,7 +132,7 @@ impl Supervisor {
                     Err(death) => {
                         tracing::warn!("{death}");
                         let (job, hosts) = (self.resident.as_ref().map(|it| &it.job.1), self.working().map(|it| it.hosts));
-                        let estimate = job.zip(hosts).map(|(job, hosts)| trimtab_job::placement::footprint(job, hosts).memory_bytes);
+                        let estimate = job.zip(hosts).map(|(job, hosts)| trimtab_job::placement::footprint(job, hosts).memory.bytes(self.starter.config.info.threads));
                         self.kill(death.into_fault(&self.starter.config.info, estimate.unwrap_or(0)))
                     }
                 },

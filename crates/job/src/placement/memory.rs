@@ -44,8 +44,8 @@ const SAVED_STEPS_HELD: u64 = 2;
 pub struct Footprint {
     /// Trained weights in the whole model.
     pub parameters: u64,
-    /// The least memory with which a host of one thread can take part. With more it may run faster.
-    pub memory_bytes: u64,
+    /// The least memory with which a host can take part. With more it may run faster.
+    pub memory: MemoryNeed,
     /// The free space that a host needs for its files, the copies that it keeps for others, the steps kept for export and
     /// the history. It leaves a quarter over on the usual host, and is enough for the fullest.
     pub disk_bytes: u64,
@@ -53,6 +53,27 @@ pub struct Footprint {
     pub disk_used_bytes: u64,
     /// The most that the job's files take on one disk after the loss of any one host.
     pub disk_after_loss_bytes: u64,
+}
+
+/// Memory that grows with a host's threads, each of which works on a chunk of its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoryNeed {
+    /// What the threads have in common.
+    pub shared_bytes: u64,
+    /// What each adds. It does not depend on the number of hosts.
+    pub thread_bytes: u64,
+}
+
+impl MemoryNeed {
+    /// On a host with so many threads.
+    pub fn bytes(self, threads: usize) -> u64 {
+        self.shared_bytes.saturating_add(self.thread_bytes.saturating_mul(threads.max(1) as u64))
+    }
+
+    /// The most threads for which `memory_bytes` are enough.
+    pub fn threads_within(self, memory_bytes: u64) -> usize {
+        (memory_bytes.saturating_sub(self.shared_bytes) / self.thread_bytes.max(1)) as usize
+    }
 }
 
 /// Estimates the size of `job` on `hosts` hosts.
@@ -67,6 +88,8 @@ pub fn footprint(job: &Job, hosts: usize) -> Footprint {
         spans_machines: true,
     };
     let leanest = *memory.plans(share).last().expect("there is always a plan");
+    let [shared_bytes, with_one_thread] =
+        [0, 1].map(|threads| memory.bytes(Share { threads, ..share }, leanest, TOKEN_SHARE_MAX));
     let plan = SavePlan::new(job, hosts);
     let state_disk_bytes =
         if plan.has_log() { logged_disk_bytes(spec, plan, hosts) } else { memory.state_disk_bytes(hosts) };
@@ -74,7 +97,7 @@ pub fn footprint(job: &Job, hosts: usize) -> Footprint {
         state_disk_bytes.map(|bytes| bytes.saturating_add(spec.history_disk_bytes(hosts)));
     Footprint {
         parameters: model.dense_parameters() + model.expert_parameters() - spec.model.unexported_values(),
-        memory_bytes: memory.bytes(share, leanest, TOKEN_SHARE_MAX),
+        memory: MemoryNeed { shared_bytes, thread_bytes: with_one_thread - shared_bytes },
         disk_used_bytes: state_disk_bytes[1]
             .saturating_add(spec.forced_drops_disk_bytes(hosts) / hosts as u64),
         disk_bytes: usual.saturating_add(usual / 3).max(fullest),

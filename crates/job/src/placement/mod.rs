@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use chunks::{Bucket, Chunks, Content};
 pub use holders::{Coordinates, Holders};
 pub use load::LoadModel;
-pub use memory::{Footprint, UNSETTLED_BYTES_MAX, footprint, guaranteed_disk_bytes};
+pub use memory::{Footprint, MemoryNeed, UNSETTLED_BYTES_MAX, footprint, guaranteed_disk_bytes};
 pub use owners::OwnerHint;
 pub use resident::resident_bytes;
 pub use saving::SavePlan;

@@ -128,7 +128,9 @@ pub(super) fn check_fits(leader: &Leader, job: &Job, earlier: Option<&JobView>) 
         ));
     }
     check_can_run_code(job, &hosts)?;
-    check_room(job, earlier, &hosts)
+    let shapes = host_shapes(hosts.iter().filter_map(|host| host.info.as_ref()));
+    check_room(job, earlier, &shapes, hosts.iter().filter_map(|host| host.free_bytes).max())
+        .map_err(ApiError::invalid)
 }
 
 fn copies_min(leader: &Leader) -> usize {
@@ -198,6 +200,11 @@ pub(super) fn open_checked(
 /// each on a machine of its own. `sources` are the names in its data set.
 pub fn estimate(job: &Job, sources: &[&str], hosts: &[HostShape], speeds: MachineSpeeds) -> Estimate {
     let copies = |hosts: usize| job.spec.save.copies.min(hosts) as u64;
+    let hosts_wanted = trimtab_coordinator::hosts_wanted(job);
+    let like = hosts.last().copied().unwrap_or(HostShape::uniform(1, 1, 1)[0]);
+    let more = (hosts.len() as u32..).map(|number| HostShape { rack: number, machine: number, ..like });
+    let hosts: Vec<HostShape> = hosts.iter().copied().chain(more).take(hosts_wanted).collect();
+    let threads = hosts.iter().map(|host| host.threads as usize).min().unwrap_or(1);
     let needs = |hosts| {
         let footprint = footprint(job, hosts);
         // Records lie with rank 0 until they are sealed, and are then spread over the hosts.
@@ -206,7 +213,7 @@ pub fn estimate(job: &Job, sources: &[&str], hosts: &[HostShape], speeds: Machin
         let records_bytes = all_bytes.min(SEAL_BYTES).saturating_add(sealed_bytes / hosts.max(1) as u64);
         HostNeeds {
             hosts,
-            memory_bytes: footprint.memory_bytes,
+            memory_bytes: footprint.memory.bytes(threads),
             disk_bytes: footprint.disk_bytes.saturating_add(records_bytes),
             disk_after_loss_bytes: footprint
                 .disk_after_loss_bytes
@@ -215,12 +222,8 @@ pub fn estimate(job: &Job, sources: &[&str], hosts: &[HostShape], speeds: Machin
             disk_used_bytes: footprint.disk_used_bytes.saturating_add(records_bytes),
         }
     };
-    let wanted = needs(trimtab_coordinator::hosts_wanted(job));
+    let wanted = needs(hosts_wanted);
     let parameters = footprint(job, 1).parameters;
-    let like = hosts.last().copied().unwrap_or(HostShape::uniform(1, 1, 1)[0]);
-    let more = (hosts.len() as u32..).map(|number| HostShape { rack: number, machine: number, ..like });
-    let hosts: Vec<HostShape> = hosts.iter().copied().chain(more).take(wanted.hosts).collect();
-    let threads = hosts.iter().map(|host| host.threads as usize).min().unwrap_or(1);
     let parallelism = Parallelism::choose(job, &hosts);
     let machines = BTreeSet::from_iter(hosts.iter().map(|host| host.machine)).len();
     let unsaved_seconds = parallelism.work.seconds_on(machines, speeds);
@@ -277,29 +280,39 @@ fn added_disk_bytes(job: &Job, earlier: &JobView, hosts: usize) -> u64 {
 
 /// A job is refused if the hosts are too small for it, but not if there are too few, because more may join.
 /// Nor is it refused for the records of steps that it may never reach, or for the disk space that it has taken itself.
-fn check_room(job: &Job, earlier: Option<&JobView>, hosts: &[HostView]) -> Result<(), ApiError> {
+/// `disk` is the most free space that any of them has.
+pub fn check_room(
+    job: &Job,
+    earlier: Option<&JobView>,
+    hosts: &[HostShape],
+    disk: Option<u64>,
+) -> Result<(), String> {
     let wanted = trimtab_coordinator::hosts_wanted(job);
     // A fork keeps none of its parent's earlier steps.
     let mut own_steps = job.clone();
     own_steps.spec.steps -= job.spec.fork.as_ref().map_or(0, |fork| fork.step.min(job.spec.steps - 1));
     let needs = footprint(&own_steps, wanted);
-    let memory = hosts.iter().filter_map(|host| Some(host.info.as_ref()?.memory_bytes)).max();
-    let disk = hosts.iter().filter_map(|host| host.free_bytes).max();
+    let memory_on = |host: &HostShape| needs.memory.bytes(host.threads as usize);
+    let nearest = hosts.iter().min_by_key(|host| memory_on(host).saturating_sub(host.memory_bytes));
+    let mut memory_remedy = "lower `parallelism.microbatch_tokens`".to_owned();
+    if let Some(threads @ 1..) = nearest.map(|host| needs.memory.threads_within(host.memory_bytes)) {
+        memory_remedy += &format!(", give the hosts --threads {threads}");
+    }
     let begun = earlier.filter(|view| view.saved_step > 0);
     let disk_bytes = begun.map_or(needs.disk_bytes, |view| added_disk_bytes(job, view, wanted));
     let limits = [
-        ("memory", needs.memory_bytes, memory, "lower `parallelism.microbatch_tokens`"),
+        ("memory", nearest.map_or(0, memory_on), nearest.map(|host| host.memory_bytes), &*memory_remedy),
         ("disk", disk_bytes, disk, "raise `save.keep_every` or `balance.capacity_factor`"),
     ];
     for (what, needed, most, remedy) in limits {
         if let Some(most) = most.filter(|&most| most < needed) {
-            return Err(ApiError::invalid(format!(
+            return Err(format!(
                 "the job does not fit: with `hosts` = {}, each needs {} of {what}, and no host offers more than {}; \
                  raise `hosts`, {remedy} or make the model smaller",
                 wanted,
                 ByteSize(needed),
                 ByteSize(most)
-            )));
+            ));
         }
     }
     Ok(())

@@ -38,7 +38,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use admission::estimate;
+pub use admission::{check_room, estimate};
 pub use routes::openapi;
 pub use tls::TlsFiles;
 use tokio::net::TcpListener;

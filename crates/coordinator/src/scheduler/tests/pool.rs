@@ -9,7 +9,7 @@ pub(crate) const TICK: Duration = Duration::from_millis(250);
 const RESTART_SECONDS: f64 = 0.3;
 
 pub(crate) fn hosts(count: usize) -> Vec<Host> {
-    let room = Room { memory_bytes: 4 << 30, disk_bytes: 100 << 30 };
+    let room = Room { memory_bytes: 4 << 30, threads: 1, disk_bytes: 100 << 30 };
     (0..count).map(|_| Host { failure_domain: "rack".into(), room, is_in_backoff: false }).collect()
 }
 
@@ -57,7 +57,7 @@ impl Pool {
             priority: 0,
             hosts_wanted,
             min_hosts,
-            need: Room::default(),
+            need: Default::default(),
             has_full_disks: false,
             held: Vec::new(),
             avoid: Vec::new(),

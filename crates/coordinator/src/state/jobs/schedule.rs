@@ -75,7 +75,7 @@ impl State {
 
         let mut changed = false;
         for (id, entry) in &mut self.jobs {
-            let Grant { mut hosts, min_hosts, memory_bytes, reason, must_save } =
+            let Grant { mut hosts, min_hosts, memory, reason, must_save } =
                 grants.remove(id).unwrap_or_default();
             let left_out = entry.live.left_out();
             hosts.retain(|host| !left_out.contains_key(host));
@@ -85,8 +85,7 @@ impl State {
             if hosts.len() < min_hosts {
                 hosts.clear();
             }
-            (entry.live.note, entry.live.hosts_needed, entry.live.memory_needed_bytes) =
-                (reason, min_hosts, memory_bytes);
+            (entry.live.note, entry.live.hosts_needed, entry.live.memory_need) = (reason, min_hosts, memory);
             entry.live.must_save = must_save;
             changed |= move_toward(&mut entry.live, hosts, min_hosts);
             if !entry.record.wants_hosts() {

@@ -27,7 +27,14 @@ fn offer(state: &State, id: &HostId, now: Instant) -> Option<Offer> {
     let (host, info) = (&state.hosts[id], &state.session(id)?.info);
     let (domain, memory_bytes) = (info.domain.clone(), info.memory_bytes);
     let backoff = host.backoff.active(now).map(|(until, _)| until - now);
-    Some(Offer { id: id.clone(), domain, memory_bytes, free_bytes: host.free_bytes, backoff })
+    Some(Offer {
+        id: id.clone(),
+        domain,
+        memory_bytes,
+        threads: info.threads,
+        free_bytes: host.free_bytes,
+        backoff,
+    })
 }
 
 /// The hosts outside the job's grant that could keep its copies, with those in backoff last. They need not be able to train.
@@ -125,5 +132,7 @@ pub(crate) fn hosts_to_spare(
 }
 
 fn has_memory(state: &State, job: &JobId, host: &HostId) -> bool {
-    state.session(host).is_some_and(|it| it.info.memory_bytes >= state.jobs[job].live.memory_needed_bytes)
+    state
+        .session(host)
+        .is_some_and(|it| it.info.memory_bytes >= state.jobs[job].live.memory_need.bytes(it.info.threads))
 }

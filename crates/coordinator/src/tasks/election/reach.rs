@@ -164,7 +164,7 @@ fn has_a_job_that_lacks_hosts(state: &State) -> bool {
     waiting.any(|JobEntry { record, live }| {
         let (job, left_out) = (&record.submission.job, live.left_out());
         let trains = |info: &HostInfo| {
-            info.memory_bytes >= live.memory_needed_bytes && !left_out.contains_key(&info.peer.id)
+            info.memory_bytes >= live.memory_need.bytes(info.threads) && !left_out.contains_key(&info.peer.id)
         };
         !live.is_current
             || live.blocked.is_some()

@@ -106,5 +106,6 @@ fn oldest_jobs(state: &State) -> Vec<&JobEntry> {
 
 fn can_run(job: &Arc<Job>, trainers: &[HostInfo]) -> bool {
     let allowed = trainers.iter().filter(|info| info.python.refusal(job).is_none());
-    trainers.len() >= job.spec.save.copies && fits_in_memory(job, allowed.map(|info| info.memory_bytes))
+    trainers.len() >= job.spec.save.copies
+        && fits_in_memory(job, allowed.map(|info| (info.memory_bytes, info.threads)))
 }

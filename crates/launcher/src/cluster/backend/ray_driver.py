@@ -14,9 +14,13 @@ from ray.util.scheduling_strategies import In, NodeAffinitySchedulingStrategy, N
 
 
 @ray.remote(max_retries=0)  # Whether to restart is the supervisor's decision.
-def host(argv, log):
+def host(argv, log, cpus):
+    # Ray enforces no limit on a task, so the host keeps to the same share of its node's memory as of its processors.
+    node_id = ray.get_runtime_context().get_node_id()
+    resources = next(node["Resources"] for node in ray.nodes() if node["NodeID"] == node_id)
+    share = {"TRIMTAB_MEMORY_BYTES": str(int(resources.get("memory", 0) * cpus / resources["CPU"]))}
     with open(log, "ab") as output:
-        tied = {**os.environ, "TRIMTAB_DIE_WITH": str(os.getpid())}
+        tied = {**share, **os.environ, "TRIMTAB_DIE_WITH": str(os.getpid())}
         return subprocess.call(argv, env=tied, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
 
 
@@ -44,7 +48,7 @@ def submit(request):
         report(request["id"], 1)
         return
     options = host.options(name=f"trimtab-{request['id']}", num_cpus=request["cpus"], scheduling_strategy=strategy)
-    outcome = options.remote(request["argv"], request["log"]).future()
+    outcome = options.remote(request["argv"], request["log"], request["cpus"]).future()
 
     def ended(_):
         if outcome.exception():
