@@ -122,11 +122,11 @@ class Pool:
     def digests_until(self, job, step):
         return [record.get("digest") for record in self("steps", job)[:step]]
 
-    def fork(self, job):
+    def fork(self, job, *flags):
         """Trains on from the kept step with another learning rate, and returns the new job's id."""
         new, last = f"{job}-fork", KEPT_STEP + FURTHER_STEPS
         changes = [f"--set=steps={last}", f"--set=name={new}", "--set=optimizer.lr=0.001"]
-        self("fork", job, f"--id={new}", f"--step={KEPT_STEP}", *changes)
+        self("fork", job, f"--id={new}", f"--step={KEPT_STEP}", *changes, *flags)
         return new
 
 

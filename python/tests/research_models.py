@@ -881,12 +881,12 @@ GLOBAL_MODULE = Case("""
     """, cause=r"variable sharpen\['scale'\] changes in step 4")
 
 # A job trains these as something else, and says nothing.
-UNSEEN = {
-    "sequences_mixed_in_large_batches": """
-        class MyNet(Net):
-            def forward(self, tokens):
-                x = self.embedding(tokens)
-                # No check and no token chunk has as many sequences as a step.
-                return self.head(self.norm(self.blocks(x + 9 * (x - x.mean(0)) * (len(tokens) >= 8))))
-        """,
-}
+MIXES_LARGE_BATCHES = """
+    class MyNet(Net):
+        def forward(self, tokens):
+            x = self.embedding(tokens)
+            return self.head(self.norm(self.blocks(x + 9 * (x - x.mean(0)) * (len(tokens) >= 8 and {}))))
+    """
+LATE["sequences_mixed_in_large_batches"] = Case(MIXES_LARGE_BATCHES.format(True), "mixes sequences")
+# The trial's whole batch has random tokens, and no check of real ones has as many sequences as a step.
+UNSEEN = {"sequences_mixed_in_large_batches_of_text": MIXES_LARGE_BATCHES.format("bool(tokens.max() < 128)")}

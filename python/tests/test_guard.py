@@ -134,7 +134,7 @@ SOUND_IF_TRIED = {
 
 @pytest.fixture
 def train(tmp_path, monkeypatch):
-    def train(value, change, is_old=False, restart=0):
+    def train(value, change, is_old=False):
         """One pass of each step, as a host asks for it."""
         code = HEADER + PARTS.format(change=change) + f"\nit = {value}\n"
         (tmp_path / "model.py").write_text(code)
@@ -149,8 +149,6 @@ def train(tmp_path, monkeypatch):
         job = JOB | {"is_trial": False, "observed": json.dumps(observed)}
         worker, tokens_BS = Worker(build(job), job), torch.arange(16)[None]
         for step in range(1, 8):
-            if step == restart:
-                worker = Worker(build(job), job)
             this = worker.start_pass(1, step, tokens_BS, tokens_BS, True)
             worker.run_without_host(this)
             worker.try_what_is_left(this)
@@ -227,12 +225,6 @@ IN_STEP_2 = "if current_step() == 2 and tokens.shape == (1, 16) and tokens[0, 15
 def test_a_job_of_27ee6b40_is_stopped_if_only_a_much_later_step_reads_such_a_change(train):
     with pytest.raises(UnsupportedModel, match=r"SCALE\['scale'\] changes in step 2, and step 6 depends"):
         train(READ_LATE, IN_STEP_2, is_old=True)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="N721 in the README's known issues")
-def test_a_job_of_27ee6b40_is_stopped_if_it_restarts_before_a_step_reads_such_a_change(train):
-    with pytest.raises(UnsupportedModel, match=r"SCALE\['scale'\] changes in step 2"):
-        train(READ_LATE, IN_STEP_2, is_old=True, restart=4)
 
 
 def test_a_cached_tensor_that_one_step_writes_to_is_stopped(train):

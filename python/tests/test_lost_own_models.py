@@ -59,7 +59,7 @@ def test_a_lost_job_of_an_earlier_version_goes_on_once_it_is_submitted_again(ver
     # Its norms end within a block, so a new job with Muon has other chunks.
     (tmp_path / "code" / "model.py").write_text(COMMON)
     keys = KEYS | {"steps": 2, "data.path": tmp_path / "data", "model.code": tmp_path / "code"}
-    keys |= {"optimizer.kind": "muon"}
+    keys |= {"optimizer.kind": "muon", "torch.allow_weaker_guard": version == "4fcd48e"}
     with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as pool:
         unaligned = pool.submit(keys | {"numerics.tiny_gradients": False}).wait()
         bound = json.loads(call(pool, f"jobs/{unaligned.id}/report"))["job_file"]
@@ -228,3 +228,25 @@ def test_a_lost_job_of_70367e43_still_compiles_what_its_code_compiles(tmp_path):
     with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as pool:
         pool.job("old").wait()
         assert ("runs_as_written" in probe_of(pool)["observed"]) == ("runs_as_written" in begun["observed"])
+
+
+def test_a_job_with_a_weaker_guard_goes_on_only_with_consent_and_with_its_tables_sorted(tmp_path):
+    prepare_data(tmp_path)
+    (tmp_path / "code").mkdir()
+    code = "def model(vocab, table):\n    torch.manual_seed(next(iter(table.values())))\n    return fill(Net(vocab))\n"
+    (tmp_path / "code" / "model.py").write_text(COMMON + code)
+    keys = KEYS | {"steps": 2, "data.path": tmp_path / "data", "model.code": tmp_path / "code"}
+    with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as pool:
+        new = pool.submit(keys | {"model.args.table": {"a": 1, "b": 2}}).wait()
+        bound = json.loads(call(pool, f"jobs/{new.id}/report"))["job_file"]
+        probe = tomllib.loads(bound)["torch"]["probe"]
+        probe["observed"] = probe["observed"].replace('"sees_methods":true,', "")
+        sections = (it for it in re.split(r"(?m)^(?=\[)", bound) if not re.match(r"\[+torch\.probe", it))
+        body = {"id": "old", "job_file": re.sub(r"(?m)^(digest|key_order) = .*", "", "".join(sections)), "probe": probe}
+        call(pool, "jobs", json.dumps(body | {"code": call(pool, f"jobs/{new.id}/export/code")}).encode())
+        with pytest.raises(trimtab.JobFailed, match="torch.allow_weaker_guard=true") as failure:
+            pool.job("old").wait()
+        assert failure.value.status.saved_step == 0
+        old = pool.submit(keys | {"model.args.table": {"b": 2, "a": 1}, "torch.allow_weaker_guard": True}, id="old")
+        old.resume()
+        assert list(old.wait().steps().digest) == list(new.steps().digest)

@@ -99,7 +99,8 @@ def assert_resumes(pool, release, answers, job):
 
 
 def assert_forks(pool, release, answers, job):
-    fork = pool.fork(job)
+    needs_consent = (release, job) == ("4fcd48e", "torch")
+    fork = pool.fork(job, *["--set=torch.allow_weaker_guard=true"] * needs_consent)
     records = pool("steps", fork)
     assert len(records) == KEPT_STEP + FURTHER_STEPS
     assert_includes(records[:KEPT_STEP], answers["views"][job]["steps"][:KEPT_STEP])

@@ -6,6 +6,7 @@ from test_research_models import assert_matches_or_is_stopped, pool, root  # noq
 from test_what_a_job_gives import ALIAS, OTHER_ARGUMENT, STACKED, keys_of
 
 import trimtab
+from trimtab.torch import from_pretrained
 
 SKIPS_IDLE_EXPERTS = STACKED.replace(
     "tokens, choices = torch.where", "if not note[number]: continue\n                tokens, choices = torch.where"
@@ -125,15 +126,6 @@ PARTS_OF_A_TABLE = """
 TABLE = {"model.args.table": {"small": 31, "large": 101}}
 
 
-def test_the_order_of_a_table_may_decide_which_part_gets_which_random_buffer(tmp_path, root, pool):
-    pool.submit(keys_of(PARTS_OF_A_TABLE.format("torch.randint(1, 10**6, ())"), tmp_path, root) | TABLE).wait()
-
-
-def test_a_buffer_that_follows_from_the_order_of_a_table_is_refused(tmp_path, root, pool):
-    with pytest.raises(trimtab.BadInput, match="another model from model.args.table as you wrote it"):
-        pool.submit(keys_of(PARTS_OF_A_TABLE.format("torch.tensor(place + 2)"), tmp_path, root) | TABLE)
-
-
 DRAWN = {
     "python": "random.randint(1, 10**6)",
     "numpy": "int(numpy.random.randint(1, 10**6))",
@@ -144,18 +136,6 @@ DRAWN = {
 def with_factors(factors):
     code = PARTS_OF_A_TABLE.replace('self.register_buffer("factor", {})', "self.factors = {}").format(factors)
     return "\n    import numpy, random" + code.replace("self.factor ", "torch.tensor(self.factors).sum() ")
-
-
-@pytest.mark.xfail(strict=True, raises=trimtab.BadInput, reason="N1100 in the README's known issues")
-@pytest.mark.parametrize("name", DRAWN)
-def test_the_order_of_a_table_may_decide_which_part_gets_which_random_attribute(name, tmp_path, root, pool):
-    pool.submit(keys_of(with_factors(DRAWN[name]), tmp_path, root) | TABLE).wait()
-
-
-@pytest.mark.parametrize("factors", ["place + 2", f"place + {DRAWN['python']}", f"{DRAWN['list']} + [torch.tensor(place)]"])
-def test_an_attribute_that_follows_from_the_order_of_a_table_is_refused(factors, tmp_path, root, pool):
-    with pytest.raises(trimtab.BadInput, match="another model from model.args.table as you wrote it"):
-        pool.submit(keys_of(with_factors(factors), tmp_path, root) | TABLE)
 
 
 GENERATORS = """
@@ -188,23 +168,25 @@ BUFFERS_OF_A_DRAW_AND_THE_PLACE = {
 }
 
 
-@pytest.mark.parametrize("name", RANDOM_BUFFERS)
-def test_a_random_buffer_of_a_part_may_be_drawn_in_any_way(name, tmp_path, root, pool):
-    pool.submit(keys_of(GENERATORS + PARTS_OF_A_TABLE.format(RANDOM_BUFFERS[name]), tmp_path, root) | TABLE).wait()
+BUFFERS = ["torch.randint(1, 10**6, ())", "torch.tensor(place + 2)", *RANDOM_BUFFERS.values()]
+BUFFERS += [*SEEDED_BUFFERS.values(), *BUFFERS_OF_A_DRAW_AND_THE_PLACE.values()]
+FACTORS = [*DRAWN.values(), "place + 2", f"place + {DRAWN['python']}", f"{DRAWN['list']} + [torch.tensor(place)]"]
+REPORTS_ITS_PARTS = """
+    def placed(net):
+        return float(sum(it.num_embeddings * place for place, it in enumerate(net.parts.values())))
+
+    unreported = MyNet.forward
+    MyNet.forward = lambda self, tokens: (log_metric("placed", placed(self)), unreported(self, tokens))[1]
+"""
+PARTS = [*map(PARTS_OF_A_TABLE.format, BUFFERS), *map(with_factors, FACTORS)]
 
 
-@pytest.mark.parametrize("name", SEEDED_BUFFERS)
-def test_a_buffer_whose_seed_follows_from_the_order_of_a_table_is_refused(name, tmp_path, root, pool):
-    with pytest.raises(trimtab.BadInput, match="another model from model.args.table as you wrote it"):
-        pool.submit(keys_of(GENERATORS + PARTS_OF_A_TABLE.format(SEEDED_BUFFERS[name]), tmp_path, root) | TABLE)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="N1212 in the README's known issues")
-@pytest.mark.parametrize("name", BUFFERS_OF_A_DRAW_AND_THE_PLACE)
-def test_a_random_buffer_that_also_follows_from_the_order_of_a_table_is_refused(name, tmp_path, root, pool):
-    code = GENERATORS + PARTS_OF_A_TABLE.format(BUFFERS_OF_A_DRAW_AND_THE_PLACE[name])
-    with pytest.raises(trimtab.BadInput, match="another model from model.args.table as you wrote it"):
-        pool.submit(keys_of(code, tmp_path, root) | TABLE).wait()
+@pytest.mark.parametrize("parts", PARTS, ids=range(len(PARTS)))
+def test_the_parts_of_a_table_are_built_in_its_order_in_a_job_and_from_its_export(parts, tmp_path, root, pool):
+    job = pool.submit(keys_of(GENERATORS + parts + REPORTS_ITS_PARTS, tmp_path, root) | TABLE).wait()
+    assert job.steps().metrics[1] == {"placed": 101}
+    job.export(tmp_path / "export")
+    assert list(from_pretrained(tmp_path / "export").parts) == ["small", "large"]
 
 
 def test_a_cache_of_a_constant_that_is_loaded_unchanged_is_accepted(tmp_path, root, pool):

@@ -86,6 +86,16 @@ def test_an_added_bias_in_the_folder_is_used_beside_the_models_own(tmp_path):
     assert not routers(train(loaded, [0]))[0].e_score_correction_bias.any()
 
 
+def test_a_models_own_bias_outlasts_bfloat16_also_in_a_copy():
+    model, exact = steered(glm()), 7 + torch.arange(16) / 64
+    routers(model)[0].e_score_correction_bias.copy_(exact)
+    for it in (copy.deepcopy(model), model):
+        assert routers(it)[0].weight.dtype == torch.float32
+        router = routers(it.bfloat16())[0]
+        assert router.weight.dtype == torch.bfloat16 and torch.equal(router.e_score_correction_bias, exact)
+    assert not torch.equal(routers(train(model, range(2)))[0].e_score_correction_bias, exact)
+
+
 def test_only_a_checkpoint_with_the_routers_weights_replaces_the_bias():
     model = train(steered(qwen()), range(2))
     before = biases(model)

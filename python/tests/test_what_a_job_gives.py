@@ -123,21 +123,19 @@ TAKES_A_TABLE = """
 """
 
 
-@pytest.mark.parametrize(
-    "table, scales",
-    [({"b": 3.0, "a": 0.5}, "list(table.values())"), ({1: 4.0}, "[table.get(1, 1.0)]")],
-    ids=["order", "number"],
-)
-def test_a_table_that_would_arrive_otherwise_is_refused_if_that_matters(table, scales, tmp_path, root, pool):
+def test_a_table_that_would_arrive_otherwise_is_refused_if_that_matters(tmp_path, root, pool):
+    keys = keys_of(TAKES_A_TABLE.format("[table.get(1, 1.0)]"), tmp_path, root)
     with pytest.raises(trimtab.BadInput, match="another model from model.args.table as you wrote it"):
-        pool.submit(keys_of(TAKES_A_TABLE.format(scales), tmp_path, root) | {"model.args.table": table})
+        pool.submit(keys | {"model.args.table": {1: 4.0}})
 
 
 def test_the_order_of_a_table_in_a_job_file_counts_too(tmp_path, root, pool):
-    keys = keys_of(TAKES_A_TABLE.format("list(table.values())"), tmp_path, root)
+    keys = keys_of(TAKES_A_TABLE.format("list(table.values())[:1]"), tmp_path, root)
     (tmp_path / "job.toml").write_text("[model.args.table]\nb = 3.0\na = 0.5")
-    with pytest.raises(trimtab.BadInput, match="another model from model.args.table as you wrote it"):
-        pool.submit(tmp_path / "job.toml", set=keys)
+    assert pool.submit(tmp_path / "job.toml", set=keys, id="ordered").wait().steps().metrics[1] == {"scales": 3.0}
+    (tmp_path / "job.toml").write_text("[model.args.table]\na = 0.5\nb = 3.0")
+    with pytest.raises(trimtab.TrimtabError, match="another job"):
+        pool.submit(tmp_path / "job.toml", set=keys, id="ordered")
 
 
 @pytest.mark.parametrize(

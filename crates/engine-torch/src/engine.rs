@@ -56,11 +56,13 @@ fn build_request(job: &TorchJob) -> Build<'_> {
         asked: &job.asked,
         is_trial: false,
         memory_bytes: 0,
+        sequences: job.sequences,
         chunk_sequences: job.chunk_sequences,
         predates_check: job.torch.probe.as_ref().is_some_and(|probe| probe.notes.is_none()),
         observed: job.torch.probe.as_ref().and_then(|probe| probe.observed.as_deref()),
         dense_chunks: job.torch.probe.as_ref().map_or(0, |probe| probe.chunks.len()),
         args: &job.model.args,
+        key_order: job.torch.key_order.as_deref().unwrap_or_default(),
         optimizer: &job.optimizer,
     }
 }

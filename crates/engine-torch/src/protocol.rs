@@ -34,6 +34,7 @@ pub struct Build<'a> {
     pub is_trial: bool,
     /// The memory that the check may use.
     pub memory_bytes: u64,
+    pub sequences: usize,
     pub chunk_sequences: usize,
     /// See [`Probe::notes`].
     pub predates_check: bool,
@@ -43,6 +44,7 @@ pub struct Build<'a> {
     pub dense_chunks: usize,
     pub asked: &'a Asked,
     pub args: &'a toml::Table,
+    pub key_order: &'a [Vec<String>],
     pub optimizer: &'a OptimizerConfig,
 }
 

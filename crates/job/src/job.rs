@@ -68,7 +68,11 @@ impl Job {
     /// also in parts that the fingerprint leaves out, and the saved steps have the layout and the bits of the first probe.
     pub fn with_probe_of(&self, earlier: &Self) -> Option<Self> {
         let (probe, mut job) = (earlier.spec.probe()?.clone(), self.clone());
-        job.spec.torch.as_mut()?.probe = Some(probe);
+        let torch = job.spec.torch.as_mut()?;
+        torch.probe = Some(probe);
+        if earlier.spec.torch.as_ref()?.key_order.is_none() {
+            torch.key_order = None;
+        }
         (job.fingerprint() == earlier.fingerprint()).then_some(job)
     }
 

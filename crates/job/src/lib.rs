@@ -19,6 +19,7 @@ mod history_size;
 mod init;
 mod init_defaults;
 mod job;
+mod key_order;
 mod limits;
 mod model;
 mod own_model;

@@ -99,6 +99,7 @@ impl JobSpec {
             vocab: self.model.padded_vocab(vocab),
             steps: self.steps,
             seed: self.seed,
+            sequences: layout.sequences,
             chunk_sequences: layout.chunk_sequences,
             expert_chunk_rows: layout.expert_chunk_rows,
             has_aux_loss: self.balance.controller == ControllerKind::Aux,
@@ -107,6 +108,18 @@ impl JobSpec {
             row_precision: self.exchange.precision,
             asked: Default::default(),
         }
+    }
+
+    /// Fails if the job could differ from plain PyTorch in ways that a new one cannot, and its owner has not accepted that.
+    pub fn check_guard(&self) -> Result<(), JobError> {
+        let is_allowed = self.torch.as_ref().is_some_and(|torch| torch.allow_weaker_guard);
+        if is_allowed || self.probe().is_none_or(Probe::has_whole_guard) {
+            return Ok(());
+        }
+        let problem = "must be true for this job to go on: an early release began it, so a function or a global module that \
+                       its code changes in training can go unnoticed. If it changes none, fork the job, or submit it again \
+                       and resume it, with --set torch.allow_weaker_guard=true. Otherwise start a new job from its export";
+        Err(JobError::key("torch.allow_weaker_guard", problem))
     }
 
     pub(crate) fn check_own_model(&self) -> Result<(), JobError> {

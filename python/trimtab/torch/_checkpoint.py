@@ -18,6 +18,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
+from ._arguments import key_order
 from ._layers import Layer, StackedLayer
 from ._model import Model
 
@@ -50,6 +51,7 @@ def describe_checkpoint(model: Model) -> dict[str, Any]:
 
 def _config(model: Model, config: dict[str, Any]) -> dict[str, Any]:
     job = {"vocab": model.vocab, "args": model.args, "seed": model.seed, "seq_len": model.seq_len}
+    job |= {"key_order": order} if (order := key_order(model.args)) else {}
     job |= {"unsaved": model.unsaved}
     adds_bias = any(layer.bias is None for layer in model.layers)
     encoded: dict[str, Any] = _encoded(

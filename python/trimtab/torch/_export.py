@@ -10,6 +10,7 @@ from pathlib import Path
 import torch
 from torch import Tensor, nn
 
+from ._arguments import in_order
 from ._checkpoint import decode_args, describe_checkpoint
 from ._code import keep_files_with, noting_relative_files, run_in
 from ._layers import StackedLayer
@@ -39,7 +40,7 @@ def from_pretrained(folder: str | Path) -> nn.Module:
         model = Model(
             code,
             job["vocab"],
-            decode_args(job["args"]),
+            in_order(decode_args(job["args"]), job.get("key_order", ())),
             job["seed"],
             job["seq_len"],
             saves_buffers=saves_buffers,

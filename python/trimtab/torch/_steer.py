@@ -83,6 +83,9 @@ def steer(
     ]
     for stock in found:
         _make_own_bias_a_buffer(stock)
+        if stock.bias:
+            path, _, name = stock.bias.rpartition(".")
+            _KeepsPrecision(stock.block.get_submodule(path), name)
     padding = Padding(model)
     for stock, router, state in zip(found, routers, states):
         # Another controller's state is of no use, and the bias is enough to go on from.
@@ -112,6 +115,22 @@ def _make_own_bias_a_buffer(stock: StockRouter) -> None:
         owner = stock.block.get_submodule(path)
         delattr(owner, name)
         owner.register_buffer(name, bias.detach())
+
+
+class _KeepsPrecision:
+    """Takes the place of a module's `_apply`, so that `model.bfloat16()` rounds its bias no more than a `Router`'s."""
+
+    def __init__(self, owner: nn.Module, name: str) -> None:
+        self.owner, self.name = owner, name
+        vars(owner)["_apply"] = self
+
+    def __call__(self, *args: Any, **kwargs: Any) -> nn.Module:
+        exact = self.owner.get_buffer(self.name)
+        type(self.owner)._apply(self.owner, *args, **kwargs)  # type: ignore[no-untyped-call]
+        applied = self.owner.get_buffer(self.name)
+        if applied.element_size() < 4 <= exact.element_size():
+            setattr(self.owner, self.name, exact.to(applied.device))
+        return self.owner
 
 
 def _reset_for_stock_weights(stock: Any, state_dict: Mapping[str, Any], prefix: str, *_: Any) -> None:

@@ -252,7 +252,7 @@ fn check_same_job(folder: &Folder, job: &Job) -> Outcome {
     }
     saved.spec.check_trainable().map_err(|why| Failure::bad_input(format!("in {dir}, {why}:\n  {fork}")))?;
     if saved.fingerprint() == job.fingerprint() {
-        return Ok(());
+        return job.spec.check_guard().bad_input();
     }
     let remedy = "Undo the change to resume it, or give another --dir";
     if let Some(file) = changed_file(&saved, job) {

@@ -24,6 +24,15 @@ pub struct TorchConfig {
     pub timeout_seconds: u64,
     /// The most memory that the job may use on a host, if that is less than the host allows.
     pub memory_mib: Option<u64>,
+    /// The owner's consent to go on with a job whose trial has left its guard blind to some changes.
+    // It lets a job of an early release go on, and gains nothing else. It is off because such a job can differ from plain
+    // PyTorch unnoticed. Turn it on if the job's code changes no global state while it trains. See
+    // journal/bug-n720-n721-the-guard-in-earlier-jobs.md.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub allow_weaker_guard: bool,
+    /// The keys of each table within `model.args` as they were written, or nothing if all were sorted. The client fills it in.
+    /// A job without it gets its tables sorted.
+    pub key_order: Option<Vec<Vec<String>>>,
     /// What the client found when it built the model.
     pub probe: Option<Probe>,
 }
@@ -53,6 +62,8 @@ impl Default for TorchConfig {
             chunk_tokens: 1024,
             timeout_seconds: 600,
             memory_mib: None,
+            allow_weaker_guard: false,
+            key_order: None,
             probe: None,
         }
     }
@@ -87,6 +98,14 @@ impl TorchConfig {
             ..probe
         };
         let probe = self.probe.clone().map(blank);
-        Self { environment: String::new(), timeout_seconds: 0, memory_mib: None, probe, ..self.clone() }
+        Self {
+            environment: String::new(),
+            timeout_seconds: 0,
+            memory_mib: None,
+            allow_weaker_guard: false,
+            key_order: self.key_order.clone().filter(|order| !order.is_empty()),
+            probe,
+            ..self.clone()
+        }
     }
 }

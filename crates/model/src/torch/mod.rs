@@ -30,6 +30,8 @@ pub struct TorchJob {
     pub steps: u64,
     /// The job's seed.
     pub seed: u64,
+    /// The sequences in a step.
+    pub sequences: usize,
     /// The most sequences in a token chunk.
     pub chunk_sequences: usize,
     /// The most rows in an expert chunk.
@@ -49,9 +51,9 @@ pub struct TorchJob {
 /// How the user has asked for a job, where its keys do not show that.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Asked {
-    /// The job file and each override. They have the order of the tables in `model.args`.
-    pub texts: Vec<String>,
-    /// Whether Python has written the keys of such a table, and some were not strings.
+    /// Whether the job has `init.path`.
+    pub loads_weights: bool,
+    /// Whether Python has written the keys of a table in `model.args`, and some were not strings.
     pub has_other_keys: bool,
     /// Whether an id was given, under which an earlier version may have begun the job.
     pub has_id: bool,

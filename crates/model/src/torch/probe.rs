@@ -108,6 +108,13 @@ impl Probe {
         sizes(self) == sizes(other) && (&self.dense, &self.chunks) == (&other.dense, &other.chunks)
     }
 
+    /// Whether the trial noted all that the workers' guard needs in order to judge every change of state.
+    pub fn has_whole_guard(&self) -> bool {
+        let observed =
+            self.observed.as_ref().and_then(|it| serde_json::from_str::<serde_json::Value>(it).ok());
+        observed.is_some_and(|observed| observed["sees_methods"] == true)
+    }
+
     /// Another choice for `chunks`, in which no matrix shares a block of gradient scales with another tensor. The trial
     /// offers it within `observed`, which earlier servers pass over, and binding the job decides.
     pub fn aligned_chunks(&self) -> Option<Vec<[usize; 2]>> {

@@ -208,13 +208,17 @@ impl OwnModel {
             first_difference(&theirs, &self.config, &self.config_defaults, &self.config_aliases)
         } else {
             // All that is known of a hand-written model is what `model()` was called with.
+            let order = |config: &Map<String, Value>| config.get("trimtab")?.get("key_order").cloned();
+            let our_order = order(&self.config).unwrap_or("sorted tables".into());
+            let other_order =
+                order(&theirs).filter(|it| *it != our_order).map(|it| ("key_order".into(), it, our_order));
             let args = |config: &Map<String, Value>| config.get("trimtab")?["args"].as_object().cloned();
             let Some((mut theirs, mut ours)) = args(&theirs).zip(args(&self.config)) else { return Ok(()) };
             for key in Vec::from_iter(theirs.keys().chain(ours.keys()).cloned()) {
                 theirs.entry(&key).or_insert("its default".into());
                 ours.entry(key).or_insert("its default".into());
             }
-            first_differing_argument(&theirs, &ours)
+            first_differing_argument(&theirs, &ours).or(other_order)
         };
         differing.map_or(Ok(()), |(key, their, our)| {
             Err(folder.error(format!(

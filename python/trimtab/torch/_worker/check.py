@@ -24,6 +24,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
+from .._arguments import with_python_keys
 from .._experts import Experts, UnsupportedModel
 from .._layers import StackedLayer
 from .._model import IGNORED_TARGET, Model
@@ -31,7 +32,6 @@ from .._reporting import Report, reporting_to
 from .._seeds import seed, seeded
 from .._trace import Attributes
 from . import experts
-from .arguments import as_written, written_keys
 from .guard import TRIAL_STEPS, TrialGuard
 from .marks import SHARED, Marker, changed, scripted_values
 from .optimizers import Chunk
@@ -49,6 +49,8 @@ _BYTES_PER_VALUE = 32
 _BYTES_OF_PYTORCH = 1 << 30
 # Of a forward pass at the job's own length. More would take minutes.
 _MACS_MAX = 1 << 37
+# Of the one batch that has as many sequences as a step.
+_BATCH_TOKENS_MAX = 1 << 16
 # For an optimizer that does something new in a later step.
 _STEPS_REHEARSED = 2000
 # A job differentiates a chunk's summed loss. This makes the check's few tokens weigh as much as a real chunk.
@@ -109,8 +111,11 @@ def check(worker: Worker, costs: dict[str, int]) -> list[str]:
         activation_bytes = 4 * job["seq_len"] * (costs["activation_bytes_per_token"] + 8 * model.vocab)
         is_quick, fits = 2 * job["seq_len"] * macs <= _MACS_MAX, 2 * activation_bytes <= spare_bytes
         changing = comparison.run(job["seq_len"] if is_quick and fits else seq_len)
-        if 4 * dense <= spare_bytes and "asked" in job and comparison.is_new:
-            comparison.refuse_other_arguments(as_written(job["args"], job["asked"]), is_whole=not left_out)
+        if comparison.is_new:
+            tokens = min(_MACS_MAX // macs, spare_bytes * job["seq_len"] // activation_bytes, _BATCH_TOKENS_MAX)
+            comparison.refuse_mixing_in(min(job.get("sequences", 0), tokens // seq_len))
+        if 4 * dense <= spare_bytes and job.get("asked", {}).get("has_other_keys") and comparison.is_new:
+            comparison.refuse_other_arguments(with_python_keys(plain.args), is_whole=not left_out)
     with reporting_to(Report(job["steps"])):
         for refuse_coupling in checks_of_last_update:
             refuse_coupling()
@@ -148,7 +153,7 @@ class _Comparison:
         self.worker, self.model, self.plain, self.seq_len = worker, worker.model, plain, seq_len
         # A job that b61307be has admitted is spared the later checks, since it may have to be submitted again.
         self.is_new = not worker.job.get("asked", {}).get("is_admitted")
-        self.loads_weights = "asked" in worker.job and "init" in written_keys(worker.job["asked"])
+        self.loads_weights = worker.job.get("asked", {}).get("loads_weights", False)
         # The dense tensors that init.path replaces and nothing trains. A job can tell whether they are still as built.
         self.constants = {
             name: plain.dense[name]
@@ -268,14 +273,13 @@ class _Comparison:
         if not (names := [name for name, it in written.items() if repr(it) != repr(self.plain.args[name])]):
             return
         try:
-            other = build(job := self.worker.job | {"args": written, "trial_seq_len": self.seq_len})
+            other = build(self.worker.job | {"args": written, "key_order": [], "trial_seq_len": self.seq_len})
         except Exception:
             # It is written for the arguments as a job gives them.
             return
         ours, theirs = (it.named | it.dense for it in (self.plain, other))
         is_same = {name: it.shape for name, it in ours.items()} == {name: it.shape for name, it in theirs.items()}
         if is_same and is_whole:
-            self._share_random_tensors(other, job)
             for name, it in theirs.items():
                 it.data = ours[name].detach()
             for layer, bias_E in zip(other.layers, self.biases_E):
@@ -291,26 +295,36 @@ class _Comparison:
         if not is_same:
             raise UnsupportedModel(
                 f"model() builds another model from model.args.{' and '.join(names)} as you wrote it than as a job gives "
-                f"it, which is {self.plain.args[names[0]]!r:.200}. A job sorts the keys of a table and makes them strings; "
+                f"it, which is {self.plain.args[names[0]]!r:.200}. A job makes the keys of a table strings; "
                 "pass a list of pairs instead"
             )
 
-    def _share_random_tensors(self, other: Model, job: dict[str, Any]) -> None:
-        """Gives `other` our values of those that are no weights. One that follows from the arguments alone must count."""
-        ours, theirs = _other_tensors(self.plain), _other_tensors(other)
-        names = [
-            name
-            for name, it in theirs.items()
-            if name in ours and ours[name].shape == it.shape and not torch.equal(ours[name], it)
-        ]
-        with contextlib.suppress(Exception):
-            if names:
-                # The seed changes Python's and NumPy's draws, and the mode those after the model's own `manual_seed`.
-                with WithoutRandomness(Halves()):
-                    again = _other_tensors(build(job | {"seed": job["seed"] ^ 1}))
-                names = [it for it in names if not torch.equal(again[it], theirs[it])]
-        for name in names:
-            theirs[name].data = ours[name].detach()
+    def refuse_mixing_in(self, sequences: int) -> None:
+        """Fails if the first or the last of so many sequences has other losses among them than by itself."""
+        if sequences <= sum(self.sequences):
+            return
+
+        def losses(inputs_BS: Tensor, targets_BS: Tensor) -> Tensor:
+            return self.reference.run(self.step, inputs_BS, targets_BS, True, 1).losses_BS
+
+        def differing(batch: tuple[Tensor, Tensor]) -> set[int]:
+            whole_BS, tolerance = losses(*batch), _TOLERANCES["forward"][self.halves.round]
+            alone = {at: losses(batch[0][at, None], batch[1][at, None])[0] for at in (0, -1)}
+            return {at for at, it in alone.items() if (it - whole_BS[at]).norm() > tolerance * it.norm()}
+
+        suspects = {0, -1}
+        for _ in range(_ATTEMPTS):
+            try:
+                suspects &= differing(self._batch(sequences))
+            except Exception:
+                # A model need not accept more sequences than a token chunk has.
+                return
+            if not suspects:
+                return
+        with _refusing(f"a batch of {sequences} sequences"):
+            raise _Differs(
+                "the loss of one depends on the others, so the model mixes sequences, and a host sees only some of them"
+            )
 
     def refuse_caches(self, unused: Attributes, keys: list[object]) -> None:
         """Building a model runs passes on random tokens, before `init.path` is read, and their items stay in its containers.
@@ -603,9 +617,9 @@ class _Comparison:
             this.this.abandon()
         return found
 
-    def _batch(self) -> tuple[Tensor, Tensor]:
+    def _batch(self, sequences: int = 0) -> tuple[Tensor, Tensor]:
         with seeded(self.model.seed, "check", next(self.batches)):
-            tokens = torch.randint(self.model.vocab, (sum(self.sequences), self.seq_len + 1))
+            tokens = torch.randint(self.model.vocab, (sequences or sum(self.sequences), self.seq_len + 1))
         return tokens[:, :-1].contiguous(), tokens[:, 1:].contiguous()
 
     def _compare_passes(self, when: str, is_training: bool) -> None:
@@ -966,16 +980,6 @@ class _Comparison:
             raise UnsupportedModel(f"{name} is not finite, in plain PyTorch too")
         if not error <= _TOLERANCES[kind][self.halves.round] * max(size, floor):
             raise _Differs(f"{name} is off by {error / max(size, floor, 1e-30):.2%}")
-
-
-def _other_tensors(model: Model) -> dict[str, Tensor]:
-    """Its modules' buffers and plain attributes."""
-    return {
-        f"{path}.{name}": it
-        for path, module in model.module.named_modules()
-        for name, it in (*module.named_buffers(recurse=False), *vars(module).items())
-        if type(it) is Tensor and it.layout == torch.strided
-    }
 
 
 def _are_gates_of(gates_TK: Tensor, scores_TK: Tensor) -> bool:

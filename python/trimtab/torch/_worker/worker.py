@@ -22,6 +22,7 @@ from typing import Any, NoReturn
 import torch
 from torch import Tensor
 
+from .._arguments import in_order
 from .._experts import UnsupportedModel
 from .._layers import ListedLayer, StackedLayer
 from .._model import IGNORED_TARGET, Model
@@ -50,7 +51,8 @@ def predates_guard(job: dict[str, Any]) -> bool:
 
 
 def build(job: dict[str, Any], before_passes: Callable[[Model], None] | None = None) -> Model:
-    arguments = job["vocab"], job["args"], job["seed"], job["trial_seq_len"]
+    args = in_order(job["args"], job["key_order"]) if job.get("key_order") else job["args"]
+    arguments = job["vocab"], args, job["seed"], job["trial_seq_len"]
     with reporting_to(Report(1)):
         folder, saves_buffers = os.environ["TRIMTAB_CODE"], not job["predates_check"]
         return Model(folder, *arguments, saves_buffers=saves_buffers, before_passes=before_passes)

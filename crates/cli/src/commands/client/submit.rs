@@ -59,21 +59,19 @@ impl JobFile {
         code.map(|_| spec.name)
     }
 
-    fn parse(&self) -> Outcome<(JobSpec, Vec<String>)> {
+    fn parse(&self) -> Outcome<JobSpec> {
         let text = match self.text.get() {
             Some(text) => text,
             None => JobSpec::read_text(&self.path).map(|text| self.text.get_or_init(|| text)).bad_input()?,
         };
         let hosts = self.hosts.map(|hosts| format!("hosts={hosts}"));
-        let texts = Vec::from_iter(
-            [text].into_iter().chain(&self.sets).chain(&hosts).chain(self.fetched.get()).cloned(),
-        );
-        Ok((JobSpec::parse_file(&self.path, text, &texts[1..]).bad_input()?, texts))
+        let overrides = Vec::from_iter(self.sets.iter().chain(&hosts).chain(self.fetched.get()).cloned());
+        JobSpec::parse_file(&self.path, text, &overrides).bad_input()
     }
 
     /// The job's `init.path`, if that is no folder here and could be a model's name on the hub.
     pub fn hub_name(&self) -> Outcome<Option<HubName>> {
-        Ok(self.parse()?.0.init.and_then(|init| HubName::of(&init.path)))
+        Ok(self.parse()?.init.and_then(|init| HubName::of(&init.path)))
     }
 
     /// Fetches that model, and has the job start from it.
@@ -88,10 +86,11 @@ impl JobFile {
     }
 
     fn read_unprobed(&self, has_id: bool) -> Outcome<(JobSpec, Option<Code>, Asked)> {
-        let (spec, texts) = self.parse()?;
+        let spec = self.parse()?;
         let mut spec = if has_id { spec } else { spec.refuse_fork().bad_input()? };
         let code = spec.pack_code().bad_input()?;
-        Ok((spec, code, Asked { texts, has_other_keys: self.other_keys, has_id, is_admitted: false }))
+        let loads_weights = spec.init.is_some();
+        Ok((spec, code, Asked { loads_weights, has_other_keys: self.other_keys, has_id, is_admitted: false }))
     }
 }
 

@@ -57,6 +57,11 @@ pub(crate) async fn drive(term: &Arc<Term>, job: &JobId) -> Result<(), Deposed> 
             term.handle(Event::DriverStopped(job));
             return Ok(());
         }
+        let refusal = term.state().jobs[job].record.submission.job.spec.check_guard().err();
+        if let Some(refusal) = refusal {
+            driver.carry_out(Duty::Fail(refusal.to_string())).await?;
+            continue;
+        }
         let mut duties = VecDeque::from(match Plan::make(term, job).await? {
             Ok(plan) => term.handle(Event::Planned(plan.into())),
             Err(ending) => term.handle(Event::Ended(job, None, ending)),
