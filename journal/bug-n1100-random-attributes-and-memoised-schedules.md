@@ -14,3 +14,5 @@ That admitted a wrong model and refused other sound ones ([N1210, N1211](bug-n12
 `test_the_order_of_a_table_may_decide_which_part_gets_which_random_attribute` there is expected to fail.
 
 **Cost.** The trial of a model with such a schedule takes five more updates and two passes for each chunk.
+
+**Closed.** A job now [keeps the order of its tables](order-of-tables.md), and that test has become an ordinary one.

@@ -9,3 +9,5 @@
 ([N1210, N1211](bug-n1210-n1211-draws-that-were-made-alike.md)), so it was undone.
 
 **Test.** `test_a_random_buffer_that_also_follows_from_the_order_of_a_table_is_refused` in `python/tests/test_sound_models.py` is expected to fail.
+
+**Closed.** A job now [keeps the order of its tables](order-of-tables.md), and that test has become an ordinary one.

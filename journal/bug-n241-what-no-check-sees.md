@@ -15,3 +15,6 @@ A difference must also show in eight batches in a row, so rare data escapes. Lik
 **Tests.** `sequences_mixed_on_text` in `python/tests/test_research_late.py` shows the part that is fixed. `test_what_neither_the_trial_nor_the_guard_sees_matches_plain_pytorch` there is expected to fail.
 
 **Attacked.** A model that mixes sequences only on text and only in an evaluation was stopped.
+
+**Narrowed by one whole batch.** The trial now runs the plain model on as many short random sequences as a step has, within 65,536 tokens and its limits of time and memory, and compares the losses of the first and the last with those that they have alone.
+That refuses the model at the top. Gradients are not compared, since among so many tokens one is likely to change its expert by rounding, and a sound model would be refused. The expected failure now mixes large batches only if they are text.

@@ -21,3 +21,7 @@ The copies double the memory of a teacher outside the model. After such a change
 **What remains of N721.** The change is known only to the workers that made it. It goes unseen if the job restarts before the step that reads it, if only rare data reads it, or if it is in a module's attribute that the next step does not read.
 To fail the job for the change alone would also fail sound ones, whose code cannot be changed, and running its trial again [refuses sound changes too](bug-n681-changes-that-nothing-reads.md).
 A change in a step before the upgrade has left no trace in the saved state. `test_a_job_of_27ee6b40_is_stopped_if_it_restarts_before_a_step_reads_such_a_change` is expected to fail.
+
+**Closed by consent.** What remained cannot be seen, so such a job now fails before its next step unless it has `torch.allow_weaker_guard`. So does a job from before the guard, which sees even less.
+Its steps can still be exported and forked. The leader decides this when the job gets hosts, so it holds for a job that is resumed, restored, forked or merely running during the upgrade.
+`test_a_job_with_a_weaker_guard_goes_on_only_with_consent_and_with_its_tables_sorted` has replaced the expected failure.

@@ -84,6 +84,20 @@ fn a_wrong_result_is_fenced_off_and_published_before_the_next_generation() {
 }
 
 #[test]
+fn what_a_jobs_own_code_may_have_caused_marks_that_job_and_counts_against_no_host() {
+    for fault in [Fault::WrongResult, Fault::Corrupt].map(|kind| kind(host("b"), "an expert".into())) {
+        let state = &mut pool();
+        std::sync::Arc::make_mut(&mut state.job(&job()).record.submission.job).spec.model.code =
+            Some("code".into());
+        let orders = state.handle(Event::Ended(&job(), None, Ending::Faults(vec![(host("a"), fault)])));
+        let Order::Next(Duty::DiscardUncommittedStep { accused }) = &orders[0] else { panic!("no fence") };
+        let marked = state.jobs[&job()].record.fenced_and_accusing(accused).submission;
+        assert_eq!((marked.marks.accused(), marked.version), (&[host("b")].into(), 2));
+        assert!(state.register.quarantine().is_empty());
+    }
+}
+
+#[test]
 fn a_failed_link_is_probed_before_anybody_is_blamed() {
     let state = &mut pool();
     assert_eq!(orders_after_fault(state, Fault::Cut(host("b"))), ["investigate"]);
