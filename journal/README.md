@@ -145,7 +145,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [A4](bug-a4-restored-folders-vote.md) | Hosts with restored folders voted. |
 | [A7](bug-a7-a-leader-without-hosts.md) | A leader that was cut off from the hosts, but not from the store, led for ever. |
 | [A8](bug-a8-store-and-one-host.md) | Losing the store and one host stopped a job on two hosts until an operator came. |
-| [A9](bug-a9-restore-while-archiving.md) | `restore` failed when the job was archived again meanwhile. |
+| [A9](bug-a9-restore-while-archiving.md) | `restore` failed when the job was archived again meanwhile. **Gone:** its fix, since the archive is [append-only](append-only-archive.md). |
 | [A10](bug-a10-unsaved-revocation-shown.md) | The list of users showed a revocation that was not stored. |
 | [A11](bug-a11-lost-while-catching-up.md) | A whole job was reported as lost for a moment after the store had gone back. |
 | [C1, C5](bug-c1-c5-copied-clusters.md) | A copy of a cluster's folder was that cluster, and a folder without its layout was not. |
@@ -172,7 +172,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [D3, D7, K2](bug-d3-d7-k2-whose-a-folder-is.md) | Nothing said whose a folder was. |
 | [D4, X5](bug-d4-x5-delete-by-id.md) | `delete` deleted another job when one job's id was another's name. |
 | [D5](bug-d5-delete-before-the-archive.md) | A job that was deleted soon after it ended was in neither the pool nor the archive. |
-| [D6](bug-d6-a-pool-behind-the-archive.md) | A pool that was behind destroyed the newer archive of the same job. |
+| [D6](bug-d6-a-pool-behind-the-archive.md) | A pool that was behind destroyed the newer archive of the same job. **Gone:** its fix, since the archive is [append-only](append-only-archive.md). |
 | [D8](bug-d8-drain-during-an-import.md) | `drain` let hosts go that had every copy of a restore in progress. |
 | [D9](bug-d9-kept-step-with-a-log.md) | A kept step with a gradient log was garbage collected while two hosts were late. |
 | [D10](bug-d10-keep-every-raised.md) | Raising `save.keep_every` removed the newest step that the old value had kept. |
@@ -390,12 +390,12 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N818](bug-n818-a-data-root-that-hangs.md) | A server did not start while the mount of a data root hung or failed. |
 | [N819, N820](bug-n819-n820-steps-without-a-submission.md) | The steps of a job that had lost its submission were not safe. |
 | [N821](bug-n821-a-deletion-that-the-folder-missed.md) | The folder of a `run` took no other job if an earlier release had deleted its own. |
-| [N822](bug-n822-two-pools-remove-each-others-files.md) | Two pools that deleted one job at once left the archive without it. |
+| [N822](bug-n822-two-pools-remove-each-others-files.md) | Two pools that deleted one job at once left the archive without it. **Gone:** its fix, since the archive is [append-only](append-only-archive.md). |
 | [N823](bug-n823-a-copy-with-links-to-the-disks.md) | A copy of a cluster shared the disks that its links led to. |
 | [N824](bug-n824-disks-that-cannot-sync.md) | Jobs were called lost while their disks only refused to sync. |
 | [N825](bug-n825-kept-steps-behind-a-lost-manifest-are-not-repaired.md) | The kept steps behind a lost manifest were never repaired. |
 | [N826](bug-n826-kept-steps-behind-a-damaged-manifest.md) | Kept steps could not be read if every copy of the newest manifest was damaged. |
-| [N827](bug-n827-an-index-that-is-written-late.md) | An index that was written late replaced another pool's, with its kept steps. |
+| [N827](bug-n827-an-index-that-is-written-late.md) | An index that was written late replaced another pool's, with its kept steps. **Gone:** its fix, since the archive is [append-only](append-only-archive.md). |
 | [N828](bug-n828-a-kept-step-that-no-file-proves.md) | A job hung for good if a kept step was the newest that was left of it. |
 | [N830](bug-n830-a-restore-overwrites-the-archived-path.md) | A restore under other data roots overwrote the archived path of the job's data. |
 | [N831](bug-n831-another-user-claims-a-lost-job.md) | Any user who knew its job file could take a job that had lost its submission. |
@@ -427,7 +427,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N920](bug-n920-a-model-that-starves-its-own-host.md) | A healthy host was left out because the model that it loaded had many threads. |
 | [N921](bug-n921-a-finished-job-with-too-many-copies.md) | A finished job that asked for more copies than the pool had hosts kept all of them from being drained. |
 | [N922](bug-n922-witnesses-whose-syncs-take-ten-seconds.md) | A new leader never heard a witness whose syncs took 10 s. |
-| [N940, N941](bug-n940-n941-an-archive-writer-that-stops-for-long.md) | An archive's writer that stopped for ten minutes could take another pool's data. |
+| [N940, N941](bug-n940-n941-an-archive-writer-that-stops-for-long.md) | An archive's writer that stopped for ten minutes could take another pool's data. **Gone:** its fix, since the archive is [append-only](append-only-archive.md). |
 | [N942](bug-n942-a-lost-job-whose-owner-is-not-known.md) | Any user could take a lost job whose owner was not listed, and `fork` did not ask. |
 | [N943, N955](bug-n943-listings-that-pile-up.md) | With very many files, listings piled up and forks never ended. |
 | [N944, N954](bug-n944-n954-a-fork-that-is-lost-at-once.md) | A fork that lost its submission early lost its first step. |
@@ -504,7 +504,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1189](bug-n1189-a-new-leader-forgets-slow-hosts.md) | A new leader forgets which hosts were set aside as slow. |
 | [N1190, N1191](bug-n1190-n1191-two-ways-into-the-reserve.md) | A pause, or a second submission, took a disk's whole reserve. |
 | [N1192](bug-n1192-the-log-of-a-sought-step.md) | While a restored job waited for a later step, that step's snapshots and log were removed. |
-| [N1193](bug-n1193-an-archive-that-was-never-marked.md) | A pool that has never marked its archive marks the bare mount point. |
+| [N1193](bug-n1193-an-archive-that-was-never-marked.md) | A pool that has never marked its archive marks the bare mount point. **Gone:** its fix, since the archive is [append-only](append-only-archive.md). |
 | [N1194](bug-n1194-kept-steps-on-fewer-hosts.md) | A job that asked for more hosts than there are kept its steps in the disks' reserve. |
 | [N1195](bug-n1195-forwarding-to-an-old-address.md) | A server forwarded requests to the address in a lease that nobody renewed. |
 | [N1196](bug-n1196-a-fork-whose-manifest-is-away.md) | A deleted parent's returning history was removed while the fork's manifest was away. |
@@ -519,7 +519,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1144](bug-n1144-whole-forms-hold-up-repair.md) | Storing the whole forms of a paused job held up all repair. |
 | [N1145](bug-n1145-a-hung-listing-is-not-named.md) | A job that waited for a host whose listing hung did not name that host. |
 | [N1146](bug-n1146-an-archived-folder-that-is-gone.md) | A job whose whole folder was gone from the archive was not archived again. |
-| [N1147](bug-n1147-a-removal-that-arrives-late.md) | A removal from S3 that arrived after its retry took another pool's kept step. |
+| [N1147](bug-n1147-a-removal-that-arrives-late.md) | A removal from S3 that arrived after its retry took another pool's kept step. **Gone:** its fix, since the archive is [append-only](append-only-archive.md). |
 | [N1120](bug-n1120-a-token-among-the-arguments.md) | `init.path` took a hand-written model's weights although an argument named another token. |
 | [N1121](bug-n1121-run-and-an-earlier-trial.md) | `trimtab run` did not resume a job that an earlier trial had admitted. |
 | [N1122, N1123](bug-n1122-n1123-forks-that-wait-or-share-a-name.md) | A fork waited for hosts that could not come, and forks that were made at once shared a name. |
@@ -528,7 +528,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 | [N1126](bug-n1126-wandb-and-an-open-run.md) | `to_wandb` logged into whatever run the process had open. |
 | [N1127](bug-n1127-answers-that-nothing-closes.md) | With GLM's template, nothing that ends a tool call or an earlier answer had a loss. |
 | [N1148](bug-n1148-the-archive-is-checked-in-the-page-cache.md) | An archive in a folder was checked through the page cache. |
-| [N1149](bug-n1149-an-archive-that-is-not-mounted.md) | `delete` was confirmed into the bare mount point of the archive. |
+| [N1149](bug-n1149-an-archive-that-is-not-mounted.md) | `delete` was confirmed into the bare mount point of the archive. **Gone:** its fix, since the archive is [append-only](append-only-archive.md). |
 | [N1150](bug-n1150-what-a-restore-excuses.md) | `restore` excused the wrong files of a job that the pool still had. |
 | [N1220](bug-n1220-a-restore-that-fits-within-the-reserves.md) | A restore that fitted the disks failed after 60 s. |
 | [N1221](bug-n1221-a-restore-skipped-an-intact-manifest.md) | `restore --skip-damaged` succeeded although a kept step stayed lost that the archive had. |

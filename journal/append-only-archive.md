@@ -40,4 +40,10 @@ One history is still not covered there: a prune stops for over a day between tho
 ## The cost
 
 An update copies the newest step and the one before, besides the kept one, and those two now stay until a prune. That is up to three times the space.
+A small job that had kept four of its 462 steps left 61.6 MB, and 33.6 MB after a prune.
 Archiving only the kept step would avoid it, but a restore would begin earlier and could not be verified. Superseded files are not mended, since the pool no longer has them.
+
+## Checks
+
+`archive_writers.rs` and `test_s3_archive.py` kill a writer at each of its writes, and stop a writer or a prune while another pool goes on.
+By hand, one pool archived a running job 90 times in 50 s, beside 233 prunes and 14 restores in a second pool. None failed, and `verify` passed every restored job.

@@ -714,3 +714,17 @@ Its two further cases and `test_such_a_call_is_not_steered_and_changes_nothing`,
 ## Verdicts on the changes since `70367e4`
 
 Independent testers read these changes, and **accepted** each as at least as strict: those for N979, N986, N988, N1100, N1122 and N1196, the refactoring of `test_lost_own_models.py`, the fixture of `test_compiled_passes.py`, and the spare host of `separate_kernels.py`.
+
+## The append-only archive
+
+| Tests | Change |
+|---|---|
+| Those that give an existing cluster an archive, or use S3; `audit/pool.py` | They run `archive init` first. Two that go on without the archive give `--no-archive`. |
+| Those that named `STEP.json`, `spare-index` or `claim` | They use the files under `indices`, or an older release's index where they need a fixed name. |
+| Those that damage some archived file, and two scenarios that expect every file to be mended | They prune first, since superseded files are neither restored nor mended. |
+| `a_pool_that_is_behind_the_archive_or_keeps_fewer_steps_leaves_it_alone` | Its successor expects no refusal. It demands unchanged bytes, and that a fork of the other pool's kept step verifies. |
+| `a_later_step_replaces_the_index_and_the_files_of_an_earlier_one` | `only_a_prune_deletes_and_it_deletes_what_it_has_announced` counts the same files after a prune. |
+| The four of writers that stop before an index or a removal | Writers remove nothing now. `archive_writers.rs` stops a writer before its index, and a prune before its removals. The late removal on S3 is now a prune's. |
+| The four of `spare-index` | One damaged copy now needs no flag, and two need `--skip-damaged`. `archive init` adds the copies for an older archive. |
+| `an_archive_that_has_jobs_is_marked_before_the_pool_writes_to_it` | Servers mark nothing. `archive_marker.rs` demands that they write nothing, and replaces the expected failure of N1193. |
+| The expected failures of N1040, N1188 and N1223 | They pass. The first gives `--job-file`, and the last compares all the records that were archived. |
