@@ -11,20 +11,18 @@ VOCAB = 320
 
 
 def random_rope(draw, number):
-    stretched = dict(factor=draw.choice([2.0, 8.0]), original_max_position_embeddings=draw.choice([32, 512]))
-    return (
-        dict(rope_theta=draw.choice([100.0, 1e4, 1e6]))
-        | [
-            dict(rope_type="default"),
-            dict(
-                rope_type="yarn", mscale=1.0, mscale_all_dim=0.707, beta_fast=8, truncate=False, **stretched
-            ),
-            dict(rope_type="linear", factor=4.0),
-            dict(rope_type="yarn", **stretched),
-            dict(rope_type="llama3", low_freq_factor=1.0, high_freq_factor=4.0, **stretched),
-            dict(rope_type="yarn", attention_factor=1.3, beta_slow=2, **stretched),
-        ][number % 6]
-    )
+    stretched = {
+        "factor": draw.choice([2.0, 8.0]),
+        "original_max_position_embeddings": draw.choice([32, 512]),
+    }
+    return {"rope_theta": draw.choice([100.0, 1e4, 1e6])} | [
+        {"rope_type": "default"},
+        dict(rope_type="yarn", mscale=1.0, mscale_all_dim=0.707, beta_fast=8, truncate=False, **stretched),
+        {"rope_type": "linear", "factor": 4.0},
+        dict(rope_type="yarn", **stretched),
+        dict(rope_type="llama3", low_freq_factor=1.0, high_freq_factor=4.0, **stretched),
+        dict(rope_type="yarn", attention_factor=1.3, beta_slow=2, **stretched),
+    ][number % 6]
 
 
 def random_config(family, seed):
@@ -32,56 +30,60 @@ def random_config(family, seed):
     kv_heads, head_dim, layers = draw.randint(1, 2), 2 * draw.randint(4, 20), draw.randint(2, 3)
     heads, groups, dense_layers = kv_heads * draw.randint(1, 3), draw.randint(2, 3), draw.randint(0, 1)
     experts, top_k, is_odd = groups * draw.randint(3, 4), draw.randint(1, 3), seed % 2 == 1
-    keys = dict(
-        vocab_size=VOCAB,
-        hidden_size=draw.randint(24, 70),
-        intermediate_size=draw.randint(9, 140),
-        num_hidden_layers=layers,
-        num_attention_heads=heads,
-        num_key_value_heads=kv_heads,
-        head_dim=head_dim,
-        num_experts_per_tok=top_k,
-        rms_norm_eps=draw.choice([1e-6, 1e-3]),
-        tie_word_embeddings=draw.random() < 0.5,
-        rope_parameters=random_rope(draw, seed + BUILT_IN.index(family)),
+    keys = {
+        "vocab_size": VOCAB,
+        "hidden_size": draw.randint(24, 70),
+        "intermediate_size": draw.randint(9, 140),
+        "num_hidden_layers": layers,
+        "num_attention_heads": heads,
+        "num_key_value_heads": kv_heads,
+        "head_dim": head_dim,
+        "num_experts_per_tok": top_k,
+        "rms_norm_eps": draw.choice([1e-6, 1e-3]),
+        "tie_word_embeddings": draw.random() < 0.5,
+        "rope_parameters": random_rope(draw, seed + BUILT_IN.index(family)),
         # transformers gives this token's embedding no gradient.
-        pad_token_id=None,
-    )
-    width, shared = dict(moe_intermediate_size=draw.randint(9, 50)), draw.randint(1, 2)
-    grouped = width | dict(
-        n_routed_experts=experts,
-        n_shared_experts=shared,
-        first_k_dense_replace=dense_layers,
-        n_group=groups,
-        topk_group=draw.randint(1, groups - 1),
-        routed_scaling_factor=draw.uniform(1, 3),
-        norm_topk_prob=is_odd,
-    )
+        "pad_token_id": None,
+    }
+    width, shared = {"moe_intermediate_size": draw.randint(9, 50)}, draw.randint(1, 2)
+    grouped = width | {
+        "n_routed_experts": experts,
+        "n_shared_experts": shared,
+        "first_k_dense_replace": dense_layers,
+        "n_group": groups,
+        "topk_group": draw.randint(1, groups - 1),
+        "routed_scaling_factor": draw.uniform(1, 3),
+        "norm_topk_prob": is_odd,
+    }
     keys |= {
         "ernie4_5_moe": width
-        | dict(moe_num_experts=experts, moe_num_shared_experts=shared, moe_layer_start_index=dense_layers),
-        "glm4_moe": grouped | dict(head_dim=2 * head_dim, use_qk_norm=is_odd, attention_bias=not is_odd),
+        | {
+            "moe_num_experts": experts,
+            "moe_num_shared_experts": shared,
+            "moe_layer_start_index": dense_layers,
+        },
+        "glm4_moe": grouped | {"head_dim": 2 * head_dim, "use_qk_norm": is_odd, "attention_bias": not is_odd},
         "qwen3_moe": width
-        | dict(num_experts=experts, norm_topk_prob=is_odd, mlp_only_layers=[0] * dense_layers),
-        "olmoe": dict(num_experts=experts, norm_topk_prob=is_odd, hidden_size=heads * head_dim),
-        "mixtral": dict(num_local_experts=experts),
-        "granitemoe": dict(
-            num_local_experts=experts,
-            embedding_multiplier=draw.uniform(2, 12),
-            attention_multiplier=draw.uniform(0.05, 0.5),
-            residual_multiplier=draw.uniform(0.2, 0.8),
-            logits_scaling=draw.uniform(2, 6),
-        ),
+        | {"num_experts": experts, "norm_topk_prob": is_odd, "mlp_only_layers": [0] * dense_layers},
+        "olmoe": {"num_experts": experts, "norm_topk_prob": is_odd, "hidden_size": heads * head_dim},
+        "mixtral": {"num_local_experts": experts},
+        "granitemoe": {
+            "num_local_experts": experts,
+            "embedding_multiplier": draw.uniform(2, 12),
+            "attention_multiplier": draw.uniform(0.05, 0.5),
+            "residual_multiplier": draw.uniform(0.2, 0.8),
+            "logits_scaling": draw.uniform(2, 6),
+        },
         "deepseek_v3": grouped
-        | dict(
-            num_key_value_heads=heads,
-            qk_rope_head_dim=head_dim,
-            qk_nope_head_dim=draw.randint(3, 30),
-            v_head_dim=draw.randint(3, 40),
-            kv_lora_rank=draw.randint(8, 30),
-            q_lora_rank=draw.randint(8, 30) if is_odd else None,
-            rope_interleave=seed % 3 != 0,
-        ),
+        | {
+            "num_key_value_heads": heads,
+            "qk_rope_head_dim": head_dim,
+            "qk_nope_head_dim": draw.randint(3, 30),
+            "v_head_dim": draw.randint(3, 40),
+            "kv_lora_rank": draw.randint(8, 30),
+            "q_lora_rank": draw.randint(8, 30) if is_odd else None,
+            "rope_interleave": seed % 3 != 0,
+        },
     }[family]
     return AutoConfig.for_model(family, **keys)
 
