@@ -28,6 +28,7 @@ MOST = {
         "nodeSelector": {"kind": "compute"},
         "tolerations": [{"key": "spot", "operator": "Exists"}],
     },
+    "spotHosts": {"replicas": 9, "noticeSeconds": 110, "nodeSelector": {"kind": "spot"}},
     "servers": {"antiAffinity": "preferred", "extraArgs": ["--pool=lab"]},
     "etcd": {"replicas": 5},
     "data": {"s3Roots": ["s3://lab/data"]},
@@ -98,6 +99,18 @@ def test_the_servers_are_told_how_many_hosts_to_expect():
     (server,) = of["StatefulSet", "lab-server"]["spec"]["template"]["spec"]["containers"]
     (count,) = [it["valueFrom"] for it in server["env"] if it["name"] == "TRIMTAB_EXPECT_HOSTS"]
     assert of["ConfigMap", count["configMapKeyRef"]["name"]]["data"][count["configMapKeyRef"]["key"]] == "7"
+
+
+def test_spot_hosts_have_their_notice_and_neither_a_volume_nor_a_budget_nor_a_vote():
+    of = {(it["kind"], it["metadata"]["name"]): it for it in render(MOST)}
+    stable, spot = (of["StatefulSet", name]["spec"] for name in ("lab-host", "lab-spot"))
+    pod = spot["template"]["spec"]
+    assert {"--spot", "--notice=110", "--heartbeat-timeout=8"} <= set(pod["containers"][0]["args"])
+    assert "--spot" not in stable["template"]["spec"]["containers"][0]["args"]
+    assert (pod["terminationGracePeriodSeconds"], pod["nodeSelector"]) == (115, {"kind": "spot"})
+    assert "volumeClaimTemplates" not in spot and {"name": "state", "emptyDir": {}} in pod["volumes"]
+    assert ("PodDisruptionBudget", "lab-spot") not in of
+    assert of["ConfigMap", "lab"]["data"]["hosts"] == "4"
 
 
 def test_the_containers_form_a_pool_that_grows_and_survives_losing_pods(tmp_path):

@@ -37,6 +37,8 @@ pub enum Bug {
     PreparedStepIsNotReported,
     /// A host removes a file once it is done with it, although the manifest still names it.
     RemovesOnOneHostsView,
+    /// A generation places its copies as if spot hosts were stable.
+    TrustsSpotHosts,
 }
 
 #[cfg(feature = "sabotage")]

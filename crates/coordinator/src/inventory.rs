@@ -69,6 +69,8 @@ pub(crate) struct HostInventory {
     pub peer: Peer,
     pub domain: String,
     pub is_spot: bool,
+    /// Whether it is about to exit.
+    pub has_notice: bool,
     pub draining: bool,
     pub in_backoff: bool,
     /// The free space that it reported.
@@ -700,6 +702,7 @@ impl Inventory {
             peer: Peer { id: name.to_string().parse().unwrap(), address: "".into() },
             domain: name.to_string(),
             is_spot: false,
+            has_notice: false,
             draining: false,
             in_backoff: false,
             free_bytes: 0,

@@ -26,7 +26,7 @@ use super::leader_link::{LeaderLink, OutputLink};
 use super::vitals::{self, ComputeMeter};
 use super::{Host, saver::Saver};
 use crate::chunk_reader::{ChunkReader, ReadError};
-use trimtab_job::placement::SavePlan;
+use crate::save_orders::SaveOrders;
 use trimtab_protocol::{Assignment, Fault, Report};
 use trimtab_train::{Checkpoint, Checks, Compute, Resident, StepOutput, Trainer};
 
@@ -45,6 +45,7 @@ struct Start {
     chunks: BTreeMap<u32, Bytes>,
     resident: Resident,
     checks: Checks,
+    save_orders: SaveOrders,
     /// Says when this host's experts are at work. With a gradient log, it also lends the saved step's chunks to the saver.
     serving: oneshot::Sender<Vec<HashedChunk>>,
 }
@@ -75,10 +76,12 @@ async fn take_part(host: Arc<Host>, assignment: Assignment, mut leader: LeaderLi
     let outside = assignment.state_copysets.iter().flatten().filter(|peer| !members.contains(peer));
     *host.outside_meters.lock() = outside.map(|peer| (peer.id.clone(), Default::default())).collect();
     let reporting = vitals::report(leader.generation.clone(), leader.reports.clone(), &mesh, &meter, &host);
+    let answering = leader.save_orders.clone().answer(leader.generation.clone(), leader.reports.clone());
     let outcome = tokio::select! {
         biased;
         outcome = test_and_train(&host, &assignment, &mesh, &meter, &mut leader) => outcome,
         never = reporting => match never {},
+        never = answering, if *rank == 0 => match never {},
     };
     if let Err(fault) = outcome {
         tracing::info!(job = %assignment.generation.job, generation = assignment.generation.number, "giving up the generation: {fault}");
@@ -150,6 +153,7 @@ async fn train_and_save(
         serving,
         chunks,
         resident,
+        save_orders: leader.save_orders.clone(),
         checks: Checks {
             seed: assignment.mesh_id,
             confirm_step: assignment.confirm_step,
@@ -211,7 +215,7 @@ async fn train(
     assignment: Arc<Assignment>,
     communicator: Communicator,
     compute: Compute,
-    Start { chunks, resident, checks, serving }: Start,
+    Start { chunks, resident, checks, save_orders, serving }: Start,
     computed: mpsc::Sender<Computed>,
     printed: OutputLink,
 ) -> Result<(), Fault> {
@@ -225,7 +229,8 @@ async fn train(
     let mut trainer = starting.await.map_err(fault)?;
     trainer.set_checks(checks);
     trainer.leave_state_in(resident);
-    let has_log = SavePlan::new(job, members.len()).has_log();
+    trainer.announce_updates(save_orders.computed_step.clone());
+    let has_log = assignment.save_plan.has_log();
     if has_log {
         trainer.log_gradients();
     }
@@ -242,11 +247,14 @@ async fn train(
         trainer.note_save_wait(waiting_since.elapsed());
         let quiet = trainer.next_lull();
         let mut step = pin!(trainer.step());
-        // Both would use the network at once, and the next step cannot begin without its weights.
+        // Both would use the network at once, and the next step cannot begin without its weights. A generation's first
+        // step does not wait for that, since faults may leave it little time.
+        let may_wait = held.is_some() && number > *saved_step + 2;
         let early = tokio::select! {
             biased;
-            output = &mut step, if held.is_some() => Some(output),
-            () = quiet, if held.is_some() => None,
+            output = &mut step, if may_wait => Some(output),
+            () = quiet, if may_wait => None,
+            () = save_orders.given(), if may_wait => None,
             else => None,
         };
         if let Some(held) = held.take() {
@@ -266,6 +274,8 @@ async fn train(
             break;
         }
     }
+    // No update will follow that the saver could wait for.
+    save_orders.computed_step.send_replace(u64::MAX);
     if let Some(held) = held {
         let _ = computed.send(held).await;
     }

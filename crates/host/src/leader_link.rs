@@ -5,12 +5,13 @@ use tokio::time::{Instant, timeout_at};
 use trimtab_model::Engine;
 use trimtab_protocol::{CommitAck, GenerationId, Report};
 
+use crate::save_orders::SaveOrders;
+
 pub(super) struct LeaderLink {
     pub generation: GenerationId,
     pub reports: mpsc::Sender<(GenerationId, Report)>,
     pub commit_acks: mpsc::Receiver<CommitAck>,
-    /// Whether the leader has ordered a save.
-    pub must_save: watch::Receiver<bool>,
+    pub save_orders: SaveOrders,
     /// Whether the leader has said that the saved step has its copies again.
     pub is_repaired: watch::Receiver<bool>,
     /// When the first step begins even if it has not.

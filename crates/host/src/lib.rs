@@ -5,6 +5,7 @@
 //!   events while it is away, and rejoin without a special recovery.
 //! - It works for at most one generation, and abandons it as soon as it loses its connection to the leader.
 //! - It serves its files whether or not there is a leader.
+//! - After a notice it goes on as before, until the leader lets it leave, the time is up, or it has no leader.
 //! - A job loads, trains and saves in [`job_process`], which the host can kill. Only bounded replays of logs run here.
 
 mod checkup;
@@ -23,6 +24,7 @@ mod python;
 mod recompute;
 mod replay_service;
 mod retention;
+mod save_orders;
 mod saver;
 mod segments;
 mod state_writer;
@@ -31,11 +33,11 @@ mod vitals;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::select_all;
+use futures::{FutureExt, future::select_all};
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 use trimtab_checkpoint::files::{self, BlobStore, Disk, FileClient};
 use trimtab_net::ConnectionError::{NotTrimtab, Version, WrongSecret};
@@ -83,6 +85,16 @@ pub struct HostConfig {
 
 /// Runs a host on `acceptor`, which `config.info` advertises, until the future is dropped.
 pub async fn serve(config: HostConfig, acceptor: Acceptor) {
+    serve_until_notice(config, acceptor, std::future::pending().boxed()).await;
+}
+
+/// Like [`serve`], but when `notice` yields a time, the host uses at most that to hand over, and then returns.
+pub async fn serve_until_notice(
+    config: HostConfig,
+    acceptor: Acceptor,
+    notice: futures::future::BoxFuture<'static, Duration>,
+) {
+    let exits_at = notice.map(|notice| Instant::now() + notice).shared();
     let HostConfig { info, servers, endpoint, disk, machine, python, job_program } = config;
     assert!(!servers.is_empty(), "a host needs the address of a server");
     let disk_meter = Meter::default();
@@ -117,6 +129,7 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
             });
             let ((sender, receiver), leader, _) = tokio::select! {
                 biased;
+                _ = exits_at.clone() => return,
                 accepted = select_all(calls) => accepted,
                 never = supervisor.idle() => match never {},
             };
@@ -126,19 +139,24 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
             let standbys = servers.iter().enumerate().filter(|(index, _)| *index != leader);
             let calls = standbys
                 .map(|(_, server)| Box::pin(call_standby(endpoint, server, &hello, roll_call.subscribe())));
+            let free_bytes = || starter.free_memory_bytes();
             tokio::select! {
                 biased;
-                () = send_with_pulses(sender, outbox, info.heartbeat_timeout, &disk_meter, || starter.free_memory_bytes()) => {}
+                () = send_with_pulses(sender, outbox, info.heartbeat_timeout, &disk_meter, free_bytes, exits_at.clone()) => {}
                 () = follow_orders(&mut supervisor, receiver, reports, &mut last_work, &roll_call) => {}
                 _ = async { select_all(calls).await }, if servers.len() > 1 => deposed = Some(leader),
             }
             supervisor.stop();
+            if exits_at.peek().is_some() {
+                return;
+            }
             tracing::info!(host = %info.peer.id, "lost the leading server; looking for one");
         }
     };
     tokio::select! {
         biased;
         () = follow => {}
+        () = exits_at.clone().then(sleep_until) => tracing::warn!("the notice has run out before all was handed over"),
         () = accept(acceptor, &endpoint, &blob_store, &mesh_listener, &lender, &starter) => {}
         () = blob_store.scrub() => {}
     }
@@ -277,6 +295,7 @@ async fn follow_orders(
                     Some(Order::Stop(id)) if last_work.rank.as_ref().is_some_and(|it| it.generation == *id) => {
                         last_work.worked_at = None;
                     }
+                    Some(Order::Leave) => return,
                     Some(Order::CallStandbys) => {
                         roll_call.send_replace(Instant::now() + CALL_STANDBYS_FOR);
                         continue;

@@ -102,19 +102,22 @@ impl Ticker {
     }
 }
 
-/// Sends a host's `reports` in order, and its pulses between them. Ends when either end does.
+/// Sends a host's `reports` in order, and its pulses and its notice between them. Ends when either end does.
 pub(crate) async fn send_with_pulses(
     mut sender: Sender,
     mut reports: mpsc::Receiver<(GenerationId, Report)>,
     heartbeat_timeout: Duration,
     disk: &Meter,
     free_memory_bytes: impl Fn() -> u64,
+    exits_at: impl Future<Output = Instant>,
 ) {
+    let mut exits_at = std::pin::pin!(futures::FutureExt::fuse(exits_at));
     let mut ticker = Ticker::new(heartbeat_timeout / BEATS_PER_TIMEOUT);
     disk.take();
     loop {
         let message = tokio::select! {
             biased;
+            at = &mut exits_at => FromHost::Leaving(at - Instant::now()),
             (elapsed, stopped) = ticker.tick() => {
                 let (sync, memory_bytes) = (disk.sync_time(), free_memory_bytes());
                 FromHost::Pulse(Pulse { elapsed, stopped, disk: disk.take(), sync, memory_bytes })

@@ -29,7 +29,9 @@ pub(super) struct ReplayService {
 
 impl ReplayService {
     pub fn new(files: FileClient, platform: Platform, threads: usize) -> Self {
-        let turns = Semaphore::new(threads.clamp(1, REPLAYS_AT_ONCE_MAX));
+        // A host without threads trains nothing, and may keep the copies of many others.
+        let turns = if threads == 0 { REPLAYS_AT_ONCE_MAX } else { threads.min(REPLAYS_AT_ONCE_MAX) };
+        let turns = Semaphore::new(turns);
         let platform = Platform { compute_nice: platform.compute_nice + NICE_BELOW_TRAINING, ..platform };
         Self { files, platform, turns, last: Mutex::default() }
     }

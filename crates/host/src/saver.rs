@@ -8,7 +8,7 @@
 //! 3. The coordinator swaps the job's record. Only then are the step, and those skipped before it, visible.
 //! 4. The commit ack travels down the tree. With it go the files that a host is done with and the manifest still names.
 //!
-//! Until a generation has saved a step, rank 0 tells all hosts after each skipped one whether the leader wants the next saved.
+//! Hosts keep a skipped step's chunks until rank 0 says whether the leader wants it saved after all; see `save_orders.rs`.
 //!
 //! Invariant: no file is written before the commit ack for the previous saved step has come, and the file's name
 //! says which step that was. Every file therefore proves a commit, which is how a lost store is rebuilt.
@@ -81,8 +81,6 @@ pub(super) struct Saver<'a> {
     communicator: Communicator,
     /// The last step that was committed.
     saved_step: u64,
-    /// Whether all hosts have heard that the next step is to be saved out of turn.
-    must_save: bool,
     state_writer: StateWriter<'a>,
     drop_log: DropLog<'a>,
     /// Stores files within the job's limit on each disk.
@@ -106,7 +104,6 @@ impl<'a> Saver<'a> {
             assignment,
             communicator,
             saved_step: assignment.saved_step,
-            must_save: false,
             state_writer: StateWriter::new(host, files.clone(), assignment),
             drop_log: DropLog::resume(assignment),
             files,
@@ -135,30 +132,34 @@ impl<'a> Saver<'a> {
         if let Some(meter) = &machine.memory_meter {
             (machine.tune_allocator)(step, meter);
         }
-        let is_saved = std::mem::take(&mut self.must_save) || step == self.next_saved_after(self.saved_step);
+        let is_due = step == self.next_saved_after(self.saved_step);
         let (report, drops) = self.log_drops(report).await?;
         let hashes = chunks.iter().map(|&(index, _, hash)| (index, hash)).collect();
         self.state_writer.add_gradients(gradients);
-        let files = match Some(chunks).filter(|_| is_saved) {
-            Some(chunks) => Some(self.write_own_files(step, chunks).await?),
-            None => None,
+        let (files, skipped_chunks) = match is_due {
+            true => (Some(self.write_own_files(step, chunks).await?), None),
+            false => (None, Some(chunks)),
         };
 
         let acknowledgement = encode(&Acknowledgement { step, report, drops, hashes, files });
-        let mut committed = Bytes::new();
-        if let Some(acknowledgements) = self.communicator.gather(acknowledgement).await.map_err(link_fault)? {
-            let files = self.check_step(step, summary, &acknowledgements).await?;
-            if is_saved {
-                committed = encode(&self.commit(step, files, leader).await?);
+        // Only rank 0 has these.
+        let mut all_files = match self.communicator.gather(acknowledgement).await.map_err(link_fault)? {
+            Some(acknowledgements) => Some(self.check_step(step, summary, &acknowledgements).await?),
+            None => None,
+        };
+        if let Some(chunks) = skipped_chunks {
+            let is_wanted = all_files.is_some() && leader.save_orders.wants(step, self.saved_step).await;
+            if !decode::<bool>(&self.communicator.broadcast(encode(&is_wanted)).await.map_err(link_fault)?)? {
+                return Ok(None);
             }
+            let files = encode(&self.write_own_files(step, chunks).await?);
+            let gathered = self.communicator.gather(files).await.map_err(link_fault)?;
+            all_files = gathered.map(|all| all.iter().map(|files| decode(files)).collect()).transpose()?;
         }
-        if !is_saved {
-            if self.saved_step == self.assignment.saved_step {
-                let order = encode(&*leader.must_save.borrow());
-                self.must_save = decode(&self.communicator.broadcast(order).await.map_err(link_fault)?)?;
-            }
-            return Ok(None);
-        }
+        let committed = match all_files {
+            Some(files) => encode(&self.commit(step, files, leader).await?),
+            None => Bytes::new(),
+        };
         let Committed { commit_ack, still_named } =
             decode(&self.communicator.broadcast(committed).await.map_err(link_fault)?)?;
         if commit_ack.step != step {
@@ -169,6 +170,7 @@ impl<'a> Saver<'a> {
         }
         self.retention.retire_released(&still_named, self.saved_step, step);
         self.saved_step = step;
+        leader.save_orders.note_saved(step);
         Ok(Some(commit_ack))
     }
 

@@ -34,6 +34,7 @@ const HOST_COLUMNS = {
   Job: (host) => host.job && jobLink(host.job),
   Address: (host) => element("code", host.address),
   "Failure domain": (host) => host.failure_domain,
+  Kind: (host) => (host.spot ? "spot" : "stable"),
   Memory: (host) => format.bytes(host.memory_bytes),
   Stored: (host) => format.bytes(host.stored_bytes),
   "Free disk": (host) => format.bytes(host.disk_free_bytes),

@@ -443,6 +443,8 @@ pub struct HostStatus {
     pub address: Option<String>,
     /// Its machine or rack.
     pub failure_domain: Option<String>,
+    /// Whether it is a spot host, which may vanish with its disk.
+    pub spot: bool,
     /// Memory that a job may use.
     pub memory_bytes: Option<u64>,
     /// Free space on its disk.

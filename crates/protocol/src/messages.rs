@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use trimtab_checkpoint::files::{FileId, Peer, Source};
 use trimtab_checkpoint::saved::{Manifest, Site};
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_job::placement::Placement;
+use trimtab_job::placement::{Placement, SavePlan};
 use trimtab_job::{DataRoots, Job, SelfTest};
 use trimtab_net::Sender;
 use trimtab_net::collectives::MeshOptions;
@@ -109,12 +109,23 @@ pub enum Order {
     Stop(GenerationId),
     /// Sent to rank 0, which broadcasts it to the other ranks.
     Committed(GenerationId, CommitAck),
-    /// Likewise. If the generation has saved nothing yet, it saves its next step, whatever `save.every` says.
-    Save(GenerationId),
     /// Likewise. The step that the generation starts from has its copies again.
     Repaired(GenerationId),
+    /// Sent to every rank, because the generation is about to end.
+    Save(GenerationId, SaveOrder),
+    /// The answer to a notice: nothing depends on this host any more, so it may exit.
+    Leave,
     /// Call the other servers for some seconds, so that each can count the hosts that reach it. If one has taken the lead, go there.
     CallStandbys,
+}
+
+/// Asks for one more saved step, whatever `save.every` says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SaveOrder {
+    /// The newest step that was saved when the order was given.
+    pub saved_step: u64,
+    /// Whether to save the newest step that is finished, and not to wait for the one in progress.
+    pub is_urgent: bool,
 }
 
 /// From a host to the leader.
@@ -129,6 +140,10 @@ pub enum Report {
     /// From every rank, in place of training, if the job has its own code and the assignment has no reference.
     SelfTested(SelfTest),
     Failed(Fault),
+    /// From rank 0, in answer to an urgent [`SaveOrder`]: no later step than this is finished.
+    NothingToSave {
+        saved_step: u64,
+    },
     /// Once from every rank: each expert that it holds has processed tokens in this generation.
     Serving,
     /// From any rank: lines that the job's own code has printed, for the job's log, and the last step that they may come from.
@@ -159,6 +174,7 @@ pub struct Assignment {
     /// The expert-parallel groups, and the owner of each chunk.
     pub placement: Arc<Placement>,
     pub rank: usize,
+    pub save_plan: SavePlan,
     /// The hosts that store this host's history, starting with itself.
     pub copyset: Vec<Peer>,
     /// The copysets that its chunks are dealt to. The first is `copyset`.

@@ -66,4 +66,6 @@ pub struct Vitals {
 pub enum FromHost {
     Pulse(Pulse),
     Report(GenerationId, Report),
+    /// It has been given notice, and exits within this time.
+    Leaving(Duration),
 }

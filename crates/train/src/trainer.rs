@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use trimtab_data::{Batches, Dataset, Heldout};
 use trimtab_job::placement::{Chunks, Holders, Placement, Speeds};
 use trimtab_job::{BatchLayout, Job};
@@ -40,6 +40,7 @@ pub struct Trainer {
     pub(crate) speeds: Speeds,
     pub(crate) speculation: Speculation,
     pub(crate) lull: Arc<Notify>,
+    pub(crate) computed_step: watch::Sender<u64>,
 }
 
 impl Trainer {
@@ -90,6 +91,7 @@ impl Trainer {
             speeds: Speeds::of_placement(&context.placement),
             speculation: Speculation::default(),
             lull: Arc::default(),
+            computed_step: watch::Sender::default(),
             context,
         })
     }
@@ -136,6 +138,11 @@ impl Trainer {
     /// Completes when the next step leaves the network quiet for a while, which is the time to save the last step.
     pub fn next_lull(&self) -> impl Future<Output = ()> + use<> {
         self.lull.clone().notified_owned()
+    }
+
+    /// Sends each step's number once its gradients are complete, before its update waits for the saver.
+    pub fn announce_updates(&mut self, computed_step: watch::Sender<u64>) {
+        self.computed_step = computed_step;
     }
 
     /// Completes once every expert that this host holds has processed tokens, or else with the first step.

@@ -24,7 +24,19 @@ hosts:
   # That is why it is off. There is no gain to measure. Turn it on if other users bring their own models. See
   # journal/sandbox.md.
   sandbox: false
+  # How long a pod that is stopped may take to have finished work saved.
+  noticeSeconds: 25
   extraArgs: []
+  nodeSelector: {}
+  tolerations: []
+
+# Further hosts, for nodes that can be taken back. They have no volume, and share `sandbox`, `antiAffinity` and `extraArgs`
+# with `hosts`, which keep a copy of all that they save.
+spotHosts:
+  replicas: 0
+  cpus: 8
+  memory: 32Gi
+  noticeSeconds: 25
   nodeSelector: {}
   tolerations: []
 

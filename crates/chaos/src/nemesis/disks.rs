@@ -95,7 +95,8 @@ impl<T: Testbed> Nemesis<'_, T> {
 
     /// No allowance is made for this disk's copies: nothing may depend on a drained host.
     pub(super) fn drain_and_remove(&mut self, host: Node) -> Option<Remedy> {
-        if !self.calm {
+        // Orders go by a host's first name, which a spot host may have lost.
+        if !self.calm || self.testbed.spot_hosts().contains(&host) {
             return None;
         }
         let drained = self.testbed.order(Order::Drain(host), HEALING_LIMIT_MS);
@@ -107,7 +108,7 @@ impl<T: Testbed> Nemesis<'_, T> {
         Some(Remedy { order: Some(Order::Undrain(host)), complaint, ..remedy })
     }
 
-    fn replace_sparing_last_copies(
+    pub(super) fn replace_sparing_last_copies(
         &mut self,
         hosts: &[Node],
         spoil: impl Fn(Files, &mut Rng) -> Files,

@@ -110,6 +110,12 @@ pub enum Fault {
     SlowStutteringLeader,
     /// Nothing reads the leading server's log.
     SlowLog,
+    /// A host gets SIGTERM, and is started again later.
+    HostGetsNotice,
+    /// One, some or all spot hosts vanish with their disks, and never return.
+    SpotHostsVanish,
+    /// The same, before a notice has run out.
+    NoticeEndsEarly,
 }
 
 impl Fault {
@@ -173,6 +179,9 @@ impl Fault {
         Self::SlowStutteringLeader,
         Self::SlowLog,
     ];
+
+    /// Faults of a cluster that has spot hosts.
+    pub const SPOT: [Self; 3] = [Self::HostGetsNotice, Self::SpotHostsVanish, Self::NoticeEndsEarly];
 
     /// Whether a cluster with this one fault must go on saving steps before it is undone.
     pub fn is_survivable(self) -> bool {
@@ -311,6 +320,9 @@ impl<T: Testbed> Nemesis<'_, T> {
             Fault::SlowStutteringHost => self.sicken(host, Ailment::Stutter),
             Fault::SlowStutteringLeader => self.sicken(leader, Ailment::Stutter),
             Fault::SlowLog => self.sicken(leader, Ailment::BlockedLog),
+            Fault::HostGetsNotice => self.stop_with_notice(host),
+            Fault::SpotHostsVanish => self.take_spot_hosts(false),
+            Fault::NoticeEndsEarly => self.take_spot_hosts(true),
         }
     }
 

@@ -9,6 +9,7 @@ mod fault;
 mod links;
 mod recorder;
 mod slow;
+mod spot;
 mod store;
 mod testbed;
 
@@ -17,6 +18,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::files::{File, FileId};
 
+pub(crate) use copies::scarcest_file;
 pub use fault::Fault;
 pub use recorder::Recorder;
 pub use slow::Ailment;

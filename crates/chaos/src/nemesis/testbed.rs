@@ -214,6 +214,24 @@ pub trait Testbed {
         false
     }
 
+    /// The hosts that were started with `--spot`.
+    fn spot_hosts(&self) -> Range<Node> {
+        0..0
+    }
+
+    /// Sends a host SIGTERM, after which it has so long. Says whether it got that.
+    fn give_notice(&mut self, _host: Node, _notice_ms: u64) -> bool {
+        false
+    }
+
+    /// Whether a host that was given notice has ended.
+    fn has_exited(&self, _host: Node) -> bool {
+        false
+    }
+
+    /// Has a stopped spot host start under a new id, as another machine would.
+    fn replace_machine(&mut self, _host: Node) {}
+
     /// The server that holds the lease, or else the first.
     fn leader(&self) -> Node {
         let lease: Option<Value> =

@@ -35,6 +35,8 @@ pub struct Process {
     pub busy_until_ms: u64,
     /// It gets turns only between the stops of an [`Ailment::Stutter`].
     pub stutters: bool,
+    /// It has been given notice.
+    pub may_exit: bool,
     runtime: Runtime,
     main: JoinHandle<()>,
     clock_ms: u64,
@@ -42,7 +44,7 @@ pub struct Process {
 }
 
 impl Process {
-    /// Starts `main`, which should never return.
+    /// Starts `main`, which should not return without a notice.
     pub fn start(life: Life, main: impl Future<Output = ()> + Send + 'static) -> Self {
         let mut builder = Builder::new_current_thread();
         builder.enable_time().start_paused(true);
@@ -62,10 +64,16 @@ impl Process {
             frozen: false,
             busy_until_ms: 0,
             stutters: false,
+            may_exit: false,
             runtime,
             main,
             has_work: true,
         }
+    }
+
+    /// Whether its `main` has returned.
+    pub fn has_exited(&self) -> bool {
+        self.main.is_finished()
     }
 
     /// When it next needs a turn, unless an event rouses it sooner.
@@ -98,6 +106,6 @@ impl Process {
         });
         RUNNING.set(None);
         (self.clock_ms, self.has_work) = (now_ms.max(self.clock_ms) + 1, false);
-        assert!(!self.main.is_finished(), "the process on node {} has exited", self.life.node);
+        assert!(self.may_exit || !self.has_exited(), "the process on node {} has exited", self.life.node);
     }
 }

@@ -18,7 +18,7 @@ use trimtab_launcher::process::machine_name;
 use trimtab_protocol::HostInfo;
 
 use super::daemon::{Daemon, check_reachable, host_and_port, keep_folder, listen};
-use super::{block_on, job_process};
+use super::{block_on, job_process, notice};
 use crate::process::{cgroup, memory};
 
 /// A folder that is missing is about to be put back.
@@ -47,6 +47,9 @@ pub struct Args {
     // hosts with room for a whole copy. Turn it on for every machine that can be taken back. See journal/spot-hosts.md.
     #[arg(long)]
     spot: bool,
+    /// After SIGTERM, take at most this long to have finished work saved and to hand over last copies. A second signal ends it at once
+    #[arg(long, value_name = "SECONDS", default_value_t = 25, value_parser = clap::value_parser!(u64).range(..=86_400))]
+    notice: u64,
     /// Threads to train on [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -169,8 +172,15 @@ async fn serve(args: Args) -> Outcome {
     let config = HostConfig { info, servers: args.servers, endpoint, disk, machine, python, job_program };
     // A listing syncs the files that a restore has put in the place of durable ones.
     let sync = async || drop(files.listing(None).await);
+    let (notice, second_signal) = notice::listen()?;
+    let notice = Box::pin(async move {
+        notice.await;
+        tracing::info!("given notice; leaving within {} s", args.notice);
+        Duration::from_secs(args.notice)
+    });
     tokio::select! {
-        () = host::serve(config, acceptor) => Ok(()),
+        () = host::serve_until_notice(config, acceptor, notice) => Ok(()),
+        () = second_signal => Ok(()),
         outcome = keep_folder(identity, sync) => outcome,
         // An account has as few as 128 inotify instances, which the hosts of a crowded machine must not use up.
         never = on_foreign_writes(&args.daemon.dir, &files, args.nice == 0, sync) => match never {},

@@ -28,6 +28,7 @@ pub fn program(memory_limit_bytes: u64, folder: PathBuf, capacity_bytes: Option<
 }
 
 pub async fn run() -> Outcome {
+    super::notice::leave_to_the_host();
     // Lists of processes would otherwise call it "exe".
     let _ = rustix::thread::set_name(c"trimtab-job");
     let _ = std::fs::write("/proc/self/oom_score_adj", OOM_SCORE);

@@ -9,6 +9,7 @@ mod etcd;
 mod exec;
 mod host;
 mod job_process;
+mod notice;
 mod recover_etcd;
 mod run;
 mod server;

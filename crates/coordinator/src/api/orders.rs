@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tokio::time::{Instant, timeout_at};
 use trimtab_checkpoint::JobId;
 use trimtab_job::Job;
 
@@ -119,7 +120,23 @@ impl Leader {
                 return Ok(());
             }
         }
+        if desired_state == DesiredState::Pause && self.term.state().jobs.contains_key(id) {
+            self.save_finished_work(id).await;
+        }
         self.set_desired_state_if(id, desired_state, |_| Ok(())).await
+    }
+
+    /// Waits, for a bounded time, until the job has saved the steps that it has finished.
+    async fn save_finished_work(&self, id: &JobId) {
+        let mut progress = self.term.progress();
+        self.term.handle(Event::Pausing(id));
+        let deadline = || self.term.state().jobs[id].live.pause_waits_until();
+        let wait = async {
+            while let Some(deadline) = deadline().filter(|deadline| Instant::now() < *deadline) {
+                let _ = timeout_at(deadline, progress.changed()).await;
+            }
+        };
+        self.term.over.run_until_cancelled(wait).await;
     }
 
     /// Deletes a job, unless it has not ended, or has saved another step than the one that is `archived`. Both are judged

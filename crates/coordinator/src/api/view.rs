@@ -13,7 +13,7 @@ use utoipa::ToSchema;
 
 use crate::record::{DesiredState, JobRecord, Recovery, Submission};
 use crate::state::health::Stall;
-use crate::state::jobs::suitability::lack_of_racks;
+use crate::state::jobs::suitability::{lack_of_racks, stable_holders};
 use crate::state::{Copies, JobEntry, State};
 use crate::tasks::jobs::restore::describe_search;
 
@@ -23,6 +23,8 @@ pub(super) const TOO_FEW_DISKS: &str = "too few hosts could store the last chang
                                         room on their disks, or forget those that are gone for good";
 const RESTATED: &str = "data was lost: no host has its newest submission, so settings that were changed may be as before; \
                         submit it again";
+const NO_STABLE_HOST: &str = "it needs a stable host with room for a copy of its steps, and none is there; start a host \
+                              without --spot";
 const NAMED_PEERS_MAX: usize = 4;
 
 /// The state of a job.
@@ -169,7 +171,7 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
         DesiredState::Run if live.is_unwitnessed || search.is_some() => (JobState::Stalled, lost()),
         DesiredState::Run => match lack_of_racks(state, id, Instant::now()) {
             Some(why) if live.blocked.is_none() => (JobState::Stalled, Some(why)),
-            _ => state_of_a_runnable_job(entry, trainers),
+            _ => state_of_a_runnable_job(state, entry, trainers),
         },
     };
     let set_back = register
@@ -222,7 +224,11 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
     })
 }
 
-fn state_of_a_runnable_job(entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> (JobState, Option<String>) {
+fn state_of_a_runnable_job(
+    state: &State,
+    entry: &JobEntry,
+    trainers: &BTreeSet<&HostId>,
+) -> (JobState, Option<String>) {
     let JobEntry { record, live, .. } = entry;
     let trouble = live
         .trouble
@@ -239,6 +245,12 @@ fn state_of_a_runnable_job(entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> (J
     let refusal = left_out.first_key_value().map(|(host, why)| format!("host {host} is left out: {why}"));
     if !live.grant.is_empty() {
         return (JobState::Running, refusal.or_else(|| live.note.clone()));
+    }
+    let waiting = if record.generation > 0 { JobState::Stalled } else { JobState::Queued };
+    let has_spot_trainers = trainers.iter().any(|id| state.hosts[*id].is_spot());
+    if has_spot_trainers && stable_holders(state).all(|id| live.full_disks.has(id)) {
+        let full = live.full_disks.describe().map_or_else(String::new, |why| format!("; {why}"));
+        return (waiting, Some(format!("{NO_STABLE_HOST}{full}")));
     }
     let job = &record.submission.job;
     let usable = trainers.len() - left_out.keys().filter(|host| trainers.contains(*host)).count();
@@ -259,8 +271,7 @@ fn state_of_a_runnable_job(entry: &JobEntry, trainers: &BTreeSet<&HostId>) -> (J
     let too_few = format!(
         "it needs {needed} hosts (min_hosts, save.copies) and {usable} can take it; start more hosts"
     );
-    let state = if record.generation > 0 { JobState::Stalled } else { JobState::Queued };
-    (state, Some(refusal.map_or(too_few.clone(), |refusal| format!("{too_few}; {refusal}"))))
+    (waiting, Some(refusal.map_or(too_few.clone(), |refusal| format!("{too_few}; {refusal}"))))
 }
 
 /// Names a job whose saved steps want more copies than the hosts that stay can keep.
@@ -301,12 +312,13 @@ pub(crate) fn host(state: &State, id: &HostId) -> HostView {
     // An order of this term outranks any that the leader has yet to find.
     let is_known = is_current || host.has_drain_order && host.draining;
     let drain_waits = (host.draining && !host.drained).then(|| job_that_holds_up_drains(state)).flatten();
+    let drain_waits = drain_waits.or(state.notice(id).map(|_| "it has been given notice".into()));
     let state = match session {
         None if !is_known => HostState::Down,
         _ if !is_known => HostState::Unconfirmed,
         _ if host.drained => HostState::Drained,
         None => HostState::Down,
-        _ if host.draining => HostState::Draining,
+        _ if host.is_leaving() => HostState::Draining,
         _ if quarantined_for.is_some() => HostState::Quarantined,
         _ if job.is_some() => HostState::Busy,
         Some(session) if session.info.threads == 0 => HostState::Storage,

@@ -31,6 +31,8 @@ pub(crate) enum Event<'a> {
     Heard(&'a HostId, FromHost),
     /// The session with this number has ended, and its host was last heard at this time.
     Left(&'a HostId, u64, Instant),
+    /// These hosts, which have a notice, have handed over what they could.
+    HandedOver(Vec<HostId>),
 
     // From timers.
     /// The grants may be out of date.
@@ -121,6 +123,8 @@ pub(crate) enum Event<'a> {
         now_ms: u64,
     },
     Forget(&'a HostId),
+    /// A job is about to be paused.
+    Pausing(&'a JobId),
     /// A job may try all hosts again at once.
     Release(&'a JobId),
     SuspectsFound(&'a JobId, CachedSuspects),
@@ -139,6 +143,7 @@ impl State {
             }
             Event::Heard(host, message) => self.hear(host, message),
             Event::Left(host, session, heard_at) => self.host_left(host, session, heard_at),
+            Event::HandedOver(hosts) => self.let_go(hosts),
 
             Event::Reschedule => self.reschedule(),
             Event::Tick => self.tick(),
@@ -199,13 +204,20 @@ impl State {
             Event::EvictRecords(job) => self.job(job).live.recent.clear(),
             Event::Counted(job, copies) => self.job(job).live.copies = Some(copies),
             Event::Repair(job, progress) => self.note_repair(job, progress),
-            Event::RepairBegins => self.draining_all_pass = self.hosts.keys().cloned().collect(),
+            Event::RepairBegins => {
+                let is_unused = |id: &&HostId| self.hosts[*id].draining && !self.is_involved(id);
+                self.draining_all_pass = self.hosts.keys().filter(is_unused).cloned().collect();
+            }
             Event::Repaired(unneeded) => self.mark_drained(unneeded),
 
             Event::Drain { host, draining, now_ms } => self.drain(host, draining, now_ms),
             Event::Forget(host) => {
                 self.forget(host);
                 self.obey_drain_orders();
+            }
+            Event::Pausing(job) => {
+                self.job(job).live.wind_down.ask_for_pause(Instant::now());
+                self.reschedule();
             }
             Event::Release(job) => self.release(job),
             Event::SuspectsFound(job, suspects) => self.job(job).live.suspects = Some(suspects),

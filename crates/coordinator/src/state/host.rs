@@ -12,6 +12,7 @@ use trimtab_protocol::vitals::FromHost;
 use trimtab_protocol::{GenerationId, HostInfo, LastRank, Report};
 
 use crate::inventory::Inventory;
+use crate::state::departures::Notice;
 use crate::state::health::Pulses;
 use crate::state::health::backoff::Backoff;
 use crate::state::{Order, State};
@@ -43,6 +44,11 @@ pub(crate) struct HostEntry {
 }
 
 impl HostEntry {
+    /// Whether it is draining or has a notice, and so gets no new work.
+    pub fn is_leaving(&self) -> bool {
+        self.draining || self.session.as_ref().is_some_and(|session| session.notice.is_some())
+    }
+
     /// Whether it has called itself a spot host in its latest session.
     pub fn is_spot(&self) -> bool {
         self.session.as_ref().map(|it| &it.info).or(self.lost_info.as_ref()).is_some_and(|info| info.is_spot)
@@ -60,6 +66,7 @@ pub(crate) struct Session {
     pub orders: mpsc::Sender<protocol::Order>,
     /// The other address at which this id still had a session when this one began.
     pub displaced: Option<Arc<str>>,
+    pub notice: Option<Notice>,
 }
 
 impl Session {
@@ -119,10 +126,19 @@ impl State {
                 host.session.iter_mut().for_each(|session| session.info.memory_bytes = pulse.memory_bytes);
                 host.pulses.note(Instant::now(), pulse);
             }
+            FromHost::Leaving(within) => {
+                tracing::info!(host = %id, "leaving within {within:.0?}");
+                host.session.iter_mut().for_each(|session| session.notice = Some(Notice::of(within)));
+                self.order([Order::Announce, Order::Repair]);
+            }
             FromHost::Report(generation, _)
                 if !host.session.as_ref().is_some_and(|it| it.is_in(&generation)) => {}
             FromHost::Report(generation, Report::Vitals(vitals)) => {
                 self.job(&generation.job).live.health.note_vitals(Instant::now(), id, vitals)
+            }
+            FromHost::Report(generation, Report::NothingToSave { saved_step }) => {
+                self.job(&generation.job).live.wind_down.note_nothing_to_save(saved_step);
+                self.order([Order::ShowProgress]);
             }
             // There is no bound on these, so they must not take the room of reports that the driver needs.
             FromHost::Report(generation, Report::Output(lines, step)) => {

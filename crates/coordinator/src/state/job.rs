@@ -18,6 +18,7 @@ use crate::state::jobs::following::Trail;
 use crate::state::jobs::full_disks::FullDisks;
 use crate::state::jobs::output::HeldOutput;
 use crate::state::jobs::own_code::Strikes;
+use crate::state::jobs::wind_down::WindDown;
 use crate::state::lacked::Lacked;
 use crate::state::register::CachedSuspects;
 use crate::state::repair::shortages::{Shortage, Shortages};
@@ -40,6 +41,9 @@ pub(crate) struct Live {
     pub joining: BTreeMap<HostId, bool>,
     /// Whether a task is probing those links.
     pub is_probing: bool,
+    /// The hosts of its grant that it has only until its next saved step, sorted.
+    pub leaving: Vec<HostId>,
+    pub wind_down: WindDown,
     /// The hosts that it had under the last leader, while they are reserved for it.
     pub inherited: Vec<HostId>,
     /// The fewest hosts that it can run on, for its `min_hosts` and its memory.
@@ -165,6 +169,15 @@ impl JobEntry {
     /// A job as it is found in the store.
     pub fn new(record: JobRecord) -> Self {
         Self { live: Live { recoveries: record.recoveries.clone(), ..Live::default() }, record }
+    }
+
+    /// Whether nothing but a lack of hosts could keep it from training.
+    pub fn may_run(&self, now: Instant) -> bool {
+        let live = &self.live;
+        self.record.wants_hosts()
+            && live.is_witnessed()
+            && live.blocked.is_none()
+            && live.trail.hold(now).is_none()
     }
 
     /// The record that clients may see.

@@ -8,6 +8,7 @@
 //! - `jobs` mirrors the store. A record changes here only after its swap has succeeded.
 //! - All else is soft state. It is dropped with the term, and the next term rebuilds it.
 
+mod departures;
 mod event;
 pub(crate) mod health;
 mod host;
@@ -38,8 +39,10 @@ pub(crate) struct State {
     /// The hosts that an administrator has declared gone, each with the number of the newest revision at the
     /// time. A later revision that names the host shows that it came back.
     pub forgotten: BTreeMap<HostId, u64>,
-    /// The hosts that have been draining ever since the latest repair pass began. Any other may have got files that it missed.
+    /// The hosts that have been draining, and in no generation, ever since the latest repair pass began. Any other may have got files that it missed.
     pub(super) draining_all_pass: BTreeSet<HostId>,
+    /// Whether a task is copying the last copies of hosts that have a notice.
+    is_handing_over: bool,
     pub jobs: BTreeMap<JobId, JobEntry>,
     pub policy: Box<dyn Policy>,
     /// How often a host has connected.
@@ -64,6 +67,7 @@ impl State {
             hosts: BTreeMap::new(),
             forgotten: BTreeMap::new(),
             draining_all_pass: BTreeSet::new(),
+            is_handing_over: false,
             jobs: BTreeMap::new(),
             policy,
             arrivals: 0,
@@ -89,7 +93,7 @@ impl State {
     /// The hosts that could train, were there no other job.
     pub fn trainers(&self) -> BTreeSet<&HostId> {
         let trains = |id: &&HostId| {
-            self.session(id).is_some_and(|it| it.info.threads > 0) && !self.hosts[*id].draining
+            self.session(id).is_some_and(|it| it.info.threads > 0) && !self.hosts[*id].is_leaving()
         };
         self.hosts.keys().filter(trains).filter(|id| !self.register.quarantine().holds(id)).collect()
     }

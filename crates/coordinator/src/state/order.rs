@@ -35,6 +35,8 @@ pub(crate) enum Task {
     Drive(JobId),
     /// Tell this rank 0, which waits so long at most, when the saved step has its copies again.
     Release(protocol::GenerationId, HostId, Duration),
+    /// Copy the files that would go with these hosts, which have a notice.
+    HandOver(Vec<HostId>),
     /// Probe the links of the hosts that are to join a job.
     ProbeJoining(JobId),
     /// Find out whether a job's data can be read on a host.

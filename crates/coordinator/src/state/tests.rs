@@ -33,7 +33,8 @@ fn join(state: &mut State, name: &str, number: u64) -> CancellationToken {
         python: Default::default(),
     };
     let (gone, orders) = (CancellationToken::new(), mpsc::channel(1).0);
-    let session = Session { number, info, gone: gone.clone(), generation: None, orders, displaced: None };
+    let session =
+        Session { number, info, gone: gone.clone(), generation: None, orders, displaced: None, notice: None };
     assert_eq!(orders_after(state, Event::Joined(session.into(), None, None)), ["announce", "repair"]);
     gone
 }

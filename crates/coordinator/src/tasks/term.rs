@@ -31,6 +31,7 @@ use crate::store::{POLL, TermStore};
 use crate::tasks::election::{self, Tenure};
 use crate::tasks::health::{self, links};
 use crate::tasks::jobs::{driver, hung_data, hung_disks};
+use crate::tasks::membership::last_copies;
 use crate::tasks::repair::copier::{self, Copier};
 use crate::tasks::repair::log_copies::LogCopies;
 
@@ -112,6 +113,7 @@ impl Term {
                 Task::Release(generation, rank_0, waits) => {
                     copier::release(&self, &generation, &rank_0, waits).await
                 }
+                Task::HandOver(hosts) => last_copies::hand_over(&self, hosts).await,
                 Task::ProbeJoining(job) => links::verify_joining(&self, &job).await,
                 Task::ProbeData(job, host, occasion) => hung_data::probe(&self, &job, &host, occasion).await,
                 Task::ProbeDisk(job, host) => hung_disks::probe(&self, &job, &host).await,
@@ -153,7 +155,9 @@ impl Term {
                 peer: session.info.peer.clone(),
                 domain: session.info.domain.clone(),
                 is_spot: session.info.is_spot,
-                draining: host.draining,
+                // A stable host may only be restarting, so its copies stay.
+                draining: host.draining || session.info.is_spot && session.notice.is_some(),
+                has_notice: session.notice.is_some(),
                 in_backoff: host.backoff.active(now).is_some(),
                 free_bytes: u64::MAX,
                 listed_bytes: 0,
@@ -166,7 +170,7 @@ impl Term {
             })
         });
         let mut inventory = Inventory::of_hosts(hosts.collect(), self.files.clone());
-        inventory.pool_size = state.hosts.len().max(state.hosts_expected());
+        inventory.pool_size = state.pool_size();
         inventory.last_listings = self.last_listings.clone();
         inventory.trusted_revision = state.register.trusted_revision();
         inventory
@@ -213,8 +217,7 @@ impl Term {
 
     /// How many hosts the pool should have.
     pub fn known_hosts(&self) -> usize {
-        let state = self.state();
-        state.hosts.len().max(state.hosts_expected())
+        self.state().pool_size()
     }
 
     /// Whether the lease has lapsed, and the hosts have not yet confirmed that no other server led meanwhile.

@@ -37,6 +37,8 @@ pub(crate) struct Supervisor {
     resident: Option<Resident>,
     /// The generation to start as soon as the last one has stopped.
     next: Option<Box<Assignment>>,
+    /// An order to save that has come for that generation meanwhile.
+    next_save: Option<Order>,
 }
 
 /// The process that the host has, and the job that it belongs to.
@@ -70,7 +72,16 @@ impl Supervisor {
     ) -> Self {
         let mut ticks = interval(starter.config.info.heartbeat_timeout / BEATS_PER_TIMEOUT);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Self { starter, blob_store, mesh_listener, lender, ticks, resident: None, next: None }
+        Self {
+            starter,
+            blob_store,
+            mesh_listener,
+            lender,
+            ticks,
+            resident: None,
+            next: None,
+            next_save: None,
+        }
     }
 
     /// Carries out one of the leader's orders.
@@ -95,6 +106,7 @@ impl Supervisor {
                     self.stop();
                 }
             }
+            Order::Save(..) if self.next.is_some() => self.next_save = Some(order),
             // A process that takes no orders misses its heartbeats too.
             other => drop(self.resident.as_ref().map(|resident| resident.process.send(ToJob::Order(other)))),
         }
@@ -217,7 +229,9 @@ impl Supervisor {
             _writes: self.blob_store.expect_job_writes(generation.job.clone(), generation.number),
             generation,
         });
-        resident.process.send(ToJob::Order(Order::Start(assignment)));
+        for order in [Order::Start(assignment)].into_iter().chain(self.next_save.take()) {
+            resident.process.send(ToJob::Order(order));
+        }
     }
 
     fn working(&self) -> Option<&Working> {

@@ -22,6 +22,7 @@ use crate::engines::Engines;
 use crate::faults::crash_fault;
 use crate::leader_link::LeaderLink;
 use crate::meter::Meter;
+use crate::save_orders::SaveOrders;
 use crate::vitals::MeteredDisk;
 use crate::{data_probe, generation, recompute};
 
@@ -62,7 +63,7 @@ impl Host {
 struct Current {
     id: GenerationId,
     commit_acks: mpsc::Sender<CommitAck>,
-    must_save: watch::Sender<bool>,
+    save_orders: SaveOrders,
     is_repaired: watch::Sender<bool>,
     work: AbortOnDropHandle<()>,
 }
@@ -102,7 +103,7 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
                         let id = assignment.generation.clone();
                         // At most one commit is outstanding at a time.
                         let (commit_acks, inbox) = mpsc::channel(1);
-                        let must_save = watch::Sender::new(false);
+                        let save_orders = SaveOrders::default();
                         let is_repaired = watch::Sender::new(false);
                         let leader = LeaderLink {
                             generation: id.clone(),
@@ -110,11 +111,11 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
                             commit_acks: inbox,
                             is_repaired: is_repaired.subscribe(),
                             awaits_repair_until: Instant::now() + assignment.awaits_repair_for,
-                            must_save: must_save.subscribe(),
+                            save_orders: save_orders.clone(),
                         };
                         let work = tokio::spawn(generation::run(host.clone(), *assignment, leader));
                         let work = AbortOnDropHandle::new(work);
-                        current = Some(Current { id, commit_acks, must_save, is_repaired, work });
+                        current = Some(Current { id, commit_acks, save_orders, is_repaired, work });
                     }
                     Some(ToJob::Order(Order::Stop(_))) => drop(answers.spawn(stop(host.clone(), current.take()))),
                     Some(ToJob::Order(Order::Committed(id, commit_ack))) => {
@@ -122,9 +123,9 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
                             let _ = current.commit_acks.try_send(commit_ack);
                         }
                     }
-                    Some(ToJob::Order(Order::Save(id))) => {
+                    Some(ToJob::Order(Order::Save(id, order))) => {
                         if let Some(current) = current.as_ref().filter(|current| current.id == id) {
-                            current.must_save.send_replace(true);
+                            current.save_orders.give(order);
                         }
                     }
                     Some(ToJob::Order(Order::Repaired(id))) => {
@@ -132,7 +133,7 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
                             current.is_repaired.send_replace(true);
                         }
                     }
-                    Some(ToJob::Order(Order::CallStandbys)) => {}
+                    Some(ToJob::Order(Order::CallStandbys | Order::Leave)) => {}
                     Some(ToJob::ProbeData(request)) => {
                         let host = host.clone();
                         answers.spawn(async move { FromJob::DataProbed(data_probe::read(&host, request).await) });

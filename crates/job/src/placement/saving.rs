@@ -2,6 +2,8 @@
 //!
 //! `journal/gradient-log.md` has the measurements behind the constants.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Job, JobSpec};
 use trimtab_model::OptimizerKind;
 
@@ -29,7 +31,7 @@ pub(super) fn finer_gradient_bytes(spec: &JobSpec) -> f64 {
 }
 
 /// How the hosts of one generation save their chunks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavePlan {
     /// Saves from one snapshot of a chunk to the next. With 1 there is no log.
     pub snapshot_every: u64,
@@ -49,13 +51,24 @@ impl SavePlan {
 
     /// The plan that it would have with another `save.every`.
     pub fn for_interval(job: &Job, hosts: usize, every: u64) -> Self {
+        Self::plan(job, hosts, every, false)
+    }
+
+    /// The plan if some of the hosts are spot hosts. A few stable links then carry all their copies, so the size of the whole
+    /// state decides whether there is a log.
+    pub fn on_spot_hosts(job: &Job, hosts: usize) -> Self {
+        Self::plan(job, hosts, job.spec.save.every, true)
+    }
+
+    fn plan(job: &Job, hosts: usize, every: u64, shares_links: bool) -> Self {
         let (spec, model, hosts) = (&job.spec, job.description(), hosts.max(1) as u64);
         let dense =
             model.stages.iter().flat_map(|stage| &stage.chunks).map(|chunk| chunk.state_values as u64);
         let experts = (model.moe_layers() * model.experts) as u64 * model.expert.state_values as u64;
         let state_bytes = (size_of::<f32>() as u64 * (dense.sum::<u64>() + experts)).div_ceil(hosts);
+        let bytes_per_link = if shares_links { state_bytes * hosts } else { state_bytes };
         let steps = match spec.optimizer.kind {
-            _ if spec.torch.is_some() || state_bytes < LOGGED_STATE_BYTES_MIN => 1,
+            _ if spec.torch.is_some() || bytes_per_link < LOGGED_STATE_BYTES_MIN => 1,
             OptimizerKind::Muon => STEPS_BETWEEN_SNAPSHOTS_MUON,
             _ => STEPS_BETWEEN_SNAPSHOTS,
         };

@@ -1,4 +1,4 @@
-{{/* Helpers that concern one kind of pod take (list $ ROLE), where ROLE is host, server or etcd. */}}
+{{/* Helpers that concern one kind of pod take (list $ ROLE), where ROLE is host, spot, server or etcd. */}}
 
 {{/* Short enough that the labels which a StatefulSet derives from it stay within 63 characters. */}}
 {{- define "trimtab.name" -}}
@@ -56,6 +56,7 @@ spec:
   publishNotReadyAddresses: true
   selector:
     {{- include "trimtab.selector" $role | nindent 4 }}
+{{- if ne (last $role) "spot" }}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -67,6 +68,7 @@ spec:
   selector:
     matchLabels:
       {{- include "trimtab.selector" $role | nindent 6 }}
+{{- end }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
@@ -99,8 +101,8 @@ spec:
       labels:
         {{- include "trimtab.selector" $role | nindent 8 }}
     spec:
-      # Every process may be killed at any moment, so there is no shutdown to wait for.
-      terminationGracePeriodSeconds: 5
+      # Every process may be killed at any moment. Only a host gains by a notice.
+      terminationGracePeriodSeconds: {{ add 5 ($values.noticeSeconds | default 0) }}
       enableServiceLinks: false
       automountServiceAccountToken: false
       {{- with $.Values.serviceAccountName }}

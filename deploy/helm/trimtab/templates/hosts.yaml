@@ -1,5 +1,18 @@
-{{- $hosts := .Values.hosts }}
-{{ include "trimtab.statefulSet" (list . "host" $hosts) }}
+{{- include "trimtab.hosts" (list . "host" .Values.hosts) }}
+{{- if .Values.spotHosts.replicas }}
+---
+{{- $shared := pick .Values.hosts "sandbox" "antiAffinity" "extraArgs" }}
+{{- include "trimtab.hosts" (list . "spot" (merge $shared .Values.spotHosts)) }}
+        # Stable hosts have a copy of all that is saved here.
+        - { name: state, emptyDir: {} }
+{{- end }}
+
+{{- /* Takes (list $ ROLE VALUES). */}}
+{{- define "trimtab.hosts" }}
+{{- $hosts := last . }}
+{{- $isSpot := eq (index . 1) "spot" }}
+{{ include "trimtab.statefulSet" . }}
+{{- with first . }}
       {{- if $hosts.sandbox }}
       hostUsers: false
       {{- end }}
@@ -19,6 +32,10 @@
             - --listen=$(POD_IP):7402
             - --rack=$(NODE_NAME)
             - --threads={{ $hosts.cpus }}
+            - --notice={{ $hosts.noticeSeconds }}
+            {{- if $isSpot }}
+            - --spot
+            {{- end }}
             {{- if not .Values.encrypt }}
             - --no-encrypt
             {{- end }}
@@ -38,3 +55,5 @@
             timeoutSeconds: 5
             failureThreshold: 6
       {{- include "trimtab.volumes" (list . (list "secret") true) | nindent 6 }}
+{{- end }}
+{{- end }}

@@ -19,11 +19,12 @@ pub async fn list(pool: Pool, output: Output) -> Outcome {
     if output.json {
         return hosts.iter().try_for_each(|host| output.result(host, ""));
     }
-    let heading = ["ID", "STATE", "JOB", "ADDRESS", "DOMAIN", "MEMORY", "STORED", "DISK FREE", "REASON"];
+    let heading =
+        ["ID", "STATE", "JOB", "ADDRESS", "DOMAIN", "KIND", "MEMORY", "STORED", "DISK FREE", "REASON"];
     output.text(columns(heading, hosts.into_iter().map(row)))
 }
 
-fn row(host: HostStatus) -> [String; 9] {
+fn row(host: HostStatus) -> [String; 10] {
     let dash = || "-".to_owned();
     let size = |bytes: Option<u64>| bytes.map_or_else(dash, |bytes| HumanBytes(bytes).to_string());
     [
@@ -32,6 +33,7 @@ fn row(host: HostStatus) -> [String; 9] {
         host.job.unwrap_or_else(dash),
         host.address.unwrap_or_else(dash),
         host.failure_domain.unwrap_or_else(dash),
+        if host.spot { "spot" } else { "stable" }.to_owned(),
         size(host.memory_bytes),
         size(Some(host.stored_bytes)),
         size(host.disk_free_bytes),

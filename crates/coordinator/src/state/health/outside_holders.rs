@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
+use trimtab_checkpoint::saved::Spread;
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::state::health::symptoms::{self, Part, Reading, Symptom};
@@ -105,16 +106,15 @@ impl State {
     }
 }
 
-/// Whether the job's own hosts and the healthy others can keep as many copies, in as many failure domains.
+/// Whether the job's own hosts and the healthy others can keep its copies as safely.
 pub(super) fn can_be_replaced(state: &State, job: &JobId, holder: &HostId, now: Instant) -> bool {
     let JobEntry { record, live } = &state.jobs[job];
     let (copies, spares) = (record.submission.job.spec.save.copies, spare_holders(state, job, now));
     let healthy = spares.iter().filter(|spare| spare.id != *holder && spare.backoff.is_none());
     let others = BTreeSet::from_iter(healthy.map(|spare| &spare.id).chain(&live.grant));
-    let domain = |id: &HostId| state.session(id).map(|session| &session.info.domain);
-    let domains = BTreeSet::from_iter(others.iter().filter_map(|id| domain(id)));
-    others.len() >= copies
-        && (domains.len() >= copies || domain(holder).is_none_or(|own| domains.contains(own)))
+    let site = |id: &HostId| state.session(id).map(|session| session.info.site());
+    let spread = Spread::of(others.iter().filter_map(|id| site(id)), copies);
+    others.len() >= copies && site(holder).is_none_or(|own| !spread.gains_from(own))
 }
 
 /// Whether `job` should keep no copies on `host`, which this job or another has found to be slow.

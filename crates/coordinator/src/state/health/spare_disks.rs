@@ -45,7 +45,7 @@ pub(super) struct DiskTests {
     /// When the latest ended, and the seconds that most of its disks would need for one host's part of a save.
     latest: Option<(Instant, f64)>,
     /// When each host last passed one.
-    passed: BTreeMap<HostId, Instant>,
+    pub(super) passed: BTreeMap<HostId, Instant>,
     tired: Option<Tired>,
 }
 

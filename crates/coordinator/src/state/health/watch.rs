@@ -78,6 +78,11 @@ struct Tolerated {
 }
 
 impl JobHealth {
+    pub fn forget(&mut self, host: &HostId) {
+        self.tolerated.remove(host);
+        self.disk_tests.passed.remove(host);
+    }
+
     /// Takes any assignment of a generation that starts.
     pub fn begin_generation(&mut self, assignment: &Assignment) {
         let machines = assignment.placement.hosts.iter().map(|shape| shape.machine);

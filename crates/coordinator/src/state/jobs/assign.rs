@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{FileId, Peer, Source};
+use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::{
     Manifest, Site, Spread, drop_log, history, repair_targets, scattered_copysets,
 };
@@ -51,9 +52,14 @@ pub(crate) fn assignments(
     let size = trainers.len();
     let job = &record.submission.job;
     let members: Arc<[Peer]> = hosts[..size].iter().map(|host| host.peer.clone()).collect();
-    let sites: Vec<Site<'_>> = hosts.iter().map(|host| host.site()).collect();
+    let mut sites: Vec<Site<'_>> = hosts.iter().map(|host| host.site()).collect();
+    if planted(Bug::TrustsSpotHosts) {
+        sites.iter_mut().for_each(|site| site.is_spot = false);
+    }
+    let has_spot_hosts = sites[..size].iter().any(|site| site.is_spot);
+    let plan = if has_spot_hosts { SavePlan::on_spot_hosts(job, size) } else { SavePlan::new(job, size) };
     let sources = manifest.iter().flat_map(|it| inventory.chunk_sources(it));
-    let (sources, plan) = (Vec::from_iter(sources), SavePlan::new(job, size));
+    let sources = Vec::from_iter(sources);
     let hints = owner_hints(&generation.job, trainers, &sources);
     let hint = |chunk| hints.get(&chunk).cloned().unwrap_or_default();
     let placement = Arc::new(Placement::new(job, host_shapes(trainers.iter().map(|&(info, _)| info)), hint));
@@ -84,6 +90,7 @@ pub(crate) fn assignments(
         members: members.clone(),
         placement: placement.clone(),
         rank,
+        save_plan: plan,
         copyset: peers(&copysets[0]),
         state_copysets: copysets.iter().map(peers).collect(),
         log_holders: (sources[rank].iter().filter(|_| plan.has_log()))

@@ -59,6 +59,7 @@ impl State {
         (live.failures, live.suspicion.refusals, live.strikes.kills, live.trail, live.trouble) =
             Default::default();
         live.awaits_first_step = false;
+        live.wind_down.note_commit();
         if live.struck_at.take_if(|at| now - *at > STRIKES_FORGIVEN_AFTER).is_some() {
             live.strikes.hosts.clear();
         }

@@ -65,6 +65,11 @@ pub(crate) fn cause(fault: &Fault) -> Option<String> {
 }
 
 impl FullDisks {
+    pub fn forget(&mut self, host: &HostId) {
+        self.shortages.remove(host);
+        self.retries.remove(host);
+    }
+
     /// Forgets the hosts that have room again, or have left the pool.
     pub fn review(&mut self, hosts: &BTreeMap<HostId, HostEntry>) {
         self.shortages.retain(|id, Shortage { free_bytes_needed, since, .. }| {

@@ -1,6 +1,6 @@
 //! The leader's side of one generation: starting it, detecting that it must end, and stopping its hosts.
 //!
-//! Invariant: any fault ends it. Unsaved work is dropped and computed again.
+//! Invariant: any fault ends it, and unsaved work is then dropped and computed again. For planned changes see `wind_down`.
 
 use std::collections::BTreeMap;
 
@@ -11,10 +11,12 @@ use trimtab_job::SelfTest;
 use trimtab_protocol as protocol;
 use trimtab_protocol::{Assignment, Fault, GenerationId, HostInfo, LastRank, Report};
 
+use crate::inventory::HostInventory;
 use crate::state::health::{is_too_slow_to_hold, links};
 use crate::state::jobs::assign::Restored;
 use crate::state::jobs::ranks::in_rank_order;
 use crate::state::jobs::suitability::{could_add_a_domain, must_add_a_domain, spare_holders, too_few_racks};
+use crate::state::jobs::wind_down::WindDown;
 use crate::state::register::Change;
 use crate::state::{Duty, HostEntry, Order, State, Task};
 
@@ -74,6 +76,11 @@ impl Plan {
         let (live, now) = (&state.jobs[&id.job].live, Instant::now());
         let grant = live.grant.clone();
         let mut members = in_rank_order(&id.job, &grant, |host| state.hosts.get(host)?.last_rank.as_ref());
+        // Rank 0 writes the manifest and the history.
+        let is_stable = |id: &HostId| state.hosts.get(id).is_some_and(|host| !host.is_spot());
+        if let Some(first_stable) = members.iter().position(is_stable) {
+            members.swap(0, first_stable);
+        }
         let confirm_step = live.suspicion.unconfirmed.as_ref().map(|(step, _)| *step);
         if confirm_step.is_some() && !members.is_empty() {
             // Optimizer updates are not cross-checked, so each must be made by another host than before.
@@ -83,13 +90,16 @@ impl Plan {
         let mut hosts = Vec::from_iter(present.filter_map(|member| restored.inventory.host(member)));
         let complete = !members.is_empty() && hosts.len() == members.len();
         let copies = restored.record.submission.job.spec.save.copies;
+        let are_all_spot = |hosts: &[&HostInventory]| hosts.iter().all(|host| host.is_spot);
         for spare in spare_holders(state, &id.job, now) {
-            let is_wanted = spare.backoff.is_none() || hosts.len() < copies;
+            let is_wanted = spare.backoff.is_none()
+                || hosts.len() < copies
+                || is_stable(&spare.id) && are_all_spot(&hosts);
             if is_wanted && !is_too_slow_to_hold(state, &id.job, &spare.id) {
                 hosts.extend(restored.inventory.host(&spare.id));
             }
         }
-        if !complete || hosts.len() < copies {
+        if !complete || hosts.len() < copies || are_all_spot(&hosts) {
             let unlisted = restored.inventory.unanswered.clone();
             return Err(if unlisted.is_empty() { Ending::Dismissed } else { Ending::Unlisted(unlisted) });
         }
@@ -137,7 +147,7 @@ impl Generation {
             && entry.live.grant == self.grant
             && entry.live.proven_step <= entry.record.saved_step()
             && self.members.iter().all(on_task)
-            && self.sessions.keys().all(|id| !state.hosts[id].draining)
+            && !entry.live.wind_down.is_overdue
             && !self.sessions.keys().any(|id| is_too_slow_to_hold(state, &self.id.job, id))
             && !must_add_a_domain(state, &self.id.job, Instant::now());
         (!goes_on).then_some(Ending::Dismissed)
@@ -160,7 +170,10 @@ impl State {
         let involved = assignments.iter().flat_map(Assignment::holders);
         let sessions: BTreeMap<HostId, u64> =
             involved.filter_map(|peer| Some((peer.id.clone(), *planned_sessions.get(&peer.id)?))).collect();
-        if self.jobs[&id.job].live.grant != grant || !self.lost_sessions(&sessions).is_empty() {
+        if self.jobs[&id.job].live.grant != grant
+            || !self.lost_sessions(&sessions).is_empty()
+            || sessions.keys().any(|id| self.hosts[id].is_leaving())
+        {
             return;
         }
         // All hosts need rank 0's weights, so holding it back is enough.
@@ -181,6 +194,7 @@ impl State {
         live.interruption.iter_mut().for_each(|it| it.began_at = it.began_at(*saved_step));
         live.health.begin_generation(&assignments[0]);
         (live.involved, live.awaits_first_step) = (sessions.keys().cloned().collect(), true);
+        live.wind_down = if is_self_test { WindDown::default() } else { WindDown::of(id.clone()) };
         // Room for one prepared step, and for each host to say that it serves and to report one fault.
         let (reports, inbox) = mpsc::channel(2 * members.len() + 1);
         for (member, assignment) in members.iter().zip(assignments) {
@@ -204,6 +218,9 @@ impl State {
         let live = &mut self.job(&id.job).live;
         (live.involved, live.awaits_first_step) = (Vec::new(), false);
         live.health.end_generation();
+        if std::mem::take(&mut live.wind_down).is_due() {
+            self.order([Order::Announce, Order::Repair]);
+        }
         for member in members {
             let session = self.hosts.get_mut(member).and_then(|host| host.session.as_mut());
             if let Some(session) = session.filter(|session| session.is_in(id)) {

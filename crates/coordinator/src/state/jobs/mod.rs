@@ -1,7 +1,8 @@
 //! Decisions about jobs: which hosts each gets, and what follows from a commit or a fault.
 //!
 //! `schedule` orders one driver for each job that it has granted hosts, and `suitability` says which hosts a job could use, to
-//! train or to keep its copies. A `generation` is planned with the help of `assign`.
+//! train or to keep its copies. A `generation` is planned with the help of `assign`, and `wind_down` lets it save a step before a
+//! planned change.
 //!
 //! `conclusion` decides what follows from a commit or from the end of a generation. It asks `blame` whom to leave out, or
 //! `health` if a link was the cause, and `own_code` before either for a job with its own code.
@@ -26,3 +27,4 @@ mod ranks;
 pub(crate) mod recoveries;
 mod schedule;
 pub(crate) mod suitability;
+pub(crate) mod wind_down;

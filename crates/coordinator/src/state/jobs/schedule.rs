@@ -4,6 +4,7 @@
 //! - No host is granted to two jobs, and no job gets a host that was not offered or fewer hosts than it can run on.
 //! - No job gets a host that is left out for it, and none that lacks the hosts for its copies keeps hosts from others.
 //! - A job that can run on the hosts that it has gets a new one only after `links` has verified it.
+//! - A job keeps its hosts for as long as `wind_down` lets it, and no other job gets them meanwhile.
 //! - While the pool gathers around a new leader, no job takes the hosts that another had under the last.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +16,8 @@ use trimtab_checkpoint::{HostId, JobId};
 use crate::policy::{Claim, Grant};
 use crate::record::JobRecord;
 use crate::state::health::links;
-use crate::state::jobs::suitability::{lack_of_racks, offers};
+use crate::state::jobs::suitability::{lack_of_racks, offers, stable_holders};
+use crate::state::jobs::wind_down::Wait;
 use crate::state::{HostEntry, JobEntry, Live, Order, State, Task};
 
 /// How long a new leader keeps a job's hosts for it while some of them are yet to report.
@@ -33,24 +35,11 @@ impl State {
             self.job(&id).live.driven = true;
             self.order([Order::Start(Task::Drive(id))]);
         }
-        self.ask_for_saves();
+        self.start_handover();
+        self.forget_departed_spot_hosts();
         for id in to_probe {
             self.job(&id).live.is_probing = true;
             self.order([Order::Start(Task::ProbeJoining(id))]);
-        }
-    }
-
-    /// The order is repeated until a step is saved, since a process that is still starting misses it.
-    fn ask_for_saves(&mut self) {
-        let owing = self.jobs.values().filter(|entry| entry.live.must_save && entry.live.awaits_first_step);
-        let ask = |id: &HostId| {
-            let (generation, _) = self.session(id)?.generation.as_ref()?;
-            let is_rank_0 = self.hosts[id].last_rank.as_ref()?.rank == 0;
-            (is_rank_0 && self.jobs[&generation.job].live.must_save)
-                .then(|| Order::Tell(id.clone(), trimtab_protocol::Order::Save(generation.clone())))
-        };
-        for order in Vec::from_iter(owing.flat_map(|entry| &entry.live.grant).filter_map(ask)) {
-            self.order([order]);
         }
     }
 
@@ -73,7 +62,7 @@ impl State {
 
         let reserved = reserve_inherited_hosts(self, &claims, now);
 
-        let mut changed = false;
+        let mut targets = BTreeMap::new();
         for (id, entry) in &mut self.jobs {
             let Grant { mut hosts, min_hosts, memory, reason, must_save } =
                 grants.remove(id).unwrap_or_default();
@@ -87,19 +76,57 @@ impl State {
             }
             (entry.live.note, entry.live.hosts_needed, entry.live.memory_need) = (reason, min_hosts, memory);
             entry.live.must_save = must_save;
-            changed |= move_toward(&mut entry.live, hosts, min_hosts);
+            if !(hosts.is_empty() && entry.live.grant.is_empty() && entry.live.joining.is_empty()) {
+                targets.insert(id.clone(), hosts);
+            }
             if !entry.record.wants_hosts() {
                 entry.live.interruption = None;
             }
-            if entry.live.inherited.first().is_some_and(|host| reserved.get(host) != Some(id)) {
-                entry.live.inherited.clear();
-            }
         }
-        for JobEntry { live, .. } in self.jobs.values_mut() {
+        self.move_jobs_toward(targets, now);
+        for (id, JobEntry { live, .. }) in &mut self.jobs {
+            if live.inherited.first().is_some_and(|host| reserved.get(host) != Some(id)) {
+                live.inherited.clear();
+            }
             live.full_disks.note_idle_hosts(&free, live.hosts_needed);
         }
-        if changed {
-            self.order([Order::Announce]);
+    }
+
+    /// Takes each job as far toward its sorted hosts as it may go now.
+    fn move_jobs_toward(&mut self, targets: BTreeMap<JobId, Vec<HostId>>, now: Instant) {
+        let is_stranded = |live: &Live| live.interruption.is_some() && live.grant.is_empty();
+        let stranded = targets.iter().filter(|(id, _)| is_stranded(&self.jobs[*id].live));
+        let needed = BTreeSet::from_iter(stranded.flat_map(|(_, hosts)| hosts));
+        let (mut waits, mut in_use) = (Vec::new(), BTreeSet::new());
+        for (id, target) in &targets {
+            let grant = &self.jobs[id].live.grant;
+            let is_needed = grant.iter().any(|host| needed.contains(host));
+            let is_allowed = self.may_wind_down(id, target, is_needed, now);
+            in_use.extend(
+                grant.iter().filter(|host| is_allowed && target.binary_search(host).is_err()).cloned(),
+            );
+            waits.push(Wait { is_allowed, is_needed });
+        }
+        for ((id, target), wait) in targets.into_iter().zip(waits) {
+            let live = &mut self.job(&id).live;
+            let ready = ready_hosts(live, &target, &in_use);
+            let is_kept = |host: &HostId| target.binary_search(host).is_ok();
+            // Hosts that keep coming back must not end each generation before it has saved a step.
+            let must_wait = live.awaits_first_step && live.grant.iter().all(is_kept);
+            let is_held_back = ready != live.grant && (wait.is_allowed || must_wait);
+            let grant = if is_held_back { live.grant.clone() } else { ready };
+            let joining = target.iter().filter(|host| grant.binary_search(host).is_err());
+            let joining = joining.map(|host| (host.clone(), live.joining.get(host) == Some(&true))).collect();
+            let has_changed = grant != live.grant || joining != live.joining;
+            if grant != live.grant {
+                live.wind_down.is_overdue = true;
+            }
+            live.leaving = grant.iter().filter(|host| !is_kept(host)).cloned().collect();
+            (live.grant, live.joining) = (grant, joining);
+            self.wind_down(&id, wait, is_held_back, now);
+            if has_changed {
+                self.order([Order::Announce]);
+            }
         }
     }
 }
@@ -119,46 +146,43 @@ fn reserve_inherited_hosts(state: &mut State, claims: &[Claim], now: Instant) ->
     reserved
 }
 
-/// Takes a job as far toward the sorted `hosts` as it may go now, and says whether anything changed.
-fn move_toward(live: &mut Live, hosts: Vec<HostId>, min_hosts: usize) -> bool {
-    let is_incumbent = |host: &HostId| live.incumbents().binary_search(host).is_ok();
-    let is_verified = |host: &HostId| live.joining.get(host) == Some(&true);
-    // Hosts that keep coming back must not end each generation before it has saved a step.
-    let must_wait = live.awaits_first_step && live.grant.iter().all(|host| hosts.binary_search(host).is_ok());
-    let is_ready = |host: &HostId| is_incumbent(host) || is_verified(host) && !must_wait;
+/// Those of its `target` that a job could start on now, while other jobs have some hosts `in_use`.
+fn ready_hosts(live: &Live, target: &[HostId], in_use: &BTreeSet<HostId>) -> Vec<HostId> {
+    let free = Vec::from_iter(target.iter().filter(|host| !in_use.contains(*host)).cloned());
+    // A job that started on a few hosts would have to save a step on those before it got the rest.
+    let awaits_the_rest = free.len() < target.len() && live.grant.is_empty() && live.interruption.is_none();
+    if awaits_the_rest || free.len() < live.hosts_needed {
+        return Vec::new();
+    }
+    let is_proven = |host: &&HostId| {
+        live.incumbents().binary_search(host).is_ok() || live.joining.get(*host) == Some(&true)
+    };
+    let proven = Vec::from_iter(free.iter().filter(is_proven).cloned());
     // A job that cannot run without its new hosts has nothing to lose by trying them.
-    let can_do_without = hosts.iter().filter(|host| is_ready(host)).count() >= min_hosts;
-    let (grant, joining): (Vec<_>, Vec<_>) =
-        hosts.into_iter().partition(|host| is_ready(host) || !can_do_without);
-    let joining = joining.into_iter().map(|host| (host.clone(), is_verified(&host))).collect();
-    let changed = grant != live.grant || joining != live.joining;
-    (live.grant, live.joining) = (grant, joining);
-    changed
+    if proven.len() >= live.hosts_needed { proven } else { free }
 }
 
 fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<Claim> {
-    let mut claims = Vec::new();
+    let (mut claims, stable) = (Vec::new(), Vec::from_iter(stable_holders(state).cloned()));
     let lack_racks =
         BTreeSet::from_iter(state.jobs.keys().filter(|id| lack_of_racks(state, id, now).is_some()).cloned());
     for (id, entry) in &mut state.jobs {
-        let (record, live) = (&entry.record, &mut entry.live);
+        let (may_run, record, live) = (entry.may_run(now), &entry.record, &mut entry.live);
         live.avoid.retain(|_, (until, _)| now < *until);
         live.full_disks.review(&state.hosts);
         if record.submission.job.runs_code() {
             update_unsuitable(record, live, &state.hosts);
         }
         let copies = record.submission.job.spec.save.copies;
-        if record.wants_hosts()
+        if may_run
             && offered.iter().filter(|host| !live.full_disks.has(host)).take(copies).count() == copies
-            && live.is_witnessed()
-            && live.blocked.is_none()
+            && stable.iter().any(|host| !live.full_disks.has(host))
             && !lack_racks.contains(id)
-            && live.trail.hold(now).is_none()
         {
             let left_out = live.left_out();
             let usable = |host: &&HostId| offered.contains(host) && !left_out.contains_key(host);
-            let held: BTreeSet<&HostId> =
-                live.grant.iter().chain(live.joining.keys()).chain(&live.inherited).collect();
+            let staying = live.grant.iter().filter(|host| live.leaving.binary_search(host).is_err());
+            let held: BTreeSet<&HostId> = staying.chain(live.joining.keys()).chain(&live.inherited).collect();
             claims.push(Claim {
                 id: id.clone(),
                 user: record.submission.user.clone(),

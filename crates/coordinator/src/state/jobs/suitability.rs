@@ -12,6 +12,7 @@
 use std::collections::BTreeSet;
 
 use tokio::time::Instant;
+use trimtab_checkpoint::saved::Spread;
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::policy::Offer;
@@ -37,11 +38,21 @@ fn offer(state: &State, id: &HostId, now: Instant) -> Option<Offer> {
     })
 }
 
+fn may_hold_copies(state: &State, id: &HostId) -> bool {
+    state.session(id).is_some() && !state.hosts[id].is_leaving() && !state.register.quarantine().holds(id)
+}
+
+/// The stable hosts that could keep copies. No job runs without one that has room for it.
+pub(crate) fn stable_holders(state: &State) -> impl Iterator<Item = &HostId> {
+    state.hosts.keys().filter(|id| !state.hosts[*id].is_spot() && may_hold_copies(state, id))
+}
+
 /// The hosts outside the job's grant that could keep its copies, with those in backoff last. They need not be able to train.
 pub(crate) fn spare_holders(state: &State, job: &JobId, now: Instant) -> Vec<Offer> {
-    let stays = |id: &&HostId| !state.hosts[*id].draining && !state.register.quarantine().holds(id);
     let live = &state.jobs[job].live;
-    let mut spares = Vec::from_iter(state.hosts.keys().filter(stays).filter_map(|id| offer(state, id, now)));
+    let mut spares = Vec::from_iter(
+        state.hosts.keys().filter(|id| may_hold_copies(state, id)).filter_map(|id| offer(state, id, now)),
+    );
     spares.retain(|offer| live.grant.binary_search(&offer.id).is_err() && !live.full_disks.has(&offer.id));
     spares.sort_by_key(|offer| offer.backoff);
     spares
@@ -68,19 +79,19 @@ pub(super) fn too_few_racks<'a>(domains: impl Iterator<Item = &'a String>, wante
     })
 }
 
-/// Whether a new generation of the job would keep its copies in more failure domains than the running one does.
+/// Whether a new generation of the job would keep its copies in more failure domains, or on more stable hosts, than the running
+/// one does.
 pub(crate) fn could_add_a_domain(state: &State, job: &JobId, now: Instant) -> bool {
     let JobEntry { record, live } = &state.jobs[job];
-    let domain = |id: &HostId| state.session(id).map(|session| &session.info.domain);
-    let used = BTreeSet::from_iter(live.involved.iter().filter_map(domain));
+    let site = |id: &HostId| state.session(id).map(|session| session.info.site());
+    let used = Spread::of(live.involved.iter().filter_map(site), record.submission.job.spec.save.copies);
     let adds_one = |id: &HostId| {
-        domain(id).is_some_and(|domain| !used.contains(domain))
+        site(id).is_some_and(|site| used.gains_from(site))
             && state.hosts[id].is_listed
             && !live.full_disks.was_recently_full(id, now)
     };
     let is_taken = |spare: &Offer| spare.backoff.is_none() && !is_too_slow_to_hold(state, job, &spare.id);
-    used.len() < record.submission.job.spec.save.copies
-        && state.hosts.keys().any(adds_one)
+    state.hosts.keys().any(adds_one)
         && spare_holders(state, job, now).iter().any(|spare| adds_one(&spare.id) && is_taken(spare))
 }
 

@@ -172,7 +172,10 @@ impl Driver<'_> {
                         self.term.handle(Event::Serving(self.job));
                     }
                 }
-                Report::SelfTested(_) | Report::Vitals(_) | Report::Output(..) => {}
+                Report::SelfTested(_)
+                | Report::Vitals(_)
+                | Report::Output(..)
+                | Report::NothingToSave { .. } => {}
             }
         }
         if tests.is_empty() {
@@ -223,6 +226,7 @@ impl Driver<'_> {
         self.term.handle(Event::Committed(generation, steps, recovery));
         let state = self.term.state();
         Ok(!state.jobs[self.job].record.is_done()
+            && !state.jobs[self.job].live.wind_down.is_overdue
             && !suitability::could_add_a_domain(&state, self.job, Instant::now()))
     }
 }

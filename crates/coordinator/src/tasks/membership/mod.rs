@@ -4,8 +4,10 @@
 //! - A host is present exactly while its session is open. A new connection with the same id ends the old
 //!   session, so a restart is always noticed. If the old process then connects again, two processes share the
 //!   id, and it is refused.
-//! - The store records only which hosts exist, which are draining and by what order, and which are forgotten while the register
+//! - The store records only which stable hosts exist, which are draining and by what order, and which are forgotten while the register
 //!   still lists them. Its record ends with the term that wrote it, so no earlier leader's swap can follow an order.
+
+pub(crate) mod last_copies;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -75,7 +77,8 @@ async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
 
     let (id, gone) = (info.peer.id.clone(), CancellationToken::new());
     let (orders, outbox) = mpsc::channel(OUTBOX_MESSAGES);
-    let session = Session { number, info, gone: gone.clone(), generation: None, orders, displaced: None };
+    let session =
+        Session { number, info, gone: gone.clone(), generation: None, orders, displaced: None, notice: None };
     tracing::debug!(host = %id, "joined");
     term.handle(Event::Joined(session.into(), last_rank, worked_at));
 
@@ -123,7 +126,7 @@ pub(crate) async fn await_hosts(term: &Term) {
         // A store with no hosts may have been lost, and then only `expected_hosts` says how many there are.
         let count_is_known =
             term.config.expected_hosts > 0 || term.store.lock(KEY).await.last_seen().is_some();
-        if count_is_known && present >= term.known_hosts() {
+        if count_is_known && present >= term.known_hosts() && has_every_jobs_hosts(&term.state()) {
             return;
         }
         if present > most_present {
@@ -134,6 +137,12 @@ pub(crate) async fn await_hosts(term: &Term) {
             return;
         }
     }
+}
+
+/// Spot hosts are known only as the hosts that jobs had under the last leader.
+fn has_every_jobs_hosts(state: &State) -> bool {
+    let mut inherited = state.jobs.values().flat_map(|entry| &entry.live.inherited);
+    inherited.all(|id| state.session(id).is_some() || state.forgotten.contains_key(id))
 }
 
 /// The store's record.
@@ -173,7 +182,7 @@ pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), Met
 
 impl State {
     fn listing(&self) -> Listing {
-        let known = self.hosts.iter().map(|(id, host)| {
+        let known = self.hosts.iter().filter(|(_, host)| !host.is_spot()).map(|(id, host)| {
             let order = self.register.drain_order(id).cloned();
             (id.clone(), order.map_or(Listed::Draining(host.draining), Listed::Ordered))
         });

@@ -49,7 +49,9 @@ fn is_at_rest(JobEntry { live, .. }: &JobEntry) -> bool {
 impl Spread {
     pub fn plan(term: &Term, jobs: &[JobRepair<'_>], inventory: &Inventory) -> Self {
         let mut spread = Self::default();
-        if !term.config.trains || !term.state().register.is_settled() {
+        // The copies of a host that is about to exit make no other one surplus.
+        let has_notice = inventory.hosts.iter().any(|host| host.has_notice && !host.draining);
+        if has_notice || !term.config.trains || !term.state().register.is_settled() {
             return spread;
         }
         // Their disks stay the emptiest, and moves there would take the time of every pass.

@@ -20,8 +20,17 @@ def host(argv, log, cpus):
     resources = next(node["Resources"] for node in ray.nodes() if node["NodeID"] == node_id)
     share = {"TRIMTAB_MEMORY_BYTES": str(int(resources.get("memory", 0) * cpus / resources["CPU"]))}
     with open(log, "ab") as output:
-        tied = {**share, **os.environ, "TRIMTAB_DIE_WITH": str(os.getpid())}
-        return subprocess.call(argv, env=tied, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+        # The pipe closes when this worker ends, which is the host's notice. Ray kills a worker's children and its process
+        # group, so the host is a grandchild in a session of its own.
+        shell = subprocess.Popen(
+            ["sh", "-c", '"$@"; exit $?', "sh", *argv],
+            env={**share, **os.environ, "TRIMTAB_NOTICE_AT_END_OF_INPUT": "1"},
+            stdin=subprocess.PIPE,
+            stdout=output,
+            stderr=output,
+            start_new_session=True,
+        )
+        return shell.wait()
 
 
 def report(host_id, status):

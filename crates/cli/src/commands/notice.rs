@@ -1,0 +1,39 @@
+//! How a host learns that it must leave.
+//!
+//! Invariants:
+//! - SIGTERM is a notice, and a second one ends the host at once.
+//! - Only the host heeds it. Slurm, systemd and a machine's shutdown signal every process, and the job must go on until its
+//!   work is saved.
+
+use std::io;
+
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+
+/// If this is set, the end of the standard input is a notice too. Ray's driver sets it, since Ray signals only its worker.
+const NOTICE_AT_END_OF_INPUT: &str = "TRIMTAB_NOTICE_AT_END_OF_INPUT";
+
+/// Returns a future that completes with the notice, and one that delivers it and completes with the second signal.
+pub fn listen() -> io::Result<(impl Future<Output = ()>, impl Future<Output = ()>)> {
+    let (mut terminate, (notices, mut notice)) = (signal(SignalKind::terminate())?, mpsc::channel(1));
+    if std::env::var_os(NOTICE_AT_END_OF_INPUT).is_some() {
+        let notices = notices.clone();
+        std::thread::Builder::new().name("notice".into()).spawn(move || {
+            let _ = io::copy(&mut io::stdin(), &mut io::sink());
+            notices.try_send(())
+        })?;
+    }
+    let second_signal = async move {
+        terminate.recv().await;
+        let _ = notices.try_send(());
+        terminate.recv().await;
+    };
+    Ok((async move { notice.recv().await.unwrap_or_default() }, second_signal))
+}
+
+/// Makes this process, and every program that it starts, ignore SIGTERM.
+#[allow(unsafe_code)]
+pub fn leave_to_the_host() {
+    // SAFETY: this installs no handler, so no code runs in a signal's context. rustix has no such call.
+    unsafe { libc::signal(libc::SIGTERM, libc::SIG_IGN) };
+}
