@@ -130,7 +130,7 @@ def torch_workers_die_and_hang(cluster):
     job_file = write_job(cluster, "job", more="torch.timeout_seconds = 60")
     submit(cluster, new_user(cluster, "ada"), job_file, "--hosts=3", "--set=steps=100000")
     yield goes_on(cluster, "job"), "it trains"
-    for number in (signal.SIGKILL, signal.SIGTERM, signal.SIGKILL, signal.SIGSTOP):
+    for number in (signal.SIGKILL, signal.SIGHUP, signal.SIGKILL, signal.SIGSTOP):
         os.kill(last_worker(cluster, hosts_of(cluster, "job")[0]), number)
         began = time.time()
         yield (

@@ -158,7 +158,7 @@ def job_process_dies_and_freezes(cluster):
         return [pid for pid in pids if Path(f"/proc/{pid}/exe").exists()]
 
     cluster.submit("job", *LOGGED)
-    for host, number in zip(HOSTS, (signal.SIGSTOP, signal.SIGKILL, signal.SIGTERM, signal.SIGABRT)):
+    for host, number in zip(HOSTS, (signal.SIGSTOP, signal.SIGKILL, signal.SIGHUP, signal.SIGABRT)):
         until_hosts(cluster, HOSTS, RETURN_SECONDS)
         [victim], began = children(host), time.time()
         os.kill(victim, number)

@@ -30,7 +30,7 @@ const WORKERS_PER_THREAD_MAX: usize = 3;
 /// recognised as such, or it would count against the job.
 const ENDING_TIMEOUT: Duration = Duration::from_secs(8);
 const SIGKILL: i32 = 9;
-const SIGTERM: i32 = 15;
+const SIGHUP: i32 = 1;
 
 /// The process that builds the model and forks the workers.
 pub struct Parent {
@@ -43,7 +43,7 @@ pub struct Parent {
 #[derive(Clone)]
 pub struct Ended {
     pub error: EngineError,
-    /// By SIGKILL, SIGTERM or SIGSTOP, from neither the host nor the sandbox.
+    /// By SIGKILL, SIGHUP or SIGSTOP, from neither the host nor the sandbox.
     pub was_killed: bool,
 }
 
@@ -79,10 +79,8 @@ impl Parent {
     fn explain(&self, failure: Failure) -> Ended {
         let ending =
             matches!(failure, Failure::Closed).then(|| self.process.ending(ENDING_TIMEOUT)).flatten();
-        let was_killed = matches!(
-            &ending,
-            Some(Ending { cause: Cause::Signalled(SIGKILL | SIGTERM) | Cause::Frozen, .. })
-        );
+        let was_killed =
+            matches!(&ending, Some(Ending { cause: Cause::Signalled(SIGKILL | SIGHUP) | Cause::Frozen, .. }));
         let error = EngineError(match failure {
             Failure::Message(text) => text,
             Failure::TimedOut => format!(

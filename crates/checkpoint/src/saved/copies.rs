@@ -80,7 +80,7 @@ impl<'a> Spread<'a> {
 }
 
 /// How many of a file's `copies` belong on stable hosts.
-pub fn stable_copies(copies: usize) -> usize {
+fn stable_copies(copies: usize) -> usize {
     copies.saturating_sub(1).max(1)
 }
 

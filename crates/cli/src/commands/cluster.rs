@@ -100,8 +100,11 @@ async fn up(folder: Folder, flags: &Flags, output: Output) -> Outcome {
     if settings.data_roots.is_empty() {
         output.note("warning: with no --data-root, jobs may read any prepared data that this account can");
     }
-    let summary = json!({ "url": cluster.layout.api_urls()[0], "dir": folder.path(), "hosts": hosts });
-    output.result(&summary, format_args!("{hosts} hosts are ready"))?;
+    let spot = settings.spot;
+    let summary =
+        json!({ "url": cluster.layout.api_urls()[0], "dir": folder.path(), "hosts": hosts, "spot": spot });
+    let besides = if spot > 0 { format!(", and {spot} spot hosts were started") } else { String::new() };
+    output.result(&summary, format_args!("{hosts} hosts are ready{besides}"))?;
     output.note(format_args!(
         "dashboard:   {}\nqueue a job: trimtab submit JOB.toml --dir {dir}\n\
          add a user:  trimtab user add NAME --dir {dir}\nstop:        trimtab cluster down --dir {dir}",

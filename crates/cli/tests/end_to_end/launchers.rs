@@ -43,6 +43,11 @@ fn output(workspace: &Workspace, program: &str, line: &str) -> String {
     String::from_utf8(workspace.command(program, line).output().unwrap().stdout).unwrap()
 }
 
+fn parent_of(pid: u32) -> u32 {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    status.lines().find_map(|line| line.strip_prefix("PPid:")?.trim().parse().ok()).unwrap()
+}
+
 /// Trains on hosts that `backend` places and through the loss of one, then reads the stopped pool.
 /// `placed` tells how many hosts the backend says that it runs.
 fn train_through(workspace: &Workspace, backend: &str, placed: impl Fn() -> usize) {
@@ -134,8 +139,7 @@ fn hosts_on_slurm_return_with_their_failed_node() {
     let hosts = ["h0", "h1"].map(|id| workspace.process("pool", id));
     for host in &hosts {
         // Its parent is slurmstepd, which would tell srun how the host has ended.
-        let status = fs::read_to_string(format!("/proc/{}/status", host.pid)).unwrap();
-        let parent = status.lines().find_map(|line| line.strip_prefix("PPid:")?.trim().parse().ok()).unwrap();
+        let parent = parent_of(host.pid);
         signal(parent, Signal::KILL);
         wait_until("slurmstepd to die", || !is_alive(parent));
         host.kill();
@@ -172,6 +176,19 @@ fn a_new_host_that_waits_in_the_queue_does_not_take_the_room_of_one_that_is_rest
     let is_bound = || fs::read(workspace.path("pool/control/live/h2")).is_ok_and(|text| !text.is_empty());
     wait_until("a host to take that room", || is_bound() || workspace.process("pool", "h1").pid != host.pid);
     assert!(!is_bound());
+}
+
+#[test]
+#[ignore = "needs Slurm"]
+fn a_spot_host_whose_slurm_job_is_ended_has_its_work_saved() {
+    let mut workspace = Workspace::new();
+    let _slurm = start_slurm(&mut workspace, "");
+    workspace.run("cluster up --dir pool --hosts 2 --spot 1 --on slurm --host-disks disks --spot-srun-arg=--comment=cheap");
+    wait_until("the spot host", || workspace.listing("pool").processes.iter().any(|it| it.id == "p0"));
+    let jobs = output(&workspace, "squeue", "--noheader --format=%k,%i");
+    let job = jobs.lines().find_map(|line| line.strip_prefix("cheap,")).unwrap();
+    workspace.check_notice("p0", |_| drop(output(&workspace, "scancel", job)));
+    workspace.run("cluster down --dir pool");
 }
 
 /// A stand-in for Slurm that is slow to place a host on a named machine, and notes each host in `placed`.
@@ -392,6 +409,17 @@ fn ray_places_the_hosts() {
     let mut workspace = Workspace::new();
     let _ray = start_ray(&mut workspace);
     train_through(&workspace, "ray", || cores_in_use(&workspace, 4).unwrap_or(usize::MAX));
+}
+
+#[test]
+#[ignore = "needs Ray"]
+fn a_spot_host_whose_ray_worker_is_ended_has_its_work_saved() {
+    let mut workspace = Workspace::new();
+    let _ray = start_ray(&mut workspace);
+    workspace.run("cluster up --dir pool --hosts 2 --spot 1 --on ray --host-disks disks");
+    wait_until("the spot host", || workspace.listing("pool").processes.iter().any(|it| it.id == "p0"));
+    workspace.check_notice("p0", |host| signal(parent_of(parent_of(host)), Signal::TERM));
+    workspace.run("cluster down --dir pool");
 }
 
 #[test]

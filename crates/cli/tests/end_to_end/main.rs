@@ -29,4 +29,5 @@ mod pool;
 mod run;
 mod save_every;
 mod security;
+mod spot;
 mod support;

@@ -48,8 +48,9 @@ fn the_interval_may_change_between_pauses_kills_and_the_loss_of_the_store() {
                 workspace.successor("pool", &victim);
             }
         }
+        wait_until("a step that the interval selects", || workspace.saved_step("long").is_multiple_of(every));
         saved = workspace.ask("pause long")["saved_step"].as_u64().unwrap();
-        assert_eq!(saved % every, 0);
+        assert_eq!(workspace.run("steps long --dir pool").len() as u64, saved);
     }
     workspace.ask("resume long");
     wait_until("a saved step", || workspace.saved_step("long") > saved);

@@ -26,7 +26,7 @@ pub use load::LoadModel;
 pub use memory::{Footprint, MemoryNeed, UNSETTLED_BYTES_MAX, footprint, guaranteed_disk_bytes};
 pub use owners::OwnerHint;
 pub use resident::resident_bytes;
-pub use saving::SavePlan;
+pub use saving::{SavePlan, stable_disk_bytes};
 pub use schedule::{Schedule, TokenHolder};
 pub use step_time::{MachineSpeeds, StepWork};
 pub use stragglers::Speeds;

@@ -30,6 +30,16 @@ pub(super) fn finer_gradient_bytes(spec: &JobSpec) -> f64 {
     }
 }
 
+/// The disk space that all stable hosts together need for `job` while it runs on spot hosts.
+pub fn stable_disk_bytes(job: &Job) -> u64 {
+    let (spec, plan) = (&job.spec, SavePlan::on_spot_hosts(job, 1));
+    let kept_bytes =
+        plan.state_bytes.saturating_mul(spec.steps.checked_div(spec.save.keep_every).unwrap_or(0));
+    let copy_bytes = plan.held_bytes().saturating_add(kept_bytes).saturating_add(spec.history_disk_bytes(1));
+    // All spot hosts together count for one copy.
+    copy_bytes.saturating_mul((spec.save.copies as u64).saturating_sub(1).max(1))
+}
+
 /// How the hosts of one generation save their chunks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavePlan {

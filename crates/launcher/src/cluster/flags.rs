@@ -14,6 +14,10 @@ pub struct Flags {
     #[command(flatten)]
     given: Settings,
 
+    /// Also start so many spot hosts, which may vanish with their disks [default: as before, or 0]
+    #[arg(long, value_name = "N", value_parser = clap::builder::RangedU64ValueParser::<usize>::from(0..=10_000))]
+    spot: Option<usize>,
+
     /// What places the hosts. Servers and etcd stay on this machine [default: as before, or local]
     #[arg(long, value_enum, help_heading = "Many machines")]
     on: Option<Backend>,
@@ -53,6 +57,7 @@ impl Flags {
         // Every field is named, so that a new one cannot be forgotten.
         let Settings {
             hosts: _,
+            spot,
             on,
             data_roots,
             archive,
@@ -61,16 +66,19 @@ impl Flags {
             host_disks: _,
             shared_disks,
             srun_args,
+            spot_srun_args,
             port,
             api_name,
             tls,
         } = before;
-        let mut next = Settings { on: self.on.unwrap_or(*on), ..self.given.clone() };
+        let mut next =
+            Settings { on: self.on.unwrap_or(*on), spot: self.spot.unwrap_or(*spot), ..self.given.clone() };
         keep(&mut next.data_roots, data_roots, self.no_data_root);
         keep(&mut next.archive, archive, self.no_archive);
         keep(&mut next.address, address, self.no_address);
         keep(&mut next.shared_disks, shared_disks, false);
         keep(&mut next.srun_args, srun_args, self.no_srun_arg);
+        keep(&mut next.spot_srun_args, spot_srun_args, self.no_srun_arg);
         keep(&mut next.port, port, self.no_port);
         keep(&mut next.api_name, api_name, self.no_api_name);
         keep(&mut next.tls, tls, self.no_tls_certificate);

@@ -304,7 +304,7 @@ impl Layout {
     pub fn grows_into(&self, next: &Self) -> bool {
         let adds_hosts = next.settings.hosts > self.settings.hosts && self.disks == self.settings.hosts;
         let [before, after] = [self, next].map(|layout| {
-            let mut settings = Settings { hosts: 0, ..layout.settings.clone() };
+            let mut settings = Settings { hosts: 0, spot: 0, ..layout.settings.clone() };
             // Another path to the same file is no change.
             for (_, file) in settings.tls_files_mut() {
                 let given = file.clone();
@@ -317,6 +317,7 @@ impl Layout {
         let same_otherwise = before == after;
         same_otherwise
             && self.lifetime == next.lifetime
+            && self.settings.spot <= next.settings.spot
             && (adds_hosts || next.settings.hosts == self.settings.hosts)
     }
 

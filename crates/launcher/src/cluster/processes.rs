@@ -29,6 +29,9 @@ const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 pub enum Role {
     /// It trains, and stores saved steps.
     Host,
+    /// A host with `--spot`. It is bound to no machine, and `cluster.json` lists it as a host.
+    #[serde(rename(serialize = "host"))]
+    Spot,
     /// It serves the API, and may lead.
     Server,
     /// It is a member of the metadata store.
@@ -36,10 +39,16 @@ pub enum Role {
 }
 
 impl Role {
+    /// Whether it is a host of either kind.
+    pub fn is_host(self) -> bool {
+        matches!(self, Self::Host | Self::Spot)
+    }
+
     /// The name of the process with this number.
     pub fn id(self, index: usize) -> String {
         match self {
             Self::Host => format!("h{index}"),
+            Self::Spot => format!("p{index}"),
             Self::Server => format!("s{index}"),
             Self::Etcd => format!("e{index}"),
         }
@@ -53,7 +62,7 @@ impl Role {
     /// A server's are for its API and for hosts. For etcd's, see [`crate::etcd::Member`].
     pub fn ports(self) -> u16 {
         match self {
-            Self::Host => 1,
+            Self::Host | Self::Spot => 1,
             Self::Server => 2,
             Self::Etcd => 3,
         }
@@ -83,7 +92,7 @@ pub struct Machine {
 impl Layout {
     /// Every process, in the order in which to start them.
     pub fn parts(&self) -> Vec<(Role, usize)> {
-        let roles = [Role::Etcd, Role::Server, Role::Host].into_iter();
+        let roles = [Role::Etcd, Role::Server, Role::Host, Role::Spot].into_iter();
         roles.flat_map(|role| self.indices(role).map(move |index| (role, index))).collect()
     }
 
@@ -96,6 +105,8 @@ impl Layout {
     pub fn count(&self, role: Role) -> usize {
         match (role, self.store()) {
             (Role::Host, _) => self.disks,
+            (Role::Spot, _) if self.lifetime == Lifetime::UntilDown => self.settings.spot,
+            (Role::Spot, _) => 0,
             (Role::Server, Store::Embedded) => 1,
             (Role::Server, _) => 2,
             (Role::Etcd, Store::Etcd) => 3,
@@ -105,7 +116,7 @@ impl Layout {
 
     /// Whether the supervisor starts such processes itself.
     pub fn is_local(&self, role: Role) -> bool {
-        role != Role::Host || self.settings.on == Backend::Local
+        !role.is_host() || self.settings.on == Backend::Local
     }
 
     /// Of every server.
@@ -129,13 +140,13 @@ impl Layout {
     /// How many each host trains on.
     pub fn threads(&self, machine: &Machine) -> usize {
         let shared_out =
-            if self.is_local(Role::Host) { machine.cores.len() / self.settings.hosts.max(1) } else { 1 };
+            if self.is_local(Role::Host) { machine.cores.len() / self.trainer_count() } else { 1 };
         self.settings.local.threads.map_or(shared_out.max(1), usize::from)
     }
 
     /// The port is 0 for a host that a backend places, since only its own machine can choose one.
     fn address(&self, role: Role, index: usize) -> SocketAddr {
-        let ip = if role == Role::Host { self.ip_for_hosts() } else { LOOPBACK };
+        let ip = if role.is_host() { self.ip_for_hosts() } else { LOOPBACK };
         SocketAddr::new(ip, self.ports.get(&role.id(index)).copied().unwrap_or(0))
     }
 
@@ -163,7 +174,7 @@ impl Layout {
     ) -> Process {
         let id = role.id(index);
         let (command, disks) = match role {
-            Role::Host => ("host", self.host_folders(folder)),
+            Role::Host | Role::Spot => ("host", self.host_folders(folder)),
             Role::Server => ("server", folder.join("servers")),
             Role::Etcd => ("etcd", folder.join("etcd")),
         };
@@ -175,22 +186,26 @@ impl Layout {
             argv.list("--former-pool", pools);
         }
         match role {
-            Role::Host => self.host_flags(index, machine, &mut argv),
+            Role::Host | Role::Spot => self.host_flags(role, index, machine, &mut argv),
             Role::Server => self.server_flags(index, folder, &mut argv),
             Role::Etcd => self.etcd_flags(folder, &mut argv),
         }
         Process { id, role, pid: None, address: self.address(role, index).to_string(), dir, argv: argv.0 }
     }
 
-    fn host_flags(&self, index: usize, machine: &Machine, argv: &mut Argv) {
+    fn trainer_count(&self) -> usize {
+        (self.settings.hosts + self.count(Role::Spot)).max(1)
+    }
+
+    fn host_flags(&self, role: Role, index: usize, machine: &Machine, argv: &mut Argv) {
         if self.is_local(Role::Host) {
-            argv.value("--listen", self.address(Role::Host, index));
-            argv.value("--memory-mib", (machine.memory_bytes >> 20) / self.settings.hosts.max(1) as u64);
+            argv.value("--listen", self.address(role, index));
+            argv.value("--memory-mib", (machine.memory_bytes >> 20) / self.trainer_count() as u64);
         }
         let threads = self.threads(machine);
         argv.list("--servers", (0..self.count(Role::Server)).map(|server| self.control_address(server)));
         argv.value("--threads", threads);
-        let crowding = self.settings.hosts * threads / machine.cores.len().max(1);
+        let crowding = self.trainer_count() * threads / machine.cores.len().max(1);
         if self.is_local(Role::Host) && crowding >= CROWDED_THREADS_PER_CORE {
             argv.value("--nice", CROWDED_NICE)
                 .value("--heartbeat-timeout", (crowding / 2).min(CROWDED_HEARTBEAT_TIMEOUT_MAX_S));
@@ -210,8 +225,13 @@ impl Layout {
         {
             argv.value("--python", format!("{name}={}", path.display()));
         }
-        argv.switch("--yield-machine", self.settings.host_disks.is_some() && !self.is_local(Role::Host));
-        argv.switch("--storage-only", index >= self.settings.hosts);
+        let is_stable = role == Role::Host;
+        argv.switch("--spot", !is_stable);
+        argv.switch(
+            "--yield-machine",
+            is_stable && self.settings.host_disks.is_some() && !self.is_local(role),
+        );
+        argv.switch("--storage-only", is_stable && index >= self.settings.hosts);
         argv.0.extend(self.settings.local.encryption.flag().map(Into::into));
     }
 

@@ -157,7 +157,7 @@ impl Running {
     /// Hosts and etcd members that have not joined, or that `cluster.json` does not show yet.
     async fn missing(&self, known: &[KnownHost]) -> Vec<String> {
         let joined = known.iter().filter(|host| host.has_joined);
-        let mut missing = self.absent(Role::Host, joined.map(|host| host.id.clone()));
+        let mut missing = self.absent_hosts(joined.map(|host| host.id.clone()));
         if self.layout.lifetime != Lifetime::Visit {
             missing.extend(self.absent(Role::Etcd, self.voting_members().await));
         }
@@ -165,7 +165,13 @@ impl Running {
             return missing;
         }
         let listed = Listing::read(&self.folder).map(|listing| listing.processes).unwrap_or_default();
-        self.absent(Role::Host, listed.into_iter().map(|process| process.id))
+        self.absent_hosts(listed.into_iter().map(|process| process.id))
+    }
+
+    /// Slurm or Ray may never have room for spot hosts, so those count only on this machine.
+    fn absent_hosts(&self, present: impl Iterator<Item = String> + Clone) -> Vec<String> {
+        let roles = [Role::Host].into_iter().chain(self.layout.is_local(Role::Spot).then_some(Role::Spot));
+        roles.flat_map(|role| self.absent(role, present.clone())).collect()
     }
 
     fn absent(&self, role: Role, present: impl IntoIterator<Item = String>) -> Vec<String> {

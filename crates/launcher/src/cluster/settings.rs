@@ -115,6 +115,10 @@ pub struct Settings {
     #[arg(long, value_name = "N", value_parser = clap::builder::RangedU64ValueParser::<usize>::from(1..=10_000))]
     pub hosts: usize,
 
+    /// How many spot hosts are started besides.
+    #[arg(skip)]
+    pub spot: usize,
+
     /// What places the hosts.
     #[arg(skip)]
     pub on: Backend,
@@ -158,6 +162,15 @@ pub struct Settings {
     /// One more argument for each host's srun, as in --srun-arg=--partition=cpu
     #[arg(long = "srun-arg", value_name = "ARG", allow_hyphen_values = true, help_heading = "Many machines")]
     pub srun_args: Vec<String>,
+
+    /// One more for each spot host's, after the others, as in --spot-srun-arg=--qos=preemptible
+    #[arg(
+        long = "spot-srun-arg",
+        value_name = "ARG",
+        allow_hyphen_values = true,
+        help_heading = "Many machines"
+    )]
+    pub spot_srun_args: Vec<String>,
 
     /// The API's port. Servers use the next three too [default: any, kept from one start to the next]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..65_532), help_heading = "Many machines")]

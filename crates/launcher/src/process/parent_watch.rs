@@ -8,7 +8,6 @@ use std::process::{self, Command};
 
 use rustix::process::{Signal, set_parent_process_death_signal};
 
-/// Also set by `cluster/backend/ray_driver.py`.
 const PARENT_VARIABLE: &str = "TRIMTAB_DIE_WITH";
 
 /// Makes the trimtab process that `command` starts die when this one does.

@@ -7,7 +7,9 @@ use bytesize::ByteSize;
 use trimtab_checkpoint::saved::history::SEAL_BYTES;
 use trimtab_coordinator::{HostState, HostView, JobView, Leader, host_shapes};
 use trimtab_data::{DataError, DataRoots, Dataset, is_private, is_s3};
-use trimtab_job::placement::{HostShape, MachineSpeeds, Parallelism, footprint, resident_bytes};
+use trimtab_job::placement::{
+    HostShape, MachineSpeeds, Parallelism, footprint, resident_bytes, stable_disk_bytes,
+};
 use trimtab_job::{Job, JobSpec, Upload};
 use trimtab_model::torch::Code;
 
@@ -15,6 +17,7 @@ use super::Server;
 use super::data_roots::{check_bound, resolve};
 use super::error::ApiError;
 use super::save_cost::save_cost;
+use super::stable_room::check_stable_room;
 use crate::api::{Estimate, HostNeeds, ParallelPlan, Role, Submission, User};
 
 /// A job that does not say how many hosts it wants gets the pool, up to this many.
@@ -128,9 +131,20 @@ pub(super) fn check_fits(leader: &Leader, job: &Job, earlier: Option<&JobView>) 
         ));
     }
     check_can_run_code(job, &hosts)?;
+    // What a job has saved is part of what fills the disks.
+    if earlier.is_none_or(|view| view.saved_step == 0) {
+        check_stable_room(stable_disk_bytes(&with_own_steps(job)), &leader.hosts())?;
+    }
     let shapes = host_shapes(hosts.iter().filter_map(|host| host.info.as_ref()));
     check_room(job, earlier, &shapes, hosts.iter().filter_map(|host| host.free_bytes).max())
         .map_err(ApiError::invalid)
+}
+
+/// A fork keeps none of its parent's earlier steps.
+fn with_own_steps(job: &Job) -> Job {
+    let mut own_steps = job.clone();
+    own_steps.spec.steps -= job.spec.fork.as_ref().map_or(0, |fork| fork.step.min(job.spec.steps - 1));
+    own_steps
 }
 
 fn copies_min(leader: &Leader) -> usize {
@@ -288,9 +302,7 @@ pub fn check_room(
     disk: Option<u64>,
 ) -> Result<(), String> {
     let wanted = trimtab_coordinator::hosts_wanted(job);
-    // A fork keeps none of its parent's earlier steps.
-    let mut own_steps = job.clone();
-    own_steps.spec.steps -= job.spec.fork.as_ref().map_or(0, |fork| fork.step.min(job.spec.steps - 1));
+    let own_steps = with_own_steps(job);
     let needs = footprint(&own_steps, wanted);
     let memory_on = |host: &HostShape| needs.memory.bytes(host.threads as usize);
     let nearest = hosts.iter().min_by_key(|host| memory_on(host).saturating_sub(host.memory_bytes));

@@ -31,6 +31,7 @@ mod recent;
 mod routes;
 mod save_cost;
 mod sequencer;
+mod stable_room;
 mod tls;
 mod users;
 

@@ -16,7 +16,7 @@ use rustix::process::{Signal, WaitOptions, wait};
 use self::ray::Ray;
 use super::folder::Folder;
 use super::layout::{Layout, Lifetime};
-use super::processes::Process;
+use super::processes::{Process, Role};
 use super::settings::Backend;
 use crate::failure::{Failure, Outcome};
 use crate::process::presence::{self, Presence};
@@ -149,7 +149,7 @@ impl Launcher {
     pub fn stop_all(&mut self) -> Outcome {
         // The servers are stopped first, so that they do not treat the stopping hosts as failures.
         let mut children: Vec<_> = self.children.iter().collect();
-        children.sort_by_key(|(_, (id, _))| id.starts_with('h'));
+        children.sort_by_key(|(_, (id, _))| Role::Host.has(id) || Role::Spot.has(id));
         children.into_iter().for_each(|(&pid, &(_, stop))| signal(pid, stop));
         self.ray = None;
         let outcome = sweep(&self.folder, &self.layout);
@@ -166,9 +166,9 @@ impl Launcher {
     }
 }
 
-/// The machine that has a host's disk, and on which it must therefore restart.
+/// The machine that has a stable host's disk, and on which it must therefore restart.
 fn pin(folder: &Folder, layout: &Layout, host: &str) -> Option<String> {
-    layout.settings.host_disks.as_ref()?;
+    layout.settings.host_disks.as_ref().filter(|_| Role::Host.has(host))?;
     Presence::last(&folder.presences().join(host)).map(|last| last.machine)
 }
 

@@ -12,6 +12,8 @@ import sys
 import ray
 from ray.util.scheduling_strategies import In, NodeAffinitySchedulingStrategy, NodeLabelSchedulingStrategy
 
+MARKET_LABEL = "ray.io/market-type"
+
 
 @ray.remote(max_retries=0)  # Whether to restart is the supervisor's decision.
 def host(argv, log, cpus):
@@ -56,8 +58,11 @@ def submit(request):
         print(f"{request['id']} has its disk on {request['machine']}, which is down", file=sys.stderr)
         report(request["id"], 1)
         return
-    options = host.options(name=f"trimtab-{request['id']}", num_cpus=request["cpus"], scheduling_strategy=strategy)
-    outcome = options.remote(request["argv"], request["log"], request["cpus"]).future()
+    options = {"name": f"trimtab-{request['id']}", "num_cpus": request["cpus"], "scheduling_strategy": strategy}
+    has_spot_nodes = any(node["Labels"].get(MARKET_LABEL) == "spot" for node in ray.nodes())
+    if has_spot_nodes and strategy == "SPREAD" and "--spot" not in request["argv"]:
+        options["label_selector"] = {MARKET_LABEL: "!spot"}
+    outcome = host.options(**options).remote(request["argv"], request["log"], request["cpus"]).future()
 
     def ended(_):
         if outcome.exception():

@@ -4,7 +4,7 @@
 use std::process::{Command, Stdio};
 
 use crate::cluster::layout::Layout;
-use crate::cluster::processes::Process;
+use crate::cluster::processes::{Process, Role};
 
 /// Runs the host, on `machine` if one is named, and lasts as long as it does.
 pub fn srun(layout: &Layout, host: &Process, threads: usize, machine: Option<&str>) -> Command {
@@ -16,6 +16,7 @@ pub fn srun(layout: &Layout, host: &Process, threads: usize, machine: Option<&st
         .arg(format!("--cpus-per-task={threads}"))
         .args(machine.map(|name| format!("--nodelist={}", short_name(name))))
         .args(&layout.settings.srun_args)
+        .args(layout.settings.spot_srun_args.iter().filter(|_| host.role == Role::Spot))
         .args(&host.argv);
     srun
 }
