@@ -277,6 +277,8 @@ fn files_that_cannot_be_sent_hold_up_no_other_jobs_copies() {
         };
         let (first, second) = (hosts_of(cluster, "job"), hosts_of(cluster, "larger"));
         assert!(cluster.order(Order::Pause, 30_000));
+        // The other job's history must not spread to a host that is killed together with one of its own.
+        cluster.set_full(first[1], true);
         cluster.wait_until("the other job is larger", |it| it.job("larger").unwrap().saved_step > 40);
         let pause = async |leader: Leader| {
             leader.set_desired_state(&"larger".parse().unwrap(), DesiredState::Pause).await

@@ -44,6 +44,8 @@ pub struct Store {
     pub mishap_odds: usize,
     /// The next swap of this key gets no answer, and has no effect until it is let through.
     pub key_to_hold: Option<String>,
+    /// Commits are not held.
+    pub lets_commits_pass: bool,
     /// That swap: its key, the value expected, and the new one.
     pub held_swap: Option<(String, Option<Entry>, Option<Entry>)>,
     /// Each change of a job's record since the simulator last looked: the key, before, and after.
@@ -189,7 +191,9 @@ impl MetaStore for SimMetaStore {
         new: Option<&[u8]>,
     ) -> Result<bool, MetaStoreError> {
         let (key, expected, new) = (key.to_owned(), expected.map(<[u8]>::to_vec), new.map(<[u8]>::to_vec));
-        if self.store.lock().key_to_hold.take_if(|held| *held == key).is_some() {
+        let step = |value: &Option<Entry>| Some(Position::of(value.as_ref()?)?.step);
+        let passes = self.store.lock().lets_commits_pass && step(&new) > step(&expected);
+        if !passes && self.store.lock().key_to_hold.take_if(|held| *held == key).is_some() {
             self.store.lock().held_swap = Some((key, expected, new));
             tokio::time::sleep(Duration::from_millis(TIMEOUT_MS)).await;
             return Err(MetaStoreError("timed out".into()));

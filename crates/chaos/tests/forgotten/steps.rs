@@ -12,16 +12,13 @@ fn hold_a_pause(cluster: &mut Scripted<'_>) -> (impl FnOnce() + use<>, u64) {
 }
 
 fn hold_a_pause_within(cluster: &mut Scripted<'_>, wait_ms: u64) -> (impl FnOnce() + use<>, u64) {
-    // The hosts stand still, so that no commit comes first.
-    let (hosts, step) = (Vec::from_iter(cluster.layout().hosts()), cluster.committed_step().unwrap() + 1);
     cluster.wait(wait_ms);
-    cluster.disrupt(&hosts, Disruption::Freeze);
     cluster.begin_request(
         |leader| async move { leader.set_desired_state(&id("job"), DesiredState::Pause).await },
     );
-    let let_through = cluster.hold_next_swap("jobs/job");
+    let let_through = cluster.hold_next_order("jobs/job");
     cluster.give_up_request();
-    hosts.iter().for_each(|&host| cluster.revive(host));
+    let step = cluster.committed_step().unwrap() + 1;
     cluster.poll_until("the next step is durable", 1, |it| manifest_holders(it, step).len() == 2);
     cluster.wait(20);
     assert_eq!(cluster.committed_step(), Some(step - 1));
@@ -369,7 +366,8 @@ fn a_step_that_a_pause_cut_off_is_not_adopted_after_the_store_is_lost() {
         let paused = status(cluster, "job").unwrap().unwrap();
         assert!(order(cluster, "job", DesiredState::Run));
         cluster.poll_until("its generation begins", 1, |it| {
-            !holders(it, |file| file.kind == Kind::Shard && file.generation > paused.generation).is_empty()
+            let record = it.record("jobs/job").unwrap();
+            trimtab_chaos::nemesis::Position::of(&record).unwrap().generation > paused.generation
         });
         let (let_through, _) = hold_a_pause_within(cluster, 0);
         let_through();
