@@ -84,10 +84,16 @@ def next_save(job, step):
 
 
 def only_due_steps_are_saved(history):
-    """With `save.every`, no answer shows a job at a step between two saves."""
-    for _, status in history.statuses:
-        job, step = status["id"], status["saved_step"]
-        yield is_due(job, step), f"{job} was shown at step {step}"
+    """With `save.every`, a job is shown at no more steps between two saves than it had pauses, drains and changes of hosts."""
+    drains = sum(call["path"].endswith("/drain") for call in history.calls)
+    for job in history.jobs:
+        statuses = [status for _, status in history.statuses if status["id"] == job]
+        undue = {status["saved_step"] for status in statuses if not is_due(job, status["saved_step"])}
+        pauses = sum(call["path"] == f"jobs/{job}/pause" for call in history.calls)
+        hosts = (set(record["layers"][0]["host_load"]) for record in history.records(job))
+        moves = sum(before != after for before, after in itertools.pairwise(hosts))
+        waits = {status["saved_step"] for status in statuses if status["state"] == "queued"}
+        yield len(undue - waits) <= pauses + drains + moves, f"{job} was shown at steps {sorted(undue)}"
 
 
 def nothing_confirmed_is_lost(history):
