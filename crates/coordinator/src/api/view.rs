@@ -311,7 +311,12 @@ pub(crate) fn host(state: &State, id: &HostId) -> HostView {
     let is_current = state.register.has_quorum();
     // An order of this term outranks any that the leader has yet to find.
     let is_known = is_current || host.has_drain_order && host.draining;
-    let drain_waits = (host.draining && !host.drained).then(|| job_that_holds_up_drains(state)).flatten();
+    let drain_waits = (host.draining && !host.drained)
+        .then(|| match state.is_last_stable_host(id) {
+            true => Some("only spot hosts would stay; start a host without --spot".into()),
+            false => job_that_holds_up_drains(state),
+        })
+        .flatten();
     let drain_waits = drain_waits.or(state.notice(id).map(|_| "it has been given notice".into()));
     let state = match session {
         None if !is_known => HostState::Down,

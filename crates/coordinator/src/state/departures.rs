@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
 use trimtab_protocol as protocol;
 
+use crate::state::jobs::suitability::stable_holders;
 use crate::state::{Order, State, Task};
 
 /// Until then a spot host is shown as down, and keeps its backoff if it returns.
@@ -40,6 +41,13 @@ impl State {
     /// Whether a running generation computes on the host, or writes to it.
     pub fn is_involved(&self, host: &HostId) -> bool {
         self.jobs.values().any(|entry| entry.live.involved.contains(host))
+    }
+
+    /// Whether only spot hosts would stay if this draining host went.
+    pub fn is_last_stable_host(&self, host: &HostId) -> bool {
+        !self.hosts[host].is_spot()
+            && stable_holders(self).next().is_none()
+            && self.hosts.values().any(|host| host.is_spot())
     }
 
     /// Starts one handover for all hosts whose work is done, unless one is under way.

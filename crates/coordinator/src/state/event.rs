@@ -205,7 +205,9 @@ impl State {
             Event::Counted(job, copies) => self.job(job).live.copies = Some(copies),
             Event::Repair(job, progress) => self.note_repair(job, progress),
             Event::RepairBegins => {
-                let is_unused = |id: &&HostId| self.hosts[*id].draining && !self.is_involved(id);
+                let is_unused = |id: &&HostId| {
+                    self.hosts[*id].draining && !self.is_involved(id) && !self.is_last_stable_host(id)
+                };
                 self.draining_all_pass = self.hosts.keys().filter(is_unused).cloned().collect();
             }
             Event::Repaired(unneeded) => self.mark_drained(unneeded),
