@@ -8,11 +8,7 @@ use super::*;
 /// Has the leader send the swap of a pause, and holds that back until the step after the committed one is durable.
 /// Returns what lets the swap through, and that step.
 fn hold_a_pause(cluster: &mut Scripted<'_>) -> (impl FnOnce() + use<>, u64) {
-    hold_a_pause_within(cluster, 100)
-}
-
-fn hold_a_pause_within(cluster: &mut Scripted<'_>, wait_ms: u64) -> (impl FnOnce() + use<>, u64) {
-    cluster.wait(wait_ms);
+    cluster.wait(100);
     cluster.begin_request(
         |leader| async move { leader.set_desired_state(&id("job"), DesiredState::Pause).await },
     );
@@ -366,10 +362,11 @@ fn a_step_that_a_pause_cut_off_is_not_adopted_after_the_store_is_lost() {
         let paused = status(cluster, "job").unwrap().unwrap();
         assert!(order(cluster, "job", DesiredState::Run));
         cluster.poll_until("its generation begins", 1, |it| {
+            // The order itself has taken one number.
             let record = it.record("jobs/job").unwrap();
-            trimtab_chaos::nemesis::Position::of(&record).unwrap().generation > paused.generation
+            trimtab_chaos::nemesis::Position::of(&record).unwrap().generation > paused.generation + 1
         });
-        let (let_through, _) = hold_a_pause_within(cluster, 0);
+        let (let_through, _) = hold_a_pause(cluster);
         let_through();
         assert!(order(cluster, "job", DesiredState::Pause));
         cluster.disrupt(&[4], Disruption::Kill);
