@@ -537,7 +537,11 @@ impl Inventory {
             };
             let open = |host: usize| !self.hosts[host].draining && !tried.contains(&host);
             let trusted = |host: usize| {
-                open(host) && !self.hosts[host].in_backoff && !failed.contains(&host) && !is_cut_off(host)
+                open(host)
+                    && !self.hosts[host].in_backoff
+                    && !self.hosts[host].has_notice
+                    && !failed.contains(&host)
+                    && !is_cut_off(host)
             };
             let can_link =
                 |host: usize| open(host) && !self.hosts[host].in_backoff && twin_on(host).is_some();

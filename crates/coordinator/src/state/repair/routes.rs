@@ -52,6 +52,7 @@ impl<'a> Router<'a> {
             !intact.contains(&host)
                 && !hosts[host].draining
                 && !hosts[host].in_backoff
+                && !hosts[host].has_notice
                 && self.received_bytes[host] + bytes <= self.room_bytes[host]
         }));
         order[holders.len()..]

@@ -110,7 +110,9 @@ pub(super) fn repairs<'a>(
 fn unfitness_for_logs(term: &Term, inventory: &Inventory, job: &JobId) -> Vec<u8> {
     let grant = {
         let JobEntry { record, live } = &term.state().jobs[job];
-        if live.grant.is_empty() || !SavePlan::new(&record.submission.job, live.grant.len()).has_log() {
+        let has_spot_hosts = live.grant.iter().any(|id| inventory.host(id).is_some_and(|host| host.is_spot));
+        let plan = if has_spot_hosts { SavePlan::on_spot_hosts } else { SavePlan::new };
+        if live.grant.is_empty() || !plan(&record.submission.job, live.grant.len()).has_log() {
             return Vec::new();
         }
         live.grant.clone()
