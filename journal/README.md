@@ -51,6 +51,10 @@ when the code moves on, so their figures belong to the commits that they name, a
 | [native-engine-speed](native-engine-speed.md) | For large models, keep the innermost loop and change what surrounds it. |
 | [speed](speed.md) | Outside the kernels, time went to page faults and the page cache. |
 | [published-models-and-muon](published-models-and-muon.md) | The built-in model gained what GLM-4.5 and ERNIE need, and Muon. |
+| [families](families.md) | A family is a short file of names and keys over shared layers, and a model belongs to it if its export reads back. |
+| [absorbing-the-bias](absorbing-the-bias.md) | A class without a selection bias gets the controller's in its router's weights, by way of the gradient. |
+| [base-model-settings](base-model-settings.md) | A job stores what its `init.path` declared, and its exports keep that. |
+| [starting-from-a-name](starting-from-a-name.md) | `init.path` alone chooses the model, the engine and defaults for tuning, and may be on S3 or the hub. |
 | [hugging-face](hugging-face.md) | An export is one stream, and an import checks what it read. **Partly gone:** `init.job`. |
 | [pytorch-engine](pytorch-engine.md) | A user's unchanged model runs on a thread that sleeps at each MoE layer. |
 | [adapting-pytorch-models](adapting-pytorch-models.md) | How a user's model is taken apart and steered, and checked against its untouched self. |

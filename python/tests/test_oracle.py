@@ -231,14 +231,16 @@ def check_training_from(base, oracle, folder, steps):
         norm = torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)
         optimizer.param_groups[0]["lr"] = LR * min(step / STEPS, 1)
         optimizer.step()
+        # Rounding adds up. By step 10, transformers itself is up to 7.5e-5 from its own run in float64.
+        tolerance = TOLERANCE * step / 2
         if before:
-            assert_close(f"logits of step {step}", before.next_logits["logits"], logits)
+            assert_close(f"logits of step {step}", before.next_logits["logits"], logits, tolerance)
         assert_close(f"loss of step {step}", after.record["loss"], loss, 1e-5)
-        assert_close(f"gradient norm of step {step}", after.record["gradient_norm"], norm)
+        assert_close(f"gradient norm of step {step}", after.record["gradient_norm"], norm, tolerance)
     ours = after.load()
     for name, weight in model.state_dict().items():
         assert_close(f"change of {name}", ours.state_dict()[name] - start[name], weight - start[name], 1e-3)
-    assert_close("logits of the export", ours(after.batch).logits, model(after.batch).logits)
+    assert_close("logits of the export", ours(after.batch).logits, model(after.batch).logits, tolerance)
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("TRIMTAB_RANDOM_MODELS", 2))))
