@@ -159,6 +159,14 @@ def test_a_template_that_gives_no_clear_mask_is_refused(tmp_path, template, comp
         trimtab.prepare(tmp_path / "data", {"chat": source}, chat_template=tmp_path / "template.jinja")
 
 
+def test_an_answer_whose_role_is_misspelt_is_refused(tmp_path):
+    chats = [*conversations(), [{"role": "user", "content": "?"}, {"role": "Assistant", "content": "!"}]]
+    source = write_jsonl(tmp_path / "chat.jsonl", ({"messages": it} for it in chats))
+    template = ROOT / "examples/chat_template.jinja"
+    with pytest.raises(trimtab.BadInput, match='line 61 has a message with the role "Assistant"'):
+        trimtab.prepare(tmp_path / "data", {"chat": source}, chat_template=template)
+
+
 def test_fine_tuning_has_the_loss_and_the_gradient_that_transformers_has_under_the_mask(tmp_path):
     chat = write_jsonl(tmp_path / "chat.jsonl", ({"messages": it} for it in [*conversations()] * 9))
     sources, template = (
@@ -451,7 +459,7 @@ def test_a_template_gives_the_same_text_as_in_transformers(tmp_path, chat_tokeni
     wanted = chat_tokenizer.apply_chat_template(messages, chat_template=template, tokenize=False)
     assert text == (wanted + (separator or "<|im_end|>")) * 20
     if separator:
-        train_and_export(tmp_path, tmp_path / "data")
+        train_and_export(tmp_path, tmp_path / "data", "model.seq_len=256")
         exported = AutoTokenizer.from_pretrained(tmp_path / "model")
         assert exported.apply_chat_template(messages, tokenize=False) == wanted
 
@@ -601,7 +609,7 @@ def test_tokens_that_only_the_files_beside_a_tokenizer_declare_are_added(tmp_pat
     sources = {"chat": tmp_path / "chat.jsonl", "text": tmp_path / "text.txt"}
     summary = trimtab.prepare(tmp_path / "data", sources, tokenizer=folder)
     assert (summary["vocab"], summary["end_of_text"]) == (size + 2, size + 1)
-    train_and_export(tmp_path, summary["path"])
+    train_and_export(tmp_path, summary["path"], "model.seq_len=256")
 
     chat, plain = (np.fromfile(tmp_path / f"data/{it}.tokens", "<u2") % (size + 2) for it in sources)
     for theirs in map(AutoTokenizer.from_pretrained, [folder, tmp_path / "model"]):

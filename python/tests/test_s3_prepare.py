@@ -1,10 +1,13 @@
 """`data prepare` overwrites nothing in a bucket, against a server that speaks S3 and can hold a request up."""
 
+import io
 import json
 import multiprocessing
+import shutil
 import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from urllib.parse import parse_qsl
 
 import boto3
 import pytest
@@ -105,6 +108,97 @@ def test_an_outage_while_a_later_source_is_listed_is_waited_out(bucket, fault):
     sources = [f"--source={name}=s3://lab/{name}" for name in "ab"]
     (summary,) = bucket.data("prepare", bucket.folder / "data", *sources, "--vocab=256")
     assert failures and list(summary["sources"]) == ["a", "b"]
+
+
+def meddle(bucket, answer):
+    """`answer` sees each request, and may give it a status and an error's code."""
+    moto = bucket.moto
+
+    def serve(request, respond):
+        if not (error := answer(request)):
+            return moto(request, respond)
+        request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))
+        respond(f"{error[0]} Error", [("Content-Type", "application/xml")])
+        return [f"<Error><Code>{error[1]}</Code></Error>".encode()]
+
+    bucket.moto = serve
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "new text", "a lost cache", "damage", "a lifecycle rule"])
+def test_a_failed_upload_goes_on_and_leaves_no_parts(bucket, meanwhile):
+    parts, errors, prefix = [], [(400, "ExpiredToken")], f"resumed after {meanwhile}"
+    dropped = set()
+
+    def answer(request):
+        query = dict(parse_qsl(request["QUERY_STRING"]))
+        if query.get("uploadId") in dropped:
+            return 404, "NoSuchUpload"
+        parts.extend(query.get("partNumber", ""))
+        return errors.pop() if errors and query.get("partNumber") == "2" else None
+
+    def unfinished():
+        return bucket.client.list_multipart_uploads(Bucket="lab", Prefix=prefix).get("Uploads", [])
+
+    meddle(bucket, answer)
+    (text := bucket.folder / "a.txt").write_text("word " * 3_400_000)
+    command = "prepare", f"s3://lab/{prefix}", f"--source=a={text}"
+    with pytest.raises(BadInput, match="ExpiredToken.*The tokenized data is kept"):
+        bucket.data(*command)
+    (kept,) = bucket.folder.glob("cache/upload-*/data/a.tokens")
+    if meanwhile == "new text":
+        text.write_text("text " * 3_400_000)
+        with pytest.raises(BadInput, match="holds a different"):
+            bucket.data(*command)
+        for it in bucket.client.list_objects_v2(Bucket="lab", Prefix=prefix)["Contents"]:
+            bucket.client.delete_object(Bucket="lab", Key=it["Key"])
+    elif meanwhile == "a lost cache":
+        shutil.rmtree(bucket.folder / "cache")
+    elif meanwhile == "damage":
+        kept.write_bytes(kept.read_bytes()[:-1] + b"?")
+    elif meanwhile == "a lifecycle rule":
+        (upload,) = unfinished()
+        bucket.client.abort_multipart_upload(Bucket="lab", Key=upload["Key"], UploadId=upload["UploadId"])
+        dropped.add(upload["UploadId"])
+    others = [f"{prefix}-other/a.tokens", f"{prefix}/inner/a.tokens", f"{prefix}/video.mp4"]
+    for key in others:
+        bucket.client.create_multipart_upload(Bucket="lab", Key=key)
+
+    bucket.data(*command)
+    assert "".join(parts) == ("122" if meanwhile == "nothing" else "1212")
+    tokens = bucket.client.get_object(Bucket="lab", Key=f"{prefix}/a.tokens")["Body"].read()
+    assert tokens == text.read_bytes() + b"\n"
+    assert sorted(it["Key"] for it in unfinished()) == others
+    assert not list(bucket.folder.glob("cache/upload-*"))
+
+
+def test_a_slow_link_and_a_server_without_conditional_writes_take_one_upload(bucket):
+    tries = []
+
+    def answer(request):
+        if request["REQUEST_METHOD"] == "PUT" and request["PATH_INFO"].endswith(".tokens"):
+            tries.append(request)
+            request["wsgi.input"] = io.BytesIO(request["wsgi.input"].read(int(request["CONTENT_LENGTH"])))
+            # The client's usual limit is 30 s.
+            time.sleep(31 if len(tries) == 1 else 0)
+        return (400, "NotImplemented") if "HTTP_IF_NONE_MATCH" in request else None
+
+    meddle(bucket, answer)
+    (text := bucket.folder / "a.txt").write_text("word " * 1_000_000)
+    bucket.data("prepare", "s3://lab/slow", f"--source=a={text}")
+    assert len(tries) == 1
+
+
+def test_folder_markers_are_no_files_and_a_key_that_is_no_path_is_named(bucket):
+    for key in ("keys/", "keys/part.gz/", "keys/empty.parquet/"):
+        bucket.client.put_object(Bucket="lab", Key=key, Body=b"")
+    bucket.client.put_object(Bucket="lab", Key="keys/part.gz/day=1%3A2 #é+?.txt", Body=b"word\n" * 99)
+    command = "prepare", bucket.folder / "data", "--source=a=s3://lab/keys/"
+    bucket.data(*command)
+    assert (bucket.folder / "data/a.tokens").read_bytes() == b"word\n" * 99
+    for key, complaint in [("keys/cut.gz", "it has no bytes"), ("keys//b.txt", "is no path.*keys//b.txt")]:
+        bucket.client.put_object(Bucket="lab", Key=key, Body=b"")
+        with pytest.raises(BadInput, match=complaint):
+            bucket.data(*command)
 
 
 def test_an_export_has_its_stop_tokens_although_an_earlier_data_set_is_cached(bucket, tmp_path):

@@ -49,6 +49,14 @@ pub enum DataError {
         /// Whether the same request may succeed later.
         is_outage: bool,
     },
+    /// A data set was made, and has not reached S3.
+    #[error("{cause}. The tokenized data is kept in {folder}, and the same command goes on from there")]
+    NotUploaded {
+        /// Why.
+        cause: Box<DataError>,
+        /// The data set on this machine.
+        folder: PathBuf,
+    },
     /// The operating system refused.
     #[error("cannot use {path}: {error}")]
     Io {
@@ -67,6 +75,7 @@ impl DataError {
                 error.kind(),
                 io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied | io::ErrorKind::NotADirectory
             ),
+            Self::NotUploaded { cause, .. } => cause.is_bad_input(),
             _ => !self.is_outage(),
         }
     }

@@ -8,6 +8,7 @@
 mod batches;
 mod config;
 mod dataset;
+mod decoding;
 mod encoding;
 mod error;
 mod heldout;
@@ -30,6 +31,7 @@ mod writer;
 pub use batches::{BatchShape, Batches};
 pub use config::{DataConfig, Order, Packing, Phase};
 pub use dataset::Dataset;
+pub use decoding::decoded;
 pub use encoding::NO_LOSS;
 pub use error::DataError;
 pub use heldout::Heldout;

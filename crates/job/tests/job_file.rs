@@ -358,3 +358,12 @@ fn the_steps_of_a_job_that_was_tuned_with_the_defaults_of_pre_training_are_found
         |keys| job(keys).as_earlier_versions_bound_it(None).iter().any(|it| it.fingerprint() == earlier);
     assert!(finds(&["init.path=/x"]) && !finds(&["init.path=/x", "optimizer.lr=0.001"]));
 }
+
+#[test]
+fn a_job_file_may_be_saved_as_powershell_saves_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("job.toml");
+    let text = format!("\u{feff}{}", LEAST.replace('\n', "\r\n"));
+    std::fs::write(&file, Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))).unwrap();
+    assert_eq!(JobSpec::read(&file, &[]).unwrap(), parse(LEAST, &[]).unwrap());
+}

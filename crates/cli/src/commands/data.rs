@@ -30,8 +30,8 @@ pub enum Command {
 pub struct PrepareArgs {
     /// The folder or s3://BUCKET/PREFIX to write
     out: PathBuf,
-    /// A named folder, file or s3://BUCKET/PREFIX of text, JSONL (both may be .gz or .zst), Parquet, .npy tokens,
-    /// or Megatron .bin and .idx
+    /// A named folder, file or s3://BUCKET/PREFIX of text, JSON, JSONL, CSV, TSV (each may be .gz or .zst), Parquet,
+    /// .npy tokens, or Megatron .bin and .idx
     #[arg(long = "source", value_name = "NAME=FOLDER", required = true, num_args = 1.., value_parser = parse_source)]
     sources: Vec<(String, PathBuf)>,
     /// 256 is bytes; more trains a byte-level BPE, one token of which is <|endoftext|>
@@ -40,7 +40,7 @@ pub struct PrepareArgs {
     /// Use this Hugging Face tokenizer, or that of this folder or model on the hub, with its end-of-text token and chat template
     #[arg(long, value_name = "tokenizer.json")]
     tokenizer: Option<PathBuf>,
-    /// The JSONL field or Parquet column that holds the text or the messages [default: text, or else messages]
+    /// The field or column that holds the text or the messages [default: text, or else messages]
     #[arg(long, value_name = "NAME")]
     field: Option<String>,
     /// What ends each file and record [default: the end-of-text token, or a newline if there is none]

@@ -2,13 +2,17 @@
 
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use parquet::file::reader::{ChunkReader, Length};
 
-use crate::DataError;
 use crate::s3::Object;
+use crate::{DataError, decoded};
+
+/// As `zstd --long=31` needs. Only a file that was compressed so takes that much memory.
+const ZSTD_WINDOW_LOG_MAX: u32 = 31;
 
 /// Hears how many more bytes of input files have been read.
 pub(super) type OnRead<'a> = &'a (dyn Fn(u64) + Sync);
@@ -17,6 +21,10 @@ pub(super) type OnRead<'a> = &'a (dyn Fn(u64) + Sync);
 pub(super) enum Format {
     Text,
     Jsonl,
+    /// An array of records, or records of several lines each.
+    Json,
+    /// CSV or TSV, with this delimiter.
+    Table(u8),
     Parquet,
 }
 
@@ -24,49 +32,65 @@ pub(super) enum Format {
 pub(super) struct InputFile {
     pub path: PathBuf,
     pub bytes: u64,
-    object: Option<Object>,
+    /// What its name says, until it has been [sniffed](super::sniff).
+    pub format: Format,
+    /// Changes whenever its contents do.
+    pub version: String,
+    pub object: Option<Object>,
 }
 
 impl InputFile {
     pub fn local(path: PathBuf) -> Result<Self, DataError> {
-        Ok(Self { bytes: path.metadata().map_err(DataError::io(&path))?.len(), path, object: None })
+        let file = path.metadata().map_err(DataError::io(&path))?;
+        let version = format!("{} {}.{}", file.ino(), file.ctime(), file.ctime_nsec());
+        Ok(Self::new(path, file.len(), version, None))
     }
 
     pub fn on_s3(object: Object) -> Self {
-        Self { path: object.url(), bytes: object.bytes(), object: Some(object) }
+        Self::new(object.url(), object.bytes(), object.version(), Some(object))
     }
 
-    pub fn format(&self) -> Format {
-        let name = self.path.to_string_lossy().to_lowercase();
-        let inner = name.trim_end_matches(".gz").trim_end_matches(".zst");
-        // Corpora such as C4 ship JSON lines as `.json.gz`, while a plain `.json` is usually one document.
-        let compressed_json = inner != name && inner.ends_with(".json");
-        if name.ends_with(".parquet") {
-            Format::Parquet
-        } else if inner.ends_with(".jsonl") || inner.ends_with(".ndjson") || compressed_json {
-            Format::Jsonl
-        } else {
-            Format::Text
+    fn new(path: PathBuf, bytes: u64, version: String, object: Option<Object>) -> Self {
+        let file = Self { path, bytes, format: Format::Text, version, object };
+        let (suffix, is_compressed) = file.suffix();
+        match suffix.as_str() {
+            "parquet" if !is_compressed => Self { format: Format::Parquet, ..file },
+            "jsonl" | "ndjson" => Self { format: Format::Jsonl, ..file },
+            _ => file,
         }
     }
 
-    fn extension(&self) -> Option<String> {
-        self.path.extension().map(|extension| extension.to_string_lossy().to_lowercase())
+    /// In lower case.
+    pub fn extension(&self) -> String {
+        lower_case_extension(&self.path)
+    }
+
+    /// The extension before that of its compression, and whether it is compressed.
+    pub fn suffix(&self) -> (String, bool) {
+        match self.extension().as_str() {
+            "gz" | "zst" | "zstd" => (lower_case_extension(&self.path.with_extension("")), true),
+            other => (other.into(), false),
+        }
     }
 
     /// Whether a sound file of its kind has some bytes even if it holds nothing.
     pub fn has_header(&self) -> bool {
-        matches!(self.extension().as_deref(), Some("gz" | "zst" | "parquet"))
+        self.format == Format::Parquet || self.suffix().1
     }
 
-    /// The file's bytes, decompressed.
-    pub fn open<'a>(&self, on_read: OnRead<'a>) -> io::Result<Box<dyn Read + Send + 'a>> {
+    /// The file's text, decompressed and [`decoded`].
+    pub fn open<'a>(&self, on_read: OnRead<'a>) -> io::Result<impl Read + Send + use<'a>> {
         let file = Reporting { file: self.open_at(0)?, on_read };
-        Ok(match self.extension().as_deref() {
-            Some("gz") => Box::new(flate2::read::MultiGzDecoder::new(file)),
-            Some("zst") => Box::new(zstd::Decoder::new(file)?),
+        let bytes: Box<dyn Read + Send> = match self.extension().as_str() {
+            "gz" => Box::new(flate2::read::MultiGzDecoder::new(file)),
+            "zst" | "zstd" => {
+                let mut decoder = zstd::Decoder::new(file)?;
+                decoder.window_log_max(ZSTD_WINDOW_LOG_MAX)?;
+                Box::new(decoder)
+            }
             _ => Box::new(file),
-        })
+        };
+        Ok(decoded(bytes))
     }
 
     /// The file's bytes from `position` on, as they are stored.
@@ -84,6 +108,10 @@ impl InputFile {
             if self.object.is_some() { "repair it, or try again" } else { "repair it, or move it away" };
         DataError::bad_input(&self.path, format!("cannot be read ({error}); {remedy}"))
     }
+}
+
+fn lower_case_extension(path: &Path) -> String {
+    path.extension().unwrap_or_default().to_string_lossy().to_lowercase()
 }
 
 impl Length for InputFile {

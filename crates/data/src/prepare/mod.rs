@@ -9,30 +9,34 @@ mod chat;
 mod classes;
 mod files;
 mod jinja;
+mod listing;
 mod pieces;
 mod pretrained;
 mod records;
 mod sample;
+mod sniff;
 mod source;
+mod table;
 mod template;
 mod text;
 mod token_arrays;
 mod tokenizer;
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
-use std::{fs, thread};
+use std::{io, thread};
 
 use rayon::prelude::*;
 
 use self::chat::ChatEncoder;
-use self::files::OnRead;
+use self::files::{Format, InputFile, OnRead};
 use self::pieces::Pieces;
 use self::pretrained::Pretrained;
 use self::source::Source;
 use self::tokenizer::Tokenizer;
 use crate::s3::Upload;
-use crate::{DataError, Dataset, DatasetWriter, is_s3, writer};
+use crate::{DataError, Dataset, DatasetWriter, decoded, is_s3, writer};
 
 const PIECES_PER_THREAD: usize = 8;
 
@@ -43,7 +47,7 @@ pub struct Recipe {
     pub sources: Vec<(String, PathBuf)>,
     /// How text becomes tokens.
     pub vocabulary: Vocabulary,
-    /// The JSONL field or Parquet column with the text or the messages. By default `text`, or else `messages`.
+    /// The field or column with the text or the messages. By default `text`, or else `messages`.
     pub field: Option<String>,
     /// Follows each document that does not already end with it. By default the tokenizer's end-of-text token, or
     /// a newline if it has none.
@@ -91,17 +95,18 @@ pub fn prepare(
     report: &(dyn Fn(Progress) + Sync),
 ) -> Result<Dataset, DataError> {
     writer::check_names(recipe.sources.iter().map(|(name, _)| name.as_str()))?;
-    if is_s3(out) {
-        let upload = Upload::start(out)?;
-        let local = prepare(upload.folder(), recipe, report)?;
-        report(Progress::Uploading);
-        return upload.finish(&local);
-    }
+    let upload = is_s3(out).then(|| Upload::start(out)).transpose()?;
     let mut sources = Vec::new();
     let needs_utf8 = recipe.needs_utf8();
     for (name, place) in &recipe.sources {
         let on_skip = |path: &Path, reason: &str| report(Progress::Skipped(path, reason));
         sources.push((name, Source::find(place, recipe.field.as_deref(), needs_utf8, &on_skip)?));
+    }
+    let mut files = sources.iter().flat_map(|(_, source)| source.files());
+    if recipe.field.is_some() && files.all(|file| file.format == Format::Text) {
+        let problem = "is for JSON, CSV, TSV and Parquet, and no source has such records; leave it out, or give each \
+                       file the suffix of its format";
+        return Err(DataError::invalid("--field", problem));
     }
     let has_chat = sources.iter().any(|(_, source)| matches!(source, Source::Chat(_)));
     // Beside a source of conversations the template has a use, and `--field` could not choose for one source alone.
@@ -119,13 +124,44 @@ pub fn prepare(
     if has_chat {
         tokenizer.special_tokens.turn_openers = chat::turn_openers(&tokenizer)?;
     }
-    let chat = has_chat.then(|| ChatEncoder::new(&tokenizer)).transpose()?;
+    let make = |out: &Path| tokenize(out, recipe, &sources, &tokenizer, report);
+    match upload {
+        Some(upload) => {
+            upload.finish(hash_inputs(recipe, &sources, &tokenizer), make, || report(Progress::Uploading))
+        }
+        None => make(out),
+    }
+}
 
+/// Changes with anything that the data set depends on, without reading the sources.
+fn hash_inputs(recipe: &Recipe, sources: &[(&String, Source)], tokenizer: &Tokenizer) -> blake3::Hash {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(format!("{recipe:?} {:?}", tokenizer.special_tokens).as_bytes()).update(&tokenizer.json);
+    // Another build may tokenize differently.
+    let program = std::env::current_exe().ok().and_then(|path| InputFile::local(path).ok());
+    for file in sources.iter().flat_map(|(_, source)| source.files()).chain(&program) {
+        hasher.update(format!("{:?} {} {}\n", file.path, file.bytes, file.version).as_bytes());
+    }
+    hasher.finalize()
+}
+
+fn tokenize(
+    out: &Path,
+    recipe: &Recipe,
+    sources: &[(&String, Source)],
+    tokenizer: &Tokenizer,
+    report: &(dyn Fn(Progress) + Sync),
+) -> Result<Dataset, DataError> {
+    let has_chat = sources.iter().any(|(_, source)| matches!(source, Source::Chat(_)));
+    let (chat, needs_utf8) =
+        (has_chat.then(|| ChatEncoder::new(tokenizer)).transpose()?, recipe.needs_utf8());
     let mut writer = DatasetWriter::create(out, tokenizer.vocab, &tokenizer.json)?;
     writer.set_special_tokens(tokenizer.special_tokens.clone());
-    report(Progress::Tokenizing(sources.iter().map(|(_, source)| source.bytes()).sum()));
+    report(Progress::Tokenizing(
+        sources.iter().flat_map(|(_, source)| source.files()).map(|file| file.bytes).sum(),
+    ));
     let (field, on_read): (_, OnRead) = (recipe.field.as_deref(), &|bytes| report(Progress::Read(bytes)));
-    for (name, source) in &sources {
+    for (name, source) in sources {
         match source {
             Source::Text(files) => {
                 let text = files
@@ -160,7 +196,9 @@ fn choose_tokenizer(
     sources: &[&Source],
     report: &dyn Fn(Progress),
 ) -> Result<Tokenizer, DataError> {
-    let read = |path: &PathBuf| fs::read_to_string(path).map_err(DataError::io(path));
+    let read = |path: &PathBuf| {
+        File::open(path).map(decoded).and_then(io::read_to_string).map_err(DataError::io(path))
+    };
     let (separator, chat_template) =
         (recipe.separator.as_deref(), recipe.chat_template.as_ref().map(read).transpose()?);
     let tokenized = sources.iter().filter(|source| matches!(source, Source::Tokens(_))).count();

@@ -1,17 +1,22 @@
-//! The records of a JSONL or Parquet file: each is a document or a conversation. Empty ones are left out.
+//! The records of a JSON, CSV, TSV or Parquet file: each is a document or a conversation. Empty ones are left out.
 
-use std::io::{BufRead, BufReader, Read};
+use std::collections::BTreeMap;
+use std::io::{self, BufRead, BufReader, Read};
 use std::iter;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::LazyLock;
 
 use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::reader::RowIter;
 use parquet::record::{Field, Row};
 use parquet::schema::types::Type;
+use regex::Regex;
 use serde_json::Value;
+use serde_json::value::RawValue;
 
 use super::files::{Format, InputFile, OnRead};
+use super::table::Rows;
 use crate::DataError;
 
 pub(super) const MESSAGES_FIELD: &str = "messages";
@@ -19,7 +24,9 @@ pub(super) const MESSAGES_FIELD: &str = "messages";
 const DEFAULT_FIELDS: [&str; 2] = ["text", MESSAGES_FIELD];
 /// Beside a conversation: the functions that the assistant may call.
 pub(super) const TOOLS_FIELD: &str = "tools";
-const LINE_BYTES_MAX: u64 = 1 << 28;
+const RECORD_BYTES_MAX: u64 = 1 << 28;
+/// Stands for the `NaN` and `Infinity` that Python writes. It is valid JSON, and too large for any real number.
+const NOT_FINITE: &str = "9e99999";
 const PARQUET_ROWS_AT_ONCE: usize = 64;
 
 pub(super) enum Record {
@@ -38,16 +45,22 @@ pub(super) struct Conversation {
 type Records<'a> = Box<dyn Iterator<Item = Result<(u64, Record), DataError>> + Send + 'a>;
 
 pub(super) fn read<'a>(file: &'a InputFile, field: Option<&'a str>, on_read: OnRead<'a>) -> Records<'a> {
-    let records = match file.format() {
+    let records = match file.format {
         Format::Parquet => parquet(file, field, on_read),
-        _ => jsonl(file, field, on_read),
+        Format::Json => json(file, field, on_read),
+        Format::Table(delimiter) => table(file, delimiter, field, on_read),
+        Format::Jsonl | Format::Text => jsonl(file, field, on_read),
     };
     records.unwrap_or_else(|error| Box::new(iter::once(Err(error))))
 }
 
 /// An error about one record.
 pub(super) fn refuse(file: &InputFile, number: u64, problem: impl std::fmt::Display) -> DataError {
-    let unit = if file.format() == Format::Parquet { "row" } else { "line" };
+    let unit = match file.format {
+        Format::Parquet | Format::Table(_) => "row",
+        Format::Json => "record",
+        Format::Jsonl | Format::Text => "line",
+    };
     DataError::bad_input(&file.path, format!("{unit} {number} {problem}"))
 }
 
@@ -63,7 +76,7 @@ fn choose_field<'a>(given: Option<&'a str>, present: &[&str]) -> Result<&'a str,
 }
 
 fn no_text(field: &str, present: &[&str]) -> String {
-    let present = &present[..present.len().min(20)];
+    let present = Vec::from_iter(present.iter().take(20).map(|name| format!("{name:.80}")));
     format!("has no text or messages under {field:?}; use --field to choose among {present:?}")
 }
 
@@ -76,10 +89,10 @@ fn jsonl<'a>(
     let mut line = Vec::new();
     let lines = (1u64..).map_while(move |number| {
         line.clear();
-        match reader.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut line) {
+        match reader.by_ref().take(RECORD_BYTES_MAX).read_until(b'\n', &mut line) {
             Err(error) => Some(Err(file.unreadable(error))),
             Ok(0) => None,
-            Ok(_) => Some(match parse_line(&line, field) {
+            Ok(_) => Some(match parse_json(&line, field) {
                 Ok(record) => Ok(record.map(|record| (number, record))),
                 Err(problem) => Err(refuse(file, number, problem)),
             }),
@@ -88,26 +101,165 @@ fn jsonl<'a>(
     Ok(Box::new(lines.filter_map(Result::transpose)))
 }
 
-fn parse_line(line: &[u8], field: Option<&str>) -> Result<Option<Record>, String> {
-    let line = utf8(line)?.trim_start_matches('\u{feff}').trim();
-    if line.is_empty() {
+/// Whether its first two lines are JSON objects, whatever their fields.
+pub(super) fn starts_with_json_lines(file: &InputFile) -> bool {
+    let lines =
+        file.open(&|_| ()).into_iter().flat_map(|text| BufReader::new(text.take(RECORD_BYTES_MAX)).lines());
+    lines.take(2).flatten().filter(|line| serde_json::from_str::<Fields>(line).is_ok()).count() == 2
+}
+
+/// The elements of an array, or values that follow each other. One is in memory at a time.
+fn json<'a>(
+    file: &'a InputFile,
+    field: Option<&'a str>,
+    on_read: OnRead<'a>,
+) -> Result<Records<'a>, DataError> {
+    let unreadable = |error| file.unreadable(error);
+    let mut reader = BufReader::new(file.open(on_read).map_err(unreadable)?);
+    let mut is_in_array = false;
+    let mut next = move |number| {
+        loop {
+            match reader.fill_buf().map_err(unreadable)?.first() {
+                None if is_in_array => return Err(file.unreadable("its array is never closed")),
+                None => return Ok(None),
+                Some(b'[') if !is_in_array => is_in_array = true,
+                Some(b']') if is_in_array => is_in_array = false,
+                Some(b',' | b' ' | b'\t' | b'\r' | b'\n') => {}
+                Some(b'{') => break,
+                Some(_) => {
+                    return Err(refuse(
+                        file,
+                        number,
+                        r#"is not a JSON object; write each as {"text": "..."}"#,
+                    ));
+                }
+            }
+            reader.consume(1);
+        }
+        let object = read_object((&mut reader).take(RECORD_BYTES_MAX)).map_err(unreadable)?;
+        let record = parse_json(&object, field).map_err(|problem| refuse(file, number, problem))?;
+        Ok(Some(record.map(|record| (number, record))))
+    };
+    Ok(Box::new((1..).map_while(move |number| next(number).transpose()).filter_map(Result::transpose)))
+}
+
+/// The text up to the brace that closes the first, or all that there is.
+fn read_object(reader: impl BufRead) -> io::Result<Vec<u8>> {
+    let (mut object, mut depth, mut is_in_string, mut is_escaped) = (Vec::new(), 0, false, false);
+    for byte in reader.bytes() {
+        let byte = byte?;
+        object.push(byte);
+        match byte {
+            _ if is_escaped => is_escaped = false,
+            b'\\' => is_escaped = true,
+            b'"' => is_in_string = !is_in_string,
+            b'{' if !is_in_string => depth += 1,
+            b'}' if !is_in_string && depth == 1 => break,
+            b'}' if !is_in_string => depth -= 1,
+            _ => {}
+        }
+    }
+    Ok(object)
+}
+
+/// Values stay text, so that one which is never read cannot be at fault.
+type Fields<'a> = BTreeMap<String, &'a RawValue>;
+
+fn parse_json(json: &[u8], field: Option<&str>) -> Result<Option<Record>, String> {
+    let json = utf8(json)?.trim_start_matches('\u{feff}').trim();
+    if json.is_empty() {
         return Ok(None);
     }
-    let record: Value =
-        serde_json::from_str(line).map_err(|error| format!("is not JSON ({error}); repair or remove it"))?;
-    let present: Vec<_> = record.as_object().into_iter().flatten().map(|(name, _)| name.as_str()).collect();
-    let parse = |field: &str| match &record[field] {
-        Value::String(text) => document(text.as_bytes(), field),
-        Value::Null => Ok(None),
-        Value::Array(_) => {
-            Ok(Some(Record::Conversation(Conversation { json: line.into(), field: field.into() })))
+    let not_json = |error| format!("is not JSON ({error}); repair or remove it");
+    let mut finite = String::new();
+    let record: Fields = match serde_json::from_str(json) {
+        Ok(record) => record,
+        Err(_) => {
+            finite = with_finite_numbers(json);
+            serde_json::from_str(&finite).map_err(not_json)?
+        }
+    };
+    let present = Vec::from_iter(record.keys().map(String::as_str));
+    let value_of = |field: &str| record.get(field).map_or("null", |value| value.get());
+    let parse = |field: &str| match value_of(field) {
+        // pandas has NaN for a missing text.
+        "null" | NOT_FINITE => Ok(None),
+        text if text.starts_with('"') => {
+            document(serde_json::from_str::<String>(text).map_err(not_json)?, field)
+        }
+        messages if messages.starts_with('[') => {
+            let tools = Some(value_of(TOOLS_FIELD)).filter(|tools| *tools != NOT_FINITE).unwrap_or("null");
+            let json = format!(r#"{{{}:{messages},"{TOOLS_FIELD}":{tools}}}"#, Value::from(field));
+            if !finite.is_empty() && json.contains(NOT_FINITE) {
+                return Err("has NaN or Infinity in its conversation; replace that with null".into());
+            }
+            Ok(Some(Record::Conversation(Conversation { json, field: field.into() })))
         }
         _ => Err(no_text(field, &present)),
     };
+    let has_conversation =
+        || serde_json::from_str(value_of(MESSAGES_FIELD)).is_ok_and(|it| may_be_conversation(&it));
     match parse(choose_field(field, &present)?)? {
-        None if field.is_none() && may_be_conversation(&record[MESSAGES_FIELD]) => parse(MESSAGES_FIELD),
+        None if field.is_none() && has_conversation() => parse(MESSAGES_FIELD),
         found => Ok(found),
     }
+}
+
+fn with_finite_numbers(json: &str) -> String {
+    static STRING_OR_NOT_FINITE: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r#""(?:[^"\\]|\\.)*"|NaN|-?Infinity"#).expect("the pattern is constant"));
+    let (mut finite, mut copied) = (String::new(), 0);
+    for found in STRING_OR_NOT_FINITE.find_iter(json).filter(|found| !found.as_str().starts_with('"')) {
+        finite.extend([&json[copied..found.start()], NOT_FINITE]);
+        copied = found.end();
+    }
+    finite + &json[copied..]
+}
+
+/// The first row that is not empty names the columns.
+fn table<'a>(
+    file: &'a InputFile,
+    delimiter: u8,
+    field: Option<&'a str>,
+    on_read: OnRead<'a>,
+) -> Result<Records<'a>, DataError> {
+    let text = BufReader::new(file.open(on_read).map_err(|error| file.unreadable(error))?);
+    let mut rows = Rows::new(text, delimiter);
+    let mut rows =
+        (1..).map_while(move |number| Some((number, rows.next(RECORD_BYTES_MAX).transpose()?))).filter(
+            |(_, row)| !row.as_ref().is_ok_and(|cells| cells.iter().all(|it| it.trim_ascii().is_empty())),
+        );
+    // Excel's line `sep=;` only names the delimiter.
+    let header = rows.find(|(_, row)| !row.as_ref().is_ok_and(|cells| cells[0] == b"sep="));
+    let Some((number, header)) = header else { return Ok(Box::new(iter::empty())) };
+    let find_column = |header: Vec<Vec<u8>>| {
+        let names = Vec::from_iter(header.iter().map(|name| String::from_utf8_lossy(name)));
+        let names = Vec::from_iter(names.iter().map(|name| name.trim()));
+        let field = field.unwrap_or(DEFAULT_FIELDS[0]);
+        let is_exact = names.contains(&field);
+        let is_named = |name: &str| name == field || (!is_exact && name.eq_ignore_ascii_case(field));
+        match Vec::from_iter((0..names.len()).filter(|column| is_named(names[*column])))[..] {
+            [] => Err(no_text(field, &names) + ", or put the header first"),
+            [column] => Ok((field, column, names.len())),
+            _ => Err(format!("names several columns {field:?}; rename all but one")),
+        }
+    };
+    let (field, column, columns) =
+        header.and_then(find_column).map_err(|problem| refuse(file, number, problem))?;
+    let parse = move |mut cells: Vec<Vec<u8>>| {
+        if cells.len() != columns {
+            let (found, delimiter) = (cells.len(), char::from(delimiter));
+            return Err(format!(
+                "has {found} cells, and the header has {columns}; quote each cell that holds {delimiter:?} or a line break"
+            ));
+        }
+        utf8(&cells[column])?;
+        document(cells.swap_remove(column), field)
+    };
+    Ok(Box::new(rows.filter_map(move |(number, row)| {
+        let record = row.and_then(parse).map_err(|problem| refuse(file, number, problem)).transpose()?;
+        Some(record.map(|record| (number, record)))
+    })))
 }
 
 /// Whether this is a list of objects, or such a list as JSON text. A plain corpus may have other things by that name.
@@ -117,12 +269,13 @@ fn may_be_conversation(messages: &Value) -> bool {
 }
 
 /// Data sets often store a conversation as JSON text. Under another name, such text may be a document like any other.
-fn document(text: &[u8], field: &str) -> Result<Option<Record>, String> {
+fn document(text: impl Into<Vec<u8>>, field: &str) -> Result<Option<Record>, String> {
+    let text = text.into();
     let names_conversations = ["messages", "conversation"].iter().any(|name| field.contains(name));
-    if names_conversations && serde_json::from_slice::<Vec<serde_json::Map<String, Value>>>(text).is_ok() {
+    if names_conversations && serde_json::from_slice::<Vec<serde_json::Map<String, Value>>>(&text).is_ok() {
         return Err(format!("has JSON text under {field:?}; decode it, so that it is a list of messages"));
     }
-    Ok((!text.is_empty()).then(|| Record::Document(text.to_vec())))
+    Ok((!text.is_empty()).then_some(Record::Document(text)))
 }
 
 fn parquet<'a>(

@@ -1,23 +1,32 @@
-//! Which files make up a source, in which order, and whether they hold text, conversations or tokens.
+//! Which of a source's files are its corpus, and whether they hold text, conversations or tokens.
 //!
-//! A folder and a copy of it on S3 give the same files in the same order.
+//! - The kind with the most bytes decides. Files that by their names only describe a corpus do not count.
+//! - What lies beside a corpus never takes its place: if the corpus cannot be read, the source is refused.
+//! - Every file that is left out is reported. See journal/finding-the-corpus.md.
 
-use std::ffi::OsStr;
-use std::io::{self, Read};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use rayon::prelude::*;
-use walkdir::WalkDir;
 
 use super::files::{Format, InputFile};
 use super::records::{self, Record};
-use super::token_arrays::TokenArray;
-use crate::s3::Object;
-use crate::{DataError, is_s3};
+use super::sniff::{self, Contents};
+use super::token_arrays::{TokenArray, is_megatron_index};
+use crate::DataError;
 
-/// As for git, a file is binary if it has a zero byte this early.
-const SNIFF_BYTES: u64 = 8000;
-const CHECKED_BYTES_AT_ONCE: u64 = 1 << 20;
+/// In lower case and without a suffix, the files that describe a corpus.
+const SIDE_NAMES: &str = "readme license licence copying notice citation changelog manifest metadata stats \
+    checksums md5sums sha1sums sha256sums dataset_info dataset_infos dataset_dict tokenizer tokenizer_config \
+    special_tokens_map vocab merges";
+/// These lie beside records too, but a corpus of source code consists of them.
+const SIDE_SUFFIXES: &str = "metadata index idx log lock crc md5 sha1 sha256 yaml yml toml py sh";
+/// Binary files that hold a corpus, in formats that are not read.
+const FOREIGN_SUFFIXES: &str = "ds bin tokens npz npy pt pkl h5 arrow feather avro orc mds tfrecord tfrecords xlsx xz bz2 lz4 br zip 7z tar tgz";
+/// Any binary files are taken for the corpus if they have this many times the bytes of a slight text.
+const BINARY_PER_TEXT_MAX: u64 = 100;
+/// Of what is taken for a side file although its name does not say so.
+const SIDE_FILE_BYTES_MAX: u64 = 64 << 10;
+const FORMATS: &str = "text, JSON, CSV, TSV, Parquet, .npy, or Megatron .bin with its .idx";
 
 pub(super) enum Source {
     Text(Vec<InputFile>),
@@ -34,36 +43,48 @@ impl Source {
         needs_utf8: bool,
         on_skip: &dyn Fn(&Path, &str),
     ) -> Result<Self, DataError> {
-        let mut files = if is_s3(place) { list_s3(place)? } else { list_local(place, on_skip)? };
-        let arrays = if is_tokenized(&files) { TokenArray::take_from(&mut files)? } else { Vec::new() };
+        let mut files = super::listing::list(place, on_skip)?;
+        let arrays = if is_tokenized(&files)? { TokenArray::take_from(&mut files)? } else { Vec::new() };
         if !arrays.is_empty() {
-            // Such a folder often has the corpus that the tokens were made from, too.
             files.iter().for_each(|file| on_skip(&file.path, "the source has token files"));
             return Ok(Self::Tokens(arrays));
         }
-        let (empty, files): (Vec<_>, Vec<_>) = files.into_iter().partition(|file| file.bytes == 0);
+        let (empty, mut files): (Vec<_>, Vec<_>) = files.into_iter().partition(|file| file.bytes == 0);
         if let Some(file) = empty.iter().find(|file| file.has_header()) {
             return Err(file.unreadable("it has no bytes, as after a download that failed"));
         }
-        let reasons: Vec<_> = files.par_iter().map(|file| reason_to_skip(file, needs_utf8)).collect();
-        let mut readable = Vec::new();
-        for (file, reason) in files.into_iter().zip(reasons) {
-            match reason? {
-                Some(reason) => on_skip(&file.path, &reason),
-                None => readable.push(file),
+        // Collected in two steps, so that the error is the first one on any number of cores.
+        let contents: Vec<_> = files.par_iter_mut().map(|file| sniff::contents(file, field)).collect();
+        let contents = contents.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let (binary, others): (Vec<_>, _) =
+            files.into_iter().zip(contents).partition(|(_, contents)| matches!(contents, Contents::Binary));
+        let mut unreadable = Vec::from_iter(binary.into_iter().map(|(file, _)| file));
+        unreadable.iter().for_each(|file| on_skip(&file.path, "not text"));
+
+        let (files, mut readable) = (choose(others, field.is_some(), on_skip)?, Vec::new());
+        let check = |file: &InputFile| {
+            if needs_utf8 && file.format == Format::Text {
+                sniff::first_byte_not_utf8(file)
+            } else {
+                Ok(None)
+            }
+        };
+        let bad_bytes: Vec<_> = files.par_iter().map(check).collect();
+        for (file, bad_byte) in files.into_iter().zip(bad_bytes) {
+            if let Some(byte) = bad_byte? {
+                on_skip(&file.path, &format!("not UTF-8 at byte {byte}; convert it, or use --vocab 256"));
+                unreadable.push(file);
+            } else {
+                readable.push(file);
             }
         }
         // These come last, so that they do not crowd out the others where only a few are named.
         empty.iter().for_each(|file| on_skip(&file.path, "empty"));
-        if readable.is_empty() {
-            let problem =
-                "holds no text, JSONL, Parquet, .npy, or Megatron .bin with its .idx; name another folder";
-            return Err(DataError::bad_input(place, problem));
-        }
+        check_is_the_corpus(place, &readable, &unreadable)?;
         if !starts_with_conversation(&readable, field)? {
             return Ok(Self::Text(readable));
         }
-        let (plain, chat): (Vec<_>, _) = readable.into_iter().partition(|file| file.format() == Format::Text);
+        let (plain, chat): (Vec<_>, _) = readable.into_iter().partition(|file| file.format == Format::Text);
         plain.iter().for_each(|file| on_skip(&file.path, "the source has conversations"));
         Ok(Self::Chat(chat))
     }
@@ -71,120 +92,128 @@ impl Source {
     /// The first file with records, if it was taken for text although it has conversations too.
     pub fn file_with_both_kinds(&self) -> Option<&Path> {
         let Self::Text(files) = self else { return None };
-        let file = files.iter().find(|file| file.format() != Format::Text)?;
+        let file = files.iter().find(|file| file.format != Format::Text)?;
         let has_both = starts_with_conversation(std::slice::from_ref(file), Some(records::MESSAGES_FIELD));
         has_both.is_ok_and(|it| it).then_some(&file.path)
     }
 
-    /// The bytes of its files.
-    pub fn bytes(&self) -> u64 {
+    /// The files that are read.
+    pub fn files(&self) -> Vec<&InputFile> {
         match self {
-            Self::Text(files) | Self::Chat(files) => files.iter().map(|file| file.bytes).sum(),
-            Self::Tokens(arrays) => arrays.iter().map(TokenArray::bytes).sum(),
+            Self::Text(files) | Self::Chat(files) => files.iter().collect(),
+            Self::Tokens(arrays) => arrays.iter().map(|array| &array.file).collect(),
         }
     }
 }
 
-/// A Megatron folder often holds its JSONL too, and a corpus of text may have a stray array.
-fn is_tokenized(files: &[InputFile]) -> bool {
-    let is = |file: &InputFile, extensions: &[&str]| {
-        file.path.extension().is_some_and(|found| extensions.iter().any(|extension| found == *extension))
+fn is_among(word: &str, words: &str) -> bool {
+    words.split_whitespace().any(|it| it == word)
+}
+
+fn has_side_name(file: &InputFile) -> bool {
+    let stem = file.path.file_stem().unwrap_or_default().to_string_lossy().to_lowercase();
+    // Hadoop and Spark write `_SUCCESS` and the like.
+    is_among(&stem, SIDE_NAMES) || (stem.starts_with('_') && file.path.extension().is_none())
+}
+
+/// The bytes of those files that may be part of a corpus.
+fn weight<'a>(files: impl Iterator<Item = &'a InputFile>) -> u64 {
+    files.filter(|file| !has_side_name(file)).map(|file| file.bytes).sum()
+}
+
+/// A Megatron folder often holds the records that it was made from, and a corpus of text may have a stray array.
+fn is_tokenized(files: &[InputFile]) -> Result<bool, DataError> {
+    let (arrays, others): (Vec<_>, Vec<_>) =
+        files.iter().partition(|file| is_among(&file.extension(), "npy bin idx"));
+    if arrays.is_empty() {
+        return Ok(false);
+    }
+    let mut indices = arrays.iter().filter(|file| file.extension() == "idx").peekable();
+    let has_index = indices.peek().is_some();
+    let is_plain =
+        |file: &InputFile| file.format == Format::Text && !is_among(&file.suffix().0, "json csv tsv");
+    let text = weight(others.into_iter().filter(|file| !has_index || is_plain(file)));
+    if arrays.iter().map(|file| file.bytes).sum::<u64>() > text {
+        return Ok(true);
+    }
+    let problem =
+        "is a Megatron data set among larger text files; give --source either this file or the text alone";
+    indices
+        .find(|file| is_megatron_index(file))
+        .map_or(Ok(false), |file| Err(DataError::bad_input(&file.path, problem)))
+}
+
+/// The files to read, each with the format to read it in.
+fn choose(
+    files: Vec<(InputFile, Contents)>,
+    has_field: bool,
+    on_skip: &dyn Fn(&Path, &str),
+) -> Result<Vec<InputFile>, DataError> {
+    let of_kind =
+        |is: fn(&Contents) -> bool| files.iter().filter(move |(_, it)| is(it)).map(|(file, _)| file);
+    let records: u64 =
+        of_kind(|it| matches!(it, Contents::Records | Contents::Table)).map(|it| it.bytes).sum();
+    let other_tables = weight(of_kind(|it| matches!(it, Contents::OtherTable(_))));
+    let objects = weight(of_kind(|it| matches!(it, Contents::Object(_))));
+    let text = weight(of_kind(|it| matches!(it, Contents::Text)));
+    // Without a field to look for, a folder of JSON objects is one of documents.
+    let (other_tables, text) =
+        if has_field { (other_tables + objects, text) } else { (other_tables, text + objects) };
+    let is_of_records = records + other_tables > text;
+    let mut chosen = Vec::new();
+    for (file, contents) in files {
+        let is_minor = || has_side_name(&file) || file.bytes < records / 10;
+        match contents {
+            Contents::Records => chosen.push(file),
+            Contents::Table if is_of_records || has_field => chosen.push(file),
+            Contents::OtherTable(error) | Contents::Object(error) if is_of_records => {
+                // A shard that is damaged, or has other columns, must not pass for a side file.
+                if !is_minor() || (file.bytes > SIDE_FILE_BYTES_MAX && !has_side_name(&file)) {
+                    return Err(error);
+                }
+                on_skip(&file.path, "the source has records, and this file lacks their field");
+            }
+            Contents::Text
+                if is_of_records && (has_side_name(&file) || is_among(&file.suffix().0, SIDE_SUFFIXES)) =>
+            {
+                on_skip(&file.path, "the source has records");
+            }
+            _ => chosen.push(InputFile { format: Format::Text, ..file }),
+        }
+    }
+    Ok(chosen)
+}
+
+/// Fails if the `readable` files only accompany the others.
+fn check_is_the_corpus(
+    place: &Path,
+    readable: &[InputFile],
+    unreadable: &[InputFile],
+) -> Result<(), DataError> {
+    if readable.is_empty() {
+        return Err(DataError::bad_input(place, format!("holds no {FORMATS}; name another folder")));
+    }
+    let counts = |file: &&InputFile| file.format != Format::Text || !has_side_name(file);
+    let text: u64 = readable.iter().filter(counts).map(|file| file.bytes).sum();
+    let foreign = weight(unreadable.iter().filter(|file| is_among(&file.suffix().0, FOREIGN_SUFFIXES)));
+    // Records or a longer text are a corpus beside any number of images or programs.
+    let is_slight = text <= SIDE_FILE_BYTES_MAX && readable.iter().all(|file| file.format == Format::Text);
+    let is_outweighed =
+        foreign > text || (is_slight && weight(unreadable.iter()) / BINARY_PER_TEXT_MAX > text);
+    let Some(largest) = unreadable.iter().max_by_key(|file| file.bytes).filter(|_| is_outweighed) else {
+        return Ok(());
     };
-    let has_index = files.iter().any(|file| is(file, &["idx"]));
-    let (arrays, others): (Vec<_>, Vec<_>) = files.iter().partition(|file| is(file, &["npy", "bin", "idx"]));
-    let text = others.into_iter().filter(|file| !has_index || file.format() == Format::Text);
-    arrays.iter().map(|file| file.bytes).sum::<u64>() > text.map(|file| file.bytes).sum()
+    let problem = format!(
+        "is mostly files that cannot be read, such as {}; convert them to {FORMATS}, or move them away if files such as {} \
+         are the corpus",
+        largest.path.display(),
+        readable[0].path.display()
+    );
+    Err(DataError::bad_input(place, problem))
 }
 
 fn starts_with_conversation(files: &[InputFile], field: Option<&str>) -> Result<bool, DataError> {
-    let structured = files.iter().filter(|file| file.format() != Format::Text);
+    let structured = files.iter().filter(|file| file.format != Format::Text);
     let first = structured.flat_map(|file| records::read(file, field, &|_| ())).next().transpose()?;
     Ok(matches!(first, Some((_, Record::Conversation(_)))))
-}
-
-/// A text file has to be read to its end to know that it is UTF-8.
-fn reason_to_skip(file: &InputFile, needs_utf8: bool) -> Result<Option<String>, DataError> {
-    if file.format() != Format::Text {
-        return Ok(None);
-    }
-    let mut reader = file.open(&|_| ()).map_err(|error| file.unreadable(error))?;
-    let mut read = |bytes: u64, unchecked: &mut Vec<u8>| {
-        reader.by_ref().take(bytes).read_to_end(unchecked).map_err(|error| file.unreadable(error))
-    };
-    let (mut unchecked, mut checked_bytes) = (Vec::new(), 0);
-    read(SNIFF_BYTES, &mut unchecked)?;
-    if unchecked.contains(&0) {
-        return Ok(Some("not text".into()));
-    }
-    let mut is_done = !needs_utf8;
-    while !is_done {
-        is_done = read(CHECKED_BYTES_AT_ONCE, &mut unchecked)? == 0;
-        let error = str::from_utf8(&unchecked).err();
-        let valid_bytes = error.map_or(unchecked.len(), |error| error.valid_up_to());
-        checked_bytes += valid_bytes;
-        // The rest of a character may be in the next bytes.
-        if error.is_some_and(|error| error.error_len().is_some() || is_done) {
-            return Ok(Some(format!("not UTF-8 at byte {checked_bytes}; convert it, or use --vocab 256")));
-        }
-        unchecked.drain(..valid_bytes);
-    }
-    Ok(None)
-}
-
-fn is_hidden(name: &OsStr) -> bool {
-    name.as_encoded_bytes().starts_with(b".")
-}
-
-/// The files that a name which is no folder may mean: itself, or a Megatron pair by its prefix or either half.
-fn single_files(place: &Path) -> Vec<PathBuf> {
-    let name = place.to_string_lossy();
-    match name.strip_suffix(".bin").or_else(|| name.strip_suffix(".idx")) {
-        Some(prefix) => vec![format!("{prefix}.bin").into(), format!("{prefix}.idx").into()],
-        None => vec![place.to_owned(), format!("{name}.bin").into(), format!("{name}.idx").into()],
-    }
-}
-
-fn absent(place: &Path) -> DataError {
-    DataError::bad_input(place, "does not exist; give --source a folder of text, JSONL, Parquet or tokens")
-}
-
-fn list_local(place: &Path, on_skip: &dyn Fn(&Path, &str)) -> Result<Vec<InputFile>, DataError> {
-    if !place.is_dir() {
-        let files: Vec<_> = single_files(place).into_iter().filter(|path| path.is_file()).collect();
-        return if files.is_empty() {
-            Err(absent(place))
-        } else {
-            files.into_iter().map(InputFile::local).collect()
-        };
-    }
-    let walk = WalkDir::new(place).follow_links(true).sort_by_file_name().into_iter();
-    let mut files = Vec::new();
-    for entry in walk.filter_entry(|entry| entry.depth() == 0 || !is_hidden(entry.file_name())) {
-        match entry {
-            Ok(entry) if entry.file_type().is_file() => files.push(InputFile::local(entry.into_path())?),
-            Ok(_) => {}
-            Err(error) if is_broken_link(&error) => on_skip(error.path().unwrap_or(place), "a broken link"),
-            Err(error) => return Err(DataError::bad_input(place, format!("cannot be listed: {error}"))),
-        }
-    }
-    Ok(files)
-}
-
-fn is_broken_link(error: &walkdir::Error) -> bool {
-    error.loop_ancestor().is_some()
-        || error.io_error().is_some_and(|error| error.kind() == io::ErrorKind::NotFound)
-}
-
-fn list_s3(place: &Path) -> Result<Vec<InputFile>, DataError> {
-    let mut objects = Object::list(place)?;
-    objects.retain(|object| !object.url().iter().skip(place.iter().count()).any(is_hidden));
-    if objects.is_empty() {
-        for url in single_files(place) {
-            objects.extend(Object::find(&url)?);
-        }
-    }
-    let mut files: Vec<_> = objects.into_iter().map(InputFile::on_s3).collect();
-    // Paths compare part by part, as a walk of folders does. S3 compares whole names.
-    files.sort_by(|a, b| a.path.cmp(&b.path));
-    if files.is_empty() { Err(absent(place)) } else { Ok(files) }
 }

@@ -114,6 +114,14 @@ impl ChatTemplate {
         }
         let tools = record.field(TOOLS_FIELD).unwrap_or(&Value::None);
         let rendered = self.render_messages(&messages, tools);
+        // Such a turn would be rendered, and silently get no loss, unless the template marks it.
+        let is_misspelt = |role: &&str| *role != "assistant" && role.trim().eq_ignore_ascii_case("assistant");
+        let answers = messages.iter().filter(|message| role(message) == Some("assistant")).count();
+        if let Some(role) = messages.iter().filter_map(role).find(is_misspelt)
+            && rendered.as_ref().is_ok_and(|it| it.assistant.len() <= answers)
+        {
+            return Err(format!("has a message with the role {role:?}; write \"assistant\""));
+        }
         if are_schemas(tools) {
             return rendered;
         }

@@ -1,6 +1,6 @@
 //! The text of one file, whatever its format, as a stream of bounded fragments.
 //!
-//! A text file is one document; so is a JSONL record or a Parquet row. Each ends with the separator.
+//! A text file is one document; so is a JSON record or a row of a table. Each ends with the separator.
 
 use std::io::Read;
 use std::iter;
@@ -21,7 +21,7 @@ pub(super) fn read<'a>(
     separator: &'a str,
     on_read: OnRead<'a>,
 ) -> Fragments<'a> {
-    if file.format() == Format::Text {
+    if file.format == Format::Text {
         return match file.open(on_read) {
             Ok(reader) => plain(file, reader, separator),
             Err(error) => Box::new(iter::once(Err(file.unreadable(error)))),

@@ -18,7 +18,7 @@ const MEGATRON_HEADER_BYTES: u64 = 9 + 8 + 1 + 8 + 8;
 
 /// Integers from some byte of a file to its end.
 pub(super) struct TokenArray {
-    file: InputFile,
+    pub file: InputFile,
     start_bytes: u64,
     integer: Integer,
 }
@@ -44,13 +44,17 @@ impl TokenArray {
     /// Takes the token files out of `files`, which are sorted by path.
     pub fn take_from(files: &mut Vec<InputFile>) -> Result<Vec<Self>, DataError> {
         let (mut arrays, mut is_taken) = (Vec::new(), vec![false; files.len()]);
-        let has_index = files.iter().any(|file| file.path.extension().is_some_and(|it| it == "idx"));
+        let holds_tokens = |file: &InputFile| {
+            file.extension() == "idx" || (file.extension() == "npy" && !is_side_array(file))
+        };
+        let has_tokens = files.iter().any(holds_tokens);
         for (number, file) in files.iter().enumerate() {
-            match file.path.extension().and_then(|extension| extension.to_str()) {
-                Some("npy") if has_index && is_megatron_cache(file) => continue,
-                Some("npy") => arrays.push(Self::npy(file)?),
-                Some("idx") => {
-                    let bin = file.path.with_extension("bin");
+            match file.extension().as_str() {
+                "npy" if has_tokens && is_side_array(file) => continue,
+                "npy" => arrays.push(Self::npy(file)?),
+                "idx" => {
+                    let is_upper_case = file.path.extension().is_some_and(|it| it == "IDX");
+                    let bin = file.path.with_extension(if is_upper_case { "BIN" } else { "bin" });
                     match files.binary_search_by(|other| other.path.cmp(&bin)) {
                         Ok(found) => {
                             arrays.push(Self::megatron(file, &files[found])?);
@@ -152,7 +156,7 @@ impl TokenArray {
         })
     }
 
-    pub fn bytes(&self) -> u64 {
+    fn bytes(&self) -> u64 {
         self.file.bytes - self.start_bytes
     }
 
@@ -186,15 +190,16 @@ impl TokenArray {
     }
 }
 
-/// Megatron keeps the order of its samples beside the data set that it trains on.
-fn is_megatron_cache(file: &InputFile) -> bool {
-    const ENDS: &str = "-document_index -sample_index -shuffle_index -dataset_index -dataset_sample_index \
-                        _doc_idx _sample_idx _shuffle_idx";
-    let name = file.path.file_stem().unwrap_or_default().to_string_lossy();
-    name.contains("_indexmap") || ENDS.split_whitespace().any(|end| name.ends_with(end))
+/// Megatron keeps the order of its samples beside its tokens, and other tools keep their lengths or masks there.
+fn is_side_array(file: &InputFile) -> bool {
+    const LAST_WORDS: [&str; 9] =
+        ["index", "indices", "idx", "offsets", "lengths", "sizes", "mask", "masks", "labels"];
+    let name = file.path.file_stem().unwrap_or_default().to_string_lossy().to_lowercase();
+    name.contains("_indexmap")
+        || name.rsplit(['-', '_', '.']).next().is_some_and(|it| LAST_WORDS.contains(&it))
 }
 
-fn is_megatron_index(file: &InputFile) -> bool {
+pub(super) fn is_megatron_index(file: &InputFile) -> bool {
     let mut magic = [0; MEGATRON_MAGIC.len()];
     file.open_at(0).and_then(|mut reader| reader.read_exact(&mut magic)).is_ok() && magic == MEGATRON_MAGIC
 }

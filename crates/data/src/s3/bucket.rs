@@ -19,6 +19,12 @@ use super::per_process::PerProcess;
 use crate::DataError;
 
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
+/// The client's own limit for a request, from its first byte to the last of its answer.
+#[cfg(feature = "prepare")]
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// 0.26 Mbit/s. An upload that is slower still is taken for a dead connection.
+#[cfg(feature = "prepare")]
+const UPLOAD_BYTES_PER_SECOND_MIN: u64 = 32 << 10;
 
 static RUNTIME: LazyLock<PerProcess<Runtime>> = LazyLock::new(|| PerProcess::new(start_runtime()));
 
@@ -74,7 +80,24 @@ impl Bucket {
 
     /// The bucket that `url` names, and the key within it. Sends nothing.
     pub fn at(url: &Path, retry_timeout: Duration) -> Result<(Self, Key), DataError> {
-        let (settings, key) = s3_settings(url)?;
+        Self::with_settings(url, s3_settings(url)?, retry_timeout)
+    }
+
+    /// The same, with the time for requests that send so many `bytes`.
+    #[cfg(feature = "prepare")]
+    pub fn for_uploads(url: &Path, retry_timeout: Duration, bytes: u64) -> Result<(Self, Key), DataError> {
+        let ((settings, key), sending) =
+            (s3_settings(url)?, Duration::from_secs(bytes / UPLOAD_BYTES_PER_SECOND_MIN));
+        let timeout = AmazonS3ConfigKey::Client(object_store::ClientConfigKey::Timeout);
+        let settings = settings.with_config(timeout, format!("{}s", (REQUEST_TIMEOUT + sending).as_secs()));
+        Self::with_settings(url, (settings, key), retry_timeout + sending)
+    }
+
+    fn with_settings(
+        url: &Path,
+        (settings, key): (AmazonS3Builder, Key),
+        retry_timeout: Duration,
+    ) -> Result<(Self, Key), DataError> {
         let name = settings.get_config_value(&AmazonS3ConfigKey::Bucket).unwrap_or_default();
         let backoff = BackoffConfig { max_backoff: BACKOFF_MAX, ..BackoffConfig::default() };
         let builder = settings.with_retry(RetryConfig { backoff, max_retries: usize::MAX, retry_timeout });
@@ -172,6 +195,10 @@ fn refusal(url: &Path, error: &object_store::Error) -> DataError {
         object_store::Error::NotFound { .. } if code != Some("NoSuchBucket") => {
             DataError::damaged(url, "is missing")
         }
+        object_store::Error::InvalidPath { source } => DataError::bad_input(
+            url,
+            format!("has an object whose key is no path ({source}); rename or remove it"),
+        ),
         object_store::Error::Precondition { .. } => {
             DataError::bad_input(url, "was replaced while it was being read; start again")
         }

@@ -71,7 +71,7 @@ impl CacheEntry {
 }
 
 /// Held while entries are made, sized or evicted, which takes a few system calls.
-fn lock_root() -> io::Result<File> {
+pub(super) fn lock_root() -> io::Result<File> {
     // The data may be private to the holder of the credentials.
     std::os::unix::fs::DirBuilderExt::mode(fs::DirBuilder::new().recursive(true), 0o700).create(root())?;
     let root = File::open(root())?;

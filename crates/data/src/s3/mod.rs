@@ -4,10 +4,14 @@
 //! - A data set that this machine has cached opens and reads with no server.
 //! - Every wait is bounded. See journal/data-on-s3.md.
 
+#[cfg(feature = "prepare")]
+mod abandoned;
 mod bucket;
 mod cache;
 mod dataset;
 mod file;
+#[cfg(feature = "prepare")]
+mod outbox;
 mod per_process;
 #[cfg(feature = "prepare")]
 mod reader;

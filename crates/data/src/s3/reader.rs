@@ -3,6 +3,7 @@
 //! The stream is a series of range requests for one version of the object, so it goes on where it was after an
 //! outage, and never mixes two versions.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -43,20 +44,38 @@ pub(crate) struct Object {
 }
 
 impl Object {
-    /// The objects under `url`, in no order.
+    /// The objects under `url`, in no order, without the empty ones that stand for folders.
     pub fn list(url: &Path) -> Result<Vec<Self>, DataError> {
         let (bucket, prefix) = bucket_for_transfer(url)?;
-        Ok(bucket.list(&prefix)?.into_iter().map(|meta| Self { bucket: bucket.clone(), meta }).collect())
+        let listed = bucket.list(&prefix)?;
+        let keys = listed.iter().map(|meta| meta.location.as_ref());
+        let folders =
+            BTreeSet::from_iter(keys.flat_map(|key| key.match_indices('/').map(|(at, _)| &key[..at])));
+        let mut objects = Vec::new();
+        for meta in &listed {
+            // The client drops the slash that ends a folder's key, so the key that it gives names nothing.
+            let key = &meta.location;
+            if meta.size > 0
+                || !(folders.contains(key.as_ref()) || Self::head(bucket.clone(), key)?.is_none())
+            {
+                objects.push(Self { bucket: bucket.clone(), meta: meta.clone() });
+            }
+        }
+        Ok(objects)
     }
 
     /// The object at `url`, if there is one.
     pub fn find(url: &Path) -> Result<Option<Self>, DataError> {
         let (bucket, key) = bucket_for_transfer(url)?;
-        let head = bucket.request(&key, async |store, key| match store.head(&key).await {
+        Self::head(bucket, &key)
+    }
+
+    fn head(bucket: Bucket, key: &Key) -> Result<Option<Self>, DataError> {
+        let head = bucket.request(key, async |store, key| match store.head(&key).await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             answer => answer.map(Some),
         });
-        Ok(bucket.wait(&key, head)?.map(|meta| Self { bucket, meta }))
+        Ok(bucket.wait(key, head)?.map(|meta| Self { bucket, meta }))
     }
 
     pub fn url(&self) -> PathBuf {
@@ -65,6 +84,11 @@ impl Object {
 
     pub fn bytes(&self) -> u64 {
         self.meta.size
+    }
+
+    /// Changes whenever its contents do.
+    pub fn version(&self) -> String {
+        format!("{:?} {}", self.meta.e_tag, self.meta.last_modified)
     }
 
     pub fn read(&self, range: Range<u64>) -> io::Result<Bytes> {

@@ -1,0 +1,61 @@
+//! The rows of a CSV or TSV file, as RFC 4180 has them.
+//!
+//! Invariant: quotes that do not pair up are an error. Libraries read on past them, and so merge rows or drop quotes.
+
+use std::io::{self, BufRead};
+use std::iter::Peekable;
+
+pub(super) struct Rows<R: BufRead> {
+    bytes: Peekable<io::Bytes<R>>,
+    delimiter: u8,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    Start,
+    Bare,
+    Quoted,
+    AfterQuote,
+}
+
+impl<R: BufRead> Rows<R> {
+    pub fn new(reader: R, delimiter: u8) -> Self {
+        Self { bytes: reader.bytes().peekable(), delimiter }
+    }
+
+    /// The cells of the next row, which may have `bytes_max`. An error completes a sentence that starts with its place.
+    pub fn next(&mut self, bytes_max: u64) -> Result<Option<Vec<Vec<u8>>>, String> {
+        const QUOTING: &str = "put a cell that has quotes between two more, and double those inside it";
+        if self.bytes.peek().is_none() {
+            return Ok(None);
+        }
+        let (mut cells, mut cell, mut place) = (Vec::new(), Vec::new(), Place::Start);
+        for _ in 0..bytes_max {
+            let byte = self.bytes.next().transpose().map_err(|error| format!("cannot be read ({error})"))?;
+            place = match (place, byte) {
+                (Place::Start, Some(b'"')) => Place::Quoted,
+                (Place::Quoted, Some(b'"')) => Place::AfterQuote,
+                (Place::Quoted, None) => return Err(format!("has a quote that is never closed; {QUOTING}")),
+                (Place::Quoted, Some(byte)) | (Place::AfterQuote, Some(byte @ b'"')) => {
+                    cell.push(byte);
+                    Place::Quoted
+                }
+                (_, None | Some(b'\n' | b'\r')) => {
+                    self.bytes.next_if(|next| byte == Some(b'\r') && matches!(next, Ok(b'\n')));
+                    cells.push(cell);
+                    return Ok(Some(cells));
+                }
+                (_, Some(byte)) if byte == self.delimiter => {
+                    cells.push(std::mem::take(&mut cell));
+                    Place::Start
+                }
+                (Place::AfterQuote, _) => return Err(format!("has text after a closing quote; {QUOTING}")),
+                (_, Some(byte)) => {
+                    cell.push(byte);
+                    Place::Bare
+                }
+            };
+        }
+        Err(format!("has more than {bytes_max} bytes; split it"))
+    }
+}

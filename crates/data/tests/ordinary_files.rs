@@ -1,0 +1,210 @@
+//! Files as people and their tools save them give the tokens of a clean one, or a refusal that names the cause.
+
+use std::fs;
+use std::sync::Mutex;
+
+use serde_json::json;
+use trimtab_data::prepare::{Progress, Recipe, Vocabulary, prepare};
+
+type Files<'a> = &'a [(&'a str, &'a [u8])];
+
+fn documents() -> impl Iterator<Item = String> {
+    (0..60).map(|n| format!("Le café n° {n}, \"NaN\";\t}} ouvre.\nIt sailed \\"))
+}
+
+fn each(line: impl Fn(String) -> String) -> String {
+    documents().map(line).collect()
+}
+
+fn text() -> String {
+    each(|it| it + "\n")
+}
+
+fn lines() -> String {
+    each(|it| format!("{}\n", json!({"id": 1, "text": it})))
+}
+
+fn table(delimiter: &str, end: &str) -> String {
+    format!("id{delimiter}text{end}")
+        + &each(|it| format!("1{delimiter}\"{}\"{end}", it.replace('"', "\"\"")))
+}
+
+fn utf16(text: &str, bytes: fn(u16) -> [u8; 2]) -> Vec<u8> {
+    format!("\u{feff}{text}").encode_utf16().flat_map(bytes).collect()
+}
+
+fn npy(tokens: &[u8]) -> Vec<u8> {
+    let header = format!("{{'descr': '|u1', 'fortran_order': False, 'shape': ({},), }}", tokens.len());
+    [b"\x93NUMPY\x01\x00\x76\x00", format!("{header:117}\n").as_bytes(), tokens].concat()
+}
+
+/// Of one sequence of bytes.
+fn megatron_index(tokens: usize) -> Vec<u8> {
+    let words = |words: &[u64]| Vec::from_iter(words.iter().flat_map(|it| it.to_le_bytes()));
+    [
+        &b"MMIDIDX\0\0"[..],
+        &words(&[1]),
+        &[1],
+        &words(&[1, 2]),
+        &(tokens as u32).to_le_bytes(),
+        &words(&[0, 0, 1]),
+    ]
+    .concat()
+}
+
+/// The tokens of a folder with these files, as text, and the names of those that were skipped; or the refusal.
+fn prepared(files: Files, field: Option<&str>) -> Result<(String, Vec<String>), String> {
+    let (source, out, skipped) =
+        (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap(), Mutex::new(Vec::new()));
+    files.iter().for_each(|(name, bytes)| fs::write(source.path().join(name), bytes).unwrap());
+    let recipe = Recipe {
+        sources: vec![("a".into(), source.path().into())],
+        vocabulary: Vocabulary::Size(256),
+        field: field.map(str::to_owned),
+        separator: None,
+        chat_template: None,
+    };
+    let result = prepare(out.path(), &recipe, &|progress| {
+        if let Progress::Skipped(path, _) = progress {
+            skipped.lock().unwrap().push(path.file_name().unwrap().display().to_string());
+        }
+    });
+    result.inspect_err(|error| assert!(error.is_bad_input())).map_err(|error| error.to_string())?;
+    Ok((fs::read_to_string(out.path().join("a.tokens")).unwrap(), skipped.into_inner().unwrap()))
+}
+
+#[test]
+fn records_in_any_format_give_their_field_whether_it_is_named_or_not() {
+    let array = json!(Vec::from_iter(documents().map(|it| json!({"meta": {"text": 1}, "text": it}))));
+    let odd_values = r#""a": NaN, "b": [-Infinity, 1e999], "c": "\ud800""#;
+    // One frame of one raw block, with the header that `zstd --long=31` gives to piped input.
+    let block = (lines().len() as u32) << 3 | 1;
+    let long = [b"\x28\xb5\x2f\xfd\0\xa8", &block.to_le_bytes()[..3], lines().as_bytes()].concat();
+    for (name, bytes) in [
+        ("corpus.json", lines().into_bytes()),
+        ("array.json", array.to_string().into()),
+        ("INDENTED.JSON", format!("\u{feff}{array:#}\r\n").replace("\"text\": 1", "\"text\": NaN").into()),
+        ("a.csv", table(",", "\r\n").into()),
+        ("excel.csv", format!("\u{feff}{};\r\n", table(";", "\r\n")).into()),
+        ("array.jsonl", array.to_string().into()),
+        (
+            "sep.csv",
+            format!("sep=;\n{}", table(";", "\n").replace("text", " Text").replace("\n1;", "\n\0;")).into(),
+        ),
+        ("old-mac.csv", table(",", "\r").into()),
+        ("a.tsv", utf16(&table("\t", "\n"), u16::to_le_bytes)),
+        ("powershell.jsonl", utf16(&lines(), u16::to_le_bytes)),
+        (
+            "odd.jsonl",
+            each(|it| format!("{{{odd_values}, \"text\": {}}}\n{{\"text\": NaN}}\n", json!(it))).into(),
+        ),
+        ("long.jsonl.zst", long.clone()),
+    ] {
+        for field in [None, Some("text")] {
+            assert_eq!(prepared(&[(name, &bytes)], field), Ok((text(), vec![])), "{name}");
+        }
+    }
+    assert_eq!(prepared(&[("RC_2020-01.zst", &long)], Some("text")), Ok((text(), vec![])));
+}
+
+#[test]
+fn text_and_tokens_are_read_whatever_their_byte_order_mark_or_the_case_of_their_suffix() {
+    let (text, index) = (text(), megatron_index(text().len()));
+    let cases: [Files; 5] = [
+        &[("a.txt", &format!("\u{feff}{text}").into_bytes())],
+        &[("a.txt", &utf16(&text, u16::to_le_bytes))],
+        &[("a.txt", &utf16(&text, u16::to_be_bytes))],
+        &[("TOKENS.NPY", &npy(text.as_bytes()))],
+        &[("WEB.BIN", text.as_bytes()), ("WEB.IDX", &index)],
+    ];
+    for files in cases {
+        assert_eq!(prepared(files, None), Ok((text.clone(), vec![])));
+    }
+}
+
+#[test]
+fn a_field_that_cannot_be_read_is_refused() {
+    for (name, contents, field, complaint) in [
+        ("a.txt", text(), Some("text"), "`--field` is for JSON"),
+        ("a.json", lines(), Some("body"), r#"line 1 has no text or messages under "body""#),
+        ("part-00000", lines(), Some("body"), r#"choose among ["id", "text"]"#),
+        ("a.json", lines().replace("text", "body"), None, r#"choose among ["body", "id"]"#),
+        ("a.csv", table(",", "\n"), Some("body"), r#"choose among ["id", "text"]"#),
+        ("a.json", r#"[{"text": "a"}, {"text": "b"}"#.into(), None, "never closed"),
+        ("a.json", r#"[{"text": "a"}, {"text": "#.into(), None, "record 2 is not JSON"),
+        ("a.csv", table(",", "\n") + "1,a, b\n", None, "row 62 has 3 cells"),
+        ("a.csv", table(",", "\n") + "1,\"a\n2,b\n", None, "row 62 has a quote that is never closed"),
+        ("a.tsv", "text\n\"Hi\" she said\n".into(), None, "row 2 has text after a closing quote"),
+        ("a.csv", "text,text\na,b\n".into(), None, "names several columns"),
+        ("a.jsonl", r#"{"messages": [{"role": "user", "content": NaN}]}"#.into(), None, "NaN or Infinity"),
+    ] {
+        let refusal = prepared(&[(name, contents.as_bytes())], field).unwrap_err();
+        assert!(refusal.contains(complaint), "{refusal}");
+    }
+}
+
+#[test]
+fn side_files_are_reported_and_left_out() {
+    let (text, lines, index) = (text(), lines(), megatron_index(text().len()));
+    let cases: [(Files, Files); 3] = [
+        (
+            &[("train.jsonl", lines.as_bytes())],
+            &[
+                ("LICENSE", &[b'x'; 30_000]),
+                ("README.md", b"# A corpus"),
+                ("_SUCCESS", b"{\"committer\": \"magic\"}"),
+                ("counts.csv", b"file,rows\ntrain,60\n"),
+                ("dataset_info.json", b"{\"splits\": {}}"),
+                ("load.py", b"import datasets"),
+            ],
+        ),
+        (
+            &[("web.bin", text.as_bytes()), ("web.idx", &index)],
+            &[("web.json", &lines.repeat(5).into_bytes())],
+        ),
+        (
+            &[("ids.npy", &npy(text.as_bytes()))],
+            &[("ids_lengths.npy", &npy(&[7, 8])), ("tokenizer.json", &[b' '; 30_000])],
+        ),
+    ];
+    for (corpus, beside) in cases {
+        let names = beside.iter().map(|(name, _)| (*name).to_owned()).collect();
+        assert_eq!(prepared(&[corpus, beside].concat(), None), Ok((text.clone(), names)));
+    }
+}
+
+#[test]
+fn side_files_never_stand_in_for_a_corpus_that_cannot_be_read() {
+    let (text, index) = (text(), megatron_index(100));
+    let notes = &text.as_bytes()[..300];
+    let other_columns = lines().replace("text", "body");
+    let cases: [(Files, &str); 6] = [
+        (&[("0.ds", &[0; 999]), ("0.ds.index", &[0; 8]), ("0.ds.metadata", notes)], "0.ds;"),
+        (&[("data.arrow", &[0; 999]), ("state.json", b"{\"_split\": null}")], "data.arrow;"),
+        (&[("shard.unknown", &[0; 99_000]), ("notes.txt", notes)], "shard.unknown;"),
+        (&[("shard.unknown", &[0; 999]), ("README.md", text.as_bytes())], "shard.unknown;"),
+        (
+            &[("web.bin", &[0; 100]), ("web.idx", &index), ("train.out", text.as_bytes())],
+            "is a Megatron data set",
+        ),
+        (&[("0.json", &lines().into_bytes()), ("1.json", other_columns.as_bytes())], "1.json: line 1"),
+    ];
+    for (files, complaint) in cases {
+        let refusal = prepared(files, None).unwrap_err();
+        assert!(refusal.contains(complaint), "{refusal}");
+    }
+}
+
+#[test]
+fn among_source_code_every_text_file_is_a_document() {
+    let text = text();
+    let files: Files = &[
+        ("README.md", b"# A program\n"),
+        ("fixture.csv", b"id,text\n1,a\n"),
+        ("main.py", text.as_bytes()),
+        ("package.json", b"{\"name\": \"a\"}\n"),
+    ];
+    let whole = String::from_iter(files.iter().map(|(_, bytes)| str::from_utf8(bytes).unwrap()));
+    let with_image = [files, &[("logo.png", &[0; 99_000])]].concat();
+    assert_eq!(prepared(&with_image, None), Ok((whole, vec!["logo.png".into()])));
+}
