@@ -89,6 +89,7 @@ when the code moves on, so their figures belong to the commits that they name, a
 | [store](store.md) | The metadata store is SQLite on one machine and etcd on many. **Partly gone:** recovery from etcd's log. |
 | [etcd-public-interfaces](etcd-public-interfaces.md) | etcd is managed only through its public interfaces, and a lost majority needs an operator. |
 | [an-old-store](an-old-store.md) | A register on all hosts shows that the metadata store has gone back. **Partly gone:** the rules for running jobs. |
+| [job-identity](job-identity.md) | A job's uid is never used twice, and its manifests hold its submission. |
 | [witnessed-records](witnessed-records.md) | Nobody learns of a change until it is on disks that every later leader must hear. |
 | [what-a-pool-confirms](what-a-pool-confirms.md) | Five ways in which a confirmed job could be lost or misreported, and their fixes. |
 | [append-only-archive](append-only-archive.md) | Servers only add to an archive that `archive init` has made, a restore reads all of a job's indices, and only `prune` deletes. |

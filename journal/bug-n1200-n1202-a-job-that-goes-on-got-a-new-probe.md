@@ -12,9 +12,9 @@ Since the fix of [N1105](bug-n1105-n1106-a-model-that-compiles-itself.md), `obse
 
 **Cost.** Submitting a job again no longer renews its notes and estimates, or gives it a later version's guard. That takes a new id or another `--dir`.
 
-**What is open (N1202).** If the store and every host's copy of the record are lost, only the saved steps are left. They name the job by its fingerprint, which is the same for both probes.
+**What stayed open (N1202).** If the store and every host's copy of the record are lost, only the saved steps are left. They name the job by its fingerprint, which is the same for both probes.
 The job that is submitted again then gets a new probe and a new reference. It goes on from its saved step and runs its code uncompiled, so later steps can have other last bits than they would have had, and so can a step that is recomputed.
 
 Two repairs were considered, and neither was built. Giving every lost job the old behaviour would change the bits of lost new jobs, and bring back N1105 for them.
 Counting the difference in the fingerprint would give one job file two fingerprints, so that a program or a server of `70367e43` could not take up a lost new job, nor such a server a lost old job from a new client.
-`test_a_lost_job_of_70367e43_still_compiles_what_its_code_compiles` is expected to fail.
+It was closed by [putting the submission into the manifests](job-identity.md).

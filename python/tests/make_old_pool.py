@@ -138,12 +138,16 @@ def prepare_data(program, home):
     subprocess.run([program, "data", "prepare", home / "data", f"--source=text={text}"], check=True)
 
 
+def write_job(job, folder, home):
+    (folder / "job.toml").write_text(f'name = "{job}"\ndata.path = "{home}/data"{JOB}{SHAPES[job]}')
+    return folder / "job.toml"
+
+
 def fill(pool):
     """Returns what the pool then answers."""
     shutil.copytree(HERE.parents[1] / "examples/models/handwritten", pool.folder / "code")
-    for job, shape in SHAPES.items():
-        (pool.folder / "job.toml").write_text(f'name = "{job}"\ndata.path = "{pool.folder}/data"{JOB}{shape}')
-        pool("submit", "job.toml", f"--id={job}", "--no-wait")
+    for job in SHAPES:
+        pool("submit", write_job(job, pool.folder, pool.folder), f"--id={job}", "--no-wait")
         if job in ("done", "archived"):
             pool.await_status(job, lambda status: status["state"] == "done")
         else:

@@ -1,4 +1,4 @@
-"""A job that an earlier version began, and of which only the steps are left, is submitted again."""
+"""A job that an earlier version began, and of which only the steps are left, goes on as it began."""
 
 import json
 import re
@@ -40,13 +40,8 @@ def lose_and_submit_again(tmp_path, keys, digests):
     for card in (tmp_path / "pool" / "hosts").glob("*/old.*.card"):
         card.unlink()
     with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as pool:
-        for _ in range(600):
-            with pytest.raises(trimtab.TrimtabError) as loss:
-                pool.job("old")
-            if "data was lost" in str(loss.value):
-                break
-            time.sleep(0.1)
-        with pytest.raises(trimtab.BadInput, match="steps of another job"):
+        assert list(pool.job("old").wait().steps().digest) == digests
+        with pytest.raises(trimtab.BadInput, match="belongs to another job"):
             pool.submit(keys | {"seed": 99}, id="old")
         assert list(pool.submit(keys, id="old").wait().steps().digest) == digests
         return model_of(pool)
@@ -219,7 +214,6 @@ def test_only_the_server_that_admits_a_job_decides_that_its_code_runs_as_written
         assert json.loads(probe_of(pool)["observed"])["runs_as_written"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N1202 in the README's known issues")
 def test_a_lost_job_of_70367e43_still_compiles_what_its_code_compiles(tmp_path):
     keys = keys_of_a_model_that_compiles_itself(tmp_path)
     with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as pool:

@@ -10,7 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from make_old_pool import FURTHER_STEPS, HERE, KEPT_STEP, Pool, home_of, torch_platform
+from make_old_pool import FURTHER_STEPS, HERE, KEPT_STEP, Pool, home_of, torch_platform, write_job
 
 from trimtab._program import find_program
 
@@ -36,6 +36,11 @@ def unpack(release, folder):
     layout.write_text(json.dumps(json.loads(layout.read_text()) | {"ports": {}}))
     pool = Pool(Path(find_program()).absolute(), folder, home / "data", *UPGRADE_FLAGS[release])
     return pool, json.loads((folder / "answers.json").read_text())
+
+
+def lose_the_store(folder):
+    for name in "etcd", "servers":
+        shutil.rmtree(folder / "cluster" / name)
 
 
 def without_new_fields(now, then):
@@ -131,8 +136,7 @@ def test_it_opens_whole_and_its_jobs_go_on(release, tmp_path):
 @each_release
 def test_it_opens_whole_without_its_store(release, tmp_path):
     pool, answers = unpack(release, tmp_path)
-    for name in "etcd", "servers":
-        shutil.rmtree(tmp_path / "cluster" / name)
+    lose_the_store(tmp_path)
     with pool:
         assert_is_whole(pool, release, answers)
         assert_resumes(pool, release, answers, "paused")
@@ -166,3 +170,28 @@ def test_its_archive_takes_later_steps_and_is_whole_after_a_prune(release, tmp_p
         for job in answers["views"].keys() - {"paused"}:
             pool("restore", job)
             assert_includes(pool.view(job), answers["views"][job])
+
+
+@each_release
+def test_steps_that_hold_no_job_file_get_their_job_back_when_it_is_submitted_again(release, tmp_path):
+    pool, answers = unpack(release, tmp_path)
+    lose_the_store(tmp_path)
+    for job in "paused", "torch":
+        for submission in tmp_path.glob(f"cluster/hosts/*/{job}.*.card"):
+            submission.unlink()
+    with pool:
+        # Only the archive still has the code.
+        pool("restore", "torch", "--id=copy")
+        pool("export", "copy", "exported")
+        (tmp_path / "exported/code").rename(tmp_path / "code")
+        for job in "paused", "torch":
+            submit = ["submit", write_job(job, tmp_path, home_of(release)), f"--id={job}", "--no-wait"]
+            assert "submit it again under that id" in pool.attempt("status", f"id:{job}").stderr
+            if job == "paused":
+                assert "steps of another job" in pool.attempt(*submit, "--set=seed=99").stderr
+            pool(*submit)
+            assert_includes(pool.view(job), answers["views"][job])
+        assert_resumes(pool, release, answers, "paused")
+        # Its probe is lost, and with it the promise of equal bits.
+        status = pool("status", "torch")[0]
+        assert status["state"] == "failed" and "trimtab fork" in status["reason"]

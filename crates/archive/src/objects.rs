@@ -154,8 +154,9 @@ impl Archive {
     }
 }
 
+/// It goes by the job's id, which is all that the user of another pool knows.
 pub(crate) fn folder_of(id: &JobId) -> Path {
-    Path::from(id.as_str())
+    Path::from(id.first().as_str())
 }
 
 pub(crate) fn file_path(file: &FileId) -> Path {

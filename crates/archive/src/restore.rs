@@ -52,7 +52,7 @@ impl Archiver {
             return archive.restore_again(leader, asked).boxed().await;
         }
         let mut plan = archive.plan(asked, skips_damaged).boxed().await?;
-        let _reservation = leader.reserve_id(id, &plan.index.submission.job, plan.manifest.step).await?;
+        let _reservation = leader.reserve_id(id, plan.manifest.step).await?;
         let _importing = leader.begin_import(id).await?;
         let imported = &Mutex::default();
         loop {
@@ -64,8 +64,18 @@ impl Archiver {
             admit(Arc::make_mut(&mut submission.job));
             check_is_readable(&submission)?;
             let (copies, names, lost) = (submission.job.spec.save.copies, BTreeMap::new(), Mutex::default());
-            let importer =
-                Importer { archive, plan: &plan, leader, id, copies, skips_damaged, imported, names, lost };
+            let importer = Importer {
+                archive,
+                plan: &plan,
+                leader,
+                id,
+                submission: &submission,
+                copies,
+                skips_damaged,
+                imported,
+                names,
+                lost,
+            };
             let outcome = importer.copy_job().boxed().await;
             if !outcome.as_ref().is_ok_and(|(.., lost)| lost.is_empty())
                 && let Some(next) = archive.plan_after_pruning(asked, &plan).boxed().await?
@@ -212,6 +222,8 @@ struct Importer<'a> {
     plan: &'a Plan,
     leader: &'a Leader,
     id: &'a JobId,
+    /// It replaces the one in the archived manifests, which this pool has not admitted.
+    submission: &'a Submission,
     copies: usize,
     skips_damaged: bool,
     /// The files that need not be copied again, by their names in the archive.
@@ -296,6 +308,7 @@ impl Importer<'_> {
         manifest.shards.iter_mut().map(|shard| &mut shard.file).for_each(rename);
         manifest.history_files_mut().for_each(rename);
         manifest.previous.iter_mut().chain(&mut manifest.kept).for_each(rename);
+        manifest.submission = self.submission.for_first_manifests();
         let file = manifest.to_file(self.id.clone(), old.generation);
         self.leader.import_file_if_room(&file, self.copies).await?;
         self.names.insert(old.clone(), file.id().clone());

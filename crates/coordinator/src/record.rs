@@ -14,6 +14,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::files::{File, FileId, Kind};
@@ -85,9 +86,6 @@ pub struct Submission {
     /// the archive may lack it in any case.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_step: Option<u64>,
-    /// The latest step that a lost job with its id may have saved, until every host has been searched for that job's steps.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub sought_step: Option<u64>,
     /// No part of its value.
     #[serde(skip)]
     pub cached_file: CachedFile,
@@ -139,7 +137,6 @@ impl Submission {
             reference: None,
             marks: Marks::default(),
             kept_step: None,
-            sought_step: None,
             cached_file: CachedFile::default(),
         }
     }
@@ -163,6 +160,12 @@ impl Submission {
         self.user == other.user
             && (self.job.fingerprint() == other.job.fingerprint()
                 || is_deleted && self.submitted_at == other.submitted_at)
+    }
+
+    /// What the manifests hold with which a fork or a restored job begins. The version 0 says that they were written
+    /// before the job existed.
+    pub fn for_first_manifests(&self) -> Bytes {
+        encode(&Self { version: 0, ..self.clone() }).into()
     }
 
     /// Orders its copies by age.
@@ -258,12 +261,6 @@ impl JobRecord {
         self.saved_step() >= self.submission.job.spec.steps
     }
 
-    /// Whether it has taken the place of a lost job, of which some host may have a later step. It is then not shown, and neither
-    /// runs nor takes orders, since any of those would give that step up.
-    pub fn seeks_lost_steps(&self) -> bool {
-        self.submission.sought_step.is_some_and(|step| step > self.saved_step()) && !self.is_done()
-    }
-
     /// Whether it has adopted a step that was not committed when the job was stopped.
     pub fn is_past_its_stop_marker(&self) -> bool {
         self.submission.stop_marker.as_ref().is_some_and(|marker| marker.saved != self.saved)
@@ -312,7 +309,6 @@ impl JobRecord {
             desired_state,
             version: self.submission.version + 1,
             is_restated: false,
-            sought_step: None,
             stop_marker,
             ..old
         };

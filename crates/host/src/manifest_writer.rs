@@ -60,6 +60,7 @@ impl ManifestWriter {
             // A higher count is that of another pool's host of this name, and would hide a finding against this one.
             first.times_quarantined = first.times_quarantined.min(times_quarantined);
         }
+        writer.manifest.submission = assignment.submission.clone();
         let parse = |json: &Bytes| Some((serde_json::from_slice(json).ok()?, json.clone()));
         writer.shown = assignment.shown_records.iter().filter_map(parse).collect();
         writer

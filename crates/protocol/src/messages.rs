@@ -191,6 +191,8 @@ pub struct Assignment {
     pub drop_log: DropLogEnd,
     /// Set only for rank 0, which writes the next manifest.
     pub head: Option<Head>,
+    /// Likewise: what its manifests hold as their `submission`.
+    pub submission: Bytes,
     /// Likewise: the records of the next steps, if clients have seen those already. The steps must get the same again.
     pub shown_records: Vec<Bytes>,
     /// Likewise for rank 0 alone: how often each member has been found faulty, by rank.

@@ -304,26 +304,6 @@ fn the_id_of_a_lost_job_is_not_given_away_while_the_hosts_with_its_manifests_are
     });
 }
 
-/// N849. A fork or a restore that begins beyond those steps would have them removed as its own old ones.
-#[test]
-fn an_import_of_another_job_is_refused_that_id_too() {
-    run(2, &[], |cluster| {
-        crash(cluster, Files::new());
-        (0..HOSTS).for_each(|host| unwrite(cluster, host, |file| file.kind == Kind::Submission));
-        start_all_but(cluster, &[]);
-        cluster.wait(WATCH_MS);
-        for (settings, is_refused) in [("seed=99", true), ("save.keep_every=0", false)] {
-            let job = cluster.job_file(&[settings]);
-            let reserve = move |leader: Leader| {
-                let job = job.clone();
-                async move { Ok(leader.reserve_id(&id("job"), &job, 1000).await.err()) }
-            };
-            let refusal = cluster.ask(LIMIT_MS, reserve).unwrap();
-            assert_eq!(refusal.is_some_and(|it| it.to_string().contains("another job")), is_refused);
-        }
-    });
-}
-
 #[test]
 fn a_revocation_that_no_disk_has_taken_is_not_shown() {
     run(HOSTS, &[], |cluster| {
@@ -464,9 +444,9 @@ fn another_job_never_takes_up_steps_that_return_without_their_record() {
         assert!(submit(cluster, "job", &["seed=99", "min_hosts=9", "hosts=9"]));
         start_all_but(cluster, &[]);
         cluster.wait(WATCH_MS);
-        let view = cluster.job("job").unwrap();
-        assert_eq!(view.digest, None);
-        assert!(view.reason.as_ref().unwrap().contains("another job"), "{:?}", view.reason);
+        assert_eq!(cluster.job("job~2").unwrap().digest, None);
+        assert!(status(cluster, "job").unwrap().unwrap().saved_step >= 3);
+        assert_eq!(problems(cluster, "job"), [""; 0]);
     });
 }
 

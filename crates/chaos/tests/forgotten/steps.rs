@@ -7,7 +7,7 @@ use super::*;
 
 /// Has the leader send the swap of a pause, and holds that back until the step after the committed one is durable.
 /// Returns what lets the swap through, and that step.
-fn hold_a_pause(cluster: &mut Scripted<'_>) -> (impl FnOnce() + use<>, u64) {
+pub fn hold_a_pause(cluster: &mut Scripted<'_>) -> (impl FnOnce() + use<>, u64) {
     cluster.wait(100);
     cluster.begin_request(
         |leader| async move { leader.set_desired_state(&id("job"), DesiredState::Pause).await },
@@ -1093,9 +1093,9 @@ fn a_disk_that_returns_with_the_manifest_of_a_step_that_was_given_up_does_not_st
     }
 }
 
-/// A job that has been paused and resumed loses its store and its steps' files, and with `loses_submission` that too. It
+/// A job that has been paused and resumed loses its store and its steps' files. It
 /// goes on from its start, and is paused. Returns the step that it had, with the store and the hosts' files of that time.
-fn go_on_after_a_loss(cluster: &mut Scripted<'_>, loses_submission: bool) -> (u64, Files, Vec<Files>) {
+fn go_on_after_a_loss(cluster: &mut Scripted<'_>) -> (u64, Files, Vec<Files>) {
     for (wish, step) in [(DesiredState::Pause, 0), (DesiredState::Run, 40)] {
         assert!(order(cluster, "job", wish));
         await_shown(cluster, step);
@@ -1109,10 +1109,8 @@ fn go_on_after_a_loss(cluster: &mut Scripted<'_>, loses_submission: bool) -> (u6
         files
     };
     let disks = Vec::from_iter((0..HOSTS).map(steps_on));
-    (0..HOSTS).for_each(|host| unwrite(cluster, host, |file| loses_submission || is_after(0)(file)));
+    (0..HOSTS).for_each(|host| unwrite(cluster, host, is_after(0)));
     start_all_but(cluster, &[]);
-    cluster.wait(if loses_submission { WATCH_MS } else { 0 });
-    assert!(!loses_submission || submit(cluster, "job", &["save.keep_every=0"]));
     cluster.poll_until("it saves steps again", 1, |it| it.committed_step().is_some_and(|step| step >= 4));
     assert!(order(cluster, "job", DesiredState::Pause));
     cluster.wait(WATCH_MS);
@@ -1120,7 +1118,7 @@ fn go_on_after_a_loss(cluster: &mut Scripted<'_>, loses_submission: bool) -> (u6
 }
 
 /// Restarts the pool with this `store`, and gives each host those of its old files that `return`.
-fn bring_back(
+pub fn bring_back(
     cluster: &mut Scripted<'_>,
     store: Files,
     disks: Vec<Files>,
@@ -1136,20 +1134,9 @@ fn bring_back(
     cluster.wait(WATCH_MS);
 }
 
-fn assert_rests_whole_at(cluster: &mut Scripted<'_>, step: u64) {
+pub fn assert_rests_whole_at(cluster: &mut Scripted<'_>, step: u64) {
     assert_eq!(problems(cluster, "job"), [""; 0]);
     assert_eq!(status(cluster, "job").unwrap().unwrap().saved_step, step);
-}
-
-/// N851.
-#[test]
-fn a_job_that_is_submitted_again_has_later_generations_than_the_one_that_was_lost() {
-    run(3, &[], |cluster| {
-        let (_, _, disks) = go_on_after_a_loss(cluster, true);
-        let (kept, step) = (store(cluster), cluster.committed_step().unwrap());
-        bring_back(cluster, kept, disks, |file| file.kind == Kind::Manifest);
-        assert_rests_whole_at(cluster, step);
-    });
 }
 
 /// N852.
@@ -1157,7 +1144,7 @@ fn a_job_that_is_submitted_again_has_later_generations_than_the_one_that_was_los
 fn an_old_store_brings_a_lost_step_back_only_together_with_all_its_files() {
     for is_whole in [false, true] {
         run(3, &[], |cluster| {
-            let (lost, backup, disks) = go_on_after_a_loss(cluster, false);
+            let (lost, backup, disks) = go_on_after_a_loss(cluster);
             let step = cluster.committed_step().unwrap();
             bring_back(cluster, backup, disks, |file| is_whole || file.kind == Kind::Manifest);
             assert_rests_whole_at(cluster, if is_whole { lost } else { step });
@@ -1170,7 +1157,7 @@ fn an_old_store_brings_a_lost_step_back_only_together_with_all_its_files() {
 fn a_paused_job_takes_up_a_lost_step_that_returns_only_with_its_history() {
     for is_whole in [false, true] {
         run(3, &[], |cluster| {
-            let (lost, _, disks) = go_on_after_a_loss(cluster, false);
+            let (lost, _, disks) = go_on_after_a_loss(cluster);
             let (kept, step) = (store(cluster), cluster.committed_step().unwrap());
             bring_back(cluster, kept, disks, |file| match file.kind {
                 Kind::Records => is_whole && file.step != lost - 1,
@@ -1204,7 +1191,7 @@ fn a_job_that_was_running_when_the_disks_filled_up_keeps_its_status_when_the_ser
 #[test]
 fn a_whole_kept_step_is_not_exchanged_for_a_part_of_one_that_was_lost() {
     run(3, &["save.keep_every=2"], |cluster| {
-        let (_, _, disks) = go_on_after_a_loss(cluster, false);
+        let (_, _, disks) = go_on_after_a_loss(cluster);
         let (kept, step) = (store(cluster), cluster.committed_step().unwrap());
         bring_back(cluster, kept, disks, |file| file.kind != Kind::Shard || file.step != 2);
         assert_rests_whole_at(cluster, step);
@@ -1270,55 +1257,10 @@ fn versions_of_a_log_do_not_pile_up_on_the_last_disk_with_room() {
     });
 }
 
-/// The store and the job's submissions are lost, with every file of a step after `last_step`.
-fn lose_the_record(cluster: &mut Scripted<'_>, last_step: u64) {
-    crash(cluster, Files::new());
-    let is_gone = |file: &FileId| file.kind == Kind::Submission || file.step > last_step;
-    cluster.layout().hosts().for_each(|host| unwrite(cluster, host, is_gone));
-    start_all_but(cluster, &[]);
-    cluster.wait(WATCH_MS);
-}
-
-fn pause(cluster: &mut Scripted<'_>) -> JobView {
+pub fn pause(cluster: &mut Scripted<'_>) -> JobView {
     assert!(order(cluster, "job", DesiredState::Pause));
     cluster.wait(WATCH_MS);
     status(cluster, "job").unwrap().unwrap()
-}
-
-/// Restores a lost job at the step before that of `view`, as an archive may have it. The hosts that are `away` go down first.
-fn restore_the_step_before(cluster: &mut Scripted<'_>, view: &JobView, away: &[Node]) {
-    let files = Files::from_iter(cluster.layout().hosts().flat_map(|host| cluster.files(host)));
-    let is_archived = |file: &FileId| file.kind == Kind::Manifest && file.step == view.saved_step - 1;
-    let name = files.keys().filter_map(|it| FileId::parse(it)).find(is_archived).unwrap();
-    let manifest =
-        Manifest::from_file(&File::checked(&name, files[&name.to_string()].clone()).unwrap()).unwrap();
-    // The hosts have merged its history into the next step's, and dropped the step before it.
-    let manifest = Manifest { previous: None, ..manifest };
-    let lost: std::collections::BTreeSet<_> = match away {
-        [] => manifest.history_files().cloned().collect(),
-        _ => manifest.files().cloned().collect(),
-    };
-    let mut submission = view.submission.clone();
-    (submission.desired_state, submission.version, submission.stop_marker) = (DesiredState::Pause, 1, None);
-    let restore = move |leader: Leader| {
-        let (submission, name, manifest, lost) =
-            (submission.clone(), name.clone(), manifest.clone(), lost.clone());
-        async move { leader.import(submission, &name, &manifest, &lost, 2).await }
-    };
-    cluster.disrupt(away, Disruption::Kill);
-    assert!(cluster.ask(LIMIT_MS, restore).is_some());
-    cluster.wait(WATCH_MS);
-}
-
-/// N858.
-#[test]
-fn a_lost_job_that_is_restored_takes_up_its_next_step() {
-    run(3, &[], |cluster| {
-        let view = pause(cluster);
-        lose_the_record(cluster, view.saved_step);
-        restore_the_step_before(cluster, &view, &[]);
-        assert_rests_whole_at(cluster, view.saved_step);
-    });
 }
 
 /// N1180. The first of the job's files is left on a host that reaches no other.
@@ -1326,7 +1268,9 @@ fn a_lost_job_that_is_restored_takes_up_its_next_step() {
 fn files_of_a_lost_job_that_cannot_be_sent_hold_up_none_of_its_others() {
     run_on(8, 6, &[], |cluster| {
         let step = pause(cluster).saved_step;
-        lose_the_record(cluster, step);
+        identity::lose(cluster, &[], |file| {
+            matches!(file.kind, Kind::Submission | Kind::Manifest) || file.step > step
+        });
         let names =
             (0..8).flat_map(|host| cluster.files(host).into_keys()).filter_map(|it| FileId::parse(&it));
         let files = std::collections::BTreeSet::from_iter(names.filter(|file| file.job == id("job")));
@@ -1339,114 +1283,6 @@ fn files_of_a_lost_job_that_cannot_be_sent_hold_up_none_of_its_others() {
         cluster.wait(120_000);
         let left = holders(cluster, |file| file == *last).into_iter().filter(|&host| host != others[0]);
         assert_eq!(left.count(), 2);
-    });
-}
-
-/// The job of `view` is lost, and is restored while the holders of one shard of its newest step are down. Returns those.
-fn restore_while_a_shard_is_away(cluster: &mut Scripted<'_>, view: &JobView) -> Vec<Node> {
-    lose_the_record(cluster, view.saved_step);
-    let with_manifest = manifest_holders(cluster, view.saved_step);
-    let names = (0..8).flat_map(|host| cluster.files(host).into_keys()).filter_map(|it| FileId::parse(&it));
-    let shards = names.filter(|file| file.kind == Kind::Shard && file.step == view.saved_step);
-    let mut holder_sets = shards.map(|shard| holders(cluster, |file| *file == shard));
-    let away = holder_sets.find(|hosts| hosts.iter().all(|host| !with_manifest.contains(host))).unwrap();
-    restore_the_step_before(cluster, view, &away);
-    away
-}
-
-/// N859.
-#[test]
-fn a_restored_job_takes_up_its_next_step_after_a_second_loss_of_the_store() {
-    run_on(8, 7, &[], |cluster| {
-        let view = pause(cluster);
-        restore_while_a_shard_is_away(cluster, &view);
-        crash(cluster, Files::new());
-        start_all_but(cluster, &[]);
-        cluster.wait(WATCH_MS);
-        assert_rests_whole_at(cluster, view.saved_step);
-    });
-}
-
-/// N859. The newest steps are lost for good, and the store that returns still has them.
-#[test]
-fn a_restore_is_not_undone_by_a_store_from_before_the_loss() {
-    run(3, &[], |cluster| {
-        let view = pause(cluster);
-        let archived = Vec::from_iter((0..HOSTS).map(|host| cluster.files(host)));
-        assert!(order(cluster, "job", DesiredState::Run));
-        await_shown(cluster, view.saved_step + 10);
-        pause(cluster);
-        let backup = store(cluster);
-        lose_the_record(cluster, 0);
-        let kept = store(cluster);
-        bring_back(cluster, kept, archived, |file| {
-            file.job == id("job") && file.kind != Kind::Submission && file.step <= view.saved_step
-        });
-        restore_the_step_before(cluster, &view, &[]);
-        let restored = status(cluster, "job").unwrap().unwrap();
-        crash(cluster, backup);
-        start_all_but(cluster, &[]);
-        cluster.wait(WATCH_MS);
-        assert_eq!(status(cluster, "job").unwrap().unwrap().digest, restored.digest);
-    });
-}
-
-/// N890.
-#[test]
-fn the_next_step_of_a_restored_job_is_not_called_lost_while_its_hosts_are_away() {
-    run_on(8, 7, &[], |cluster| {
-        let view = pause(cluster);
-        restore_while_a_shard_is_away(cluster, &view);
-        let reason = cluster.job("job").unwrap().reason.unwrap_or_default();
-        assert!(!reason.contains("no host has a copy"), "the step is called lost: {reason}");
-    });
-}
-
-/// N890. Of a job that was lost while it ran, the register does not have the newest step.
-#[test]
-fn no_order_gives_up_the_next_step_of_a_restored_job_while_its_hosts_are_away() {
-    for was_running in [false, true] {
-        run_on(8, 7, &[], |cluster| {
-            let view = if was_running { status(cluster, "job").unwrap().unwrap() } else { pause(cluster) };
-            restore_while_a_shard_is_away(cluster, &view);
-            assert!(status(cluster, "job").is_none());
-            assert!(!order(cluster, "job", DesiredState::Run));
-            restart_all_but(cluster, &[]);
-            cluster.wait(WATCH_MS);
-            assert_eq!(status(cluster, "job").unwrap().unwrap().digest, view.digest);
-        });
-    }
-}
-
-/// N890.
-#[test]
-fn a_restored_job_waits_for_no_host_that_is_forgotten() {
-    run_on(8, 7, &[], |cluster| {
-        let view = pause(cluster);
-        let away = restore_while_a_shard_is_away(cluster, &view);
-        for host in away {
-            let forget = move |leader: Leader| async move { leader.forget(&host_id(host)).await };
-            assert!(cluster.ask(LIMIT_MS, forget).is_some());
-        }
-        cluster.wait(WATCH_MS);
-        let restored = status(cluster, "job").unwrap().unwrap();
-        assert_eq!(restored.saved_step, view.saved_step - 1);
-        assert!(restored.reason.unwrap().contains("data was lost"));
-        assert!(order(cluster, "job", DesiredState::Run));
-    });
-}
-
-/// N1145.
-#[test]
-fn a_restored_job_names_the_host_whose_listing_it_waits_for() {
-    run_on(8, 7, &[], |cluster| {
-        let view = pause(cluster);
-        let away = restore_while_a_shard_is_away(cluster, &view);
-        let hung = (0..8).find(|host| !away.contains(host)).unwrap();
-        cluster.hang_disk(hung, 10 * WATCH_MS);
-        cluster.wait(WATCH_MS);
-        let reason = cluster.job("job").unwrap().reason.unwrap_or_default();
-        assert!(reason.contains(&format!("host {}", host_id(hung))), "no host is named: {reason}");
     });
 }
 
@@ -1470,33 +1306,5 @@ fn a_lost_store_is_rebuilt_without_a_listing_for_each_job_that_has_ended() {
         cluster.set_ailing(HOSTS - 1, Ailment::DelayedLink { delay_ms: 1000 }, true);
         let shown = cluster.ask(LIMIT_MS, |leader| async move { leader.status(&id("short-9")) });
         assert_eq!(shown.map(|job| job.saved_step), Some(last));
-    });
-}
-
-/// N1070. The holders of its manifest lose their parts of it, one after the other.
-#[test]
-fn the_next_step_of_a_restored_job_keeps_its_copies_while_the_job_waits() {
-    run_on(8, 7, &[], |cluster| {
-        let view = pause(cluster);
-        let away = restore_while_a_shard_is_away(cluster, &view);
-        for host in manifest_holders(cluster, view.saved_step) {
-            unwrite(cluster, host, |file| file.job == id("job") && file.step == view.saved_step);
-            cluster.wait(WATCH_MS);
-        }
-        away.into_iter().for_each(|host| cluster.revive(host));
-        cluster.wait(WATCH_MS);
-        assert_eq!(status(cluster, "job").unwrap().unwrap().digest, view.digest);
-    });
-}
-
-/// N1071.
-#[test]
-fn a_restored_job_that_waits_can_be_deleted() {
-    run_on(8, 7, &[], |cluster| {
-        let view = pause(cluster);
-        restore_while_a_shard_is_away(cluster, &view);
-        let delete =
-            |leader: Leader| async move { leader.delete_ended(&id("job"), DesiredState::Delete, None).await };
-        assert!(cluster.ask(LIMIT_MS, delete).is_some());
     });
 }

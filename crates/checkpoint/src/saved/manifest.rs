@@ -9,6 +9,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use blake3::Hash;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -22,7 +23,7 @@ use crate::{
 };
 
 /// Raised whenever the layout of any saved file changes.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 
 /// One chunk of the state, such as an expert with its optimizer moments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,8 +59,7 @@ pub struct Contribution {
 pub struct Manifest {
     /// The `NUMERICS_VERSION` that computed the step.
     pub numerics: u32,
-    /// The fingerprint of the job. The id is not enough, because ids can be reused after the metadata store
-    /// is lost.
+    /// The fingerprint of the job.
     pub fingerprint: Hash,
     /// The step.
     pub step: u64,
@@ -81,6 +81,9 @@ pub struct Manifest {
     pub contributors: BTreeMap<HostId, Contribution>,
     /// By rank, the files of the [drop records](super::drop_log) that hosts keep themselves.
     pub drop_logs: Vec<Vec<FileId>>,
+    /// The job's submission, with its bound job file and its code, as the leader encodes it. So a step is enough to go on
+    /// from. It is empty before format 5.
+    pub submission: Bytes,
 }
 
 /// A manifest that this version cannot read.
@@ -114,6 +117,7 @@ impl Manifest {
             kept: Vec::new(),
             contributors: BTreeMap::new(),
             drop_logs: Vec::new(),
+            submission: Bytes::new(),
         }
     }
 
@@ -129,6 +133,8 @@ impl Manifest {
         let manifest = match postcard::take_from_bytes(file.bytes()) {
             Ok((2, _)) => return Err(ManifestError::TooOld(file.id().to_string())),
             Ok((FORMAT, rest)) => postcard::from_bytes::<Self>(rest).ok(),
+            // It lacks only the last field, and one zero encodes that as empty.
+            Ok((4, rest)) => postcard::from_bytes::<Self>(&[rest, &[0]].concat()).ok(),
             Ok((3, rest)) => postcard::from_bytes::<ManifestV3>(rest).ok().map(Self::from),
             _ => None,
         };

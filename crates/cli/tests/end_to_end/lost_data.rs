@@ -1,7 +1,7 @@
 //! When every copy of something is gone, the pool says that data was lost, and which.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use crate::support::{Background, Workspace, wait_until};
 
@@ -104,35 +104,44 @@ fn lose_its_submission(workspace: &Workspace) -> serde_json::Value {
     wait_until("some steps", || workspace.saved_step("dear") > 20);
     workspace.ask("pause dear");
     let status = workspace.ask("status dear");
-    fs::write(workspace.path("again.toml"), status["job_file"].as_str().unwrap()).unwrap();
     restart_without_its_submission(workspace, "--hosts 6");
     status
 }
 
 fn restart_without_its_submission(workspace: &Workspace, flags: &str) {
+    stop_and_lose(workspace, ".card");
+    workspace.run(&format!("cluster up --dir pool {flags}"));
+}
+
+/// Destroys the store, and the files of the job `dear` whose names end with `suffix`. Returns those, with their content.
+fn stop_and_lose(workspace: &Workspace, suffix: &str) -> Vec<(PathBuf, Vec<u8>)> {
     workspace.run("cluster down --dir pool");
     fs::remove_dir_all(workspace.path("pool/servers")).unwrap();
+    let mut lost = Vec::new();
     for file in walkdir::WalkDir::new(workspace.path("pool/hosts")).into_iter().flatten() {
-        if file.file_name().to_str().is_some_and(|name| name.starts_with("dear.") && name.ends_with(".card"))
-        {
+        if file.file_name().to_str().is_some_and(|name| name.starts_with("dear.") && name.ends_with(suffix)) {
+            lost.push((file.path().to_owned(), fs::read(file.path()).unwrap()));
             fs::remove_file(file.path()).unwrap();
         }
     }
-    workspace.run(&format!("cluster up --dir pool {flags}"));
-    wait_until("the loss to be told", || answer(workspace, "jobs/dear").contains("data was lost"));
+    lost
 }
 
 fn assert_goes_on_from(workspace: &Workspace, before: &serde_json::Value) {
     let step = before["saved_step"].as_u64().unwrap();
-    let again = workspace.ask("submit again.toml --id dear --no-wait");
-    assert!(again["saved_step"].as_u64() >= Some(step), "{again}");
+    wait_until("it to be back", || answer(workspace, "jobs/dear").contains("saved_step"));
+    let again = workspace.ask("status dear");
+    for key in ["state", "saved_step", "digest", "user", "job_file", "parent"] {
+        assert_eq!(again[key], before[key]);
+    }
+    workspace.ask("resume dear");
     wait_until("a later step", || workspace.saved_step("dear") > step);
     workspace.ask("pause dear");
     assert_eq!(workspace.run("steps dear --dir pool")[step as usize - 1]["digest"], before["digest"]);
 }
 
 #[test]
-fn a_drain_moves_the_steps_of_a_job_that_waits_to_be_submitted_again() {
+fn a_drain_moves_the_steps_of_a_job_that_has_lost_its_submission() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 4");
     workspace.ask("submit job.toml --id dear --no-wait --hosts 2 --set steps=1000000");
@@ -176,9 +185,12 @@ fn the_id_of_a_lost_job_is_not_given_away_while_its_manifests_give_errors() {
     }
     workspace.run("cluster up --dir pool --hosts 4");
     workspace.ask("submit job.toml --id dear --no-wait --hosts 2 --set steps=1000000");
-    let before = lose_its_submission(&workspace);
+    wait_until("some steps", || workspace.saved_step("dear") > 20);
+    workspace.ask("pause dear");
+    let before = workspace.ask("status dear");
     fs::write(workspace.path("bad"), "").unwrap();
-    let other = workspace.try_run("submit again.toml --id dear --no-wait --dir pool --set optimizer.lr=1");
+    restart_without_its_submission(&workspace, "--hosts 6");
+    let other = workspace.try_run("submit job.toml --id dear --no-wait --dir pool --set optimizer.lr=1");
     assert!(other.stderr.contains("no manifest of its steps can be read"), "{other:?}");
     fs::remove_file(workspace.path("bad")).unwrap();
     assert_goes_on_from(&workspace, &before);
@@ -192,10 +204,13 @@ fn a_lost_job_goes_on_from_a_step_whose_files_are_whole_and_still_marked_as_dama
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 4");
     workspace.ask("submit job.toml --id dear --no-wait --hosts 2 --set steps=1000000");
-    let before = lose_its_submission(&workspace);
+    wait_until("some steps", || workspace.saved_step("dear") > 20);
+    workspace.ask("pause dear");
+    let (before, processes) = (workspace.ask("status dear"), workspace.listing("pool").processes);
+    stop_and_lose(&workspace, ".card");
     let saved = before["saved_step"].as_u64().unwrap();
     let mut copies = Vec::new();
-    for host in workspace.listing("pool").processes.iter().filter(|process| process.role == "host") {
+    for host in processes.iter().filter(|process| process.role == "host") {
         for file in fs::read_dir(&host.dir).unwrap().flatten() {
             let name = file.file_name().into_string().unwrap();
             let step =
@@ -216,6 +231,7 @@ fn a_lost_job_goes_on_from_a_step_whose_files_are_whole_and_still_marked_as_dama
         }
     };
     flip();
+    workspace.run("cluster up --dir pool --hosts 6");
     wait_until("every copy to be marked", || {
         copies.iter().all(|(log, name, _)| {
             let log = fs::read_to_string(log).unwrap();
@@ -253,15 +269,15 @@ fn an_export_of_a_job_whose_record_is_damaged_has_the_weights_and_no_config() {
 }
 
 #[test]
-fn a_fork_that_has_lost_its_submission_goes_on_once_it_is_submitted_again() {
+fn a_fork_that_has_lost_its_submission_and_its_parent_goes_on() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 4");
     workspace.run("submit job.toml --id parent --dir pool --set optimizer.kind=muon");
     workspace.ask("fork parent --id dear --no-wait --hosts 2 --set steps=1000000");
     workspace.ask("delete parent");
     let before = lose_its_submission(&workspace);
-    let other = workspace.try_run("submit again.toml --id dear --no-wait --dir pool --set optimizer.lr=1");
-    assert!(other.stderr.contains("steps of another job"), "{other:?}");
+    let other = workspace.try_run("submit job.toml --id dear --no-wait --dir pool");
+    assert!(other.stderr.contains("belongs to another job"), "{other:?}");
     assert_goes_on_from(&workspace, &before);
 }
 
@@ -284,25 +300,18 @@ fn only_its_owner_gets_the_steps_of_a_job_that_has_lost_its_submission() {
     };
     let first = submit(&mut workspace, &ada);
     assert_eq!(first.status, Some(0), "{first:?}");
-    workspace.run("cluster down --dir pool");
-    fs::remove_dir_all(workspace.path("pool/servers")).unwrap();
-    for file in walkdir::WalkDir::new(workspace.path("pool/hosts")).into_iter().flatten() {
-        if file.file_name().to_str().is_some_and(|name| name.starts_with("dear.") && name.ends_with(".card"))
-        {
-            fs::remove_file(file.path()).unwrap();
-        }
+    for (suffix, refusal) in [(".card", "belongs to another job"), ("", "that job is ada's")] {
+        stop_and_lose(&workspace, suffix);
+        workspace.run(up);
+        let refused = submit(&mut workspace, &bob);
+        assert!(refused.stderr.contains(refusal), "{refused:?}");
+        let again = submit(&mut workspace, &ada);
+        assert_eq!(again.status, Some(0), "{again:?}");
     }
-    workspace.run(up);
-    wait_until("the loss to be told", || answer(&workspace, "jobs/dear").contains("data was lost"));
-
-    let refused = submit(&mut workspace, &bob);
-    assert!(refused.stderr.contains("that job is ada's"), "{refused:?}");
-    let again = submit(&mut workspace, &ada);
-    assert_eq!(again.status, Some(0), "{again:?}");
 }
 
 #[test]
-fn only_an_administrator_gets_the_steps_of_a_lost_job_whose_owner_is_not_known() {
+fn a_job_keeps_its_owner_when_the_register_is_lost_too() {
     let mut workspace = Workspace::new();
     let up = "cluster up --dir pool --hosts 2 --data-root .";
     let submit = format!("submit job.toml --id dear --set data.path={}", workspace.path("data").display());
@@ -319,7 +328,7 @@ fn only_an_administrator_gets_the_steps_of_a_lost_job_whose_owner_is_not_known()
     let token = workspace.ask("user add bob")["token"].as_str().unwrap().to_owned();
     workspace.environment.extend([("TRIMTAB_URL", workspace.listing("pool").url), ("TRIMTAB_TOKEN", token)]);
     let refused = workspace.try_run(&submit);
-    assert!(refused.stderr.contains("does not know who owned it"), "{refused:?}");
+    assert!(refused.stderr.contains("belongs to another job"), "{refused:?}");
     workspace.environment.retain(|name, _| !["TRIMTAB_URL", "TRIMTAB_TOKEN"].contains(name));
     assert_eq!(workspace.run(&format!("{submit} --dir pool")).last(), records.last());
 }
@@ -344,11 +353,11 @@ fn a_fork_does_not_take_the_steps_of_another_users_lost_job() {
     workspace.run(&format!("{fork} --dir pool"));
     restart_without_its_submission(&workspace, "--hosts 2 --data-root .");
     let refused = as_bob(&mut workspace, fork);
-    assert!(refused.stderr.contains("that job is admin's"), "{refused:?}");
+    assert!(refused.stderr.contains("belongs to another job"), "{refused:?}");
 }
 
 #[test]
-fn a_fork_that_is_submitted_again_before_its_first_step_keeps_the_step_that_it_starts_from() {
+fn a_fork_that_loses_its_submission_before_its_first_step_keeps_the_step_that_it_starts_from() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 2");
     workspace.run("submit job.toml --id parent --dir pool --set save.keep_every=3");
@@ -358,10 +367,9 @@ fn a_fork_that_is_submitted_again_before_its_first_step_keeps_the_step_that_it_s
     workspace.ask("delete parent");
     let status = workspace.ask("status dear");
     assert_eq!(status["saved_step"], 3);
-    fs::write(workspace.path("again.toml"), status["job_file"].as_str().unwrap()).unwrap();
     restart_without_its_submission(&workspace, "--hosts 2");
     workspace.ask("cancel first");
-    workspace.run("submit again.toml --id dear --dir pool");
+    workspace.run("steps dear --follow --dir pool");
     assert_eq!(workspace.ask("export dear weights --step 3")["step"], 3);
 }
 
@@ -398,4 +406,55 @@ fn a_job_is_not_called_lost_while_its_disks_only_refuse_to_sync() {
     let status = answer(&workspace, "jobs/dear");
     fs::remove_file(workspace.path("no-sync")).unwrap();
     assert!(status.contains("done") && !status.contains("data was lost"), "{status}");
+}
+
+#[test]
+fn a_job_that_is_restored_under_a_lost_jobs_id_takes_nothing_from_that_when_it_returns() {
+    let workspace = Workspace::new();
+    let up = "cluster up --dir pool --hosts 2 --archive archive";
+    workspace.run(up);
+    let train = |order: &str| {
+        let step = workspace.ask(order)["saved_step"].as_u64().unwrap();
+        wait_until("some steps", || workspace.saved_step("dear") > step + 4);
+        ["pause dear", "archive dear"].iter().for_each(|order| drop(workspace.ask(order)));
+        workspace.run("steps dear --dir pool")
+    };
+    let records = train("submit job.toml --id dear --no-wait --set steps=5000 --set save.keep_every=3");
+    let lost = stop_and_lose(&workspace, "");
+    workspace.run(up);
+    (0..2).for_each(|_| assert_eq!(workspace.ask("restore dear")["id"], "dear"));
+    assert_eq!(workspace.run("steps id:dear --dir pool"), records);
+    let later = train("resume dear");
+
+    workspace.run("cluster down --dir pool");
+    lost.into_iter().for_each(|(path, content)| fs::write(path, content).unwrap());
+    workspace.run(up);
+    let ids = || Vec::from_iter(workspace.run("queue --dir pool").iter().map(|job| job["id"].clone()));
+    wait_until("the lost job to return", || ids() == ["dear~1", "dear~2"]);
+    let refused = workspace.try_run("delete dear --dir pool");
+    assert!(refused.stderr.contains("give dear~1 for that one, or dear~2"), "{refused:?}");
+    workspace.ask("cancel id:dear~2");
+    workspace.ask("delete dear~2");
+    assert_eq!(workspace.run("steps dear~1 --dir pool"), records);
+    workspace.ask("verify dear~1");
+    workspace.run("archive prune --dir pool");
+    workspace.ask("restore dear --id again");
+    assert_eq!(workspace.run("steps again --dir pool"), later);
+    workspace.ask("verify again");
+    assert_eq!(workspace.ask("export again kept --step 3")["step"], 3);
+}
+
+#[test]
+fn a_restored_job_that_loses_its_submission_comes_back_as_this_pool_admitted_it() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir first --hosts 3 --archive archive");
+    workspace.run("submit job.toml --id dear --set save.copies=3 --dir first");
+    workspace.run("archive dear --dir first");
+    workspace.run("cluster down --dir first");
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.ask("restore dear");
+    let before = workspace.ask("status dear");
+    restart_without_its_submission(&workspace, "--hosts 2");
+    let after = workspace.ask("status dear");
+    ["digest", "job_file"].iter().for_each(|key| assert_eq!(after[key], before[key]));
 }

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::saved::fork::{Names, Share, inherit};
-use trimtab_checkpoint::saved::{Manifest, adoptable, history, proven_step, saved_up_to};
+use trimtab_checkpoint::saved::{Manifest, history};
 use trimtab_history::sealed;
 use trimtab_job::{ForkPoint, Job};
 use trimtab_numerics::NUMERICS_VERSION;
@@ -32,8 +32,8 @@ use crate::api::leader::Leader;
 use crate::api::reading::SavedStep;
 use crate::api::view::JobView;
 use crate::error::LeaderError;
-use crate::record::{Saved, Submission};
-use crate::tasks::jobs::loadable::{check_computed_from, describe_file, read_manifest};
+use crate::record::Submission;
+use crate::tasks::jobs::loadable::{check_computed_from, describe_file};
 use crate::tasks::jobs::records;
 use crate::tasks::repair::whole_forms::replay_on_holders;
 
@@ -68,8 +68,8 @@ impl Leader {
         step: Option<u64>,
         id: &JobId,
     ) -> Result<Fork, LeaderError> {
-        self.check_may_change(id)?;
-        let (leader, id, job) = (self.clone(), id.clone(), parent.to_string());
+        let (leader, id) = (self.clone(), self.unspent_uid(id)?);
+        let job = self.term.state().shown_id(parent);
         // The caller decides whether a parent may be named that is deleted and waits to be archived.
         let parents = self.with_deleted_jobs();
         if self.is_unused(&id) {
@@ -99,30 +99,6 @@ impl Leader {
                 Err(LeaderError::Conflict(format!("the id {id} belongs to another job; fork under a new id")))
             }
         }
-    }
-
-    /// Whether the disks have steps under this id that are all that is left of a job.
-    pub fn has_steps_without_a_job(&self, id: &JobId) -> bool {
-        self.is_unused(id) && self.term.state().register.is_unclaimed(id)
-    }
-
-    /// The step with which a fork that has lost its record and its submission begins again, if `job` is such a fork. Unlike
-    /// any other job, it can never begin at step 0.
-    pub(super) async fn step_of_lost_fork(&self, id: &JobId, job: &Job) -> Option<Saved> {
-        let point = job.spec.fork.as_ref().filter(|_| self.has_steps_without_a_job(id))?;
-        let inventory = self.term.inventory(Some(id)).await;
-        let proven = proven_step(inventory.files(id)).max(point.step);
-        // From a step that is proved, the record moves forward as any other does.
-        for name in
-            [saved_up_to(inventory.files(id), proven), adoptable(inventory.files(id), proven, 0)].concat()
-        {
-            if let Ok(manifest) = read_manifest(&inventory, name).await
-                && manifest.fingerprint == job.fingerprint()
-            {
-                return Some(Saved { manifest: name.clone(), digest: manifest.digest().to_string() });
-            }
-        }
-        None
     }
 
     /// Fails if the register has no room for one more fork of this user.
@@ -159,19 +135,20 @@ impl Fork {
             leader.term.state().jobs[&saved.manifest_id().job].record.submission.marks.up_to(point.step);
         let job = Arc::new(job);
         records::check_room(&leader.term, &id, &Submission::new(user, job.clone(), 0.0))?;
-        let _reservation = leader.reserve_id(&id, &job, point.step).await?;
+        let _reservation = leader.reserve_id(&id, point.step).await?;
         leader.check_may_fork(&id, user)?;
         let _importing = leader.begin_import(&id).await?;
         leader.forkers.lock().insert(id.clone(), user.into());
         let copies = job.spec.save.copies;
         let copier = Copier { saved: &saved, names: Names { job: &id, step: saved.manifest().step }, copies };
-        let (manifest, lost) = copier.copy_step(&job).await?;
-        let file = manifest.to_file(id.clone(), 0);
-        leader.import_file(&file, copies).await?;
+        let (mut manifest, lost) = copier.copy_step(&job).await?;
 
         let mut submission = Submission::new(user, job, (leader.term.config.platform.unix_time_s)());
         submission.kept_step = saved.is_kept().then_some(point.step);
         submission.marks = marks;
+        manifest.submission = submission.for_first_manifests();
+        let file = manifest.to_file(id.clone(), 0);
+        leader.import_file(&file, copies).await?;
         leader.import(submission, file.id(), &manifest, &lost, copies).await.map_err(|error| match error {
             // That was most likely a repeat of this request, which the next attempt finds out.
             LeaderError::Conflict(taken) => LeaderError::Unavailable(taken),
@@ -209,7 +186,7 @@ async fn check_present(leader: &Leader, id: &JobId, point: &ForkPoint) -> Result
     let mut missing = saved.manifest().files().find(is_missing);
     // The state comes first among the files, so only history is missing.
     if missing.is_some_and(|file| saved.is_lost_history(file))
-        && let Ok(parent) = point.job.parse()
+        && let Ok(parent) = leader.uid_of(&point.job)
     {
         let has_lost_history = match leader.open(&parent, None).await {
             Err(LeaderError::Lost(_)) => true,

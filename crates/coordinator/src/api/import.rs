@@ -16,7 +16,6 @@ use tokio::sync::OwnedRwLockReadGuard;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, disk_margin};
 use trimtab_checkpoint::saved::{Manifest, proven_step};
-use trimtab_job::Job;
 
 use crate::api::leader::Leader;
 use crate::api::sequencer::Subject;
@@ -29,7 +28,6 @@ use crate::state::Event;
 use crate::state::register::Change;
 use crate::tasks::jobs::loadable::read_manifest;
 use crate::tasks::jobs::records;
-use crate::tasks::jobs::restore::{check_replaces_nothing, may_have_a_later_step};
 use crate::tasks::register;
 
 const FILES_AT_ONCE: usize = 64;
@@ -76,9 +74,8 @@ impl Leader {
         Ok(importing)
     }
 
-    /// Reserves `id` for an import of `job` at `step`. Fails while another import has it, or while the disks have another
-    /// job's steps under it, or files that would prove later steps, unless the job can go on from those.
-    pub async fn reserve_id(&self, id: &JobId, job: &Job, step: u64) -> Result<Reservation, LeaderError> {
+    /// Reserves `id` for an import at `step`. Fails while another import has it, or has left files that would prove later steps.
+    pub async fn reserve_id(&self, id: &JobId, step: u64) -> Result<Reservation, LeaderError> {
         if !self.reserved_ids.lock().insert(id.clone()) {
             return Err(LeaderError::Unavailable(format!(
                 "a restore or a fork is under way with the id {id}"
@@ -90,9 +87,8 @@ impl Leader {
         if inventory.files(id).any(|file| file.step > step && file.generation > 0) {
             self.check_no_import(id)?;
         }
-        check_replaces_nothing(&self.term, id, job).await?;
         let proven = proven_step(inventory.files(id));
-        if proven <= step || may_have_a_later_step(id, job, step, &inventory).await {
+        if proven <= step {
             return Ok(reservation);
         }
         Err(LeaderError::Conflict(format!(

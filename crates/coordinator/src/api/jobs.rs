@@ -31,6 +31,25 @@ impl Leader {
         wanted.filter_map(|(id, _)| view::job(&state, id, &trainers)).filter(|it| self.shows(it)).collect()
     }
 
+    /// The uid that a user's `id` stands for. If no job has had that id, it is the one that the first will get.
+    pub fn uid_of(&self, id: &str) -> Result<JobId, LeaderError> {
+        let uid = JobId::from_numbered(id).map_err(|error| LeaderError::NotFound(error.to_string()))?;
+        if uid.first().as_str() == id {
+            return self.term.state().holder_of_id(&uid);
+        }
+        if self.is_unused(&uid) && !self.term.state().is_spent(&uid) {
+            self.check_no_job_is_hidden()?;
+            return Err(no_such_job(&uid));
+        }
+        Ok(uid)
+    }
+
+    /// `uid` itself, unless the pool has lost that job. Then it is that of the job which takes its place.
+    pub fn unspent_uid(&self, uid: &JobId) -> Result<JobId, LeaderError> {
+        self.check_may_change(uid)?;
+        Ok(self.term.state().unspent_uid(uid))
+    }
+
     /// One job.
     pub fn job(&self, id: &JobId) -> Result<JobView, LeaderError> {
         let state = self.term.state();
@@ -82,21 +101,12 @@ impl Leader {
         let why = view.public_reason.as_deref().unwrap_or("its record is being rebuilt");
         let error =
             if self.has_lost_its_step(&view.id) { LeaderError::Lost } else { LeaderError::Unavailable };
-        Err(error(format!("job {}: {why}", view.id)))
+        Err(error(format!("job {}: {why}", view.shown_id)))
     }
 
     /// Whether the job has saved a later step than its record names, and that is lost. It can then neither go on nor be shown.
     pub fn has_lost_its_step(&self, id: &JobId) -> bool {
         self.term.state().jobs.get(id).is_some_and(JobEntry::has_lost_its_step)
-    }
-
-    /// Whether the job can be deleted without having ended, since it can neither go on nor be cancelled.
-    pub fn may_be_given_up(&self, id: &JobId) -> bool {
-        self.term
-            .state()
-            .jobs
-            .get(id)
-            .is_some_and(|it| it.has_lost_its_step() || it.record.seeks_lost_steps())
     }
 
     /// Fails while the job's record, or the lack of one, may be out of date.
@@ -129,7 +139,7 @@ impl Leader {
         loss.map_or(Ok(()), |why| Err(LeaderError::Lost(why)))
     }
 
-    /// Who owned the job with this id, if the pool has lost its record. Whoever submits it again gets the steps that are left.
+    /// Who owned the job with this id, if the pool has lost its record.
     pub fn owner_of_lost_job(&self, id: &JobId) -> Result<Option<FormerOwner>, LeaderError> {
         self.check_may_change(id)?;
         Ok(losses::owner_of_lost_job(&self.term.state(), id))

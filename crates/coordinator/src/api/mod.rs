@@ -12,6 +12,7 @@ pub(crate) mod missing;
 mod orders;
 mod quarantine;
 pub(crate) mod reading;
+mod reclaim;
 mod recompute;
 mod segment_cache;
 pub(crate) mod sequencer;

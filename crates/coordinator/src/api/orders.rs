@@ -36,7 +36,7 @@ impl Leader {
                 if other == id || !attempt.is_admin && *owner != attempt.user {
                     continue;
                 }
-                if other.as_str() == name {
+                if other.first().as_str() == name {
                     meant.push(other.clone());
                 } else if name_of(&job.record) == Some(name) {
                     namesakes.entry(owner).or_default().push(other.clone());
@@ -48,31 +48,24 @@ impl Leader {
         meant.into_iter().try_for_each(|id| self.in_sequence(Subject::DesiredState(id), || false, || ()))
     }
 
-    /// That of the steps on the disks, if the job `id` has lost its record.
-    pub async fn fingerprint_of_lost_job(&self, id: &JobId) -> Option<blake3::Hash> {
-        restore::fingerprint_of_lost_job(&self.term, id).await
-    }
-
     /// Adds a job. Repeating the call changes nothing, except that it takes up a new size, priority or
     /// other setting that does not affect the result.
     pub async fn submit(&self, id: &JobId, user: &str, job: Job) -> Result<JobView, LeaderError> {
         let job = Arc::new(job);
         self.check_may_change(id)?;
-        restore::check_replaces_nothing(&self.term, id, &job).await?;
-        let initial_step = self.step_of_lost_fork(id, &job).await;
+        if self.reclaim(id, user, &job).await? {
+            return self.job(id);
+        }
+        let id = &self.unspent_uid(id)?;
         let (copies, hosts) = (job.spec.save.copies, self.term.known_hosts());
         self.change(id, Subject::JobFile, |record| {
             let Some(record) = record else {
-                if job.spec.fork.is_some() && initial_step.is_none() {
+                if job.spec.fork.is_some() {
                     return Err(no_such_job(id));
                 }
                 self.check_no_import(id)?;
                 let submitted_at = (self.term.config.platform.unix_time_s)();
-                // Until a later manifest says so, only the lost submission knew whether a fork keeps its first step.
-                let kept_step = (job.spec.fork.as_ref().map(|point| point.step))
-                    .filter(|&step| initial_step.as_ref().is_some_and(|it| it.manifest.step == step));
-                let submission = Submission::new(user, job, submitted_at);
-                return Ok(Some(JobRecord::new(Submission { initial_step, kept_step, ..submission })));
+                return Ok(Some(JobRecord::new(Submission::new(user, job, submitted_at))));
             };
             let submission = &record.submission;
             if submission.user == user && submission.job.spec.model.digest != job.spec.model.digest && job.runs_code() {
@@ -148,7 +141,7 @@ impl Leader {
         archived: Option<u64>,
     ) -> Result<(), LeaderError> {
         self.set_desired_state_if(id, deletion, |record| match record.submission.desired_state {
-            DesiredState::Run | DesiredState::Pause if !record.is_done() && !self.may_be_given_up(id) => {
+            DesiredState::Run | DesiredState::Pause if !record.is_done() && !self.has_lost_its_step(id) => {
                 Err(LeaderError::Conflict(format!(
                     "job {id} has been resumed; run `trimtab cancel id:{id}` first"
                 )))
@@ -248,18 +241,11 @@ impl Leader {
                 refusal = Some(too_few_disks());
                 return None;
             }
-            match record {
-                None => next.submission.sought_step = self.term.state().register.step_to_seek(id),
-                Some(old)
-                    if old.seeks_lost_steps()
-                        && !next.seeks_lost_steps()
-                        && next.submission.desired_state != DesiredState::Delete =>
-                {
-                    let why = restore::describe_search(&self.term.state());
-                    refusal = Some(LeaderError::Unavailable(format!("job {id}: {why}")));
-                    return None;
-                }
-                Some(_) => {}
+            if record.is_none() && self.term.state().is_spent(id) {
+                refusal = Some(LeaderError::Unavailable(format!(
+                    "a lost job has turned out to have had the id {id}; ask again"
+                )));
+                return None;
             }
             // A job that is submitted again after it was lost must not give way to an order from before.
             let listed = self.term.state().register.listed_jobs().order(id).map_or(0, |order| order.0);

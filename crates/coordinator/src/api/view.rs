@@ -15,7 +15,6 @@ use crate::record::{DesiredState, JobRecord, Recovery, Submission};
 use crate::state::health::Stall;
 use crate::state::jobs::suitability::{lack_of_racks, stable_holders};
 use crate::state::{Copies, JobEntry, State};
-use crate::tasks::jobs::restore::describe_search;
 
 const NOT_KNOWN_CURRENT: &str = "the hosts that could confirm its saved step are away, and it may have saved more; bring them \
                          back, or forget those that are gone for good";
@@ -58,8 +57,10 @@ impl JobState {
 /// A job.
 #[derive(Clone, Debug)]
 pub struct JobView {
-    /// Its id.
+    /// Its uid.
     pub id: JobId,
+    /// The id by which users know it.
+    pub shown_id: String,
     /// What was submitted, and by whom.
     pub submission: Submission,
     /// Where it stands.
@@ -157,8 +158,8 @@ pub struct HostView {
 pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Option<JobView> {
     let (entry @ JobEntry { live, .. }, register) = (state.jobs.get(id)?, &state.register);
     let record @ JobRecord { submission, .. } = entry.shown_record();
-    let search = record.seeks_lost_steps().then(|| describe_search(state));
-    let lost = || live.blocked.clone().or(search.clone()).or_else(|| live.copies.as_ref()?.0.lost.clone());
+    let shown_id = state.shown_id(id);
+    let lost = || live.blocked.clone().or_else(|| live.copies.as_ref()?.0.lost.clone());
     let (state, reason) = match &submission.desired_state {
         DesiredState::Delete => return None,
         DesiredState::Run if !live.is_current && !record.is_done() => {
@@ -168,7 +169,7 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
         DesiredState::Fail(why) => (JobState::Failed, Some(why.clone())),
         DesiredState::Cancel | DesiredState::DeleteOnceArchived => (JobState::Cancelled, lost()),
         DesiredState::Pause => (JobState::Paused, lost()),
-        DesiredState::Run if live.is_unwitnessed || search.is_some() => (JobState::Stalled, lost()),
+        DesiredState::Run if live.is_unwitnessed => (JobState::Stalled, lost()),
         DesiredState::Run => match lack_of_racks(state, id, Instant::now()) {
             Some(why) if live.blocked.is_none() => (JobState::Stalled, Some(why)),
             _ => state_of_a_runnable_job(state, entry, trainers),
@@ -176,7 +177,7 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
     };
     let set_back = register
         .lost_step(id, &entry.record)
-        .filter(|_| live.is_current && live.proven_step <= record.saved_step() && search.is_none());
+        .filter(|_| live.is_current && live.proven_step <= record.saved_step());
     let set_back = set_back.map(|step| {
         format!("data was lost: it had saved step {step} at least, of which no host has a copy, so those steps are computed again")
     });
@@ -189,8 +190,7 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
         )
     });
     let is_witnessed = live.is_witnessed() || live.last_witnessed.is_some();
-    let may_be_behind =
-        live.awaits_adoption || live.proven_step > record.saved_step() || doubt.is_some() || search.is_some();
+    let may_be_behind = live.awaits_adoption || live.proven_step > record.saved_step() || doubt.is_some();
     let is_current = is_witnessed && !may_be_behind;
     let unwitnessed = live.is_unwitnessed.then(|| TOO_FEW_DISKS.to_owned());
     let restated = submission.is_restated.then(|| RESTATED.to_owned());
@@ -203,6 +203,7 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
     let current = record.saved.as_ref().filter(|saved| saved.manifest.step >= live.proven_step);
     Some(JobView {
         id: id.clone(),
+        shown_id,
         submission: submission.clone(),
         state,
         reason,

@@ -38,7 +38,7 @@ pub(super) fn admit(
 ) -> Result<(Job, Estimate), ApiError> {
     check_may_submit(server, caller)?;
     // `Leader::submit` checks that a job with this id is the same job, and lets no submission create a fork.
-    let known_id = id.as_ref().and_then(|id| id.parse().ok());
+    let known_id = id.as_ref().and_then(|id| leader.uid_of(id).ok());
     let mut spec = parse(&server.data_roots, &job_file)?;
     if spec.fork.is_some() && known_id.as_ref().is_none_or(|id| leader.is_unused(id)) {
         leader.check_informed()?;
@@ -52,7 +52,7 @@ pub(super) fn admit(
     spec.attach(code.as_ref(), probe).map_err(ApiError::invalid)?;
     let upload = code.map(|code| Upload { code, is_trusted: caller.role == Role::Admin });
     spec.hosts.get_or_insert(default_hosts(leader, &spec));
-    let earlier = id.and_then(|id| leader.job(&id.try_into().ok()?).ok());
+    let earlier = id.and_then(|id| leader.job(&leader.uid_of(&id).ok()?).ok());
     let (view, earlier) = (earlier.as_ref(), earlier.as_ref().map(|view| &*view.submission.job));
     if spec.fork.is_some() && earlier.is_none() {
         // A lost fork comes with a new trial's probe, and not with its parent's.

@@ -13,7 +13,7 @@ use super::Server;
 use super::admission::{admit_restored, bind_archived};
 use super::budget::Work;
 use super::error::{ApiError, Body, Path, Query};
-use super::lookup::OwnJob;
+use super::lookup::{OwnJob, uid_to_add};
 use crate::api::{self, Archived, JobStatus, PruneQuery, Pruned, RestoreQuery, Ticket, User, by_id};
 
 impl From<ArchiveError> for ApiError {
@@ -113,8 +113,8 @@ pub(super) async fn restore(
 ) -> Result<Response, ApiError> {
     caller.must_be_admin()?;
     let (leader, archive) = (server.leader_for(&caller, &headers)?, archive_of(&server)?);
-    let archived: JobId = job.parse().map_err(ApiError::not_found)?;
-    let id: JobId = query.id.unwrap_or(job).parse().map_err(ApiError::invalid)?;
+    let archived = JobId::from_numbered(&job).map_err(ApiError::not_found)?;
+    let id = leader.unspent_uid(&uid_to_add(&leader, Some(query.id.as_ref().unwrap_or(&job)))?)?;
     let RestoreQuery { step, index, skip_damaged: skips_damaged, .. } = query;
     let mut asked =
         Restore { archived, id, step, index, skips_damaged, submission: None, earlier_bindings: Vec::new() };

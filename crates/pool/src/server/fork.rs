@@ -15,10 +15,9 @@ use super::admission::{check_fits, check_may_submit, open_checked};
 use super::budget::Work;
 use super::error::{ApiError, Body, Path, Query};
 use super::jobs::{check_may_claim, check_quota};
-use super::lookup::{find_own, for_step};
+use super::lookup::{find_own, for_step, uid_to_add};
 use super::users::authenticate;
 use crate::api::{FORK_NEEDS_HOSTS, ForkRequest, JobStatus, Role, Ticket, User};
-use crate::client::fresh_job_id;
 
 /// Leaves room for the suffix within the limit on a job's name.
 const NAME_STEM_BYTES_MAX: usize = 52;
@@ -57,9 +56,10 @@ async fn queue(
     parent: JobView,
     ForkRequest { id, step, mut set, skip_damaged }: ForkRequest,
 ) -> Result<JobStatus, ApiError> {
-    let id: JobId = id.unwrap_or_else(fresh_job_id).try_into().map_err(ApiError::invalid)?;
+    let id = uid_to_add(&leader, id.as_deref())?;
     check_quota(&leader, &caller, &id)?;
     check_may_claim(&leader, &caller, &id)?;
+    let id = leader.unspent_uid(&id)?;
     let mut fork = leader.begin_fork(&parent.id, step, &id).await?;
     fork.skips_damaged = skip_damaged;
     let name = default_name(&server.fork_names, &leader, &parent, &id);

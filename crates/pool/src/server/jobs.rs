@@ -14,13 +14,12 @@ use super::admission::admit;
 use super::archive::prepare_deletion;
 use super::budget::{OrderTurn, Turn, Work};
 use super::error::{ApiError, Body, Path, Query, Reply};
-use super::lookup::{OwnJob, check_unambiguous, find, find_own};
+use super::lookup::{OwnJob, check_unambiguous, find, find_own, uid_to_add};
 use super::users::authenticate;
 use crate::api::{
     DeleteQuery, Estimate, ID_PREFIX, JobStatus, Parent, QueueEntry, SpeedsQuery, Submission, UnconfirmedJob,
     UnconfirmedState, User, by_id,
 };
-use crate::client::fresh_job_id;
 
 /// Protects the metadata store and the scheduler from a runaway script.
 const LIVE_JOBS_PER_USER_MAX: usize = 2000;
@@ -31,7 +30,7 @@ impl From<&JobView> for JobStatus {
     fn from(view: &JobView) -> Self {
         let job = &view.submission.job;
         Self {
-            id: view.id.to_string(),
+            id: view.shown_id.clone(),
             name: job.spec.name.clone(),
             user: view.submission.user.clone(),
             state: view.state,
@@ -93,8 +92,7 @@ pub(super) async fn submit(
     Body(submission, _turn): Body<Submission>,
 ) -> Reply<JobStatus> {
     let leader = server.leader_for(&caller, &headers)?;
-    let id: JobId =
-        submission.id.clone().unwrap_or_else(fresh_job_id).try_into().map_err(ApiError::invalid)?;
+    let id = uid_to_add(&leader, submission.id.as_deref())?;
     let probe = submission.probe.clone();
     let admission = {
         let (server, leader, caller) = (server.clone(), leader.clone(), caller.clone());
@@ -118,16 +116,16 @@ pub(super) async fn submit(
             });
             let again = if leader.is_unused(&id) { "" } else { " again" };
             let view = leader.submit(&id, &user, as_saved.unwrap_or(job)).await;
-            view.inspect(|_| tracing::info!(by = user, job = %id, "submitted{again}"))
+            view.inspect(|view| tracing::info!(by = user, job = %view.id, "submitted{again}"))
         })
     };
     let view = queueing.await??;
-    server.flush_log(&leader, &id).await;
+    server.flush_log(&leader, &view.id).await;
     leader.check_current(&view)?;
     Ok(Json((&view).into()))
 }
 
-/// Fails if `id` is that of a lost job which may be somebody else's. Whoever takes the id gets the steps that are left.
+/// Fails if `id` is that of a lost job which may be somebody else's. Its owner's scripts may still use that id.
 pub(super) fn check_may_claim(leader: &Leader, caller: &User, id: &JobId) -> Result<(), ApiError> {
     match leader.owner_of_lost_job(id)? {
         None => Ok(()),
@@ -253,7 +251,7 @@ pub(super) async fn delete(
     let view = find_own(&leader, &caller, &job)?;
     check_unambiguous(&leader, &caller, &job, &view)?;
     let (id, state) = (view.id.clone(), view.state);
-    let is_given_up = query.force && leader.may_be_given_up(&id);
+    let is_given_up = query.force && leader.has_lost_its_step(&id);
     if !state.has_ended() && !is_given_up {
         leader.check_current(&view)?;
         let job = by_id(id.as_str());

@@ -13,6 +13,7 @@ use super::Server;
 use super::error::{ApiError, Path};
 use super::users::authenticate;
 use crate::api::{ID_PREFIX, Role, User, by_id};
+use crate::client::fresh_job_id;
 
 const NAMESAKES_LISTED_MAX: usize = 8;
 
@@ -41,27 +42,34 @@ pub(super) fn find(leader: &Leader, caller: &User, job: &str) -> Result<JobView,
     // `status` tells a job that does not exist from one that is hidden or lost.
     let with_id = |id: &JobId| leader.job(id).or_else(|_| leader.status(id));
     if let Some(id) = job.strip_prefix(ID_PREFIX) {
-        return Ok(with_id(&id.parse().map_err(ApiError::not_found)?)?);
+        return Ok(with_id(&leader.uid_of(id)?)?);
     }
     let is_own = |view: &JobView| view.submission.user == caller.user;
     let mut named = leader.jobs_named(job);
     if named.iter().any(is_own) {
         named.retain(is_own);
     }
-    if let Ok(id) = job.parse()
+    let id = match leader.uid_of(job) {
+        Err(ambiguous @ LeaderError::Conflict(_)) if !named.iter().any(is_own) => {
+            return Err(ambiguous.into());
+        }
+        id => id.ok(),
+    };
+    if let Some(id) = id.clone()
         && leader.owner(&id).is_some_and(|owner| owner == caller.user || !named.iter().any(is_own))
     {
         return with_id(&id).map_err(|error| match (error, named.first()) {
             (LeaderError::NotFound(_), Some(namesake)) => ApiError::not_found(format!(
                 "job {id} was deleted; for a job with that name give its id, such as {}",
-                namesake.id
+                namesake.shown_id
             )),
             (error, _) => error.into(),
         });
     }
     if named.len() > 1 {
         leader.check_informed()?;
-        let ids: Vec<&str> = named.iter().take(NAMESAKES_LISTED_MAX).map(|view| view.id.as_str()).collect();
+        let ids: Vec<&str> =
+            named.iter().take(NAMESAKES_LISTED_MAX).map(|view| view.shown_id.as_str()).collect();
         return Err(ApiError::conflict(format!(
             "{} jobs are named `{job}`; give an id, such as {}",
             named.len(),
@@ -70,7 +78,7 @@ pub(super) fn find(leader: &Leader, caller: &User, job: &str) -> Result<JobView,
     }
     if named.is_empty() {
         leader.check_no_job_is_hidden()?;
-        leader.check_not_lost(job)?;
+        leader.check_not_lost(id.as_ref().map_or(job, JobId::as_str))?;
     }
     named.pop().ok_or_else(|| {
         ApiError::not_found(format!("there is no job `{job:.80}`; `trimtab queue` lists them"))
@@ -98,16 +106,24 @@ pub(super) fn check_unambiguous(
     job: &str,
     view: &JobView,
 ) -> Result<(), ApiError> {
-    if caller.role != Role::Admin || job.starts_with(ID_PREFIX) || job == view.id.as_str() {
+    if caller.role != Role::Admin || job.starts_with(ID_PREFIX) || job == view.shown_id.as_str() {
         return Ok(());
     }
-    let is_an_id = job.parse().is_ok_and(|id| leader.job(&id).is_ok());
+    let is_an_id = leader.uid_of(job).is_ok_and(|id| leader.job(&id).is_ok());
     if is_an_id || leader.jobs_named(job).len() > 1 {
         leader.check_informed()?;
         return Err(ApiError::conflict(format!(
             "`{job}` also means another user's job; to delete your own, give `{}`",
-            by_id(view.id.as_str())
+            by_id(view.shown_id.as_str())
         )));
     }
     Ok(())
+}
+
+/// The uid that stands for the `id` of a request which adds a job. Without an id, the server picks one.
+pub(super) fn uid_to_add(leader: &Leader, id: Option<&str>) -> Result<JobId, ApiError> {
+    leader.uid_of(id.unwrap_or(&fresh_job_id())).map_err(|error| match error {
+        LeaderError::NotFound(why) => ApiError::invalid(why),
+        other => other.into(),
+    })
 }

@@ -155,5 +155,5 @@ impl Scrape {
 }
 
 fn labels_of(job: &JobView) -> [&str; 3] {
-    [job.id.as_str(), &job.submission.job.spec.name, &job.submission.user]
+    [&job.shown_id, &job.submission.job.spec.name, &job.submission.user]
 }

@@ -102,6 +102,11 @@ pub(crate) fn assignments(
         sources: std::mem::take(&mut sources[rank]),
         drop_log: drop_log_end(rank),
         head: head.take(),
+        submission: if rank == 0 {
+            record.submission.to_file(&generation.job).bytes().clone()
+        } else {
+            Bytes::new()
+        },
         shown_records: if rank == 0 { shown_records.clone() } else { Vec::new() },
         times_quarantined: Vec::new(),
         awaits_repair_for: Default::default(),

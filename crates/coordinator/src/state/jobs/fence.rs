@@ -13,7 +13,6 @@ impl State {
         let may_be_behind = || {
             !live.is_current
                 || live.awaits_adoption
-                || record.seeks_lost_steps()
                 || live.proven_step > record.saved_step()
                 || register.floor_above(id, record).is_some()
                 || register.lost_step(id, record).is_some()

@@ -21,6 +21,7 @@ pub(crate) mod full_disks;
 pub(crate) mod generation;
 pub(crate) mod hung_data;
 pub(crate) mod hung_disks;
+mod identity;
 pub(crate) mod output;
 pub(crate) mod own_code;
 mod ranks;

@@ -179,10 +179,14 @@ impl JobList {
         self.present.get(id).into_iter().chain(self.lost.get(id)).map(|job| job.saved_step).max().unwrap_or(0)
     }
 
-    /// The step at which the job with this id had come to rest, if it was lost there.
-    pub fn step_of_loss(&self, id: &JobId) -> Option<u64> {
-        let job = self.lost.get(id).filter(|_| !self.present.contains_key(id))?;
-        job.manifest.as_ref().map(|_| job.saved_step)
+    /// Whether the job has had a generation or a saved step.
+    pub fn has_begun(&self, id: &JobId) -> bool {
+        self.saved_step(id).max(self.generation(id)).max(self.lost_generation(id)) > 0
+    }
+
+    pub fn successors(&self, uid: &JobId) -> impl Iterator<Item = &JobId> {
+        let range = uid.successors_of_first();
+        self.present.range(range.clone()).chain(self.lost.range(range)).map(|(uid, _)| uid)
     }
 
     /// The step that its record had reached, which is an earlier one if steps were lost.
@@ -201,7 +205,7 @@ impl JobList {
     }
 
     pub fn manifest(&self, id: &JobId) -> Option<FileId> {
-        FileId::parse(self.present.get(id)?.manifest.as_ref()?)
+        FileId::parse(self.present.get(id).or(self.lost.get(id))?.manifest.as_ref()?)
     }
 
     /// Notes that the job of `record` had saved this step.

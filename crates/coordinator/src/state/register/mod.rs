@@ -141,10 +141,15 @@ impl Register {
         self.unclaimed.contains(id) && !self.imports.contains(id)
     }
 
-    /// For an id without a record, the latest step that a lost job may have saved under it.
-    pub fn step_to_seek(&self, id: &JobId) -> Option<u64> {
-        let had_steps = self.is_unclaimed(id) || self.listed.saved_step(id) > 0;
-        had_steps.then(|| self.listed.step_of_loss(id).unwrap_or(u64::MAX))
+    /// Whether a job has had this uid, and may have written files of a step. A job that was lost before that gives its uid
+    /// to the retry of its request, which so never makes a second job.
+    pub fn has_used(&self, uid: &JobId) -> bool {
+        !self.imports.contains(uid) && (self.unclaimed.contains(uid) || self.listed.has_begun(uid))
+    }
+
+    /// The listed uids that follow the first with the id of `uid`.
+    pub fn successors(&self, uid: &JobId) -> impl Iterator<Item = &JobId> {
+        self.unclaimed.range(uid.successors_of_first()).chain(self.listed.successors(uid))
     }
 
     /// Whether this submission is of another job than the record with its id.
@@ -252,6 +257,12 @@ impl Register {
     pub fn may_adopt(&self, id: &JobId, record: &JobRecord) -> bool {
         let has_every_order = |run: &Run| record.submission.version >= run.submission_version;
         self.runs.get(id).map_or(self.listed.manifest(id).is_none(), has_every_order)
+    }
+
+    /// Whether the job was stopped before it had committed this step. That is known even if it was lost before its run had ended.
+    pub fn was_cut_off(&self, id: &JobId, step: u64) -> bool {
+        let is_stopped = self.listed.order(id).is_some_and(|(_, wish)| *wish != DesiredState::Run);
+        is_stopped && !self.lists_a_run(id) && step > self.listed.saved_step(id)
     }
 
     /// The step beyond `record` that this job may have shown to clients, if there is one.

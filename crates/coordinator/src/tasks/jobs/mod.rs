@@ -13,6 +13,7 @@ pub(crate) mod loadable;
 mod planning;
 pub(crate) mod records;
 pub(crate) mod restore;
+pub(crate) mod submissions;
 
 use std::convert::Infallible;
 use std::sync::Arc;

@@ -6,25 +6,21 @@
 //! - If the newest committed step cannot be loaded, the job is blocked with a reason that names what is
 //!   missing. It never resumes from an older step or from fresh weights.
 //! - A later step that may have been committed, and cannot be adopted yet, blocks the job and keeps it from being current.
-//! - A job that takes the place of a lost one is blocked until one inventory of every host has shown no later step.
 //! - A step in doubt is given up only if the saved one is whole without it.
 //! - The caller holds the job's `turn` lock, so no generation of this term is running.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
 use tokio::time::timeout;
-use trimtab_checkpoint::files::{BlobStoreError, FileError, FileId, Kind};
+use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, adoptable, drop_log, history, proven_step};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
 
-use crate::cause::{NAMED_HOSTS_MAX, name_some};
-use crate::error::{Deposed, LeaderError};
+use crate::error::Deposed;
 use crate::inventory::Inventory;
-use crate::record::{DesiredState, JobRecord, Saved, Submission};
+use crate::record::{DesiredState, JobRecord, Saved};
 use crate::state::jobs::adoption::{self, Adoption};
 use crate::state::jobs::assign::Restored;
 use crate::state::jobs::hung_disks;
@@ -34,7 +30,7 @@ use crate::tasks::jobs::loadable::{
     describe_file, loadable, prefer_whole_forms, read_manifest, with_every_chunk,
 };
 use crate::tasks::jobs::records;
-use crate::tasks::membership;
+use crate::tasks::jobs::submissions::{adopt_submission, restate_lost_order};
 use crate::tasks::register::witness;
 use crate::tasks::term::Term;
 
@@ -79,10 +75,7 @@ pub(crate) async fn restore_in_pass(term: &Arc<Term>, id: &JobId, all: &Inventor
 /// While the record may be behind the disks, an old mark of damage must not make a confirmed step look incomplete.
 async fn inventory_to_restore(term: &Arc<Term>, id: &JobId, needed: &[HostId]) -> Inventory {
     let inventory = term.inventory_that_needs(id, needed).await;
-    let may_be_behind = {
-        let JobEntry { record, live } = &term.state().jobs[id];
-        !live.is_current || record.seeks_lost_steps()
-    };
+    let may_be_behind = !term.state().jobs[id].live.is_current;
     if may_be_behind && inventory.reread_marked(id).await {
         return term.inventory_that_needs(id, needed).await;
     }
@@ -99,15 +92,8 @@ async fn restore_from(
     withdraw_fenced_step(term, id, &inventory).await?;
     witness::read_commits(term, &inventory).await;
     adopt_floor(term, id, &inventory).await?;
-    let version = term.state().jobs[id].record.submission.version;
     let pending = adopt_step(term, id, &inventory).await?;
     restate_lost_order(term, id, &inventory).await?;
-    let sought = Some(term.state().jobs[id].record.clone()).filter(JobRecord::seeks_lost_steps);
-    if let Some(JobRecord { submission, .. }) = sought
-        && (pending.is_none() || another_jobs_steps(id, &submission.job, &inventory).await.is_some())
-    {
-        end_search(term, id, version, &inventory).await?;
-    }
 
     term.handle(Event::StepsFound(&inventory));
     pass_over_superseded_step(term, id, &inventory);
@@ -119,14 +105,13 @@ async fn restore_from(
     let pending = pending.filter(|_| {
         let state = term.state();
         let is_unsure = !state.jobs[id].live.is_current && state.register.allows_a_later_step(id, &record);
-        !is_deleted && (is_unsure || doubt.is_some() || record.seeks_lost_steps())
+        !is_deleted && (is_unsure || doubt.is_some())
     });
     term.handle(Event::AwaitsAdoption(id, pending.is_some()));
     let job = &record.submission.job;
     let is_step_lost = proven > record.saved_step()
         && !is_deleted
         && pending.is_none()
-        && !record.seeks_lost_steps()
         && inventory.hosts.len() >= inventory.pool_size
         && term.state().register.is_settled()
         && !may_have_a_later_step(id, job, record.saved_step(), &inventory).await;
@@ -138,14 +123,11 @@ async fn restore_from(
     let proven = term.state().jobs[id].live.proven_step;
     let loadable = match (pending, &record.saved) {
         _ if is_deleted => Ok(None),
-        (None, _) if record.seeks_lost_steps() => Err(describe_search(&term.state())),
         (Some(step), _) => Err(format!(
             "step {step} may have been saved, and some of its files cannot be read or given all their copies now; make \
              room on the disks, or add a host"
         )),
-        _ if proven > record.saved_step() => {
-            Err(why_behind(id, &record, proven, is_step_lost, &inventory).await)
-        }
+        _ if proven > record.saved_step() => Err(why_behind(id, &record, proven, is_step_lost)),
         (_, Some(saved)) => {
             loadable(term, &record.submission.job, &saved.manifest, &inventory).await.map(Some)
         }
@@ -175,50 +157,6 @@ async fn restore_from(
     };
     let loadable = loadable.and_then(|manifest| Ok((manifest, shown_records?)));
     Ok(loadable.map(|(manifest, shown_records)| Restored { record, inventory, manifest, shown_records }))
-}
-
-/// Lets a job go on in the place of a lost one, if every host has listed its files. Its submission had this `version` when it
-/// adopted what they have.
-///
-/// The lost job's generations are fenced, so that a store from before the loss gives way. Nothing has run in the new one, so a
-/// step that returns after all can still be adopted.
-async fn end_search(
-    term: &Arc<Term>,
-    id: &JobId,
-    version: u64,
-    inventory: &Inventory,
-) -> Result<(), Deposed> {
-    let end = |now: Option<&JobRecord>| {
-        let (now, state) = (now.filter(|now| now.submission.version == version)?, term.state());
-        let is_complete = state.jobs[id].live.is_witnessed()
-            && state.register.is_settled()
-            && inventory.hosts.len() >= inventory.pool_size
-            && state.hosts.keys().all(|host| inventory.still_has(host));
-        let mut next = now.with_order_repeated().filter(|_| is_complete)?;
-        (next.submission.sought_step, next.submission.revision) = (None, state.register.number());
-        next.generation = now.generation.max(state.register.last_generation(id)) + 1;
-        next.idle_generations = Some(now.oldest_unfenced(state.register.generation(id))..next.generation);
-        Some(next)
-    };
-    records::update(term, id, end).await.map(drop)
-}
-
-/// Why a job that [seeks lost steps](JobRecord::seeks_lost_steps) waits.
-pub(crate) fn describe_search(state: &State) -> String {
-    let away = Vec::from_iter(state.hosts.iter().filter_map(|(id, host)| match host.session {
-        None => Some(format!("host {id}")),
-        Some(_) => {
-            (!host.is_listed).then(|| format!("host {id} (which is up, but has not listed its files)"))
-        }
-    }));
-    if away.is_empty() {
-        return "it takes the place of a lost job, and waits for every host to say if it has a later step of that".into();
-    }
-    format!(
-        "it takes the place of a lost job, of which {} may have a later step; start or repair those hosts, or forget those that are \
-         gone for good",
-        name_some(away.into_iter(), NAMED_HOSTS_MAX)
-    )
 }
 
 /// A disk may return with parts of a step that was lost, after the job has gone on from an earlier one. Those do not block it.
@@ -320,17 +258,6 @@ fn mergeable_files(manifest: &Manifest) -> impl Iterator<Item = &FileId> {
         .chain(manifest.drop_logs.iter().flat_map(|log| drop_log::still_open(log)))
 }
 
-/// What to say if the newest manifest under this id is not of `job`.
-async fn another_jobs_steps(id: &JobId, job: &Job, inventory: &Inventory) -> Option<String> {
-    let newest = inventory.files(id).rfind(|file| file.kind == Kind::Manifest)?;
-    (read_manifest(inventory, newest).await.ok()?.fingerprint != job.fingerprint())
-        .then(|| id_of_another_job(id))
-}
-
-fn id_of_another_job(id: &JobId) -> String {
-    format!("the hosts' disks hold steps of another job that had the id {id}; submit under a new id")
-}
-
 /// Whether the present hosts may have the whole state of a step after `step`, to which a record of `job` could move.
 pub(crate) async fn may_have_a_later_step(id: &JobId, job: &Job, step: u64, inventory: &Inventory) -> bool {
     let files = Vec::from_iter(inventory.files(id));
@@ -359,16 +286,7 @@ pub(crate) fn has_its_shards(manifest: Manifest, name: &FileId, inventory: &Inve
 }
 
 /// Why the record cannot be moved to the step that the disks prove.
-async fn why_behind(
-    id: &JobId,
-    record: &JobRecord,
-    proven: u64,
-    is_lost: bool,
-    inventory: &Inventory,
-) -> String {
-    if let Some(why) = another_jobs_steps(id, &record.submission.job, inventory).await {
-        return why;
-    }
+fn why_behind(id: &JobId, record: &JobRecord, proven: u64, is_lost: bool) -> String {
     if is_lost {
         let lost = format!(
             "data was lost: a job with this id had saved step {proven} or the next, and no host has all of that"
@@ -401,7 +319,6 @@ pub(crate) async fn give_up_lost_step(term: &Arc<Term>, id: &JobId) -> Result<()
     let inventory = term.inventory(Some(id)).await;
     let record = term.state().jobs[id].record.clone();
     let (job, step) = (&record.submission.job, record.saved_step());
-    another_jobs_steps(id, job, &inventory).await.map_or(Ok(()), Err)?;
     // An earlier step that the record does not know may be whole, or may be made so.
     let is_later_manifest = |file: &&FileId| file.kind == Kind::Manifest && file.step > step;
     if let Some(manifest) = inventory.files(id).rfind(is_later_manifest) {
@@ -429,23 +346,6 @@ pub(crate) async fn give_up_lost_step(term: &Arc<Term>, id: &JobId) -> Result<()
     Ok(())
 }
 
-/// The job's submissions that are newer than `age`, newest first. While the store is being rebuilt, they include one that a slow
-/// host has only named, if the register lists its version. Any other may be neither durable nor confirmed.
-pub(crate) fn readable_submissions<'a>(
-    term: &Term,
-    id: &JobId,
-    inventory: &'a Inventory,
-    age: Option<(u64, u64)>,
-) -> Vec<&'a FileId> {
-    let register = &term.state().register;
-    let listed =
-        register.listed_jobs().order(id).filter(|_| !register.is_settled()).map(|(version, _)| *version);
-    let lacked = listed.filter(|&version| age.is_none_or(|(known, _)| known < version));
-    let named =
-        inventory.named_files(id).filter(|file| file.kind == Kind::Submission && Some(file.step) == lacked);
-    BTreeSet::from_iter(inventory.submissions_after(id, age).chain(named)).into_iter().rev().collect()
-}
-
 /// Any repair pass fences a removal off, and no sweep would take these `files` afterwards.
 async fn remove_surely(
     term: &Arc<Term>,
@@ -467,142 +367,6 @@ async fn remove_surely(
         fruitless += usize::from(files.len() == count);
     }
     Ok(())
-}
-
-/// Creates or updates the job's record from a newer submission on the disks, if there is one.
-///
-/// Two jobs can have one id if a disk returns that no leader knew of. The one that has saved steps keeps it.
-pub(crate) async fn adopt_submission(
-    term: &Arc<Term>,
-    id: &JobId,
-    inventory: &Inventory,
-) -> Result<(), Deposed> {
-    let record = || term.state().jobs.get(id).map(|entry| entry.record.clone());
-    let age = || term.state().jobs.get(id).map(|entry| entry.record.submission.age());
-    if inventory.submissions_after(id, age()).next().is_some() {
-        // It may be of an order that is being witnessed.
-        records::settle(term, id).await;
-    }
-    let (age, old) = (age(), record());
-    let has_no_step = |record: &JobRecord| {
-        record.saved.is_none() && record.submission.desired_state != DesiredState::Delete
-    };
-    let manifests = inventory.files(id).filter(|file| file.kind == Kind::Manifest);
-    let rivals_manifest = manifests.max().filter(|_| old.as_ref().is_some_and(has_no_step));
-    for file in readable_submissions(term, id, inventory, age.filter(|_| rivals_manifest.is_none())) {
-        let Ok(content) = inventory.fetch(file).await else { continue };
-        let Ok(submission) = serde_json::from_slice::<Submission>(content.bytes()) else { continue };
-        let is_foreign = old.as_ref().is_some_and(|old| !old.submission.is_same_job(&submission));
-        if is_foreign {
-            let manifest = OptionFuture::from(rivals_manifest.map(|it| read_manifest(inventory, it))).await;
-            if !manifest.is_some_and(|it| it.is_ok_and(|it| it.fingerprint == submission.job.fingerprint())) {
-                term.handle(Event::Register(Change::ForeignSubmission(file)));
-                continue;
-            }
-        } else if Some(submission.age()) <= age {
-            continue;
-        }
-        term.handle(Event::Register(Change::SubmissionFound));
-        // A leader that finds this record in a store with no revision must know which hosts to wait for.
-        membership::store(term, false).await?;
-        let rebuilt = |submission: Submission| JobRecord::new(submission.clone()).with_submission(submission);
-        let adopt = |record: Option<&JobRecord>| match record {
-            None => Some(rebuilt(submission)),
-            Some(record) if !record.submission.is_same_job(&submission) => {
-                let version = submission.version.max(record.submission.version) + 1;
-                let next = rebuilt(Submission { version, ..submission });
-                let generation = next.generation.max(record.generation + 1);
-                (is_foreign && has_no_step(record)).then_some(JobRecord { generation, ..next })
-            }
-            Some(record) if record.submission.age() >= submission.age() => None,
-            Some(record) => Some(record.clone().with_submission(submission)),
-        };
-        if records::update(term, id, adopt).await? {
-            tracing::warn!(job = %id, "the metadata store was lost or has gone back; took the job from the hosts' disks");
-            term.handle(Event::Adopted(id));
-        }
-        break;
-    }
-    Ok(())
-}
-
-/// Gives the job the order that the register lists, if every host has answered and none has that submission.
-async fn restate_lost_order(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<(), Deposed> {
-    let restate = |record: Option<&JobRecord>| {
-        let (record, state) = (record?, term.state());
-        let (version, desired_state) = state.register.lost_order(id, record)?;
-        let mut newer = inventory.submissions_after(id, Some(record.submission.age()));
-        let is_lost = state.register.has_quorum()
-            && state.hosts.keys().all(|host| inventory.still_has(host))
-            && newer.all(|file| inventory.holders(file).intact.is_empty() || state.register.is_foreign(file));
-        let mut next = record.with_desired_state(match desired_state {
-            DesiredState::Fail(_) => DesiredState::Fail("it had failed, for a reason that was lost".into()),
-            other => other,
-        });
-        // With the lowest revision, it gives way to the true submission if a disk with that returns.
-        (next.submission.version, next.submission.revision, next.submission.is_restated) = (version, 0, true);
-        is_lost.then_some(next)
-    };
-    if !term.state().jobs[id].live.is_current && records::update(term, id, restate).await? {
-        tracing::warn!(job = %id, "every copy of its newest submission is lost; took its state from the register");
-    }
-    Ok(())
-}
-
-fn may_have_steps_but_no_record(term: &Term, id: &JobId) -> bool {
-    let State { register, jobs, .. } = &*term.state();
-    let has_record = jobs.contains_key(id) || register.proposed(id).is_some();
-    !has_record && register.step_to_seek(id).is_some()
-}
-
-/// That of the newest manifest which can be read, if the job `id` has lost its record.
-pub(crate) async fn fingerprint_of_lost_job(term: &Arc<Term>, id: &JobId) -> Option<blake3::Hash> {
-    if !may_have_steps_but_no_record(term, id) {
-        return None;
-    }
-    let inventory = term.inventory(Some(id)).await;
-    for name in Vec::from_iter(inventory.files(id).rev().filter(|file| file.kind == Kind::Manifest)) {
-        if let Ok(manifest) = read_manifest(&inventory, name).await {
-            return Some(manifest.fingerprint);
-        }
-    }
-    None
-}
-
-/// Fails if the disks hold the steps of a job that has lost its record, and `job` would not go on from them, or if only a
-/// host that is away, or that cannot read a manifest now, could tell.
-pub(crate) async fn check_replaces_nothing(
-    term: &Arc<Term>,
-    id: &JobId,
-    job: &Job,
-) -> Result<(), LeaderError> {
-    if !may_have_steps_but_no_record(term, id) {
-        return Ok(());
-    }
-    let inventory = term.inventory(Some(id)).await;
-    let mut unread = None;
-    for name in Vec::from_iter(inventory.files(id).rev().filter(|file| file.kind == Kind::Manifest)) {
-        for holder in inventory.readable_from(name) {
-            match term.files.fetch(name, &[holder]).await.map(|file| Manifest::from_file(&file)) {
-                Ok(Ok(manifest)) if manifest.fingerprint == job.fingerprint() => return Ok(()),
-                Ok(_) => return Err(LeaderError::Conflict(id_of_another_job(id))),
-                Err(FileError::Refused(_, BlobStoreError::Damaged)) => {}
-                Err(error) => unread = Some(error),
-            }
-        }
-    }
-    if let Some(error) = unread {
-        return Err(LeaderError::Unavailable(format!(
-            "a job that had the id {id} was lost, and no manifest of its steps can be read now: {error}; or choose another id"
-        )));
-    }
-    let away = term.state().hosts.keys().find(|host| !inventory.still_has(host)).cloned();
-    away.map_or(Ok(()), |host| {
-        Err(LeaderError::Unavailable(format!(
-            "a job that had the id {id} was lost, and host {host} may have its steps; start that host, forget it, or choose \
-             another id"
-        )))
-    })
 }
 
 /// Moves the record forward as far as it can. Returns the step that has to wait, if there is one.
@@ -661,7 +425,8 @@ async fn newest_step<'a>(
         }
     };
     let candidates = adoptable(inventory.files(id), record.saved_step(), generation);
-    for candidate in candidates.into_iter().filter(|candidate| may_adopt || candidate.step <= proven) {
+    let may_be_committed = |step| step <= proven || may_adopt && !term.state().register.was_cut_off(id, step);
+    for candidate in candidates.into_iter().filter(|candidate| may_be_committed(candidate.step)) {
         let manifest = read_manifest(inventory, candidate).await.ok();
         // The job has saved steps without this one since, and must not exchange those for less.
         if candidate.generation < record.saved_position().1 && !has_every_file(candidate, inventory).await {

@@ -218,10 +218,7 @@ impl<'a> JobRepair<'a> {
         let mut stranded = Vec::new();
         for file in in_doubt {
             // With all its copies, the manifest of an abandoned step would pass for that of a committed one.
-            // A lost job's files had all their copies before a record took its place, and keep them while that waits.
-            let is_unproved = file.kind == Kind::Manifest
-                && file.step > known_step
-                && !self.files.snapshot.record.seeks_lost_steps();
+            let is_unproved = file.kind == Kind::Manifest && file.step > known_step;
             if !is_unproved
                 || read_manifest(inventory, file).await.is_ok_and(|it| has_its_shards(it, file, inventory))
             {

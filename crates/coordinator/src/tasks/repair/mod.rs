@@ -42,7 +42,8 @@ use crate::state::{Event, JobEntry, Pin};
 use crate::tasks::jobs::fence::fence_idle_jobs;
 use crate::tasks::jobs::loadable::read_manifest;
 use crate::tasks::jobs::records::confirm_last_writes;
-use crate::tasks::jobs::restore::{adopt_submission, readable_submissions, restore_in_pass};
+use crate::tasks::jobs::restore::restore_in_pass;
+use crate::tasks::jobs::submissions::{adopt_submission, readable_submissions};
 use crate::tasks::register::{upkeep, witness};
 use crate::tasks::repair::job::{JobFiles, JobRepair};
 use crate::tasks::repair::log_copies::Listing;
@@ -186,7 +187,6 @@ impl Repairer {
                         .is_empty();
                 if alive && (behind || live.blocked.is_some())
                     || live.awaits_adoption
-                    || record.seeks_lost_steps()
                     || state.register.step_to_go_back_to(id, record, inventory).is_some()
                     || state.register.lost_order(id, record).is_some()
                     || inventory.submissions_after(id, Some(record.submission.age())).next().is_some()
@@ -379,8 +379,9 @@ impl Repairer {
         let mut manifests = vec![(id.clone(), newest.clone())];
         for id in newest.iter().flat_map(|newest| newest.earlier()) {
             // Only the state of an earlier step matters, and keeping its lists would take quadratic memory.
-            let (records, drops, kept, contributors) = Default::default();
-            let slim = |manifest| Arc::new(Manifest { records, drops, kept, contributors, ..manifest });
+            let (records, drops, kept, contributors, submission) = Default::default();
+            let slim =
+                |manifest| Arc::new(Manifest { records, drops, kept, contributors, submission, ..manifest });
             let manifest = match known.remove(id) {
                 None => read_manifest(inventory, id).await.ok().map(slim),
                 known => known,

@@ -90,16 +90,15 @@ impl<'a> Needs<'a> {
         match self.record.saved_step() {
             _ if self.named.contains(file) || file.kind == Kind::Submission => false,
             _ if self.record.submission.desired_state == DesiredState::Delete => false,
-            saved_step if file.step > saved_step => known_step > saved_step || self.record.seeks_lost_steps(),
+            saved_step if file.step > saved_step => known_step > saved_step,
             _ => self.unread_may_name(file),
         }
     }
 
     /// An unreadable manifest of an earlier step may name any state up to that step, since it may have a gradient log.
-    /// The newest may name any file, and so may that of a later step which the job still seeks.
+    /// The newest may name any file.
     fn unread_may_name(&self, file: &FileId) -> bool {
-        self.record.seeks_lost_steps()
-            || self.unread.contains(&file.step)
+        self.unread.contains(&file.step)
             || file.kind.is_state() && self.unread.last() >= Some(&file.step)
             || self.unread.contains(&self.record.saved_step())
     }
@@ -126,22 +125,6 @@ mod tests {
         ] {
             let file = file(step, 1, kind);
             assert_eq!([!needs.is_garbage(&file, true), needs.is_in_doubt(&file, 20)], [stays; 2], "{file}");
-        }
-    }
-
-    /// N1192. A restored step names whole forms, and the lost job's later steps are built on its snapshots and its log.
-    #[test]
-    fn no_file_is_garbage_while_a_restored_job_seeks_later_steps() {
-        let (mut record, submission) = (record_at(5), file(1, 0, Kind::Submission));
-        let restored = Manifest { step: 5, ..Manifest::before_first_step(0, blake3::hash(b"")) };
-        let manifests = vec![(file(5, 1, Kind::Manifest), Some(restored.into()))];
-        for sought_step in [None, Some(10)] {
-            record.submission.sought_step = sought_step;
-            let needs = Needs::new(&record, &submission, &manifests);
-            for file in [file(1, 1, Kind::Shard), file(4, 1, Kind::Gradients), file(3, 1, Kind::Records)] {
-                let stays = [!needs.is_garbage(&file, true), needs.is_in_doubt(&file, 5)];
-                assert_eq!(stays, [sought_step.is_some(); 2], "{file}");
-            }
         }
     }
 
