@@ -134,10 +134,10 @@ def folders_of_transformers_load_exactly(cluster):
                 f"{folder.name}: of {len(theirs)} tensors {wrong} differ, and the loss by {error:.1e}",
             )
     config, taken = json.loads((folder / "config.json").read_text()), []
-    rope = {**config["rope_parameters"], "rope_type": "linear", "factor": 2.0}
+    rope = {**config["rope_parameters"], "rope_type": "dynamic", "factor": 2.0}
     changes = {
         "hidden_act": "relu",
-        "n_group": 2,
+        "n_group": 97,
         "rope_parameters": rope,
         "num_hidden_layers": 4,
         "novel": 1,
