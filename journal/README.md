@@ -93,6 +93,7 @@ when the code moves on, so their figures belong to the commits that they name, a
 | [witnessed-records](witnessed-records.md) | Nobody learns of a change until it is on disks that every later leader must hear. |
 | [what-a-pool-confirms](what-a-pool-confirms.md) | Five ways in which a confirmed job could be lost or misreported, and their fixes. |
 | [append-only-archive](append-only-archive.md) | Servers only add to an archive that `archive init` has made, a restore reads all of a job's indices, and only `prune` deletes. |
+| [a-majority-of-hosts](a-majority-of-hosts.md) | A leader confirms and answers only with a majority of the voters that the register names. |
 
 ## Hosts that fail
 

@@ -13,3 +13,5 @@ all but one of the hosts that its revision lists as present, or for all. The poo
 the 30 s in a far more common fault. Nothing inside the pool can close N3.
 
 **Tests.** Five tests are expected to fail. Two are N1 among the few hosts that were present at the time of a backup, or that the pool had then. They are in `crates/chaos/tests/forgotten/known_issues.rs`.
+
+**Later.** [A majority](a-majority-of-hosts.md) has closed N1.

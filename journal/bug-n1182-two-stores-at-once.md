@@ -1,6 +1,6 @@
 # N1182: a server that is cut off together with its store goes on answering after that store has been replaced
 
-This bug is open. It breaks P16, P21, P22, P93 and P120.
+[A majority](a-majority-of-hosts.md) has since closed this bug. It broke P16, P21, P22, P93 and P120.
 
 **How it showed.** An independent tester gave three hosts the addresses of two servers. The first had the embedded store, and was cut off from all hosts, but not from the clients. The operator took it for lost, and started the second with an empty store.
 That rebuilt the pool, trained from step 6 to step 48, and confirmed a cancel and a revocation. For as long as the cut lasted, the first server told the revoked token that the job was stalled at step 6.

@@ -35,6 +35,9 @@ pub struct SignedAuthority {
     pub signature: String,
 }
 
+/// The header in which an answer has the number of a confirmed revision, and a request the highest that its client has seen.
+pub const REVISION_HEADER: &str = "trimtab-revision";
+
 /// The header in which an attempt at an order carries its [`NewSequencer`].
 pub const SEQUENCER_HEADER: &str = "trimtab-sequencer";
 

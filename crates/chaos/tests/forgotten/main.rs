@@ -2,6 +2,7 @@
 
 mod identity;
 mod known_issues;
+mod majority;
 mod orders;
 mod random;
 mod random_orders;

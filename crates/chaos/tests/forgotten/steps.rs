@@ -1198,10 +1198,10 @@ fn a_whole_kept_step_is_not_exchanged_for_a_part_of_one_that_was_lost() {
     });
 }
 
-/// The job goes on with the last two disks that have room, so most hosts have no revision with its run. Then the first `full` are full.
+/// The job goes on with the last three disks that have room, so the others have no revision with its run. Then the first `full` are full.
 fn fill_disks_in_turn_and_restart(full: usize, wait_ms: u64) {
     run(2, &[], |cluster| {
-        (0..HOSTS - 2).for_each(|host| cluster.set_full(host, true));
+        (0..HOSTS - 3).for_each(|host| cluster.set_full(host, true));
         cluster.wait(WATCH_MS);
         let step = cluster.committed_step().unwrap() + 5;
         let step = await_shown(cluster, step).step;
@@ -1210,8 +1210,8 @@ fn fill_disks_in_turn_and_restart(full: usize, wait_ms: u64) {
         let files = cluster.files(HOSTS - 2).into_keys().filter_map(|it| FileId::parse(&it));
         let shared = files.filter(|file| file.kind == Kind::Register).max().unwrap();
         assert!(
-            holders(cluster, |file| *file == shared).len() >= 2,
-            "the last confirmed revision has one copy"
+            holders(cluster, |file| *file == shared).len() >= 3,
+            "the last confirmed revision has lost its majority"
         );
         let servers = Vec::from_iter(cluster.layout().servers());
         cluster.disrupt(&servers, Disruption::Kill);

@@ -23,6 +23,7 @@ mod launchers;
 mod logs;
 mod lost_data;
 mod machines;
+mod majority;
 mod old_version;
 mod other_users;
 mod pool;

@@ -18,7 +18,9 @@ impl Leader {
     /// Every known host, by id.
     pub fn hosts(&self) -> Vec<HostView> {
         let state = self.term.state();
-        state.hosts.keys().map(|id| view::host(&state, id)).collect()
+        let (views, is_followed) =
+            (state.hosts.keys().map(|id| view::host(&state, id)), state.missing_majority().is_none());
+        views.map(|view| HostView { is_current: view.is_current && is_followed, ..view }).collect()
     }
 
     /// The same, or an error if it would be empty only because the leader has yet to learn of the pool's hosts. Any other
@@ -45,7 +47,7 @@ impl Leader {
         let now_ms = ((self.term.config.platform.unix_time_s)() * 1e3) as u64;
         let is_safe = self.change_membership(id, Event::Drain { host: id, draining, now_ms }).await?
             || self.check_quorum().is_err() && drains::write(&self.term, id).await;
-        self.confirm().await?;
+        self.confirm_lease().await?;
         is_safe.then_some(()).ok_or_else(too_few_disks)
     }
 
@@ -69,7 +71,7 @@ impl Leader {
         let is_accepted = self.change_membership(id, Event::Forget(id)).await?
             || self.check_quorum().is_err()
             || register::publish_surely(&self.term).await?;
-        self.confirm().await?;
+        self.confirm_lease().await?;
         is_accepted.then_some(()).ok_or_else(too_few_disks)
     }
 

@@ -24,6 +24,8 @@ pub(crate) fn no_such_job(id: &JobId) -> LeaderError {
     LeaderError::NotFound(format!("there is no job {id}; `trimtab queue` lists them"))
 }
 
+const NAMED_HOSTS_MAX: usize = 16;
+
 /// When a call of [`Leader::confirm`] began, and how it ended.
 type Confirmation = (Instant, Result<(), LeaderError>);
 
@@ -101,6 +103,42 @@ impl Leader {
     /// If a job has just saved its first step or has stopped, this first waits until the register says so. What a client
     /// is told is then on most hosts, and the pool can name it if it is ever lost.
     pub async fn confirm(&self) -> Result<(), LeaderError> {
+        self.confirm_lease().await?;
+        self.check_majority()
+    }
+
+    /// Fails if the hosts that do not follow this server could be following another, which has a store of its own.
+    pub fn check_majority(&self) -> Result<(), LeaderError> {
+        let has_lost_it =
+            self.term.state().register.has_quorum() && self.term.state().missing_majority().is_some();
+        if has_lost_it {
+            Err(self.awaiting("too few hosts follow this server for it to know that it still leads"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// A revision of the register that every later leader has, unless the hosts' disks go back too.
+    pub fn revision(&self) -> u64 {
+        self.term.state().register.safe_number
+    }
+
+    /// Fails if a client has seen a later [`Leader::revision`] than the store and the disks know.
+    pub fn check_has_revision(&self, seen: u64) -> Result<(), LeaderError> {
+        let quorum = self.check_quorum();
+        if seen <= self.term.state().register.number() {
+            return Ok(());
+        }
+        quorum?;
+        Err(LeaderError::Conflict(
+            "the pool has gone back since this client's last request, as if its store and its disks were restored from \
+             snapshots; check its jobs, and give again the orders that it has lost"
+                .into(),
+        ))
+    }
+
+    /// [`Leader::confirm`], as far as the store can tell.
+    pub(super) async fn confirm_lease(&self) -> Result<(), LeaderError> {
         if self.term.state().register.has_news() && !self.term.has_lapsed() {
             register::publish(&self.term).await?;
         }
@@ -109,8 +147,8 @@ impl Leader {
         if leads { Ok(()) } else { Err(LeaderError::Deposed) }
     }
 
-    /// [`Leader::confirm`], for any number of callers at once. One confirmation serves all who asked before it began, so a
-    /// commit waits for the store behind one read at most.
+    /// [`Leader::confirm`] without [`Leader::check_majority`], for any number of callers at once. One confirmation serves all who
+    /// asked before it began, so a commit waits for the store behind one read at most.
     pub async fn confirm_together(&self) -> Result<(), LeaderError> {
         let (leader, asked_at) = (self.clone(), Instant::now());
         // In a task of its own it gives up its turn at the store promptly, however busy the caller's thread is.
@@ -120,7 +158,7 @@ impl Leader {
                 Some((began_at, outcome)) if *began_at > asked_at => outcome.clone(),
                 _ => {
                     let began_at = Instant::now();
-                    last.insert((began_at, leader.confirm().await)).1.clone()
+                    last.insert((began_at, leader.confirm_lease().await)).1.clone()
                 }
             }
         });
@@ -140,17 +178,17 @@ impl Leader {
     /// Fails until enough hosts have reported. Before that, an empty or old store could go unnoticed.
     pub(super) fn check_quorum(&self) -> Result<(), LeaderError> {
         if self.term.state().register.has_quorum() {
-            return Ok(());
+            return self.check_majority();
         }
+        let known = self.term.state().stable_hosts().count();
+        let expected = self.term.state().hosts_expected().max(known);
         if self.term.state().register.number() == 0 {
             return Err(LeaderError::Unavailable(format!(
-                "the metadata store is empty, and too few hosts have reported to show whether the pool is new; start all {} \
-                 that this server expects, or lower --expect-hosts",
-                self.term.known_hosts()
+                "the metadata store is empty, and too few hosts have reported to show whether the pool is new; start all {expected} \
+                 that this server expects, or lower --expect-hosts"
             )));
         }
-        let expected = self.term.known_hosts();
-        let has_unknown_hosts = self.term.state().hosts.len() < expected;
+        let has_unknown_hosts = known < expected;
         let count = format!(" (it expects {expected}; lower --expect-hosts if the pool has fewer)");
         Err(self.awaiting(&format!(
             "this server has just taken the lead, and too few hosts have reported to show that its records are current{}",
@@ -169,10 +207,21 @@ impl Leader {
     }
 
     pub(super) fn awaiting(&self, why: &str) -> LeaderError {
+        let state = self.term.state();
+        let away = Vec::from_iter(
+            state.stable_hosts().filter(|(_, host)| !host.follows()).map(|(id, _)| id.as_str()),
+        );
+        let names = match away.len() {
+            0 => String::new(),
+            1..=NAMED_HOSTS_MAX => format!(" ({})", away.join(", ")),
+            count => {
+                format!(" ({} and {} more)", away[..NAMED_HOSTS_MAX].join(", "), count - NAMED_HOSTS_MAX)
+            }
+        };
         LeaderError::Unavailable(format!(
-            "{why}; start the hosts that `trimtab hosts` shows as down, or `trimtab drain HOST... --forget` those that \
+            "{why}; start the hosts that `trimtab hosts` shows as down{names}, or `trimtab drain HOST... --forget` those that \
              are gone for good{}",
-            losses::at_stake(&self.term.state())
+            losses::at_stake(&state)
         ))
     }
 }

@@ -203,6 +203,7 @@ impl Leader {
         if *id == register_id() {
             return Err(LeaderError::Conflict(format!("the id {id} is the pool's own; choose another")));
         }
+        self.check_majority()?;
         self.check_known_current(id)
     }
 

@@ -23,6 +23,10 @@ pub(crate) struct HostEntry {
     pub backoff: Backoff,
     pub pulses: Pulses,
     pub last_rank: Option<LastRank>,
+    /// When it was last heard.
+    pub heard_at: Option<Instant>,
+    /// Whether the revisions on its disk have been compared with the head since its present session began.
+    pub is_examined: bool,
     /// When it was last heard in the latest session that has ended.
     pub lost_at: Option<Instant>,
     /// How it had introduced itself in that session.
@@ -47,6 +51,16 @@ impl HostEntry {
     /// Whether it is draining or has a notice, and so gets no new work.
     pub fn is_leaving(&self) -> bool {
         self.draining || self.session.as_ref().is_some_and(|session| session.notice.is_some())
+    }
+
+    /// Whether it has shown what it had from other leaders, and was heard so lately that it cannot have left for another.
+    pub fn follows(&self) -> bool {
+        self.is_examined
+            && self
+                .session
+                .as_ref()
+                .zip(self.heard_at)
+                .is_some_and(|(it, at)| at.elapsed() < it.info.heartbeat_timeout * 3 / 4)
     }
 
     /// Whether it has called itself a spot host in its latest session.
@@ -114,13 +128,15 @@ impl State {
         let old_address = host.session.as_ref().map(|old| old.info.peer.address.clone());
         session.displaced = old_address.filter(|address| *address != peer.address);
         (host.session, host.last_rank) = (Some(session), host.last_rank.take().or(last_rank));
-        host.backoff.arrived(Instant::now());
+        host.is_examined = false;
+        host.backoff.arrived(*host.heard_at.insert(Instant::now()));
         host.is_listed = false;
         self.order([Order::Announce, Order::Repair]);
     }
 
     pub(super) fn hear(&mut self, id: &HostId, message: FromHost) {
         let Some(host) = self.hosts.get_mut(id) else { return };
+        host.heard_at = Some(Instant::now());
         match message {
             FromHost::Pulse(pulse) => {
                 host.session.iter_mut().for_each(|session| session.info.memory_bytes = pulse.memory_bytes);

@@ -10,7 +10,7 @@
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,7 +22,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::api::{AuthorityQuery, NewSequencer, Problem, SEQUENCER_HEADER, SignedAuthority};
+use crate::api::{AuthorityQuery, NewSequencer, Problem, REVISION_HEADER, SEQUENCER_HEADER, SignedAuthority};
 use crate::{Token, token};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -105,6 +105,8 @@ pub(super) struct Transport {
     urls: Arc<[Url]>,
     /// The server that answered last, as an index into `urls`.
     preferred: Arc<AtomicUsize>,
+    /// The highest in any answer.
+    revision: Arc<AtomicU64>,
     token: Token,
     pub(super) timeout: Duration,
 }
@@ -147,9 +149,9 @@ impl Transport {
         } else {
             Trust::Nobody
         })?;
-        let (ClientConfig { token, sends_plain_http, .. }, (pool_http, preferred)) =
+        let (ClientConfig { token, sends_plain_http, .. }, (pool_http, preferred, revision)) =
             (config, Default::default());
-        Ok(Self { http, pool_http, sends_plain_http, urls, preferred, token, timeout })
+        Ok(Self { http, pool_http, sends_plain_http, urls, preferred, revision, token, timeout })
     }
 
     /// The body of the first successful answer to `call`, which `complete` gives its query or body.
@@ -244,7 +246,10 @@ impl Transport {
                 if !call.method.is_safe() {
                     request = request.header(SEQUENCER_HEADER, self.sequencer(server, limit).await?);
                 }
-                match try_once(complete(request), limit).await? {
+                let request = request.header(REVISION_HEADER, self.revision.load(Ordering::Relaxed));
+                let response = try_once(complete(request), limit).await?;
+                self.revision.fetch_max(revision_in(response.headers()), Ordering::Relaxed);
+                match response {
                     response if response.status() == StatusCode::ACCEPTED => Ok(None),
                     response => receive(response).await.map(Some),
                 }
@@ -332,6 +337,11 @@ impl Transport {
         let request = self.request(server, Method::GET, &["sequencer"], limit).await?;
         Ok(get_json::<NewSequencer>(request, limit).await?.sequencer)
     }
+}
+
+/// 0 if they have none.
+pub(crate) fn revision_in(headers: &HeaderMap) -> u64 {
+    headers.get(REVISION_HEADER).and_then(|value| value.to_str().ok()?.parse().ok()).unwrap_or(0)
 }
 
 async fn get_json<T: DeserializeOwned>(request: RequestBuilder, limit: Duration) -> Result<T, AttemptError> {

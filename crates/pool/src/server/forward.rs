@@ -4,14 +4,15 @@ use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use trimtab_coordinator::Role;
 
 use super::BODY_BYTES_MAX;
 use super::Server;
 use super::error::ApiError;
 use super::sequencer;
-use crate::client::transport::{root_cause, safe_url};
+use crate::api::REVISION_HEADER;
+use crate::client::transport::{revision_in, root_cause, safe_url};
 
 /// Marks a request that has been forwarded once, so that two servers cannot pass it back and forth.
 const FORWARDED: &str = "trimtab-forwarded";
@@ -44,10 +45,20 @@ pub(crate) async fn to_the_leader(
             let leader = server.leader()?;
             // A deposed leader's sequencer does no harm, since no other takes it.
             let needs_confirming = request.uri().path() != sequencer::PATH;
-            let response = next.run(request).await;
+            // An administrator needs these to get the majority back. Their answers say that they may be stale.
+            let needs_majority =
+                !["/v1/hosts", "/v1/authority"].iter().any(|it| request.uri().path().starts_with(it));
+            let mut response = match leader.check_has_revision(revision_in(request.headers())) {
+                Ok(()) => next.run(request).await,
+                Err(refusal) => ApiError::from(refusal).into_response(),
+            };
+            response.headers_mut().insert(REVISION_HEADER, leader.revision().into());
             // Errors are confirmed too, because "no such job" from a deposed leader may be wrong.
             if needs_confirming {
                 leader.confirm_together().await?;
+                if needs_majority {
+                    leader.check_majority()?;
+                }
             }
             Ok(response)
         }

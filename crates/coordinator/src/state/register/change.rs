@@ -66,6 +66,8 @@ pub(crate) enum Change<'a> {
     Read(&'a FileId, Box<Revision>),
     /// The disks hold these files, and the newest intact revision among them has this number.
     Listed(&'a Inventory, u64),
+    /// Each of these revisions that is as late as the head has been read.
+    Examined(&'a Inventory),
     /// This term has written a revision to the store.
     Stored(&'a FileId, Box<Revision>),
     /// A disk had this checkpoint of the list of jobs.
@@ -187,6 +189,11 @@ impl State {
             Change::Listed(inventory, newest) => {
                 register.read.retain(|file| file.step >= newest || !inventory.sources(file).is_empty())
             }
+            Change::Examined(inventory) => {
+                for listed in inventory.hosts.iter().filter(|host| !host.gone.is_cancelled()) {
+                    hosts.entry(listed.peer.id.clone()).and_modify(|host| host.is_examined = true);
+                }
+            }
             Change::Stored(file, revision) => {
                 register.read.insert(file.clone());
                 // A later revision may have been found on a disk meanwhile.
@@ -206,6 +213,8 @@ impl State {
             Change::Published { news, was_written } => {
                 (register.news_spread, register.is_spread) = (news, register.is_spread || was_written);
                 if was_written {
+                    register.voters = Vec::from_iter(register.head.voters().pop());
+                    register.safe_number = register.head.number;
                     register.safe_runs.clone_from(&register.head.running);
                     register.safe_accounts = Some(register.head.accounts.clone());
                 }
@@ -292,7 +301,7 @@ impl State {
     /// Marks the jobs that an inventory of all jobs shows to be current.
     pub fn mark_current_jobs(&mut self, inventory: &Inventory) {
         let expected_hosts = self.hosts_expected();
-        self.knows_every_job |= expected_hosts < self.hosts.len() + 2;
+        self.knows_every_job |= expected_hosts < self.stable_hosts().count() + 2;
         let pool = snapshot(&self.hosts, &self.jobs, inventory, expected_hosts);
         if let Some(number) = self.register.lost_revision(&pool) {
             self.learn_from(Revision { number, resting: None, ..self.register.head.clone() });
@@ -364,16 +373,19 @@ impl State {
 
     /// The pool as it is now, under the number of the newest revision.
     pub fn draft_revision(&self, term_id: u128) -> Revision {
-        let (present, away) = self.hosts.keys().cloned().partition(|id| self.hosts[id].session.is_some());
-        let draining = self.hosts.keys().filter(|id| self.hosts[id].draining).cloned().collect();
+        let stable = || self.stable_hosts().map(|(id, _)| id.clone());
+        let (present, away) = stable().partition(|id| self.hosts[id].session.is_some());
+        let draining = stable().filter(|id| self.hosts[id].draining).collect();
         let drain_orders_ms = self.drain_orders_ms();
-        Revision {
+        let mut revision = Revision {
             present,
             away,
             draining,
             drain_orders_ms,
             ..self.register.draft(term_id, &records(&self.jobs))
-        }
+        };
+        self.add_voters(&mut revision);
+        revision
     }
 }
 
@@ -387,7 +399,8 @@ fn snapshot<'a>(
     inventory: &'a Inventory,
     expected_hosts: usize,
 ) -> Snapshot<'a> {
+    let stable = || hosts.iter().filter(|(_, host)| !host.is_spot()).map(|(id, _)| id);
     // Records were rebuilt by reading from the hosts again, which may have missed the files of one that was lost meanwhile.
-    let absent = hosts.keys().filter(|id| !inventory.still_has(id)).collect();
-    Snapshot { inventory, records: records(jobs), hosts: hosts.keys().collect(), absent, expected_hosts }
+    let absent = stable().filter(|id| !inventory.still_has(id)).collect();
+    Snapshot { inventory, records: records(jobs), hosts: stable().collect(), absent, expected_hosts }
 }

@@ -2,8 +2,8 @@
 //!
 //! **The rule.** Every change that a client may rely on is witnessed on the hosts' disks before anybody learns of
 //! it. A further step of a running generation goes to that job's witnesses. Anything else creates a new numbered [`Revision`],
-//! which is written to the store and then to every connected host, so a later revision on any host proves that the store has
-//! lost changes. A new leader answers nothing until half of the hosts have reported their revisions. If none is later, the
+//! which is written to the store and then to every connected stable host, so a later revision on any host proves that the store has
+//! lost changes. A new leader answers nothing until most [`voters`] have reported their revisions. If none is later, the
 //! store is current. Otherwise the leader first rebuilds the job records from the disks. Running jobs are checked one by one,
 //! by asking their witnesses. No timeout takes the place of an answer.
 //!
@@ -19,6 +19,7 @@ pub(crate) mod quarantine;
 pub(crate) mod revision;
 mod run;
 mod staleness;
+mod voters;
 pub(crate) mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,6 +45,7 @@ use crate::state::register::job_list::{Checkpoint, JobList, step_to_list};
 use crate::state::register::quarantine::Quarantine;
 use crate::state::register::revision::Revision;
 use crate::state::register::run::{Doubt, Run};
+use crate::state::register::voters::Voters;
 
 /// What this process has seen of the register, whether or not it was the leader then.
 pub(crate) type Memory = Arc<Mutex<Remembered>>;
@@ -63,6 +65,8 @@ type JobRecords<'a> = BTreeMap<&'a JobId, &'a JobRecord>;
 pub(crate) struct Register {
     /// The newest known revision.
     pub head: Revision,
+    /// The last of the newest revision that this term has confirmed, or until then all of the one that it began with.
+    voters: Vec<Voters>,
     /// Every job that the head lists, once its checkpoint has been read.
     listed: JobList,
     /// The checkpoint of the head, once it has been read, and a later one for the next revision.
@@ -73,6 +77,8 @@ pub(crate) struct Register {
     pub runs: BTreeMap<JobId, Run>,
     /// Those of the newest revision that is known to be on enough disks.
     pub safe_runs: BTreeMap<JobId, Run>,
+    /// Its number, or 0 if this term has confirmed none.
+    pub safe_number: u64,
     /// The records that are in the store, and wait for a revision before they are shown.
     proposed: BTreeMap<JobId, JobRecord>,
     accounts: Accounts,
@@ -331,6 +337,7 @@ impl Register {
         self.read.insert(revision.to_file().id().clone());
         (self.runs, self.imports) = (revision.running.clone(), revision.imports.clone());
         (self.has_quorum, self.safe_accounts, self.next_checkpoint) = (false, None, None);
+        self.voters = revision.voters();
         self.set_head(revision);
     }
 

@@ -28,9 +28,12 @@ pub(crate) struct Revision {
     pub number: u64,
     /// The term that wrote it. Including this makes every term write at least one revision.
     pub term_id: u128,
-    /// The hosts that were present, and so were sent this revision.
+    /// The stable hosts that were present, and so were sent this revision.
     pub present: BTreeSet<HostId>,
     pub away: BTreeSet<HostId>,
+    /// For each set of voters whose majority it needs, the hosts in either list that are not in that set.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub non_voters: Vec<BTreeSet<HostId>>,
     /// The hosts in either list that are draining, and so train nothing.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub draining: BTreeSet<HostId>,

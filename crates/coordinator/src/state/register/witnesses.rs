@@ -22,16 +22,18 @@ impl State {
         let is_slow =
             |id: &HostId| self.hosts[id].backoff.slow.is_some() || self.hosts[id].backoff.has_hung_disk;
         let is_fit = |id: &&HostId| {
-            self.session(id).is_some()
+            self.session(id).is_some_and(|it| !it.info.is_spot)
                 && live.failed_witnesses.get(*id).is_none_or(|at| at.elapsed() > WITNESS_RETRY)
                 && (!is_slow(id) || live.grant.contains(id))
         };
         let domain = |id: &HostId| self.session(id).map(|session| &session.info.domain);
         let mut rack_sizes = BTreeMap::<_, usize>::new();
-        self.hosts.keys().filter_map(domain).for_each(|rack| *rack_sizes.entry(rack).or_default() += 1);
-        // No leader takes over without more than half of the hosts, so a larger rack needs no provision.
-        let present: usize = rack_sizes.values().sum();
-        rack_sizes.retain(|_, size| 2 * *size <= present);
+        self.stable_hosts()
+            .filter_map(|(id, _)| domain(id))
+            .for_each(|rack| *rack_sizes.entry(rack).or_default() += 1);
+        // No leader takes over without the larger of two racks, so that needs no provision.
+        let (present, racks) = (rack_sizes.values().sum::<usize>(), rack_sizes.len());
+        rack_sizes.retain(|_, size| racks > 2 || 2 * *size <= present);
         let are_enough = |witnesses: &[&HostId]| {
             let outside = |rack| witnesses.iter().filter(|id| domain(id) != Some(rack)).count();
             witnesses.len() > copies.max(2) && rack_sizes.keys().all(|&rack| outside(rack) >= 2)

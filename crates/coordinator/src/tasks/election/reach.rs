@@ -130,7 +130,8 @@ pub(crate) async fn count_hosts(term: &Arc<Term>, reach: &Reach) -> Infallible {
         sleep(COUNT_EVERY).await;
         let (present, just_lost) = present_and_just_lost(&term.state());
         let majority = term.known_hosts() / 2 + 1;
-        shortage = (present < majority || has_a_job_that_lacks_hosts(&term.state()))
+        let lacks_voters = term.state().missing_majority().is_some();
+        shortage = (present < majority || lacks_voters || has_a_job_that_lacks_hosts(&term.state()))
             .then(|| shortage.filter(|&(_, most)| present <= most).unwrap_or((Instant::now(), present)));
         let is_short = shortage.is_some_and(|(since, _)| since.elapsed() >= ABSENT_FOR);
         *reach.attendance.lock() = Attendance { present, just_lost, majority, is_short };

@@ -38,15 +38,14 @@ impl Roster {
 /// Greater for the better leader.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Standing {
-    /// The jobs that could each run on its hosts. `None` if those are not most of the pool, since it could not take over then.
+    /// The jobs that could each run on its hosts. `None` if those are no majority, since it could not take over then.
     pub jobs: Option<usize>,
     hosts: usize,
 }
 
 /// The standings of the leader, and of a standby with this `roster`.
 pub(crate) fn compare(term: &Term, roster: &Roster) -> [Standing; 2] {
-    let majority = term.known_hosts() / 2 + 1;
-    let (jobs, sides, would_stop_a_job) = {
+    let (jobs, sides, are_majorities, would_stop_a_job) = {
         let state = term.state();
         let own =
             BTreeMap::from_iter(state.hosts.iter().filter_map(|(id, it)| Some((id, counted_info(it)?))));
@@ -71,12 +70,13 @@ pub(crate) fn compare(term: &Term, roster: &Roster) -> [Standing; 2] {
             }),
             jobs_except(&|entry, step| entry.live.lacked.rules_out(step, &theirs)),
         ];
-        (jobs, sides.map(|hosts| (hosts.len(), trainers(&hosts))), would_stop_a_job)
+        let are_majorities = [own, theirs].map(|side| state.is_majority(|id| side.contains(id)));
+        (jobs, sides.map(|hosts| (hosts.len(), trainers(&hosts))), are_majorities, would_stop_a_job)
     };
     let [own, theirs] = [0, 1].map(|side| {
         let (hosts, trainers) = &sides[side];
         let count = || jobs[side].iter().filter(|job| can_run(job, trainers)).count();
-        Standing { jobs: (*hosts >= majority).then(count), hosts: *hosts }
+        Standing { jobs: are_majorities[side].then(count), hosts: *hosts }
     });
     [own, Standing { jobs: theirs.jobs.map(|jobs| if would_stop_a_job { 0 } else { jobs }), ..theirs }]
 }

@@ -15,16 +15,19 @@ use crate::state::register::drains::DrainOrder;
 use crate::state::register::{Change, register_id};
 use crate::tasks::term::Term;
 
-/// Writes the host's present order to the disks, and says whether it is on as many as a revision needs.
+/// Writes the host's present order to the disks, and says whether it is on two, or on all if the pool has fewer.
 pub(crate) async fn write(term: &Term, host: &HostId) -> bool {
     let (order, needed) = {
         let state = term.state();
         let Some(order) = state.register.drain_order(host) else { return false };
-        (order.clone(), state.hosts.len().min(2))
+        (order.clone(), state.stable_hosts().count().min(2))
     };
     let (file, hosts) =
         (File::new(register_id(), order.at_ms, 0, Kind::Drain, encode(&order).into()), term.present_hosts());
-    let written = join_all(hosts.hosts.iter().map(|host| hosts.write(host, file.id(), Some(&file)))).await;
+    let written = join_all(
+        hosts.hosts.iter().filter(|host| !host.is_spot).map(|host| hosts.write(host, file.id(), Some(&file))),
+    )
+    .await;
     written.into_iter().filter(|&is_written| is_written).count() >= needed
 }
 

@@ -2,9 +2,10 @@
 //!
 //! Invariants:
 //! - A revision is written to the store before it is written anywhere else.
-//! - [`publish`] returns only once the revision is on most hosts, or has been tried on all of them.
+//! - [`publish`] returns only once the revision is on a majority of its voters, or has been tried on all of them.
 //! - A term writes no revision until it has a quorum.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io::Read;
 use std::sync::Arc;
@@ -16,7 +17,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
+use trimtab_checkpoint::HostId;
 use trimtab_metastore::{MetaStore, MetaStoreError, decode, encode};
 
 use crate::error::Deposed;
@@ -27,9 +29,6 @@ use crate::store::TermStore;
 use crate::tasks::term::Term;
 
 const KEY: &str = "register";
-/// The longest wait for most hosts to store a revision. It is longer than a frozen host stays connected, so
-/// it only expires if the disks of half of the hosts hang.
-const SPREAD_TIMEOUT: Duration = Duration::from_secs(5);
 const OBSERVE_EVERY: Duration = Duration::from_millis(500);
 /// etcd takes 1.5 MiB in a request, and a swap carries the old value and the new. So a longer record is compressed.
 const PLAIN_BYTES_MAX: usize = 512 << 10;
@@ -112,7 +111,7 @@ pub(crate) async fn publish(term: &Arc<Term>) -> Result<(), Deposed> {
     publish_surely(term).await.map(drop)
 }
 
-/// Also says whether the revision is on two disks, or on all if the pool has fewer.
+/// Also says whether the revision is confirmed: a majority has it, and two disks at least, unless the pool has fewer.
 pub(crate) async fn publish_surely(term: &Arc<Term>) -> Result<bool, Deposed> {
     let (term, (safe, is_safe)) = (term.clone(), oneshot::channel());
     // The write runs in its own task, so that it cannot be cancelled halfway and the caller need not wait for
@@ -125,11 +124,11 @@ async fn write(term: &Arc<Term>, safe: oneshot::Sender<bool>) -> Result<(), Depo
     let mut stored = term.store.lock(KEY).await;
     // A lapse is cleared by the hosts of the revision before it, so no new one may be written until then.
     term.await_clearance().await;
-    let (mut next, number, voters, has_quorum, is_spread, news) = {
+    let (mut next, number, has_quorum, is_spread, news) = {
         let state = term.state();
         let Register { ref head, has_quorum, is_spread, is_rewound, news, .. } = state.register;
         let next = Stored { revision: state.draft_revision(term.id), is_rewound };
-        (next, head.next_number(term.id, is_spread), head.present.clone(), has_quorum, is_spread, news)
+        (next, head.next_number(term.id, is_spread), has_quorum, is_spread, news)
     };
     let is_stored = stored.last_seen() == Some(&next.encode());
     if !has_quorum || is_stored && is_spread {
@@ -141,33 +140,38 @@ async fn write(term: &Arc<Term>, safe: oneshot::Sender<bool>) -> Result<(), Depo
         next.revision.number = number;
         stored.swap(next.encode()).await?;
     }
-    let file = next.revision.to_file();
+    let (file, voters) = (next.revision.to_file(), next.revision.voters());
     remember(&term.state().register.memory, &next.revision);
     term.handle(Event::Register(Change::Stored(file.id(), next.revision.into())));
 
     let (file, hosts) = (&file, &term.present_hosts());
     let put = |host| async move { hosts.write(host, file.id(), Some(file)).await.then_some(host) };
-    let mut puts: FuturesUnordered<_> = hosts.hosts.iter().map(put).collect();
-    // Wait for most of the previous revision's hosts, since a leader may start from that one, and most of
-    // this one's.
-    let (mut copies, mut votes) = (0, 0);
-    let most = async {
-        while (2 * votes <= voters.len() || 2 * copies <= hosts.hosts.len())
-            && let Some(outcome) = puts.next().await
-        {
-            copies += usize::from(outcome.is_some());
-            votes += usize::from(outcome.is_some_and(|host| voters.contains(&host.peer.id)));
-        }
+    let (needed, has_taken_over) = {
+        let state = term.state();
+        (state.stable_hosts().count().min(2), state.register.safe_accounts.is_some())
     };
-    let _ = timeout(SPREAD_TIMEOUT, most).await;
-    // Disks that are all slow must still be able to confirm something. Each put has a timeout of its own.
-    let needed = term.state().hosts.len().min(2);
-    while copies < needed
-        && let Some(outcome) = puts.next().await
-    {
-        copies += usize::from(outcome.is_some());
+    let (mut targets, spot): (Vec<_>, Vec<_>) = hosts.hosts.iter().partition(|host| !host.is_spot);
+    if targets.len() < needed {
+        // They have no vote, but can keep the second copy.
+        targets.extend(spot.into_iter().filter(|host| !host.in_backoff).take(needed));
     }
-    let was_written = copies >= needed && term.state().register.has_quorum;
+    let (mut puts, mut holders) =
+        (FuturesUnordered::from_iter(targets.into_iter().map(put)), BTreeSet::new());
+    let are_enough = |hosts: &BTreeSet<&HostId>| {
+        let has_it = |id: &HostId| hosts.contains(id);
+        hosts.len() >= needed
+            && voters
+                .iter()
+                .all(|it| if has_taken_over { it.can_go_on(has_it) } else { it.is_majority(has_it) })
+    };
+    // Each put has a timeout of its own.
+    while !are_enough(&holders)
+        && let Some(outcomes) = puts.by_ref().ready_chunks(hosts.hosts.len().max(1)).next().await
+    {
+        holders.extend(outcomes.into_iter().flatten().map(|host| &host.peer.id));
+    }
+    let is_head = |register: &Register| register.has_quorum && register.head.number == file.id().step;
+    let was_written = are_enough(&holders) && is_head(&term.state().register);
     term.handle(Event::Register(Change::Published { news, was_written }));
     drop(stored);
     let _ = safe.send(was_written);

@@ -1,8 +1,9 @@
 //! Reads the revisions on the hosts' disks, and keeps each disk up to date.
 //!
 //! Invariant: a revision is removed from a disk only after it has been read, and that disk holds a later one. The newest one
-//! with two copies stays, since it is all that a leader can rely on while no second disk takes a revision.
+//! that a majority has stays, since it is all that a leader can rely on while too few disks take a revision.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -22,6 +23,7 @@ use crate::tasks::term::Term;
 pub(crate) async fn examine(term: &Arc<Term>, inventory: &Inventory) {
     let number = term.state().register.head.number;
     read(term, inventory, |file| file.step >= number).await;
+    term.handle(Event::Register(Change::Examined(inventory)));
     drains::read(term, inventory).await;
     let Some(unread) = term.state().register.unread_checkpoint().cloned() else { return };
     if let Ok(file) = inventory.fetch(&unread).await
@@ -36,7 +38,7 @@ pub(crate) async fn examine_all(term: &Arc<Term>, inventory: &Inventory) {
     read(term, inventory, |_| true).await;
 }
 
-/// After each lapse of the lease, ends the term unless half of the hosts confirm that no other term has
+/// After each lapse of the lease, ends the term unless most voters confirm that no other term has
 /// begun.
 pub(crate) async fn clear_lapses(term: &Arc<Term>) -> Result<Infallible, Deposed> {
     let mut tenure = term.tenure.clone();
@@ -84,15 +86,16 @@ pub(crate) async fn refresh(term: &Arc<Term>, inventory: &Inventory) -> Result<(
     }
     if head.id().step == before {
         let behind = inventory.hosts.iter().zip(&newest).filter(|(host, number)| {
-            **number < before || !host.is_sealed || !host.continuity.remembers_a_revision
+            !host.is_spot && (**number < before || !host.is_sealed || !host.continuity.remembers_a_revision)
         });
         join_all(behind.map(|(host, _)| inventory.write(host, head.id(), Some(&head)))).await;
     }
     term.handle(Event::Register(Change::Listed(inventory, newest.iter().copied().max().unwrap_or(0))));
     let spent: Vec<&FileId> = {
-        let read = &term.state().register.read;
+        let state = term.state();
+        let read = &state.register.read;
         let is_spent = |file: &&FileId| read.contains(file) || inventory.holders(file).intact.is_empty();
-        let safe = witness::newest_safe_file(inventory);
+        let safe = witness::newest_safe_file(&state, inventory);
         inventory.files(&register_id()).filter(is_spent).filter(|file| Some(*file) != safe).collect()
     };
     inventory.remove_where(spent, |host, file| file.step < newest[host]).await;
@@ -110,12 +113,14 @@ async fn refresh_checkpoint(term: &Arc<Term>, inventory: &Inventory) {
         inventory.remove(inventory.job_lists.keys().filter(is_older).collect()).await;
     }
     let Some(Checkpoint { file, .. }) = due.as_deref().or(named.as_deref()) else { return };
-    let holders = inventory.holders(file.id()).intact;
-    let lacking = inventory.hosts.iter().enumerate().filter(|(index, _)| !holders.contains(index));
-    let written = join_all(lacking.map(|(_, host)| inventory.write(host, file.id(), Some(file)))).await;
-    let copies = holders.len() + written.into_iter().filter(|&is_written| is_written).count();
-    let asked = inventory.hosts.len() + inventory.unanswered.len();
-    if let Some(due) = due.filter(|_| 2 * copies > asked && copies >= inventory.pool_size.min(2)) {
+    let holders = &inventory.holders(file.id()).intact;
+    let stable = inventory.hosts.iter().enumerate().filter(|(_, host)| !host.is_spot);
+    let stored = join_all(stable.map(|(index, host)| async move {
+        (holders.contains(&index) || inventory.write(host, file.id(), Some(file)).await)
+            .then_some(&host.peer.id)
+    }));
+    let stored = BTreeSet::from_iter(stored.await.into_iter().flatten());
+    if let Some(due) = due.filter(|_| term.state().is_majority(|id| stored.contains(id))) {
         term.handle(Event::Register(Change::CheckpointWritten(due)));
     }
 }

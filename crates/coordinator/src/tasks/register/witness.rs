@@ -24,10 +24,10 @@ use trimtab_checkpoint::saved::history;
 use crate::error::Deposed;
 use crate::inventory::Inventory;
 use crate::record::{JobRecord, Submission};
-use crate::state::Event;
 use crate::state::register::Change;
 use crate::state::register::revision::{Revision, register_id};
 use crate::state::register::witnesses::copies_needed;
+use crate::state::{Event, State};
 use crate::tasks::register::sync::publish_surely;
 use crate::tasks::term::Term;
 
@@ -96,7 +96,7 @@ pub(crate) async fn witness_again(
                 term.handle(Event::Register(Change::Witnessed(id, record)));
             }
         }
-    } else if let Some(revision) = newest_safe_revision(inventory).await {
+    } else if let Some(revision) = newest_safe_revision(term, inventory).await {
         // The disks may be full. What an earlier leader has witnessed on them needs no further write.
         for ((id, record), is_stored) in waiting.iter().zip(stored) {
             if is_stored
@@ -110,13 +110,18 @@ pub(crate) async fn witness_again(
 }
 
 /// The newest revision that has as many copies as confirm one. The leader of any later one knew what it witnesses.
-pub(super) fn newest_safe_file(inventory: &Inventory) -> Option<&FileId> {
-    let is_spread = |file: &&FileId| inventory.holders(file).intact.len() >= inventory.pool_size.min(2);
+pub(super) fn newest_safe_file<'a>(state: &State, inventory: &'a Inventory) -> Option<&'a FileId> {
+    let is_spread = |file: &&FileId| {
+        let holders = inventory.holders(file).intact.into_iter().map(|host| &inventory.hosts[host].peer.id);
+        let holders = BTreeSet::from_iter(holders);
+        state.is_majority(|id| holders.contains(id))
+    };
     inventory.files(&register_id()).rfind(is_spread)
 }
 
-async fn newest_safe_revision(inventory: &Inventory) -> Option<Revision> {
-    serde_json::from_slice(inventory.fetch(newest_safe_file(inventory)?).await.ok()?.bytes()).ok()
+async fn newest_safe_revision(term: &Term, inventory: &Inventory) -> Option<Revision> {
+    let file = newest_safe_file(&term.state(), inventory)?;
+    serde_json::from_slice(inventory.fetch(file).await.ok()?.bytes()).ok()
 }
 
 async fn store_submission(term: &Term, id: &JobId, submission: &Submission) -> bool {

@@ -12,8 +12,9 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use crate::inventory::Inventory;
 use crate::record::DesiredState;
-use crate::state::register::revision::{Revision, register_id};
+use crate::state::register::revision::register_id;
 use crate::state::register::run::Run;
+use crate::state::register::voters::Voters;
 use crate::state::register::{JobRecords, Register};
 
 /// The pool at one moment, after the records have been moved forward to what `inventory` shows.
@@ -21,7 +22,7 @@ pub(super) struct Snapshot<'a> {
     /// The files of all jobs.
     pub inventory: &'a Inventory,
     pub records: JobRecords<'a>,
-    /// Every known host. Forgotten hosts are not among them.
+    /// Every known stable host. Forgotten hosts are not among them.
     pub hosts: BTreeSet<&'a HostId>,
     /// The known hosts that are not in the inventory, or have been lost since it was taken.
     pub absent: BTreeSet<&'a HostId>,
@@ -122,15 +123,12 @@ impl Register {
             || pool.inventory.holders(&floor).intact.is_empty() && (can_compute_it || pool.absent.is_empty())
     }
 
-    /// Whether half of the hosts have listed their revisions, and none has one that another term wrote after the head.
+    /// Whether most voters have listed their revisions, and none has one that another term wrote after the head.
     pub fn no_other_term_began(&self, inventory: &Inventory) -> bool {
-        let Revision { number, present, away, .. } = &self.head;
-        let is_foreign = |file: &FileId| file.step >= *number && !self.read.contains(file);
-        let is_heard = |id: &&HostId| inventory.host(id).is_some_and(|host| host.is_sealed);
-        let heard = |hosts: &BTreeSet<HostId>| hosts.iter().filter(is_heard).count();
-        let has_quorum = !present.is_empty() && 2 * heard(present) >= present.len()
-            || 2 * (heard(present) + heard(away)) >= present.len() + away.len();
-        has_quorum && !inventory.files(&register_id()).any(is_foreign)
+        let is_foreign = |file: &FileId| file.step >= self.head.number && !self.read.contains(file);
+        let is_unheard = |id: &HostId| !inventory.host(id).is_some_and(|host| host.is_sealed);
+        !self.voters.iter().any(|voters| voters.can_go_on(is_unheard))
+            && !inventory.files(&register_id()).any(is_foreign)
     }
 
     /// Ends each doubt whose step is saved again, or whose holders are forgotten or have returned with no later manifest.
@@ -164,37 +162,29 @@ impl Register {
             && !planted(Bug::TrustsAnOldStore)
     }
 
-    /// Whether enough hosts have voted to rule out a later revision. One would have gone to most of the head's hosts,
-    /// so half of them are enough.
-    fn head_is_newest(&self, pool: &Snapshot<'_>, voters: &BTreeSet<&HostId>) -> bool {
+    /// Whether enough hosts have voted to rule out a later revision. One would have gone to a majority of the head's voters.
+    fn head_is_newest(&self, pool: &Snapshot<'_>, voted: &BTreeSet<&HostId>) -> bool {
+        let heard = || pool.inventory.hosts.iter().filter(|host| !host.is_spot);
         if self.head.number == 0 {
             // Neither an empty store nor an empty disk has a vote, so a pool is new only if all of its hosts say so. A store
             // with jobs may have been halfway through a rebuild.
-            let heard = pool.inventory.hosts.len();
+            let heard = heard().count();
             let is_empty = pool.hosts.is_empty() && pool.records.is_empty();
             let may_be_new = pool.records.is_empty() || pool.absent.is_empty();
             return heard >= pool.expected_hosts && (heard > 0 || is_empty) && may_be_new;
         }
-        let is_half = |group: &BTreeSet<&HostId>, counts: &dyn Fn(&HostId) -> bool| {
-            let count = group.iter().filter(|id| counts(id)).count();
-            count > 0 && 2 * count >= group.len()
-        };
-        let voted = |id: &HostId| voters.contains(id);
         let may_know_more =
-            |id: &HostId| pool.inventory.host(id).is_none() && !self.head.draining.contains(id);
-        let present_then: BTreeSet<&HostId> =
-            self.head.present.iter().filter(|id| pool.hosts.contains(id)).collect();
-        let is_quorum = |group: &BTreeSet<&HostId>| {
-            // After a known loss exactly half is too few, because the other half may have continued without them.
-            let other_half_is_away = is_half(group, &may_know_more) || is_half(&present_then, &may_know_more);
-            is_half(group, &voted) && !(self.is_rewound && other_half_is_away)
+            |id: &&HostId| pool.inventory.host(id).is_none() && !self.head.draining.contains(id);
+        let is_covered = |voters: Voters| {
+            // After a known loss no tie is broken, since a revision that names no voters needed no majority.
+            let (ids, is_silent) = (&voters.0, |id: &HostId| !voted.contains(id));
+            let half_is_away = 2 * ids.iter().filter(may_know_more).count() >= ids.len();
+            !(voters.can_go_on(is_silent) || self.is_rewound && half_is_away)
         };
+        let mut sets = self.voters.iter().filter_map(|it| it.among(|id| pool.hosts.contains(id))).peekable();
         // Restored copies know nothing of the hosts that joined after their backup.
-        let heard = &pool.inventory.hosts;
-        let may_be_more = heard.len() < pool.expected_hosts && heard.iter().any(|host| !host.is_sealed);
-        // One disk can confirm nothing, so the pool loses little if it cannot speak for the few that were present either.
-        let are_most_of_the_few = voters.len() > 1 && is_quorum(&present_then);
-        pool.absent.is_empty() && !may_be_more || are_most_of_the_few || is_quorum(&pool.hosts)
+        let may_be_more = heard().count() < pool.expected_hosts && heard().any(|host| !host.is_sealed);
+        pool.absent.is_empty() && !may_be_more || sets.peek().is_some() && sets.all(is_covered)
     }
 
     /// Whether the absent hosts are too few to have every copy of a file. A host that lost its disk counts as absent.

@@ -4,6 +4,7 @@ use super::*;
 use crate::record::JobRecord;
 use crate::record::tests::{file, record_at};
 use crate::state::register::Finding;
+use crate::state::register::revision::Revision;
 use crate::state::register::run::Doubt;
 
 fn ids(letters: &str) -> BTreeSet<HostId> {
@@ -79,8 +80,9 @@ impl Pool {
 }
 
 #[test]
-fn half_of_the_hosts_are_a_quorum_and_an_empty_disk_has_no_vote() {
+fn half_of_the_hosts_with_the_tie_breaker_are_a_quorum_and_an_empty_disk_has_no_vote() {
     assert!(Pool::of("abcd").is_current("ab", "ab", &[]));
+    assert!(!Pool::of("abcd").is_current("cd", "cd", &[]));
     assert!(!Pool::of("abcd").is_current("a", "a", &[]));
     assert!(!Pool::of("abcd").is_current("abc", "a", &[]));
     assert!(Pool::of("abcd").is_current("abcd", "", &[]), "nobody is left to wait for");

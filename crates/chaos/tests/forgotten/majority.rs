@@ -1,0 +1,120 @@
+//! A leader confirms and answers only with a majority, and the loss of one host or one rack leaves it one.
+
+use super::*;
+
+#[test]
+fn a_cancel_is_not_confirmed_by_two_hosts_of_five() {
+    run(HOSTS, &[], |cluster| {
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.wait(WATCH_MS);
+        let backup = store(cluster);
+        cluster.disrupt(&[0, 1, 2], Disruption::Kill);
+        cluster.wait(10_000);
+        let is_confirmed = order(cluster, "job", DesiredState::Cancel);
+        crash(cluster, backup);
+        start_all_but(cluster, &[3, 4]);
+        let state = status(cluster, "job").map(|it| it.unwrap().state);
+        assert!(!is_confirmed || state.is_none_or(|it| it == JobState::Cancelled), "it is {state:?}");
+    });
+}
+
+#[test]
+fn two_old_disks_do_not_answer_for_a_pool_that_was_mostly_down_at_the_time_of_their_snapshot() {
+    run_on(7, 3, &[], |cluster| {
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.disrupt(&[3, 4, 5, 6], Disruption::Kill);
+        cluster.wait(10_000);
+        let (old_disks, backup) = ([0, 1].map(|host| cluster.files(host)), store(cluster));
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert!(order(cluster, "job", DesiredState::Cancel));
+        crash(cluster, backup);
+        old_disks.into_iter().enumerate().for_each(|(host, files)| cluster.replace_files(host, files));
+        start_all_but(cluster, &[2, 3, 4, 5, 6]);
+        let state = status(cluster, "job").map(|it| it.unwrap().state);
+        assert!(state.is_none_or(|it| it == JobState::Cancelled), "it is {state:?}");
+    });
+}
+
+#[test]
+fn a_host_that_missed_the_growth_of_its_pool_does_not_answer_for_it() {
+    run(2, &[], |cluster| {
+        cluster.disrupt(&[2, 3, 4], Disruption::Kill);
+        for host in 2..HOSTS {
+            let forget = move |leader: Leader| async move { leader.forget(&host_id(host)).await };
+            assert!(cluster.ask(LIMIT_MS, forget).is_some());
+        }
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.wait(WATCH_MS);
+        let backup = store(cluster);
+        cluster.disrupt(&[0], Disruption::Kill);
+        start_all_but(cluster, &[0]);
+        cluster.wait(WATCH_MS);
+        assert!(order(cluster, "job", DesiredState::Cancel));
+        crash(cluster, backup);
+        start_all_but(cluster, &[1, 2, 3, 4]);
+        let state = status(cluster, "job").map(|it| it.unwrap().state);
+        assert!(state.is_none_or(|it| it == JobState::Cancelled), "it is {state:?}");
+    });
+}
+
+fn saves_within_the_limit(cluster: &mut Scripted<'_>) -> bool {
+    let before = cluster.committed_step().unwrap();
+    (0..LIMIT_MS / 500).any(|_| {
+        cluster.wait(500);
+        cluster.recorder().newest().is_some_and(|it| it.step > before + 2)
+    })
+}
+
+#[test]
+fn a_leader_without_a_majority_names_the_hosts_and_goes_on_once_they_are_forgotten() {
+    run(2, &[], |cluster| {
+        cluster.disrupt(&[0, 1, 2], Disruption::Kill);
+        cluster.wait(1000);
+        assert!(status(cluster, "job").is_none());
+        let forget = |leader: Leader| async move {
+            let refusal = leader.confirm().await.unwrap_err().to_string();
+            assert!(refusal.contains("(h0, h1, h2)"), "{refusal}");
+            assert!(leader.list_hosts()?.iter().all(|host| !host.is_current));
+            for host in 0..3 {
+                leader.forget(&host_id(host)).await?;
+            }
+            Ok(())
+        };
+        assert!(cluster.ask(LIMIT_MS, forget).is_some());
+        assert!(order(cluster, "job", DesiredState::Cancel));
+    });
+}
+
+#[test]
+fn four_hosts_lose_the_one_that_breaks_ties_and_then_any_other_with_the_leader() {
+    for second in 1..4 {
+        run_on(4, 2, &[], |cluster| {
+            cluster.disrupt(&[0], Disruption::Kill);
+            assert!(saves_within_the_limit(cluster));
+            cluster.wait(12_000);
+            let lost = Vec::from_iter(cluster.layout().servers().chain([second]));
+            cluster.disrupt(&lost, Disruption::Kill);
+            start_all_but(cluster, &[0, second]);
+            assert!(saves_within_the_limit(cluster), "without h0 and h{second}");
+        });
+    }
+}
+
+#[test]
+fn either_host_of_two_answers_alone_and_goes_on_with_a_new_one() {
+    for lost in 0..2 {
+        run_on(3, 2, &[], |cluster| {
+            cluster.disrupt(&[2], Disruption::Kill);
+            let forget = |leader: Leader| async move { leader.forget(&host_id(2)).await };
+            assert!(cluster.ask(LIMIT_MS, forget).is_some() && saves_within_the_limit(cluster));
+            cluster.wait(12_000);
+            cluster.disrupt(&[lost], Disruption::Kill);
+            cluster.wait(5000);
+            assert_eq!(state(cluster, "job"), Ok(JobState::Stalled));
+            assert!(!order(cluster, "job", DesiredState::Cancel));
+            cluster.revive(2);
+            assert!(saves_within_the_limit(cluster));
+        });
+    }
+}

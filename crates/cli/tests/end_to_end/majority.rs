@@ -1,0 +1,71 @@
+//! A server that the hosts have left answers nothing, and neither does one that is behind its client.
+
+use std::net::TcpListener;
+
+use trimtab_pool::{Client, ClientConfig};
+
+use crate::security::{add_user, status_of};
+use crate::support::{Process, Workspace, wait_for, wait_until};
+
+#[test]
+fn a_server_whose_store_was_replaced_takes_no_revoked_token_even_when_its_hosts_return() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 3 --no-restart");
+    let (ada, admin) = (add_user(&workspace, "ada"), workspace.listing("pool").token);
+    let (old, hosts) =
+        (workspace.process("pool", "s0"), ["h1", "h2"].map(|id| workspace.process("pool", id)));
+    let [api, control] = [(); 2]
+        .map(|()| TcpListener::bind("127.0.0.1:0").unwrap())
+        .map(|it| it.local_addr().unwrap().to_string());
+    let start_apart = |process: &Process| {
+        let change = |word: &String| match word {
+            it if *it == old.address => api.clone(),
+            it if it == old.flag("--listen") => control.clone(),
+            it => it.strip_suffix("s0").map_or(it.clone(), |start| format!("{start}s1")),
+        };
+        Process { argv: process.argv.iter().map(change).collect(), ..process.clone() }
+            .start_by_hand(&workspace)
+    };
+    hosts.iter().for_each(Process::kill);
+    let others = [&old, &hosts[0], &hosts[1]].map(start_apart);
+    wait_for("the new server", || std::net::TcpStream::connect(&api).ok());
+    wait_until("the revocation", || status_of(&api, "DELETE", "/v1/users/ada", &admin, "") == 204);
+
+    let ask_old = |path, token| status_of(&old.address, "GET", path, token, "");
+    assert_eq!(
+        [ask_old("/v1/jobs", &ada), ask_old("/v1/hosts", &ada), ask_old("/v1/jobs", &admin)],
+        [503; 3]
+    );
+    assert!(workspace.run("hosts --dir pool").iter().all(|host| host["may_be_stale"] == true));
+
+    drop(others);
+    let _returned = hosts.each_ref().map(|host| host.start_by_hand(&workspace));
+    assert_eq!(wait_for("an answer", || Some(ask_old("/v1/jobs", &ada)).filter(|&it| it != 503)), 401);
+}
+
+#[test]
+fn a_client_that_has_seen_a_later_revision_is_refused_by_a_pool_that_was_put_back_whole() {
+    let workspace = Workspace::new();
+    let while_stopped = |program, line| {
+        workspace.run("cluster down --dir pool");
+        assert!(workspace.command(program, line).status().unwrap().success());
+        workspace.run("cluster up --dir pool --hosts 2");
+    };
+    workspace.run("cluster up --dir pool --hosts 2");
+    while_stopped("rsync", "-a pool/hosts pool/servers snapshot");
+    let pool = workspace.listing("pool");
+    let config = ClientConfig {
+        urls: vec![pool.url],
+        token: pool.token.into(),
+        authority: None,
+        sends_plain_http: false,
+    };
+    let (client, runtime) = (Client::new(config).unwrap(), tokio::runtime::Runtime::new().unwrap());
+    (0..20).for_each(|number| drop(add_user(&workspace, &format!("user{number}"))));
+    assert_eq!(runtime.block_on(client.users()).unwrap().len(), 21);
+
+    while_stopped("rsync", "-a --delete snapshot/hosts snapshot/servers pool");
+    let refusal = runtime.block_on(client.users()).unwrap_err().to_string();
+    assert!(refusal.contains("has gone back"), "{refusal}");
+    assert_eq!(workspace.run("user list --dir pool").len(), 1);
+}
