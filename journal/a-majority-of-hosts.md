@@ -39,7 +39,7 @@ The first draft counted a returning host at once. That host may come from anothe
 - A job no longer goes on with two disks of five if the others are full to the last byte. Two tests pinned that, and now fill two disks first.
 - Each change of the voters takes one more revision.
 
-The new timing also broke `hosts_that_stop_again_together_go_together`, which had passed by luck. The first guess was that the leader had looked between the two hosts' reports. That race is real, and has a test now, but
+The new timing also broke `hosts_that_stop_again_together_go_together`, which had passed by luck. The first guess was that the leader had looked between the two hosts' reports. That race is real, and costs a second restart, but
 the cause was another: the second host was lost 0.1 s after the first had ended the generation, so its loss was not counted.
 
 ## Disks that go back too

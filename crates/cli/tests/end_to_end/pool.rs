@@ -123,7 +123,10 @@ fn the_figures_of_status_follow_the_job_and_are_read_from_the_hosts_only_once() 
     server.kill();
     let _server = server.start_by_hand(&workspace);
     wait_until("the figures from the hosts", || last_step() == Some(step));
-    ["h0", "h1"].iter().for_each(|host| workspace.process("pool", host).kill());
+    let files =
+        ["h0", "h1"].into_iter().flat_map(|host| fs::read_dir(workspace.process("pool", host).dir).unwrap());
+    let of_the_job = files.flatten().filter(|file| file.file_name().to_string_lossy().starts_with("long."));
+    assert!(of_the_job.filter(|file| fs::remove_file(file.path()).is_ok()).count() > 0);
     assert_eq!(last_step(), Some(step));
 }
 
