@@ -23,10 +23,10 @@ A tie-breaker makes the loss of one particular host a stall. The hosts that conf
 
 | Confirming needs | Taking over needs | What stalls |
 |---|---|---|
-| Both | Either | A replacement for a lost host, until that is forgotten. So does a pool of spot hosts that loses one of its two stable ones. This was built first. |
-| **Either** | **Both** | A new leader while one of the two is away. That takes the loss of a server too. |
+| Both | Either | A replacement for a lost host, until that is forgotten. So does a pool of spot hosts that loses one of its two stable ones. |
+| Either | Both | A new leader while one of the two is away. `the_last_host_of_two_can_be_read_under_the_next_leader` failed. |
 
-The second copy of a revision then goes to the new host, or to a spot host.
+Both were built, and both stay. A pool without spot hosts cannot train on one host anyway, so it takes the first. One with them takes the second, once a revision on both hosts has said so, and a spot host keeps the second copy.
 
 ## Answering
 

@@ -50,11 +50,11 @@ fn a_host_that_missed_the_growth_of_its_pool_does_not_answer_for_it() {
         cluster.disrupt(&[0], Disruption::Kill);
         start_all_but(cluster, &[0]);
         cluster.wait(WATCH_MS);
-        assert!(order(cluster, "job", DesiredState::Cancel));
+        let is_confirmed = order(cluster, "job", DesiredState::Cancel);
         crash(cluster, backup);
         start_all_but(cluster, &[1, 2, 3, 4]);
         let state = status(cluster, "job").map(|it| it.unwrap().state);
-        assert!(state.is_none_or(|it| it == JobState::Cancelled), "it is {state:?}");
+        assert!(!is_confirmed || state.is_none_or(|it| it == JobState::Cancelled), "it is {state:?}");
     });
 }
 
@@ -102,7 +102,7 @@ fn four_hosts_lose_the_one_that_breaks_ties_and_then_any_other_with_the_leader()
 }
 
 #[test]
-fn either_host_of_two_answers_alone_and_goes_on_with_a_new_one() {
+fn either_host_of_two_answers_alone_and_goes_on_once_the_other_is_replaced() {
     for lost in 0..2 {
         run_on(3, 2, &[], |cluster| {
             cluster.disrupt(&[2], Disruption::Kill);
@@ -114,6 +114,8 @@ fn either_host_of_two_answers_alone_and_goes_on_with_a_new_one() {
             assert_eq!(state(cluster, "job"), Ok(JobState::Stalled));
             assert!(!order(cluster, "job", DesiredState::Cancel));
             cluster.revive(2);
+            let forget = move |leader: Leader| async move { leader.forget(&host_id(lost)).await };
+            assert!(cluster.ask(LIMIT_MS, forget).is_some());
             assert!(saves_within_the_limit(cluster));
         });
     }

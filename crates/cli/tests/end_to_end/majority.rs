@@ -69,3 +69,26 @@ fn a_client_that_has_seen_a_later_revision_is_refused_by_a_pool_that_was_put_bac
     assert!(refusal.contains("has gone back"), "{refusal}");
     assert_eq!(workspace.run("user list --dir pool").len(), 1);
 }
+
+#[test]
+fn spot_hosts_have_no_vote_and_let_either_of_two_stable_hosts_go_on() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    let servers = workspace.process("pool", "s0").flag("--listen").to_owned();
+    let flags = format!("--spot --threads 1 --secret-file pool/control/secret --servers {servers}");
+    let spot = ["x", "y", "z"].map(|id| workspace.start(&format!("host --id spot-{id} --dir {id} {flags}")));
+    wait_until("the spot hosts", || workspace.run("hosts --dir pool").len() == 5);
+    let mut restarted = Vec::new();
+    for id in ["h0", "h1"] {
+        add_user(&workspace, &format!("with-{id}"));
+        let host = workspace.process("pool", id);
+        host.kill();
+        assert_eq!(
+            workspace.run(&format!("submit job.toml --id without-{id} --hosts 2 --dir pool")).len(),
+            12
+        );
+        restarted.push(host.start_by_hand(&workspace));
+    }
+    drop(spot);
+    add_user(&workspace, "last");
+}

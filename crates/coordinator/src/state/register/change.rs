@@ -214,6 +214,7 @@ impl State {
                 (register.news_spread, register.is_spread) = (news, register.is_spread || was_written);
                 if was_written {
                     register.voters = Vec::from_iter(register.head.voters().pop());
+                    register.one_of_two_will_do = register.head.one_of_two_will_do;
                     register.safe_number = register.head.number;
                     register.safe_runs.clone_from(&register.head.running);
                     register.safe_accounts = Some(register.head.accounts.clone());

@@ -79,6 +79,8 @@ pub(crate) struct Register {
     pub safe_runs: BTreeMap<JobId, Run>,
     /// Its number, or 0 if this term has confirmed none.
     pub safe_number: u64,
+    /// Whether that revision, and every attempt since, has [`Revision::one_of_two_will_do`].
+    pub one_of_two_will_do: bool,
     /// The records that are in the store, and wait for a revision before they are shown.
     proposed: BTreeMap<JobId, JobRecord>,
     accounts: Accounts,
@@ -337,13 +339,14 @@ impl Register {
         self.read.insert(revision.to_file().id().clone());
         (self.runs, self.imports) = (revision.running.clone(), revision.imports.clone());
         (self.has_quorum, self.safe_accounts, self.next_checkpoint) = (false, None, None);
-        self.voters = revision.voters();
+        (self.voters, self.one_of_two_will_do) = (revision.voters(), false);
         self.set_head(revision);
     }
 
     fn set_head(&mut self, revision: Revision) {
         let is_named = |it: &&Arc<Checkpoint>| Some(it.file.id()) == revision.checkpoint.as_ref();
         self.checkpoint = self.next_checkpoint.iter().chain(&self.checkpoint).find(is_named).cloned();
+        self.one_of_two_will_do &= revision.one_of_two_will_do;
         (self.head, self.is_spread) = (revision, false);
         self.list_jobs();
     }

@@ -34,6 +34,10 @@ pub(crate) struct Revision {
     /// For each set of voters whose majority it needs, the hosts in either list that are not in that set.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub non_voters: Vec<BTreeSet<HostId>>,
+    /// Once this is confirmed, either of two voters may confirm its term's further revisions, so the next leader needs both.
+    /// It is set where spot hosts let jobs go on with one stable host.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub one_of_two_will_do: bool,
     /// The hosts in either list that are draining, and so train nothing.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub draining: BTreeSet<HostId>,

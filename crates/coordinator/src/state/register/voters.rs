@@ -1,8 +1,8 @@
 //! Which hosts vote on a revision, and how many of them are enough. No I/O.
 //!
 //! Invariants:
-//! - Any two majorities of the same voters share a host. A leader takes over, confirms and answers only with a majority.
-//!   Of two voters it needs both to take over, and from then on either.
+//! - Any two majorities of the same voters share a host. A leader confirms only with a majority, and takes over or answers
+//!   only while the hosts that it lacks could confirm nothing.
 //! - As in Raft's joint consensus, a revision that changes the voters needs a majority of the old ones and of the new.
 //! - A forgotten host counts on neither side. Spot hosts are never listed.
 
@@ -13,7 +13,7 @@ use trimtab_checkpoint::HostId;
 use crate::state::register::revision::Revision;
 use crate::state::{HostEntry, State};
 
-/// With fewer, a new leader needs them all.
+/// With fewer, no voter may be lost.
 const VOTERS_MIN: usize = 3;
 
 /// The first of them breaks ties.
@@ -29,16 +29,19 @@ struct Candidate<'a> {
 }
 
 impl Voters {
-    /// Whether those that `count` could follow a new leader. Of two voters that takes both.
+    /// Whether those that `count` could confirm a new leader's first revision. Of two voters that takes both.
     pub fn is_majority(&self, counts: impl Fn(&HostId) -> bool) -> bool {
         let (votes, all) = (self.0.iter().filter(|id| counts(id)).count(), self.0.len());
         2 * votes > all || 2 * votes == all && votes > 1 && self.0.first().is_some_and(counts)
     }
 
-    /// Whether they could confirm a further revision of a leader that has had a majority. Either of two voters can, since no
-    /// other leader begins without both.
-    pub fn can_go_on(&self, counts: impl Fn(&HostId) -> bool) -> bool {
-        if self.0.len() == 2 { self.0.iter().any(counts) } else { self.is_majority(counts) }
+    /// Whether they could confirm a revision. See [`Revision::one_of_two_will_do`].
+    pub fn can_confirm(&self, one_of_two_will_do: bool, counts: impl Fn(&HostId) -> bool) -> bool {
+        if one_of_two_will_do && self.0.len() == 2 {
+            self.0.iter().any(counts)
+        } else {
+            self.is_majority(counts)
+        }
     }
 
     /// `None` if every one has been forgotten.
@@ -128,10 +131,16 @@ impl State {
             domain: host.session.as_ref().map(|it| it.info.domain.as_str()),
             is_draining: host.draining,
         }));
+        revision.one_of_two_will_do = hosts.len() < self.hosts.len()
+            || self.register.head.one_of_two_will_do && !revision.away.is_empty();
         let mut sets = self.voters();
         let next = sets.last().cloned().unwrap_or_default().next(&hosts);
         // A change that cannot be confirmed would only give the next leader more hosts to wait for.
-        if sets.iter().chain([&next]).all(|voters| voters.can_go_on(|id| revision.present.contains(id))) {
+        if sets
+            .iter()
+            .chain([&next])
+            .all(|voters| voters.can_confirm(revision.one_of_two_will_do, |id| revision.present.contains(id)))
+        {
             sets.retain(|voters| *voters != next);
             sets.push(next);
         }

@@ -146,9 +146,9 @@ async fn write(term: &Arc<Term>, safe: oneshot::Sender<bool>) -> Result<(), Depo
 
     let (file, hosts) = (&file, &term.present_hosts());
     let put = |host| async move { hosts.write(host, file.id(), Some(file)).await.then_some(host) };
-    let (needed, has_taken_over) = {
+    let (needed, one_of_two_will_do) = {
         let state = term.state();
-        (state.stable_hosts().count().min(2), state.register.safe_accounts.is_some())
+        (state.stable_hosts().count().min(2), state.register.one_of_two_will_do)
     };
     let (mut targets, spot): (Vec<_>, Vec<_>) = hosts.hosts.iter().partition(|host| !host.is_spot);
     if targets.len() < needed {
@@ -159,10 +159,7 @@ async fn write(term: &Arc<Term>, safe: oneshot::Sender<bool>) -> Result<(), Depo
         (FuturesUnordered::from_iter(targets.into_iter().map(put)), BTreeSet::new());
     let are_enough = |hosts: &BTreeSet<&HostId>| {
         let has_it = |id: &HostId| hosts.contains(id);
-        hosts.len() >= needed
-            && voters
-                .iter()
-                .all(|it| if has_taken_over { it.can_go_on(has_it) } else { it.is_majority(has_it) })
+        hosts.len() >= needed && voters.iter().all(|it| it.can_confirm(one_of_two_will_do, has_it))
     };
     // Each put has a timeout of its own.
     while !are_enough(&holders)

@@ -127,7 +127,7 @@ impl Register {
     pub fn no_other_term_began(&self, inventory: &Inventory) -> bool {
         let is_foreign = |file: &FileId| file.step >= self.head.number && !self.read.contains(file);
         let is_unheard = |id: &HostId| !inventory.host(id).is_some_and(|host| host.is_sealed);
-        !self.voters.iter().any(|voters| voters.can_go_on(is_unheard))
+        !self.voters.iter().any(|voters| voters.can_confirm(self.head.one_of_two_will_do, is_unheard))
             && !inventory.files(&register_id()).any(is_foreign)
     }
 
@@ -179,7 +179,7 @@ impl Register {
             // After a known loss no tie is broken, since a revision that names no voters needed no majority.
             let (ids, is_silent) = (&voters.0, |id: &HostId| !voted.contains(id));
             let half_is_away = 2 * ids.iter().filter(may_know_more).count() >= ids.len();
-            !(voters.can_go_on(is_silent) || self.is_rewound && half_is_away)
+            !(voters.can_confirm(self.head.one_of_two_will_do, is_silent) || self.is_rewound && half_is_away)
         };
         let mut sets = self.voters.iter().filter_map(|it| it.among(|id| pool.hosts.contains(id))).peekable();
         // Restored copies know nothing of the hosts that joined after their backup.
