@@ -124,11 +124,13 @@ impl State {
         let peer = &session.info.peer;
         self.arrivals += 1;
         self.forgotten.remove(&peer.id);
+        let is_new = !self.hosts.contains_key(&peer.id);
         let host = self.hosts.entry(peer.id.clone()).or_default();
         let old_address = host.session.as_ref().map(|old| old.info.peer.address.clone());
         session.displaced = old_address.filter(|address| *address != peer.address);
         (host.session, host.last_rank) = (Some(session), host.last_rank.take().or(last_rank));
-        host.is_examined = false;
+        // A new host has no vote until the others have given it one.
+        host.is_examined = is_new;
         host.backoff.arrived(*host.heard_at.insert(Instant::now()));
         host.is_listed = false;
         self.order([Order::Announce, Order::Repair]);

@@ -175,11 +175,14 @@ impl Register {
         }
         let may_know_more =
             |id: &&HostId| pool.inventory.host(id).is_none() && !self.head.draining.contains(id);
+        let half_is_away = |ids: &BTreeSet<HostId>| {
+            let known = || ids.iter().filter(|id| pool.hosts.contains(id));
+            2 * known().filter(may_know_more).count() >= known().count().max(1)
+        };
         let is_covered = |voters: Voters| {
-            // After a known loss no tie is broken, since a revision that names no voters needed no majority.
-            let (ids, is_silent) = (&voters.0, |id: &HostId| !voted.contains(id));
-            let half_is_away = 2 * ids.iter().filter(may_know_more).count() >= ids.len();
-            !(voters.can_confirm(self.head.one_of_two_will_do, is_silent) || self.is_rewound && half_is_away)
+            // After a known loss no tie is broken, and most of the hosts that were sent the head must be here too.
+            !(voters.can_confirm(self.head.one_of_two_will_do, |id| !voted.contains(id))
+                || self.is_rewound && (half_is_away(&voters.0) || half_is_away(&self.head.present)))
         };
         let mut sets = self.voters.iter().filter_map(|it| it.among(|id| pool.hosts.contains(id))).peekable();
         // Restored copies know nothing of the hosts that joined after their backup.
