@@ -307,6 +307,9 @@ fn a_job_that_asks_for_more_hosts_than_there_are_keeps_no_step_in_the_reserve() 
     let _hosts = pool_with(&workspace, "--disk-mib 20");
     let submit = "submit job.toml --id kept --dir pool --no-wait --set steps=100 --set save.keep_every=1 \
                   --set model.experts=64 --set tokens_per_step=16384";
+    // A job that has saved nothing gets no host whose disk is known to be too small for it.
+    workspace.run(&submit.replace("keep_every=1", "keep_every=0 --hosts 4"));
+    workspace.saves_on("kept", 4);
     workspace.run(&format!("{submit} --hosts 64"));
     wait_until("the job to fill the pool", || {
         workspace.ask("status kept")["reason"].as_str().is_some_and(|it| it.contains("waits for disk space"))
