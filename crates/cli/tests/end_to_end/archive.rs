@@ -267,7 +267,7 @@ fn a_job_that_has_lost_some_history_is_archived_restored_and_forked_with_that_ga
     for request in [
         "restore holed --id again",
         "fork holed --id whole --no-wait",
-        "fork holed --id cut --step 6 --no-wait",
+        "fork holed --id cut --step 6 --no-wait --skip-damaged",
     ] {
         assert_eq!(workspace.ask(request)["id"], workspace.ask(request)["id"]);
     }
