@@ -24,8 +24,10 @@ A flag would have needed every caller to look, among them the replay of Muon's u
 | The thread was in | Flips | Wrong step saved |
 |---|---|---|
 | The integer kernel, before | 95 | 24 |
-| The integer kernel | 314 | 0 |
-| Other vector arithmetic, which includes packing | 184 | 6 |
+| The integer kernel | 428 | 0 |
+| Other vector arithmetic, which includes packing | 250 | 9 |
+
+Of the last 114 flips in the kernel, for which we counted that, 67 had the step repeated.
 
 We expected every flipped bit of a packed factor to be caught, and the first test found one that was not, in the padding of a block. Errors can cancel. In Winograd's form, a flipped sign adds 2^15 for some rows and subtracts it for others,
 and beside padding those terms all have one size.
@@ -49,6 +51,8 @@ In the first build the compiler kept the loop over a tile's rows, and moved all 
 |---|---|---|---|---|
 | tide | 0.583 and 0.635 s | 0.610 and 0.635 s | 4.6% | 3.6, 2.7 and 3.8% |
 | ocean | 1.523 and 1.883 s | 1.527 and 1.756 s | 0.3% | 1.4, 0.4 and 4.6% |
+
+With `TRIMTAB_SIMD=avx2`, the shared core gave 4.1, 4.8 and 4.5% for tide, and 5.0, 4.0 and 3.6% for ocean.
 
 ## Marks
 

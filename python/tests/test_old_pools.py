@@ -16,6 +16,8 @@ from trimtab._program import find_program
 
 # A job of other arithmetic never resumes, and goes on as a fork.
 HAS_TODAYS_ARITHMETIC = {"4fcd48e": False, "14289529": True}
+# These go on only with `torch.allow_weaker_guard`.
+NEEDS_CONSENT = {("4fcd48e", "torch")}
 # What CHANGELOG.md asks of the first start.
 UPGRADE_FLAGS = {"4fcd48e": [], "14289529": []}
 
@@ -96,6 +98,12 @@ def assert_resumes(pool, release, answers, job):
         pool("resume", job)
         pool.stop_after(job, len(digests))
         assert pool.digests_until(job, len(digests)) == digests
+    elif (release, job) in NEEDS_CONSENT:
+        pool("resume", job)
+        status = pool.await_status(job, lambda status: status["state"] == "failed")
+        assert (
+            "allow_weaker_guard" in status["reason"] and status["digest"] == answers["views"][job]["digest"]
+        )
     elif not HAS_TODAYS_ARITHMETIC[release]:
         pool("resume", job)
         status = pool.await_status(job, lambda status: "trimtab fork" in (status.get("reason") or ""))
@@ -104,7 +112,7 @@ def assert_resumes(pool, release, answers, job):
 
 
 def assert_forks(pool, release, answers, job):
-    needs_consent = (release, job) == ("4fcd48e", "torch")
+    needs_consent = (release, job) in NEEDS_CONSENT
     fork = pool.fork(job, *["--set=torch.allow_weaker_guard=true"] * needs_consent)
     records = pool("steps", fork)
     assert len(records) == KEPT_STEP + FURTHER_STEPS
