@@ -312,7 +312,7 @@ mod tests {
         let first = queue.begin().unwrap();
         tokio::time::advance(SECOND).await;
         queue.end(&first, &[], false, Instant::now());
-        queue.add(shards("j", 7..8, ["a", "b"], Urgency::EarlierStep), Instant::now());
+        queue.add(shards("j", 7..8, ["c", "b"], Urgency::EarlierStep), Instant::now());
         queue.replace(late, then, Instant::now());
         assert!(begin_all(&mut queue).iter().map(|it| it.repair.files[0].step).eq([1, 7]));
     }
@@ -324,9 +324,8 @@ mod tests {
             let lacking =
                 [0..1, second..second + 1].map(|it| shards("j", it, ["a", "b"], Urgency::NewestStep));
             queue.replace(lacking.into_iter().flatten().collect(), Instant::now(), Instant::now());
-            let begun = begin_all(&mut queue);
-            assert!(begun.iter().any(|it| it.repair.files[0].step == second));
-            for running in begun {
+            assert!(queue.has_pressing_work(), "the file that has not failed is held back too");
+            while let Some(running) = queue.begin() {
                 let fails = running.repair.files[0].step == 0;
                 tried_at.extend(fails.then_some(second));
                 queue.end(&running, &[], fails, Instant::now());
