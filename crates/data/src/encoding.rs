@@ -29,9 +29,11 @@ impl Encoding {
     }
 
     pub fn encode(self, stored: &[u32], bytes: &mut Vec<u8>) {
-        for value in stored {
-            assert!((*value as usize) < self.values, "token {value} is outside the vocabulary");
-            bytes.extend_from_slice(&value.to_le_bytes()[..self.token_bytes()]);
+        assert!(self.holds(stored), "a token is outside the vocabulary");
+        match self.token_bytes() {
+            1 => bytes.extend(stored.iter().map(|&value| value as u8)),
+            2 => bytes.extend(stored.iter().flat_map(|&value| (value as u16).to_le_bytes())),
+            _ => bytes.extend(stored.iter().flat_map(|value| value.to_le_bytes())),
         }
     }
 
@@ -49,6 +51,10 @@ impl Encoding {
             2 => widen(bytes, stored, |bytes| u16::from_le_bytes(bytes).into()),
             _ => widen(bytes, stored, u32::from_le_bytes),
         }
+        self.holds(stored)
+    }
+
+    fn holds(self, stored: &[u32]) -> bool {
         (stored.iter().fold(0, |largest, value| *value.max(&largest)) as usize) < self.values
     }
 }
