@@ -195,12 +195,15 @@ fn check_is_the_corpus(
     }
     let counts = |file: &&InputFile| file.format != Format::Text || !has_side_name(file);
     let text: u64 = readable.iter().filter(counts).map(|file| file.bytes).sum();
-    let foreign = weight(unreadable.iter().filter(|file| is_among(&file.suffix().0, FOREIGN_SUFFIXES)));
+    let is_foreign = |file: &&InputFile| is_among(&file.suffix().0, FOREIGN_SUFFIXES);
+    let foreign = weight(unreadable.iter().filter(is_foreign));
     // Records or a longer text are a corpus beside any number of images or programs.
     let is_slight = text <= SIDE_FILE_BYTES_MAX && readable.iter().all(|file| file.format == Format::Text);
     let is_outweighed =
         foreign > text || (is_slight && weight(unreadable.iter()) / BINARY_PER_TEXT_MAX > text);
-    let Some(largest) = unreadable.iter().max_by_key(|file| file.bytes).filter(|_| is_outweighed) else {
+    let Some(largest) =
+        unreadable.iter().max_by_key(|file| (is_foreign(file), file.bytes)).filter(|_| is_outweighed)
+    else {
         return Ok(());
     };
     let problem = format!(
