@@ -52,6 +52,7 @@ In the first build the compiler kept the loop over a tile's rows, and moved all 
 | tide | 0.583 and 0.635 s | 0.610 and 0.635 s | 4.6% | 3.6, 2.7 and 3.8% |
 | ocean | 1.523 and 1.883 s | 1.527 and 1.756 s | 0.3% | 1.4, 0.4 and 4.6% |
 
+In nine more turns, in which tide's steps took from 0.49 to 1.19 s, the medians rose by 6% for tide and 6% for ocean. Over all eighteen, the means rose by 4.5% and 3.7%.
 With `TRIMTAB_SIMD=avx2`, the shared core gave 4.1, 4.8 and 4.5% for tide, and 5.0, 4.0 and 3.6% for ocean.
 
 ## Marks
