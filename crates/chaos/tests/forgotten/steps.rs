@@ -9,9 +9,17 @@ use super::*;
 /// Returns what lets the swap through, and that step.
 pub fn hold_a_pause(cluster: &mut Scripted<'_>) -> (impl FnOnce() + use<>, u64) {
     cluster.wait(100);
+    hold_a_pause_after(cluster, |_| ())
+}
+
+fn hold_a_pause_after(
+    cluster: &mut Scripted<'_>,
+    meanwhile: fn(&mut Scripted<'_>),
+) -> (impl FnOnce() + use<>, u64) {
     cluster.begin_request(
         |leader| async move { leader.set_desired_state(&id("job"), DesiredState::Pause).await },
     );
+    meanwhile(cluster);
     let let_through = cluster.hold_next_order("jobs/job");
     cluster.give_up_request();
     let step = cluster.committed_step().unwrap() + 1;
@@ -366,7 +374,14 @@ fn a_step_that_a_pause_cut_off_is_not_adopted_after_the_store_is_lost() {
             let record = it.record("jobs/job").unwrap();
             trimtab_chaos::nemesis::Position::of(&record).unwrap().generation > paused.generation + 1
         });
-        let (let_through, _) = hold_a_pause(cluster);
+        cluster.wait(100);
+        // The hosts stand still, so that the pause finds no finished step.
+        let (let_through, _) = hold_a_pause_after(cluster, |cluster| {
+            let hosts = Vec::from_iter(cluster.layout().hosts());
+            cluster.disrupt(&hosts, Disruption::Freeze);
+            cluster.wait(1500);
+            hosts.into_iter().for_each(|host| cluster.revive(host));
+        });
         let_through();
         assert!(order(cluster, "job", DesiredState::Pause));
         cluster.disrupt(&[4], Disruption::Kill);
