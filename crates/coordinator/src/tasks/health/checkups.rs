@@ -13,12 +13,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use trimtab_checkpoint::{HostId, JobId};
+use trimtab_checkpoint::HostId;
 use trimtab_protocol::checkup::{self, TEST_BYTES_MAX, Test};
 
 use crate::state::health::case::{Case, TEST_BYTES_MIN, WELL_FOR_MAX};
 use crate::state::health::symptoms::{Part, median};
-use crate::state::{Event, HostEntry, JobEntry, State};
+use crate::state::{Event, HostEntry, State};
 use crate::tasks::term::Term;
 
 const PAUSE: Duration = Duration::from_secs(3);
@@ -34,9 +34,6 @@ const SLACK_S: f64 = 0.03;
 const STARVED_MORE_MAX: f64 = 1.5;
 const CONTROLS_KEPT: usize = 16;
 const RESULTS_KEPT: usize = 4;
-/// A job whose saves are this far apart takes hosts back just after one, if that comes within the second time.
-const LONG_SAVES_FROM_S: f64 = 5.0;
-const SAVE_AWAITED_FOR: Duration = Duration::from_secs(30);
 
 /// Returns once the hosts of `case` have been taken back.
 pub(crate) async fn follow(term: &Arc<Term>, case: &Case) {
@@ -73,25 +70,12 @@ pub(crate) async fn follow(term: &Arc<Term>, case: &Case) {
         };
         break;
     }
-    let _ = timeout(SAVE_AWAITED_FOR, await_long_save(term, &case.job)).await;
     case.hosts.iter().for_each(|host| tracing::info!(job = %case.job, %host, "taken back: {why}"));
     if gained == Some(false) {
         term.handle(Event::NoFaster(case));
     }
     let next = if unwell_at.is_some() { WELL_FOR_AFTER_RELAPSE } else { WELL_FOR_MAX.min(2 * well_for) };
     term.handle(Event::TakenBack(case, next));
-}
-
-/// Taking hosts back ends the job's generation, which would throw away all that it has computed since its last save.
-async fn await_long_save(term: &Term, job: &JobId) {
-    let (mut progress, step) = (term.progress(), term.state().jobs[job].record.saved_step());
-    let has_unsaved_work = || {
-        let JobEntry { record, live } = &term.state().jobs[job];
-        record.saved_step() == step
-            && !live.grant.is_empty()
-            && live.health.usual_step().is_some_and(|(step_s, _)| step_s >= LONG_SAVES_FROM_S)
-    };
-    while has_unsaved_work() && progress.changed().await.is_ok() {}
 }
 
 /// The latest seconds of one test, on the hosts of the case and on healthy ones.
