@@ -728,3 +728,13 @@ Independent testers read these changes, and **accepted** each as at least as str
 | The four of `spare-index` | One damaged copy now needs no flag, and two need `--skip-damaged`. `archive init` adds the copies for an older archive. |
 | `an_archive_that_has_jobs_is_marked_before_the_pool_writes_to_it` | Servers mark nothing. `archive_marker.rs` demands that they write nothing, and replaces the expected failure of N1193. |
 | The expected failures of N1040, N1188 and N1223 | They pass. The first gives `--job-file`, and the last compares all the records that were archived. |
+
+## A planned change saves first
+
+| Tests | Change |
+|---|---|
+| `the_interval_may_change_between_pauses_kills_and_the_loss_of_the_store` | A pause may end between two intervals. The test waits for a multiple of the interval, and demands every record up to the paused step. |
+| The three that use `hold_a_pause` | They hold the pause's swap after its save. Their assertions are the same. |
+| `files_that_cannot_be_sent_hold_up_no_other_jobs_copies` | It killed both holders of a file of history that had been spread. One victim's disk is now full, so nothing spreads there. |
+| `only_due_steps_are_saved` in the audit | It allows one other step for each pause, drain or change of hosts. |
+| `job_process_dies_and_freezes`, `torch_workers_die_and_hang` | They send SIGHUP in place of SIGTERM, which those processes ignore. |
