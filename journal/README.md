@@ -76,6 +76,7 @@ when the code moves on, so their figures belong to the commits that they name, a
 
 | Entry | Decision |
 |---|---|
+| [repair-at-once](repair-at-once.md) | All holders replace a lost copy at once, ahead of training, and hosts list only their changes. |
 | [commit-and-recovery](commit-and-recovery.md) | A step commits with one compare-and-swap, and every fault starts a new generation. |
 | [gradient-log](gradient-log.md) | A large job saves gradients in most steps, and a recovery moves only what was lost. |
 | [long-histories](long-histories.md) | Old records are sealed as Parquet and spread over the hosts, so that a long job does not fill two disks. |

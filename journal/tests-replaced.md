@@ -738,3 +738,8 @@ Independent testers read these changes, and **accepted** each as at least as str
 | `files_that_cannot_be_sent_hold_up_no_other_jobs_copies` | It killed both holders of a file of history that had been spread. One victim's disk is now full, so nothing spreads there. |
 | `only_due_steps_are_saved` in the audit | It allows one other step for each pause, drain or change of hosts. |
 | `job_process_dies_and_freezes`, `torch_workers_die_and_hang` | They send SIGHUP in place of SIGTERM, which those processes ignore. |
+
+## Repair at once
+
+`the_newest_step_of_a_fast_job_is_repaired_only_if_it_will_be_kept` demanded the wait that lost jobs. `every_file_of_both_steps_is_wanted_and_what_they_share_is_as_urgent_as_the_newest` replaces it.
+`files_that_have_all_their_copies_never_leave_a_pass_unfinished` went with the deadline of a pass. Such files never enter [the queue](repair-at-once.md).

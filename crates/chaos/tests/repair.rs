@@ -140,3 +140,18 @@ fn a_job_whose_files_are_away_names_a_host_that_had_them() {
         );
     });
 }
+
+/// The next host after each of the lost one's partners is a spot host.
+#[test]
+fn the_copies_of_a_lost_stable_host_go_to_other_stable_hosts() {
+    let mut scenario = Scenario { hosts_wanted: HOSTS, spot_hosts: HOSTS - 3, ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count: HOSTS, racks: HOSTS, copies: 2, ..scenario.layout };
+    SIMULATOR.run_script(0, &scenario, &[], |cluster| {
+        save_up_to(cluster, 3);
+        assert!(cluster.order(Order::Pause, 30_000));
+        cluster.wait(3000);
+        let lost = destroy(cluster, 1, 2);
+        cluster.wait(3000);
+        assert!(!lost.is_empty() && lost.is_subset(&(&state_on(cluster, 0) | &state_on(cluster, 2))));
+    });
+}
