@@ -390,19 +390,34 @@ unsafe fn add_words<M: Multiplier, const VECTORS: usize, const ROW_STEP: usize, 
             let at = word * PANEL + j * LANES;
             b[j] = [load(right, at), load(right, at + HALF * PANEL)];
         }
-        for i in 0..ROWS {
-            let at = i * ROW_STEP + word * WORD_STEP;
-            let a = [splat(left, at), splat(left, at + HALF * WORD_STEP)];
-            for j in 0..VECTORS {
-                sums[i][j] = match i < M::CROSSED_ROWS {
-                    true => M::add_crossed(sums[i][j], a, b[j]),
-                    false => M::add(M::add(sums[i][j], a[0], b[j][0]), a[1], b[j][1]),
-                };
-            }
-        }
+        // Unrolled by hand, since the compiler would keep a loop over the rows that are not crossed, with their sums in memory.
+        let left = left.add(word * WORD_STEP);
+        add_row::<M, VECTORS, WORD_STEP, 0>(sums, left, b);
+        add_row::<M, VECTORS, WORD_STEP, 1>(sums, left.add(ROW_STEP), b);
+        add_row::<M, VECTORS, WORD_STEP, 2>(sums, left.add(2 * ROW_STEP), b);
+        add_row::<M, VECTORS, WORD_STEP, 3>(sums, left.add(3 * ROW_STEP), b);
     }
     // AVX2 has no register to spare for starting the next word's loads early.
     std::hint::black_box(());
+}
+
+/// # Safety
+///
+/// `left` holds the row's word, and the one `HALF` words later.
+#[inline(always)]
+unsafe fn add_row<M: Multiplier, const VECTORS: usize, const WORD_STEP: usize, const ROW: usize>(
+    sums: &mut [[M::V; VECTORS]; ROWS],
+    left: *const f32,
+    b: [[M::V; 2]; VECTORS],
+) {
+    // SAFETY: the caller's promise.
+    let a = unsafe { [splat(left, 0), splat(left, HALF * WORD_STEP)] };
+    for j in 0..VECTORS {
+        sums[ROW][j] = match ROW < M::CROSSED_ROWS {
+            true => M::add_crossed(sums[ROW][j], a, b[j]),
+            false => M::add(M::add(sums[ROW][j], a[0], b[j][0]), a[1], b[j][1]),
+        };
+    }
 }
 
 /// # Safety
