@@ -37,7 +37,16 @@ pub enum Role {
 }
 
 /// Runs for election and leads whenever it wins, until the future is dropped. Hosts connect to `acceptor`.
-pub async fn serve(config: CoordinatorConfig, mut acceptor: Acceptor, role: watch::Sender<Role>) {
+#[inline(never)] // Like the box, this keeps callers from compiling the future again.
+pub fn serve(
+    config: CoordinatorConfig,
+    acceptor: Acceptor,
+    role: watch::Sender<Role>,
+) -> futures::future::BoxFuture<'static, ()> {
+    Box::pin(run(config, acceptor, role))
+}
+
+async fn run(config: CoordinatorConfig, mut acceptor: Acceptor, role: watch::Sender<Role>) {
     let (config, memory) = (Arc::new(config), Memory::default());
     for round in 0_u64.. {
         let term_id = u128::from(config.nonce) << 64 | u128::from(round);

@@ -132,7 +132,14 @@ fn death_by(status: ExitStatus) -> Death {
 }
 
 /// In the child: works for the host until that hangs up. `prepare` applies the settings to the process.
-pub async fn serve_parent(prepare: impl FnOnce(&Settings) -> Machine) -> io::Result<()> {
+#[inline(never)] // Like the box, this keeps callers from compiling the future again.
+pub fn serve_parent(
+    prepare: fn(&Settings) -> Machine,
+) -> futures::future::LocalBoxFuture<'static, io::Result<()>> {
+    Box::pin(work_for_parent(prepare))
+}
+
+async fn work_for_parent(prepare: fn(&Settings) -> Machine) -> io::Result<()> {
     let stream = UnixStream::from_std(net::UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?))?;
     let datagrams =
         UnixDatagram::from_std(net::UnixDatagram::from(io::stdout().as_fd().try_clone_to_owned()?))?;

@@ -131,7 +131,15 @@ impl Server {
 }
 
 /// Serves the API until the future is dropped. It returns only if it cannot start.
-pub async fn serve(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(), ServeError> {
+#[inline(never)] // Like the box, this keeps callers from compiling the future again.
+pub fn serve(
+    config: ApiConfig,
+    role: watch::Receiver<Role>,
+) -> futures::future::BoxFuture<'static, Result<(), ServeError>> {
+    Box::pin(run(config, role))
+}
+
+async fn run(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(), ServeError> {
     let is_on_loopback = config.listen.ip().is_loopback();
     if !is_on_loopback && config.tls.is_none() {
         let address = config.listen;
