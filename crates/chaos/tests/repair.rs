@@ -155,3 +155,24 @@ fn the_copies_of_a_lost_stable_host_go_to_other_stable_hosts() {
         assert!(!lost.is_empty() && lost.is_subset(&(&state_on(cluster, 0) | &state_on(cluster, 2))));
     });
 }
+
+#[test]
+fn a_second_loss_before_the_next_save_is_timed_and_named_by_itself() {
+    run(8, |cluster| {
+        let (step, mut longest_s) = (cluster.committed_step().unwrap(), 0.0_f64);
+        for host in [1, 2] {
+            let (struck_at_s, cause) = (cluster.now_s(), format!("host h{host} was lost"));
+            destroy(cluster, host, 1);
+            let serving_s =
+                |it: &Scripted<'_>| it.job("job")?.recovering.filter(|it| it.cause == cause)?.serving_seconds;
+            cluster.wait_until("experts serve", |it| {
+                serving_s(it).is_some() || it.committed_step() > Some(step)
+            });
+            let seconds = serving_s(cluster).expect("the status names this loss");
+            assert!((seconds - (cluster.now_s() - struck_at_s)).abs() < 2.0, "{seconds}");
+            longest_s = longest_s.max(seconds);
+        }
+        cluster.wait_until("it recovers", |it| !it.job("job").unwrap().recoveries.is_empty());
+        assert_eq!(cluster.job("job").unwrap().recoveries[0].serving_seconds, Some(longest_s));
+    });
+}

@@ -304,7 +304,7 @@ impl Copies {
     }
 }
 
-/// The first thing that has gone wrong since a job's last saved step.
+/// The first thing that has gone wrong since a job's last saved step, or since its experts last served again.
 #[derive(Clone)]
 pub(crate) struct Interruption {
     pub cause: String,
@@ -315,11 +315,20 @@ pub(crate) struct Interruption {
     pub handed_over: Option<(u64, Instant)>,
     /// From then until every expert had processed tokens again, once that is so.
     pub serving_seconds: Option<f64>,
+    /// The first since that step if this is a later one, with the longest `serving_seconds` of all before this.
+    pub first: Option<Box<Self>>,
 }
 
 impl Interruption {
     pub fn now(cause: String) -> Self {
-        Self { cause, began_at: Instant::now(), is_undated: false, handed_over: None, serving_seconds: None }
+        Self {
+            cause,
+            began_at: Instant::now(),
+            is_undated: false,
+            handed_over: None,
+            serving_seconds: None,
+            first: None,
+        }
     }
 
     /// A store that went back may hand over an interruption that ended long ago, and the job then has a later `saved_step`.

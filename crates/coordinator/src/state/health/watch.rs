@@ -22,7 +22,7 @@ use crate::state::health::symptoms::{self, Part, Reading, SlowAlike};
 use crate::state::health::vitals::Work;
 use crate::state::health::{loading, outside_holders, spare_disks};
 use crate::state::jobs::suitability::{can_do_without, spare_trainers};
-use crate::state::{HostEntry, Interruption, JobEntry, Order, State, Task};
+use crate::state::{HostEntry, JobEntry, Order, State, Task};
 
 /// Regrouping costs this much, and the time to move a host's state at this rate, or else one step.
 const REGROUP_MIN_S: f64 = 4.0;
@@ -397,7 +397,7 @@ pub(super) fn open_case(state: &mut State, case: Case, now: Instant) {
     let cause = format!("host {} was left out, because {}", case.hosts[0], case.why);
     let live = &mut state.job(&case.job).live;
     let began_at = live.health.served_until().unwrap_or(now);
-    live.interruption.get_or_insert(Interruption { began_at, ..Interruption::now(cause) });
+    live.note_fault(cause, began_at);
     live.health.suspects.retain(|id, _| !case.hosts.contains(id));
     state.order([Order::Announce, Order::Start(Task::Checkups(case))]);
 }

@@ -19,7 +19,7 @@ use crate::state::jobs::generation::{Ending, Generation};
 use crate::state::jobs::hung_data::Occasion;
 use crate::state::jobs::recoveries::{self, push_bounded};
 use crate::state::jobs::{full_disks, own_code, suitability};
-use crate::state::{Duty, Interruption, JobEntry, Live, Order, State, health};
+use crate::state::{Duty, JobEntry, Live, Order, State, health};
 
 /// A job is called stalled once this many generations in a row have failed without saving a step.
 const STALLED_AFTER_GENERATIONS: u32 = 3;
@@ -113,8 +113,7 @@ impl State {
         tracing::warn!(%job, "the generation ended: {cause}");
         let live = &mut self.job(job).live;
         live.failures += 1;
-        let first = || Interruption { began_at, ..Interruption::now(cause.clone()) };
-        live.interruption.get_or_insert_with(first).serving_seconds = None;
+        live.note_fault(cause.clone(), began_at);
         if is_fatal {
             return self.order([Order::Next(Duty::Fail(cause))]);
         }

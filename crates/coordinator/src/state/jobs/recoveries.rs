@@ -3,9 +3,11 @@
 //! Invariants:
 //! - The cost is the time between two saved steps, as their own records give it. It so includes the time taken to
 //!   notice the fault, and does not depend on which server led.
+//! - The time without experts runs from the first fault since they last served. A recovery has the longest such time.
 //! - The newest recoveries are part of the job's record, and are written by the swap that commits the step after them.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
@@ -14,7 +16,7 @@ use trimtab_protocol::GenerationId;
 
 use crate::record::Recovery;
 use crate::state::jobs::generation::Ending;
-use crate::state::{Interruption, JobEntry, State};
+use crate::state::{Interruption, JobEntry, Live, State};
 
 /// Every commit writes these again, so the store keeps fewer than a leader does.
 pub(crate) const STORED_MAX: usize = 8;
@@ -25,11 +27,34 @@ impl Interruption {
     pub fn ended_by(self, record: &StepRecord, previous_saved_at: Option<f64>, hosts: usize) -> Recovery {
         // The two times may come from different hosts' clocks.
         let gap = previous_saved_at.map(|before| (record.saved_at - before).max(0.0));
-        let seconds = gap.unwrap_or_else(|| self.began_at.elapsed().as_secs_f64());
         // The commit may overtake a host's report.
-        let serving_seconds = self.serving_seconds.or(Some(self.began_at.elapsed().as_secs_f64()));
-        let (step, at) = (record.step, record.saved_at);
-        Recovery { step, at, cause: self.cause, seconds, serving_seconds, hosts }
+        let serving_seconds = self.serving_seconds.unwrap_or_else(|| self.began_at.elapsed().as_secs_f64());
+        let Self { cause, began_at, serving_seconds, .. } = self.into_first(serving_seconds);
+        let seconds = gap.unwrap_or_else(|| began_at.elapsed().as_secs_f64());
+        Recovery { step: record.step, at: record.saved_at, cause, seconds, serving_seconds, hosts }
+    }
+
+    /// The first since the saved step, once the experts have served so many seconds after this one.
+    fn into_first(mut self, serving_seconds: f64) -> Self {
+        let first = self.first.take().map_or(self, |first| *first);
+        Self { serving_seconds: Some(serving_seconds.max(first.serving_seconds.unwrap_or(0.0))), ..first }
+    }
+}
+
+impl Live {
+    /// Notes a fault, unless the experts are still waiting after an earlier one.
+    pub fn note_fault(&mut self, cause: String, began_at: Instant) {
+        let mut next = Interruption { began_at, ..Interruption::now(cause) };
+        if let Some(last) = self.interruption.take() {
+            match last.serving_seconds {
+                None => next = last,
+                Some(seconds) => {
+                    next.began_at = began_at.max(last.began_at + Duration::from_secs_f64(seconds));
+                    next.first = Some(last.into_first(seconds).into());
+                }
+            }
+        }
+        self.interruption = Some(next);
     }
 }
 
@@ -66,7 +91,9 @@ impl State {
 
     /// Every expert has processed tokens in the job's present generation.
     pub fn note_serving(&mut self, job: &JobId) {
-        if let Some(interruption) = &mut self.job(job).live.interruption {
+        if let Some(interruption @ Interruption { serving_seconds: None, .. }) =
+            &mut self.job(job).live.interruption
+        {
             let seconds = interruption.began_at.elapsed().as_secs_f64();
             interruption.serving_seconds = Some(seconds);
             tracing::info!(%job, "every expert has processed tokens again, {seconds:.1} s after the fault");

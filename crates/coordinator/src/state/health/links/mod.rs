@@ -22,7 +22,7 @@ use trimtab_protocol::Assignment;
 
 use crate::state::health::links::cover::Cover;
 use crate::state::health::links::round::ProbeRound;
-use crate::state::{Interruption, Order, State};
+use crate::state::{Order, State};
 
 /// What a round of probes has shown. The cover has the hosts to leave out.
 pub(crate) enum Finding<'a> {
@@ -53,7 +53,7 @@ pub(crate) fn note(state: &mut State, finding: Finding<'_>) {
         Finding::Overdue(job, cause, round, cover) => {
             let live = &mut state.job(job).live;
             let began_at = live.health.served_until().unwrap_or_else(Instant::now);
-            live.interruption.get_or_insert(Interruption { began_at, ..Interruption::now(cause) });
+            live.note_fault(cause, began_at);
             penalize(state, round, cover, &[]);
         }
         Finding::Healed(id, peers) => {
