@@ -151,7 +151,11 @@ impl Driver<'_> {
                 Report::Prepared { manifest, records_json } => match self.parse_newest(&records_json).await {
                     Ok(records) => {
                         if !self.commit(generation, manifest, records, records_json).await? {
-                            return Ok(Ending::Dismissed);
+                            // The commit may lack a witness because that host was lost.
+                            return Ok(match generation.reason_to_end(&self.term.state()) {
+                                Some(lost @ Ending::Lost(_)) => lost,
+                                _ => Ending::Dismissed,
+                            });
                         }
                     }
                     Err(error) => return Ok(Ending::Faults(vec![(host, Fault::Refused(error))])),
