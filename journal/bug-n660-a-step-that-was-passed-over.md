@@ -24,4 +24,4 @@ and unsaved files stay while fewer than two disks take it. A job that waits comp
 The fix also caused a stall, which has since been fixed: while fewer than two disks took a revision, a new leader gave no status and no export for a job with files of an unsaved step ([N663](bug-n663-no-status-on-full-disks-after-a-restart.md)).
 
 **After a lapse.** A job that was already shown and had no hosts was at first fenced by the next repair pass, and not hidden until then. It is now hidden from the end of the lapse until a pass that began its fences later has tried them.
-The test is `a_job_that_waits_for_hosts_is_fenced_again_before_it_is_shown_after_a_lapse`.
+The test is `after_a_lapse_a_job_without_hosts_is_hidden_until_a_later_pass_has_fenced_it`, on the state alone. Two scripts for the simulator passed without the fix too, so the loss itself has never been shown.

@@ -879,32 +879,6 @@ fn a_step_that_another_leader_adopted_during_a_lapse_is_fenced_before_it_is_give
     });
 }
 
-/// Another leader may have adopted the next step during the lapse, in a store that has forgotten it.
-#[test]
-fn a_job_that_waits_for_hosts_is_fenced_again_before_it_is_shown_after_a_lapse() {
-    run_on(6, 6, &["min_hosts=6"], |cluster| {
-        let leader = cluster.leader();
-        let standbys = cluster.layout().servers().filter(|server| *server != leader);
-        cluster.disrupt(&Vec::from_iter(standbys.chain([0, 1])), Disruption::Kill);
-        cluster.wait(WATCH_MS);
-        let unsaved = File::new(id("job"), cluster.committed_step().unwrap() + 1, 1, Kind::Shard, "".into());
-        let mut files = cluster.files(1);
-        files.insert(unsaved.id().to_string(), unsaved.bytes().clone());
-        cluster.replace_files(1, files);
-        cluster.revive(1);
-        cluster.wait(WATCH_MS);
-        let before = cluster.job("job").unwrap().generation;
-        cluster.disrupt(&[leader], Disruption::Freeze);
-        cluster.wait(5000);
-        cluster.revive(leader);
-        let shown = cluster.ask(WATCH_MS, |leader| async move {
-            let view = leader.status(&id("job"))?;
-            leader.confirm().await.map(|()| view.generation)
-        });
-        assert!(shown > Some(before), "it is shown with the generation {shown:?}");
-    });
-}
-
 /// N662. The repair pass that takes a step back began with that step, whose manifest no host has.
 #[test]
 fn a_step_that_is_taken_back_is_never_called_lost() {

@@ -53,9 +53,7 @@ impl Leader {
     pub async fn submit(&self, id: &JobId, user: &str, job: Job) -> Result<JobView, LeaderError> {
         let job = Arc::new(job);
         self.check_may_change(id)?;
-        if self.reclaim(id, user, &job).await? {
-            return self.job(id);
-        }
+        self.reclaim(id, user, &job).await?;
         let id = &self.unspent_uid(id)?;
         let (copies, hosts) = (job.spec.save.copies, self.term.known_hosts());
         self.change(id, Subject::JobFile, |record| {

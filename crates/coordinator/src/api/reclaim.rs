@@ -14,7 +14,7 @@ use crate::error::LeaderError;
 use crate::inventory::Inventory;
 use crate::record::{DesiredState, Saved, Submission};
 use crate::tasks::jobs::loadable::read_manifest;
-use crate::tasks::jobs::submissions::{newest_manifest, take_up};
+use crate::tasks::jobs::submissions::newest_manifest;
 
 const PROBE_IS_LOST: &str = "its steps were saved without the probe that it began with, so further steps could have other bits \
                              than they would have had; `trimtab fork` goes on as a new job";
@@ -31,10 +31,11 @@ impl Leader {
         Some(newest_manifest(id, &self.term.inventory(Some(id)).await).await?.1.fingerprint)
     }
 
-    /// Says whether `job` has become the record of such steps. The repairer then moves it to the newest.
-    pub(super) async fn reclaim(&self, id: &JobId, user: &str, job: &Arc<Job>) -> Result<bool, LeaderError> {
+    /// Succeeds only if there are no such steps. If they are those of `job`, this puts its submission beside them. Only the
+    /// repairer may make a record of that, since a pass which is under way would take a new record for current.
+    pub(super) async fn reclaim(&self, id: &JobId, user: &str, job: &Arc<Job>) -> Result<(), LeaderError> {
         if !self.has_steps_without_a_job(id) {
-            return Ok(false);
+            return Ok(());
         }
         let inventory = self.term.inventory(Some(id)).await;
         let wait = |why: String| {
@@ -71,9 +72,9 @@ impl Leader {
                 (version + 1, DesiredState::Fail(PROBE_IS_LOST.into()));
         }
         self.in_sequence(Subject::JobFile(id.clone()), || true, || ())?;
-        take_up(&self.term, id, submission, false).await?;
+        self.import_file(&submission.to_file(id), 1).await?;
         self.term.repair.notify_one();
-        Ok(true)
+        Err(LeaderError::Unavailable(format!("job {id} is being rebuilt from its steps; ask again")))
     }
 }
 

@@ -239,3 +239,17 @@ fn a_repair_pass_does_not_call_a_host_drained_that_was_back_in_the_pool_for_a_pa
     }
     assert!(state.hosts[&a].drained);
 }
+
+/// Another leader may have adopted the next step during the lapse, in a store that has forgotten it.
+#[test]
+fn after_a_lapse_a_job_without_hosts_is_hidden_until_a_later_pass_has_fenced_it() {
+    use crate::state::register::Change::{FencesBegin, FencesTried, LapsesCleared};
+
+    let state = &mut pool();
+    let is_shown_after =
+        [FencesBegin, LapsesCleared(1), FencesTried, FencesBegin, FencesTried].map(|change| {
+            state.handle(Event::Register(change));
+            state.jobs[&job()].live.is_witnessed()
+        });
+    assert_eq!(is_shown_after, [true, false, false, false, true]);
+}

@@ -406,7 +406,6 @@ async fn a_host_is_not_drained_while_nobody_knows_which_of_its_files_matter() {
 async fn a_job_never_takes_up_the_steps_of_another_that_had_its_id() {
     let mut cluster = Cluster::new();
     let (_, before) = cluster.train().await;
-    // As after a restore from the archive that was cut short: files, but no submission and no record.
     let forget_the_job = async |cluster: &mut Cluster| {
         cluster.start_without_store(&[]).await;
         let files = (0..4).flat_map(|host| cluster.files(host));
@@ -417,11 +416,13 @@ async fn a_job_never_takes_up_the_steps_of_another_that_had_its_id() {
     };
 
     let leader = forget_the_job(&mut cluster).await;
+    until(async || leader.status(&id()).is_ok()).await;
     let refusal = leader.submit(&id(), "ada", cluster.job(1)).await.unwrap_err();
     assert!(refusal.to_string().contains("another job"), "{refusal}");
-    assert!(leader.job(&id()).is_err());
+    assert_eq!(leader.job(&id()).unwrap().submission.job, before.submission.job);
 
     let leader = forget_the_job(&mut cluster).await;
+    until(async || leader.status(&id()).is_ok()).await;
     leader.submit(&id(), "ada", (*before.submission.job).clone()).await.unwrap();
     assert_eq!(job_when(&leader, |view| view.state == JobState::Done).await.digest, before.digest);
 }

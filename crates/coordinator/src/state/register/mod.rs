@@ -267,10 +267,10 @@ impl Register {
         self.runs.get(id).map_or(self.listed.manifest(id).is_none(), has_every_order)
     }
 
-    /// Whether the job was stopped before it had committed this step. That is known even if it was lost before its run had ended.
-    pub fn was_cut_off(&self, id: &JobId, step: u64) -> bool {
+    /// The step at which the job was stopped. That is known even if it was lost before its run had ended.
+    pub fn step_of_stop(&self, id: &JobId) -> Option<u64> {
         let is_stopped = self.listed.order(id).is_some_and(|(_, wish)| *wish != DesiredState::Run);
-        is_stopped && !self.lists_a_run(id) && step > self.listed.saved_step(id)
+        (is_stopped && !self.lists_a_run(id)).then(|| self.listed.saved_step(id))
     }
 
     /// The step beyond `record` that this job may have shown to clients, if there is one.

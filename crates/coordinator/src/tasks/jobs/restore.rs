@@ -410,23 +410,23 @@ async fn newest_step<'a>(
 ) -> Newest<'a> {
     let (job, known_hosts) = (&record.submission.job, term.known_hosts());
     let (proven, copies) = (proven_step(inventory.files(id)), job.spec.save.copies);
-    let (generation, may_adopt) = {
+    let (generation, last_adoptable) = {
         let state = term.state();
         let has_every_order = state.jobs[id].live.is_current || state.register.may_adopt(id, record);
         let may_adopt = has_every_order && record.submission.stop_marker.is_none();
+        let last = if may_adopt { state.register.step_of_stop(id).unwrap_or(u64::MAX) } else { 0 };
         let newest = record.generation.max(state.register.generation(id));
         let is_behind_its_floor = state.register.floor_above(id, record).is_some();
         match state.jobs[id].live.is_current {
             // It would have a fenced step taken back again.
-            false => (newest, may_adopt),
+            false => (newest, last),
             // A step that was lost has returned. The record's fences and stops were set without it, and say nothing of it.
-            true if record.saved_step() < proven && !is_behind_its_floor => (0, true),
-            true => (record.oldest_unfenced(newest), may_adopt),
+            true if record.saved_step() < proven && !is_behind_its_floor => (0, u64::MAX),
+            true => (record.oldest_unfenced(newest), last),
         }
     };
     let candidates = adoptable(inventory.files(id), record.saved_step(), generation);
-    let may_be_committed = |step| step <= proven || may_adopt && !term.state().register.was_cut_off(id, step);
-    for candidate in candidates.into_iter().filter(|candidate| may_be_committed(candidate.step)) {
+    for candidate in candidates.into_iter().filter(|candidate| candidate.step <= proven.max(last_adoptable)) {
         let manifest = read_manifest(inventory, candidate).await.ok();
         // The job has saved steps without this one since, and must not exchange those for less.
         if candidate.generation < record.saved_position().1 && !has_every_file(candidate, inventory).await {

@@ -116,7 +116,7 @@ async fn submission_in_manifest(term: &Term, id: &JobId, inventory: &Inventory) 
 }
 
 /// Gives the record this `submission`. One that `is_foreign` replaces another job, if that has no step.
-pub(crate) async fn take_up(
+async fn take_up(
     term: &Arc<Term>,
     id: &JobId,
     submission: Submission,
