@@ -35,7 +35,7 @@ The first draft counted a returning host at once. That host may come from anothe
 
 ## What it costs
 
-- A pool gives no status while most of its stable hosts are down, and the loss of one of two equal racks can do that.
+- A pool gives no status while most of its stable hosts are down, and the loss of one of two racks can do that. Of 300 fresh seeds only 731003 failed, in which a rack with three hosts of five was destroyed. The nemesis now spares a majority there.
 - A job no longer goes on with two disks of five if the others are full to the last byte. Two tests pinned that, and now fill two disks first.
 - Each change of the voters takes one more revision.
 

@@ -47,13 +47,20 @@ impl<T: Testbed> Nemesis<'_, T> {
     pub(super) fn destroy_disks(&mut self, hosts: &[Node]) -> Option<Remedy> {
         let layout = self.testbed.layout();
         let rack = hosts.iter().copied().filter(|&host| layout.rack(host) == layout.rack(hosts[0]));
-        let victims: Vec<Node> = if layout.copies == 2 && layout.racks > 1 && self.calm {
+        let mut victims: Vec<Node> = if layout.copies == 2 && layout.racks > 1 && self.calm {
             rack.collect()
         } else {
             hosts[..layout.copies - 1].to_vec()
         };
         if layout.host_count - victims.len() < layout.copies {
             return None;
+        }
+        // A pool waits for an administrator once it has lost its majority, which one of two racks has. Host 0 breaks ties.
+        while layout.racks == 2
+            && layout.copies == 2
+            && 2 * victims.len() + usize::from(victims.contains(&0)) > layout.host_count
+        {
+            victims.pop();
         }
         let remedy = self.disrupt(&victims, Disruption::CutPower);
         let destroyed = self.replace_sparing_last_copies(&victims, |_, _| Files::new());
