@@ -140,7 +140,7 @@ fn jobs_that_reroute_pass() {
 }
 
 #[test]
-fn a_seed_replays_exactly_with_other_data_folders_and_neighbours() {
+fn a_seed_replays_exactly_in_another_simulator_and_with_other_neighbours() {
     let other = Simulator::new().unwrap();
     let hashes: Vec<u64> = (0..6).map(|seed| run(seed).trace_hash).collect();
     for seed in (0..6).rev() {
