@@ -29,6 +29,7 @@ None of the options below was built twice. They were weighed by reading the earl
 
 On S3 a rename is a copy and a delete. A delete that is not confirmed at the first attempt [may arrive later](bug-n1147-a-removal-that-arrives-late.md), so its copy stays for a day.
 One history is still not covered there: a prune stops for over a day between those two requests, a second prune clears its copy, and a pool that is behind archives that very file again before the first goes on.
+A prune therefore looks at the clock before each delete, and leaves the file if its copy is over six hours old. Each copy has its own date, where all had that of the run's start. Only a stop between that look and the request remains, which would need a conditional delete.
 
 ## Wrong guesses
 

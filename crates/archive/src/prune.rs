@@ -30,6 +30,8 @@ use crate::objects::{FILES, INDICES, PRUNED, file_path, folder_of};
 use crate::{Archive, ArchiveError, folder, history, if_intact};
 
 const LEFTOVERS_STAY: Duration = Duration::from_secs(24 * 3600);
+/// Far less than that, since another prune's clock may differ.
+const COPY_IS_RELIED_ON: Duration = Duration::from_secs(6 * 3600);
 
 /// What a prune has removed, or would remove.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -109,15 +111,23 @@ impl Archive {
         if_intact(self.objects.delete(path).await.map_err(Into::into)).map(drop)
     }
 
-    /// Gives `file` another path. Returns false if it was not there, or if a request to delete `from` may yet arrive.
-    async fn move_file(&self, file: &FileId, from: &Path, to: &Path) -> Result<bool, ArchiveError> {
+    /// Moves `file` to a path that is `dated` so. Returns false if it was not there, has stayed, or if a request to delete it may
+    /// yet arrive.
+    async fn set_aside(&self, file: &FileId, to: &Path, dated: SystemTime) -> Result<bool, ArchiveError> {
+        let from = &file_path(file);
+        // If this process was stopped, another prune may have cleared the copy, and a pool may need the file again.
+        let copy_may_be_gone = || dated.elapsed().is_ok_and(|age| age > COPY_IS_RELIED_ON);
         let moving = async {
             if self.folder.is_some() {
                 return Ok(self.objects.rename(from, to).await.map(|()| true)?);
             }
             self.transfer(file, async { Ok(self.unhurried.copy(from, to).await?) }).await?;
+            if copy_may_be_gone() {
+                return Ok(false);
+            }
             match self.without_retries.delete(from).await {
                 Ok(()) => Ok(true),
+                Err(_) if copy_may_be_gone() => Ok(false),
                 Err(_) => self.remove(from).await.map(|()| false),
             }
         };
@@ -157,12 +167,12 @@ impl Pruner<'_> {
         for path in Vec::from_iter(going.indices.iter().flat_map(|name| &catalog.indices[name])) {
             self.archive.remove(path).await?;
         }
-        let run = self.fresh_folder()?;
+        let run = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
         for file in spent {
-            let from = file_path(file);
-            let aside = run.clone().join(from.parts().next_back().expect("it has a name"));
+            let now = SystemTime::now();
+            let aside = path_aside(file, now, run);
             // Otherwise the copy stays for a later prune, by when no request is on its way any more.
-            if self.archive.move_file(file, &from, &aside).await? {
+            if self.archive.set_aside(file, &aside, now).await? {
                 set_aside.push((file.clone(), aside));
             }
         }
@@ -279,13 +289,6 @@ impl Pruner<'_> {
         self.now.duration_since(time).is_ok_and(|age| age >= LEFTOVERS_STAY)
     }
 
-    /// Its name has the time, since a file that is renamed keeps its own.
-    fn fresh_folder(&self) -> Result<Path, ArchiveError> {
-        let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        let random = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
-        Ok(folder_of(self.id).join(PRUNED).join(format!("{seconds}-{random:016x}")))
-    }
-
     fn left_by_other_prunes(&self, catalog: &Catalog) -> Vec<(FileId, Path)> {
         let set_aside_at = |path: &Path| {
             let run = path.prefix_match(&folder_of(self.id).join(PRUNED))?.next()?;
@@ -310,6 +313,13 @@ impl Pruner<'_> {
         let old = files.filter(|(_, found)| found.modified().is_ok_and(|time| self.is_old(time)));
         old.map(|(path, found)| (path, found.len())).collect()
     }
+}
+
+/// Its folder's name has the time, since a file that is renamed keeps its own.
+fn path_aside(file: &FileId, now: SystemTime, run: u64) -> Path {
+    let seconds = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+    let folder = folder_of(&file.job).join(PRUNED).join(format!("{seconds}-{run:016x}"));
+    folder.join(file_path(file).parts().next_back().expect("it has a name"))
 }
 
 /// The manifests of the steps that `entry` keeps, and of its own if its job had ended there.
@@ -348,5 +358,26 @@ impl Given {
             self.steps.extend(lasting);
         }
         gives_more
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use trimtab_checkpoint::files::{File, Kind};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_prune_that_was_stopped_for_a_day_after_its_copy_leaves_the_file_in_place() {
+        for (stopped_for, stays) in [(Duration::ZERO, false), (LEFTOVERS_STAY, true)] {
+            let archive = Archive::on("memory", InMemory::new());
+            let file = File::new("j".parse().unwrap(), 1, 1, Kind::Shard, "weights".into());
+            let (id, dated) = (file.id(), SystemTime::now() - stopped_for);
+            archive.write(id, file.bytes().clone()).await.unwrap();
+            assert_eq!(archive.set_aside(id, &path_aside(id, dated, 0), dated).await.unwrap(), !stays);
+            assert_eq!(archive.catalog(&id.job).await.unwrap().files.contains_key(id), stays);
+            assert!(archive.read(id).await.is_ok());
+        }
     }
 }
