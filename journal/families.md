@@ -34,7 +34,7 @@ CI takes two of the six, and `TRIMTAB_RANDOM_MODELS` asks for more. Two things f
 - **Ties.** Two of 14 runs agreed to 3e-5 for some steps, and were then off by 1e-2. Each time exactly one token differed, and its two candidates' logits were 2e-5 apart.
   The reference now takes our choice where the scores are within 1e-4.
 - **Drift.** Two of 42 runs passed a fixed tolerance of 1e-4 in their last steps. We guessed that AdamW's epsilon magnified rounding, but a ten times larger one only delayed it.
-  A control showed that the tolerance was wrong, and it now grows from 1e-4 at step 2 to 5e-4 at step 10. These are the logits' distances from transformers in float64:
+  A control showed that the tolerance was wrong, and it now grows from 1e-4 at step 7 to 2.5e-4 at step 10, and is 5e-4 for the export. These are the logits' distances from transformers in float64:
 
 | Step | Mixtral: transformers in float32 | Ours | ERNIE: transformers in float32 | Ours |
 |---|---|---|---|---|

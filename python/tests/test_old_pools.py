@@ -1,6 +1,7 @@
 """The pools that earlier releases stored open whole. make_old_pool.py says what is in them."""
 
 import json
+import os
 import shutil
 import subprocess
 import tempfile
@@ -203,3 +204,29 @@ def test_steps_that_hold_no_job_file_get_their_job_back_when_it_is_submitted_aga
         # Its probe is lost, and with it the promise of equal bits.
         status = pool("status", "torch")[0]
         assert status["state"] == "failed" and "trimtab fork" in status["reason"]
+
+
+@pytest.mark.parametrize(
+    "lost, refusal", [([], "that job is "), (["*.register", "*.jobs"], "does not know who owned it")]
+)
+def test_no_other_user_gets_steps_that_hold_no_job_file(lost, refusal, tmp_path):
+    pool, answers = unpack("14289529", tmp_path)
+    lose_the_store(tmp_path)
+    for pattern in ["paused.*.card", *lost]:
+        for file in tmp_path.glob(f"cluster/hosts/*/{pattern}"):
+            file.unlink()
+    submit = ["submit", write_job("paused", tmp_path, home_of("14289529")), "--no-wait"]
+    with pool:
+        url = json.loads((tmp_path / "cluster/cluster.json").read_text())["url"]
+        env = os.environ | {"TRIMTAB_URL": url, "TRIMTAB_TOKEN": pool("user", "add", "bob")[0]["token"]}
+
+        def as_bob(*words):
+            command = [pool.program, *map(str, words)]
+            return subprocess.run(command, check=False, capture_output=True, text=True, timeout=300, env=env)
+
+        own = as_bob(*submit[:2], "--id=own", "--set=steps=1")
+        assert own.returncode == 0, own.stderr
+        for words in submit, ["fork", "own", "--no-wait"]:
+            assert refusal in as_bob(*words, "--id=paused").stderr
+        pool(*submit, "--id=paused")
+        assert pool("status", "paused")[0]["saved_step"] >= answers["views"]["paused"]["saved_step"]

@@ -232,7 +232,7 @@ def check_training_from(base, oracle, folder, steps):
         optimizer.param_groups[0]["lr"] = LR * min(step / STEPS, 1)
         optimizer.step()
         # Rounding adds up. By step 10, transformers itself is up to 7.5e-5 from its own run in float64.
-        tolerance = TOLERANCE * step / 2
+        tolerance = TOLERANCE * max(1, (step - 5) / 2)
         if before:
             assert_close(f"logits of step {step}", before.next_logits["logits"], logits, tolerance)
         assert_close(f"loss of step {step}", after.record["loss"], loss, 1e-5)
@@ -240,6 +240,8 @@ def check_training_from(base, oracle, folder, steps):
     ours = after.load()
     for name, weight in model.state_dict().items():
         assert_close(f"change of {name}", ours.state_dict()[name] - start[name], weight - start[name], 1e-3)
+    # Both have just trained on this batch, which magnifies their difference.
+    tolerance = TOLERANCE * steps / 2
     assert_close("logits of the export", ours(after.batch).logits, model(after.batch).logits, tolerance)
 
 

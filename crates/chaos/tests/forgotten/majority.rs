@@ -38,9 +38,13 @@ fn two_old_disks_do_not_answer_for_a_pool_that_was_mostly_down_at_the_time_of_th
 
 #[test]
 fn a_host_that_missed_the_growth_of_its_pool_does_not_answer_for_it() {
+    [2, 3].into_iter().for_each(miss_the_growth_from);
+}
+
+fn miss_the_growth_from(hosts: usize) {
     run(2, &[], |cluster| {
-        cluster.disrupt(&[2, 3, 4], Disruption::Kill);
-        for host in 2..HOSTS {
+        cluster.disrupt(&Vec::from_iter(hosts..HOSTS), Disruption::Kill);
+        for host in hosts..HOSTS {
             let forget = move |leader: Leader| async move { leader.forget(&host_id(host)).await };
             assert!(cluster.ask(LIMIT_MS, forget).is_some());
         }
@@ -51,6 +55,7 @@ fn a_host_that_missed_the_growth_of_its_pool_does_not_answer_for_it() {
         start_all_but(cluster, &[0]);
         cluster.wait(WATCH_MS);
         let is_confirmed = order(cluster, "job", DesiredState::Cancel);
+        assert_eq!(is_confirmed, hosts > 2, "only a pool of two needs every host");
         crash(cluster, backup);
         start_all_but(cluster, &[1, 2, 3, 4]);
         let state = status(cluster, "job").map(|it| it.unwrap().state);

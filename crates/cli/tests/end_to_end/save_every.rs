@@ -1,5 +1,6 @@
 //! `save.every` changes when steps become visible, and nothing else.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use serde_json::Value;
@@ -48,7 +49,20 @@ fn the_interval_may_change_between_pauses_kills_and_the_loss_of_the_store() {
                 workspace.successor("pool", &victim);
             }
         }
-        wait_until("a step that the interval selects", || workspace.saved_step("long").is_multiple_of(every));
+        let mut shown = BTreeSet::new();
+        for count in [1, 2] {
+            wait_until("a step that the interval selects", || {
+                shown.insert(workspace.saved_step("long"));
+                shown.iter().filter(|step| step.is_multiple_of(every)).count() >= count
+            });
+        }
+        let records = workspace.run("steps long --dir pool");
+        let hosts = |step: u64| {
+            Vec::from_iter(records[step as usize - 1]["layers"][0]["host_load"].as_object().unwrap().keys())
+        };
+        for step in shown.into_iter().filter(|step| !step.is_multiple_of(every)) {
+            assert_ne!(hosts(step), hosts(step + 1), "step {step} was saved although no host joined");
+        }
         saved = workspace.ask("pause long")["saved_step"].as_u64().unwrap();
         assert_eq!(workspace.run("steps long --dir pool").len() as u64, saved);
     }
