@@ -83,17 +83,28 @@ def next_save(job, step):
     return next(later for later in itertools.count(step + 1) if is_due(job, later))
 
 
+def planned_changes(history, job):
+    """The steps at which `job` was paused, was preempted or got other hosts."""
+    hosts = {it["step"]: set(it["layers"][0]["host_load"]) for it in history.records(job)}
+    steps = {step for step in hosts if hosts.get(step + 1, hosts[step]) != hosts[step]}
+    for status in (it for _, it in history.statuses if it["id"] == job):
+        has_moved = status["hosts"] and set(status["hosts"]) != hosts.get(status["saved_step"])
+        if has_moved or status["state"] in ("paused", "queued"):
+            steps.add(status["saved_step"])
+    # A pause may have had one step saved, and then have been lost with its leader.
+    for call in history.calls:
+        if call["path"] == f"jobs/{job}/pause" and call["code"] in NO_ANSWER:
+            saved = {it["saved_at"]: it["step"] for it in history.records(job) if it["saved_at"] > call["sent"]}
+            steps.update([step for step in saved.values() if not is_due(job, step)][:1])
+    return steps
+
+
 def only_due_steps_are_saved(history):
-    """With `save.every`, a job is shown at no more steps between two saves than it had pauses, drains and changes of hosts."""
-    drains = sum(call["path"].endswith("/drain") for call in history.calls)
-    for job in history.jobs:
-        statuses = [status for _, status in history.statuses if status["id"] == job]
-        undue = {status["saved_step"] for status in statuses if not is_due(job, status["saved_step"])}
-        pauses = sum(call["path"] == f"jobs/{job}/pause" for call in history.calls)
-        hosts = (set(record["layers"][0]["host_load"]) for record in history.records(job))
-        moves = sum(before != after for before, after in itertools.pairwise(hosts))
-        waits = {status["saved_step"] for status in statuses if status["state"] == "queued"}
-        yield len(undue - waits) <= pauses + drains + moves, f"{job} was shown at steps {sorted(undue)}"
+    """With `save.every`, no answer shows a job at a step between two saves, unless a planned change came at that step."""
+    planned = {job: planned_changes(history, job) for job in history.jobs}
+    for _, status in history.statuses:
+        job, step = status["id"], status["saved_step"]
+        yield is_due(job, step) or step in planned[job], f"{job} was shown at step {step}"
 
 
 def nothing_confirmed_is_lost(history):

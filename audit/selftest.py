@@ -92,6 +92,14 @@ def withhold(lines, **fields):
     queue["unconfirmed"].append({**job, "state": "unconfirmed", "reason": "hosts are away", **fields})
 
 
+def show_a_skipped_step(lines):
+    """Shows a job at a step that was saved only together with the next."""
+    steps = (it["record"] for it in lines if it["kind"] == "step" and it["job"] == "lossy")
+    saved_at = {it["step"]: it["saved_at"] for it in steps}
+    skipped = max(step for step in saved_at if saved_at[step] == saved_at.get(step + 1))
+    last(lines, "call", path="jobs/lossy/cancel", code=200)["statuses"][0]["saved_step"] = skipped
+
+
 def obey_a_refused_cancel(lines):
     """Adds a job that is paused, and then shown as cancelled although its `cancel` was refused."""
     order = last(lines, "call", path="jobs/triple/cancel", code=200)
@@ -190,14 +198,7 @@ LIES = [
     ("unconfirmed_shows_nothing", lambda lines: withhold(lines, digest="0")),
 ]
 if FORKS:
-    LIES += [
-        (
-            "only_due_steps_are_saved",
-            lambda lines: add(
-                last(lines, "call", path="jobs/lossy/cancel", code=200)["statuses"][0], "saved_step", -1
-            ),
-        )
-    ]
+    LIES += [("only_due_steps_are_saved", show_a_skipped_step)]
 if REBUILDS:
     LIES += [
         ("any_one_disk_may_go", lambda lines: add(last(lines, "rebuilt", job="wide")["marks"], 0, "0")),
