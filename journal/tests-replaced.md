@@ -743,3 +743,34 @@ Independent testers read these changes, and **accepted** each as at least as str
 
 `the_newest_step_of_a_fast_job_is_repaired_only_if_it_will_be_kept` demanded the wait that lost jobs. `every_file_of_both_steps_is_wanted_and_what_they_share_is_as_urgent_as_the_newest` replaces it.
 `files_that_have_all_their_copies_never_leave_a_pass_unfinished` went with the deadline of a pass. Such files never enter [the queue](repair-at-once.md).
+
+## Verdicts on the changes since `14289529`
+
+A reviewer who wrote none of them read every change to an existing test, checker or rule of the simulator. These were **weaker than they needed to be,** and that reviewer tightened them.
+
+| Test | Its weakness | What it demands now |
+|---|---|---|
+| `only_due_steps_are_saved`, in the audit | It only counted a job's early saves against all pauses, drains and changes of hosts. It missed the lie that `selftest.py` plants. | Each such step has its own pause, preemption or change of hosts. The lie now names a step that was skipped, since the old one could be a true early save. On `fourth` the promise held in 10,253 answers, and all 35 lies were caught. |
+| `the_interval_may_change_between_pauses_kills_and_the_loss_of_the_store` | It waited for any multiple, which a job that saves every step also shows. | Up to the second multiple, any other saved step comes with a change of hosts. |
+| Three tests of who may have a lost job's steps, in `lost_data.rs` | Their jobs now come back by themselves. Nothing tested the owner of steps that hold no job file. | `test_no_other_user_gets_steps_that_hold_no_job_file` refuses a stranger's submission and fork in a stored pool, with and without the register. |
+| `a_host_that_missed_the_growth_of_its_pool_does_not_answer_for_it` | Its cancel was no longer confirmed, so it checked nothing. | A pool of two must refuse the cancel. One of three must confirm it, and never contradict it. |
+| The ten steps against transformers, which are new | The tolerance grew to 5e-4, though the control shows at most 2.2e-4. | It is 1e-4 up to step 7, and 2.5e-4 at step 10. The export keeps 5e-4. CI's 14 runs reach 8.0e-5 and 1.3e-4. |
+| `bits_that_flip_in_a_packed_factor_are_caught_on_every_path`, which is new | It allowed any one miss in 400. | That miss must be the sign of a zero in the right factor. All 15 misses in 128,000 flips were, and all on paths with Winograd's form. They remain a limit of the checksum. |
+
+All others are **accepted.** Most only follow a new name, flag or header, or turn an expected failure into a test. These needed a judgement.
+
+| Change | Why it is accepted |
+|---|---|
+| The archive's tests, above | Each writer that was stopped or killed has a successor with the same demands on the restore. Prunes get the faults that removals had. |
+| The nemesis and `the_leader_and_one_rack_may_be_lost` spare the majority of two racks. | This is **a weaker promise,** which the majority rule requires and the changelog states. The test still loses the other rack, and now also the largest of three. |
+| Three disks keep room in place of two; the known issue of slow disks has five hosts; the test of cached figures removes files in place of hosts. | Without a majority the pool would answer nothing, and with a quick one the slow disks would not be waited for. The assertions are the same or stronger. |
+| `hold_a_pause` lets commits pass. | A pause now saves first. The step after the committed one must still be durable while the pause is held. |
+| The tests of N849, N851, N858, N859, N890, N1070, N1071 and N1145 in the simulator are gone. | A restored job has its own uid, and no longer seeks a lost job's steps. `identity.rs` and `lost_data.rs` demand that both jobs stay whole. Only a submission, and no restore, is tried with a store that returns. |
+| `files_that_cannot_be_sent_hold_up_no_other_jobs_copies` fills one disk. | It kills two hosts of a job with two copies, and so was wrong whenever history had spread to both. Its faults and its limit are the same. |
+| The reserve's test starts its job before that keeps every step. | It had depended on a submission that came before the first listing. Its assertions are the same. |
+| Two scenarios send SIGHUP in place of SIGTERM. | SIGTERM is now a notice. They need a signal that kills. |
+| The simulator's data has one path. | Manifests now hold that path, so a replay with another has other hashes. |
+| Two tests of folders without an identity became one. | Every such folder is now refused, and the test takes one that the old rules would have admitted. |
+| A table's order is no longer refused. | Every former case now must build its parts in the written order, in the job and from its export. Sorted keys would give 31 in place of 101. |
+| Tests with `data.packing = "wrapped"` | That keeps their tokens exactly as they were. Whole conversations have tests of their own. |
+| The expected failure of N721 is gone. | Such a job now fails before its first step unless its owner consents, which a new test demands. With that consent the gap remains. |
