@@ -77,6 +77,7 @@ when the code moves on, so their figures belong to the commits that they name, a
 | Entry | Decision |
 |---|---|
 | [repair-at-once](repair-at-once.md) | All holders replace a lost copy at once, ahead of training, and hosts list only their changes. |
+| [repair-on-machines](repair-on-machines.md) | What that repair took on 16 machines that lost a disk each minute. |
 | [commit-and-recovery](commit-and-recovery.md) | A step commits with one compare-and-swap, and every fault starts a new generation. |
 | [gradient-log](gradient-log.md) | A large job saves gradients in most steps, and a recovery moves only what was lost. |
 | [long-histories](long-histories.md) | Old records are sealed as Parquet and spread over the hosts, so that a long job does not fill two disks. |
@@ -144,6 +145,8 @@ when the code moves on, so their figures belong to the commits that they name, a
 |---|---|
 | [fewer-parts](fewer-parts.md) | Crates follow ideas and not a size, and twelve job keys went. |
 | [coordinator-state](coordinator-state.md) | The leader's state has one owner, with events going in and orders coming out. |
+| [coordinator-layers](coordinator-layers.md) | The coordinator's decisions, tasks and API are three layers, which import in one direction. |
+| [build-time](build-time.md) | Optimise each function once, and let the crates that no token passes through share their generic code. |
 | [crates-and-names](crates-and-names.md) | Names are the field's own. **Partly gone:** that split into crates, and the coordinator's one lock. |
 | [how-much-code](how-much-code.md) | How lines are counted, and why there came to be more. |
 
