@@ -17,6 +17,7 @@ listed() { python3 -c "import json; print(json.load(open('pool/cluster.json'))['
 pids() { grep '"pid"' pool/cluster.json; }
 before=$(pids)
 
+printf '[checks.missing_required_header]\nexpected-statuses = [401, 428]\n' >any.toml
 # A valid request may still name a job that cannot run, which no schema can express.
 fuzz() {
   local token="Authorization: Bearer $(listed token)" sequencer
@@ -26,10 +27,10 @@ fuzz() {
 }
 # First with names that exist, so that requests get past "no such job"; then with any.
 for job in done long; do
-  printf '[parameters]\n"path.job" = "%s"\n"path.host" = "h2"\n"path.file" = "model.safetensors"\n' "$job" >known.toml
+  printf '[parameters]\n"path.job" = "%s"\n"path.host" = "h2"\n"path.file" = "model.safetensors"\n' "$job" | cat any.toml - >known.toml
   fuzz --config-file known.toml run --exclude-operation-id delete "$@"
 done
-fuzz run "$@"
+fuzz --config-file any.toml run "$@"
 
 [ "$(pids)" = "$before" ] || { echo "a process died" >&2; exit 1; }
 ! grep -r panicked pool/logs
