@@ -18,4 +18,6 @@ Circles remain inside each layer, since an event names every subject's types, an
 
 ## The evidence
 
-The simulator's trace covers every delivery, disk operation and call to the store, with its time. @@SEEDS@@
+The simulator's trace covers every delivery, disk operation and call to the store, with its time.
+`14289529` and `7c37e3c5` gave equal traces for a thousand seeds: `eeb7d91fce36e773` for 800 from seed 5,000, and `2e69ce00d0b270c2` for 200 from seed 1,005,000 with
+`--slow-parts --dead-links --gradient-log --faulty-hardware`. Two of the latter fail in both. Three alternating runs took 23 to 26 s before, and 23 to 28 s after.
