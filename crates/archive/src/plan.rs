@@ -50,7 +50,36 @@ struct Others {
 impl Archive {
     /// If it `salvages`, it begins from the newest step whose manifest is intact.
     pub(crate) async fn plan(&self, asked: &Restore, salvages: bool) -> Result<Plan, ArchiveError> {
-        let (is_marked, catalog) = (self.is_marked().await?, self.catalog(&asked.archived).await?);
+        self.plan_beside_prunes(asked, salvages, self.catalog(&asked.archived).await?).boxed().await
+    }
+
+    /// What looks like damage is believed only if no prune has removed an index since the `catalog` was listed.
+    async fn plan_beside_prunes(
+        &self,
+        asked: &Restore,
+        salvages: bool,
+        mut catalog: Catalog,
+    ) -> Result<Plan, ArchiveError> {
+        loop {
+            let listed = Vec::from_iter(catalog.indices.keys().copied());
+            let plan = self.plan_from(asked, salvages, catalog).boxed().await;
+            if plan.as_ref().is_ok_and(|plan| plan.warnings.is_empty()) {
+                return plan;
+            }
+            catalog = self.catalog(&asked.archived).await?;
+            if listed.iter().all(|name| catalog.indices.contains_key(name)) {
+                return plan;
+            }
+        }
+    }
+
+    async fn plan_from(
+        &self,
+        asked: &Restore,
+        salvages: bool,
+        catalog: Catalog,
+    ) -> Result<Plan, ArchiveError> {
+        let is_marked = self.is_marked().await?;
         if catalog.indices.is_empty() && catalog.files.is_empty() {
             let doubt = if is_marked { String::new() } else { format!(". {}", self.unmarked()) };
             return Err(LeaderError::NotFound(format!(
@@ -466,5 +495,34 @@ impl Walk {
         contributors.retain(|_, contribution| contribution.after_step < self.step);
         Manifest { chain: self.chain, drop_logs, contributors, ..theirs }
             .to_file(name.job.clone(), name.generation)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use trimtab_checkpoint::JobId;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_index_that_was_removed_after_the_listing_is_not_called_damaged() {
+        let (archive, id) = (Archive::on("memory", InMemory::new()), "j".parse::<JobId>().unwrap());
+        let asked = Restore {
+            archived: id.clone(),
+            id,
+            step: None,
+            index: None,
+            skips_damaged: false,
+            submission: None,
+            earlier_bindings: Vec::new(),
+        };
+        let stale = || Catalog {
+            indices: [(IndexName::first_of(1), vec!["j/gone".into()])].into(),
+            ..Catalog::default()
+        };
+        let refusal = |plan: Result<Plan, ArchiveError>| plan.err().unwrap().to_string();
+        assert!(refusal(archive.plan_from(&asked, false, stale()).await).contains("damaged"));
+        assert!(refusal(archive.plan_beside_prunes(&asked, false, stale()).await).contains("has no job"));
     }
 }
