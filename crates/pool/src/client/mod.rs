@@ -295,10 +295,10 @@ mod tests {
         let attempts = Arc::new(AtomicU32::new(0));
         let answer = move |method: Method| async move {
             if method.is_safe() {
-                return StatusCode::NOT_FOUND;
+                return (StatusCode::OK, r#"{"sequencer": "1-1"}"#);
             }
             tokio::time::sleep(Duration::from_millis(2)).await;
-            StatusCode::from_u16(status(attempts.fetch_add(1, Ordering::Relaxed))).unwrap()
+            (StatusCode::from_u16(status(attempts.fetch_add(1, Ordering::Relaxed))).unwrap(), "")
         };
         tokio::spawn(async { axum::serve(listener, axum::Router::new().fallback(answer)).await });
         let config = ClientConfig {
