@@ -130,7 +130,12 @@ mod tests {
                     words[at] = f32::from_bits(words[at].to_bits() ^ 1 << (flip / 2 % 32));
                     flipped[side].words = &words;
                     match product(path, flipped[0], flipped[1]) {
-                        Some(found) => missed += u32::from(found != expected),
+                        Some(found) if found == expected => {}
+                        Some(_) => {
+                            let is_sign_of_a_zero = [1 << 15, 1 << 31].contains(&words[at].to_bits());
+                            assert!(side == 1 && is_sign_of_a_zero, "{path}: flip {flip} was missed");
+                            missed += 1;
+                        }
                         None => caught += 1,
                     }
                 }
