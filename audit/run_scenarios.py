@@ -15,6 +15,7 @@ from scenarios import answers, at_length, commands, damage, documents, forks, fu
 from scenarios import (
     hostile_user,
     hosts,
+    keeping,
     last_halves,
     launchers,
     limits,
@@ -23,6 +24,7 @@ from scenarios import (
     newest_step,
     odd_hosts,
     other_halves,
+    tuning,
 )
 from scenarios import own_models, references, remainders, saves, shares, sick_hosts, size, steering, store
 from scenarios.cluster import Cluster
@@ -86,6 +88,8 @@ if __name__ == "__main__":
             + remainders.SCENARIOS
             + other_halves.SCENARIOS
             + last_halves.SCENARIOS
+            + keeping.SCENARIOS
+            + tuning.SCENARIOS
             + at_length.SCENARIOS
             + launchers.SCENARIOS
             + size.SCENARIOS,
