@@ -392,6 +392,7 @@ def status_counts_no_copy_that_is_missing(pool: SpotPool) -> None:
         vanish(pool, *pool.stable)
         narrow_links(pool, pool.mbit)
         pool.start()
+    pool.must("resume", "two")
 
 
 @episode
