@@ -764,6 +764,8 @@ All others are **accepted.** Most only follow a new name, flag or header, or tur
 | The archive's tests, above | Each writer that was stopped or killed has a successor with the same demands on the restore. Prunes get the faults that removals had. |
 | The nemesis and `the_leader_and_one_rack_may_be_lost` spare the majority of two racks. | This is **a weaker promise,** which the majority rule requires and the changelog states. The test still loses the other rack, and now also the largest of three. |
 | Three disks keep room in place of two; the known issue of slow disks has five hosts; the test of cached figures removes files in place of hosts. | Without a majority the pool would answer nothing, and with a quick one the slow disks would not be waited for. The assertions are the same or stronger. |
+| The fork of a job whose disks are full has five hosts in place of four. | Two full disks of four leave no majority. The old workload stays, and must now be unconfirmed and lose nothing. |
+| `lose_a_job_in_part` keeps a submission, and a deletion's test confirms an order before it kills both former hosts. | Uids and majorities change those outcomes. The first one's old faults stay in a new test. The second shows that new hosts vote only shortly after `cluster up` returns. |
 | `hold_a_pause` lets commits pass. | A pause now saves first. The step after the committed one must still be durable while the pause is held. |
 | The tests of N849, N851, N858, N859, N890, N1070, N1071 and N1145 in the simulator are gone. | A restored job has its own uid, and no longer seeks a lost job's steps. `identity.rs` and `lost_data.rs` demand that both jobs stay whole. Only a submission, and no restore, is tried with a store that returns. |
 | `files_that_cannot_be_sent_hold_up_no_other_jobs_copies` fills one disk. | It kills two hosts of a job with two copies, and so was wrong whenever history had spread to both. Its faults and its limit are the same. |
