@@ -7,7 +7,7 @@ use tracing_subscriber::filter::Targets;
 use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Node, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::sabotage::{Bug, plant};
-use trimtab_coordinator::{HostState, HostView, JobState};
+use trimtab_coordinator::{Copies, HostState, HostView, JobState, Leader};
 
 const NOTICE_MS: u64 = 25_000;
 
@@ -165,9 +165,8 @@ fn spot_hosts_that_have_gone_are_forgotten_and_may_come_back() {
 fn a_job_waits_and_says_why_while_no_stable_host_can_keep_its_copies() {
     on_a_job(1, 3, 1, |cluster| {
         let drain = |cluster: &mut Scripted<'_>, draining| {
-            let order = move |leader: trimtab_coordinator::Leader| async move {
-                leader.drain(&"h0".parse().unwrap(), draining).await
-            };
+            let order =
+                move |leader: Leader| async move { leader.drain(&"h0".parse().unwrap(), draining).await };
             cluster.ask(10_000, order).unwrap();
         };
         drain(cluster, true);
@@ -178,5 +177,62 @@ fn a_job_waits_and_says_why_while_no_stable_host_can_keep_its_copies() {
         assert_eq!(hosts(cluster)[0].state, HostState::Draining);
         drain(cluster, false);
         cluster.wait_until("it goes on", |it| saved_step(it) > job.saved_step);
+    });
+}
+
+fn copies(cluster: &mut Scripted<'_>) -> Copies {
+    cluster.ask(10_000, async |leader: Leader| Ok(leader.copies(&"job".parse().unwrap()))).flatten().unwrap()
+}
+
+#[test]
+fn files_that_only_spot_hosts_have_are_short_of_copies() {
+    on_a_job(1, 3, 1, |cluster| {
+        assert!(cluster.order(Order::Pause, 5000));
+        cluster.wait(60_000);
+        let mut files = cluster.files(0);
+        files.retain(|name, _| !name.ends_with(".shard"));
+        cluster.disrupt(&[0], Disruption::Kill);
+        cluster.replace_files(0, files);
+        cluster.set_full(0, true);
+        cluster.revive(0);
+        cluster.wait(120_000);
+        let counted = copies(cluster);
+        assert!(counted.fewest == 1 && counted.files_short > 0, "{counted:?}");
+        let verify = async |leader: Leader| leader.verify(&"job".parse().unwrap()).await;
+        let problems = cluster.ask(60_000, verify).unwrap().problems;
+        // No file is said to lack a holder, so each is on two spot hosts.
+        assert!(
+            !problems.is_empty() && problems.iter().all(|it| it.ends_with("only on spot hosts")),
+            "{problems:?}"
+        );
+        cluster.set_full(0, false);
+        cluster.wait(120_000);
+        assert_eq!(copies(cluster).files_short, 0);
+    });
+}
+
+#[test]
+fn a_host_that_comes_back_empty_never_counts_with_its_former_files() {
+    on_a_job(3, 0, 1, |cluster| {
+        assert!(cluster.order(Order::Pause, 5000));
+        cluster.wait(60_000);
+        let former = shards(cluster, 2);
+        cluster.disrupt(&[2], Disruption::Kill);
+        cluster.replace_files(2, Files::new());
+        (0..3).for_each(|host| cluster.set_full(host, true));
+        // No pass can end before it is back.
+        (0..3).for_each(|host| {
+            assert!(cluster.set_ailing(
+                host,
+                Ailment::DelayedLink { delay_ms: if host == 2 { 50 } else { 1000 } },
+                true
+            ))
+        });
+        cluster.wait(300);
+        cluster.revive(2);
+        let end_s = cluster.now_s() + 10.0;
+        while cluster.now_s() < end_s {
+            assert!(copies(cluster).files_short >= former.len().max(1));
+        }
     });
 }

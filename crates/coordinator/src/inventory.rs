@@ -67,6 +67,8 @@ pub(crate) type LastListings = Arc<Mutex<BTreeMap<HostId, Arc<KnownFiles>>>>;
 #[derive(Clone)]
 pub(crate) struct HostInventory {
     pub peer: Peer,
+    /// The number of its session.
+    pub session: u64,
     pub domain: String,
     pub is_spot: bool,
     /// Whether it is about to exit.
@@ -716,6 +718,7 @@ impl Inventory {
             fencing_token: 0,
             is_unlisted: false,
             is_sealed: true,
+            session: 0,
             gone: CancellationToken::new(),
         };
         let endpoint =

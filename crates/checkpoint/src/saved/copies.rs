@@ -79,6 +79,12 @@ impl<'a> Spread<'a> {
     }
 }
 
+/// How many copies different `holders` count for.
+pub fn count_copies(holders: &[Site<'_>]) -> usize {
+    let stable = holders.iter().filter(|site| !site.is_spot).count();
+    holders.len().min(stable + 1)
+}
+
 /// How many of a file's `copies` belong on stable hosts.
 fn stable_copies(copies: usize) -> usize {
     copies.saturating_sub(1).max(1)

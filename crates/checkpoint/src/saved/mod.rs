@@ -12,7 +12,7 @@ pub mod history;
 mod manifest;
 mod shards;
 
-pub use copies::{Site, Spread, copysets, repair_targets, scattered_copysets};
+pub use copies::{Site, Spread, copysets, count_copies, repair_targets, scattered_copysets};
 pub use evidence::{adoptable, proven_step, saved_up_to};
 pub use gradient_log::GradientLog;
 pub use history::Segment;

@@ -300,12 +300,12 @@ impl Copier<'_> {
 
         let after = term.inventory(Some(self.names.job)).await;
         let complete =
-            async |(old, new): &(FileId, FileId)| match after.replicate(new, None, self.copies).await.len() {
-                stored if stored >= self.copies => Ok(()),
-                0 => Err(self
+            async |(old, new): &(FileId, FileId)| match after.replicate(new, None, self.copies).await {
+                holders if !after.are_too_few(&holders, self.copies) => Ok(()),
+                holders if holders.is_empty() => Err(self
                     .saved
                     .missing(old, &format!("part of step {} of job {}", self.names.step, old.job))),
-                stored => Err(too_few(stored, self.copies, new)),
+                holders => Err(too_few(holders.len(), self.copies, new)),
             };
         stream::iter(Vec::from_iter(links.iter().map(complete))).buffered(FILES_AT_ONCE).try_collect().await
     }

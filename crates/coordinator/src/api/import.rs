@@ -161,8 +161,11 @@ impl Leader {
 
     /// Stores one file of a job that [`Leader::import`] is about to add.
     pub async fn import_file(&self, file: &File, copies: usize) -> Result<(), LeaderError> {
-        match Self::spread_copies(&mut self.term.present_hosts(), file, copies).await.len() {
-            stored if stored < copies => Err(too_few(stored, copies, file.id())),
+        let mut inventory = self.term.present_hosts();
+        match Self::spread_copies(&mut inventory, file, copies).await {
+            holders if inventory.are_too_few(&holders, copies) => {
+                Err(too_few(holders.len(), copies, file.id()))
+            }
             _ => Ok(()),
         }
     }
@@ -178,14 +181,15 @@ impl Leader {
             }
         }
         let (id, intact) = (file.id(), Self::spread_copies(&mut inventory, file, copies).await);
-        if intact.len() >= copies {
+        if !inventory.are_too_few(&intact, copies) {
             return Ok(());
         }
         inventory.jobs.entry(id.job.clone()).or_default().entry(id.clone()).or_default().intact = intact;
-        match inventory.sparing_margins().replicate(id, Some(file), copies).await.len() {
-            stored if stored < copies => Err(LeaderError::Unavailable(format!(
+        let inventory = inventory.sparing_margins();
+        match inventory.replicate(id, Some(file), copies).await {
+            holders if inventory.are_too_few(&holders, copies) => Err(LeaderError::Unavailable(format!(
                 "{}; the others lack the room, or did not answer",
-                too_few(stored, copies, id)
+                too_few(holders.len(), copies, id)
             ))),
             _ => Ok(()),
         }
@@ -242,9 +246,9 @@ impl Leader {
             let manifest = read_manifest(&inventory, earlier).await;
             files.extend(manifest.map_err(|_| too_few(0, copies, earlier))?.shard_files().cloned());
         }
-        files.retain(|file| !lost.contains(file) && inventory.lasting_holders(file).len() < copies);
-        let complete = async |file: &FileId| match inventory.replicate(file, None, copies).await.len() {
-            stored if stored < copies => Err(too_few(stored, copies, file)),
+        files.retain(|file| !lost.contains(file) && inventory.lacks_a_copy(file, copies));
+        let complete = async |file: &FileId| match inventory.replicate(file, None, copies).await {
+            holders if inventory.are_too_few(&holders, copies) => Err(too_few(holders.len(), copies, file)),
             _ => Ok(()),
         };
         stream::iter(Vec::from_iter(files.iter().map(complete))).buffered(FILES_AT_ONCE).try_collect().await
@@ -253,5 +257,8 @@ impl Leader {
 
 /// The request is sent again, and then writes the file again.
 pub(super) fn too_few(stored: usize, copies: usize, file: &FileId) -> LeaderError {
+    if stored >= copies {
+        return LeaderError::Unavailable(format!("only spot hosts could store {file}"));
+    }
     LeaderError::Unavailable(format!("only {stored} of {copies} hosts could store {file}"))
 }

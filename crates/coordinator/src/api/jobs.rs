@@ -1,6 +1,6 @@
 //! Looking up jobs, and whether what the leader knows of them may be shown. No I/O.
 
-use trimtab_checkpoint::{HostId, JobId};
+use trimtab_checkpoint::JobId;
 
 use crate::api::leader::{Leader, no_such_job, too_few_disks};
 use crate::api::losses::{self, FormerOwner};
@@ -74,13 +74,12 @@ impl Leader {
         Ok(view)
     }
 
-    /// A job's copies as the repairer last counted them, less those on hosts that have left since.
+    /// A job's copies as the repairer last counted them, less those on hosts that have left or restarted since.
     pub fn copies(&self, id: &JobId) -> Option<Copies> {
         let state = self.term.state();
         let (last, holder_sets) = state.jobs.get(id)?.live.copies.as_ref()?;
-        let domain_of = |id: &HostId| Some(state.session(id)?.info.domain.as_str());
         let shortages = state.jobs[id].live.shortages.latest.clone().into();
-        Some(Copies { shortages, ..Copies::count(last.wanted, holder_sets, domain_of, last.lost.clone()) })
+        Some(Copies { shortages, ..Copies::count(&state, last.wanted, holder_sets, last.lost.clone()) })
     }
 
     /// Every job, or an error, because a list that left one out would suggest that it was lost. The caller

@@ -126,10 +126,13 @@ async fn check_copies(saved: &SavedStep, found: &mut Verification) {
     files.sort();
     files.dedup();
     let check = async |file: &FileId| {
-        let (mut intact, mut problems) = (0, Vec::new());
+        let (mut intact, mut on_spot, mut problems) = (0, 0, Vec::new());
         for peer in saved.inventory.sources(file) {
             match saved.leader.term.files.check(&peer, file).await {
-                Ok(()) => intact += 1,
+                Ok(()) => {
+                    intact += 1;
+                    on_spot += usize::from(saved.inventory.host(&peer.id).is_some_and(|host| host.is_spot));
+                }
                 // The repairer may just have moved it, and otherwise the count shows that it is missing.
                 Err(FileError::Refused(_, BlobStoreError::Absent)) => {}
                 Err(error) => problems.push(format!("{file}: {error}")),
@@ -137,6 +140,7 @@ async fn check_copies(saved: &SavedStep, found: &mut Verification) {
         }
         let wanted = saved.job().spec.save.copies;
         problems.extend((intact < wanted).then(|| format!("{file} has {intact} of {wanted} copies")));
+        problems.extend((intact > 0 && on_spot == intact).then(|| format!("{file} is only on spot hosts")));
         (intact, problems)
     };
     found.files = files.len();

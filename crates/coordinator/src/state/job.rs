@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::saved::{Site, Spread, count_copies};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::StepRecord;
 
@@ -136,8 +137,8 @@ pub(crate) struct Live {
     pub written_at: Option<Instant>,
 }
 
-/// For each set of hosts, how many of a job's files just those hold.
-pub(crate) type HolderSets = BTreeMap<Vec<HostId>, usize>;
+/// For each set of hosts, with the numbers of their sessions, how many of a job's files just those hold.
+pub(crate) type HolderSets = BTreeMap<Vec<(HostId, u64)>, usize>;
 
 impl Live {
     /// Whether clients, hosts and the repairer may act on its record.
@@ -267,7 +268,7 @@ impl State {
 pub struct Copies {
     /// The copies that each file should have.
     pub wanted: usize,
-    /// The smallest number of copies of any file.
+    /// The smallest number of copies of any file. All spot hosts together count for one.
     pub fewest: usize,
     /// The smallest number of failure domains that hold any one file.
     pub fewest_domains: usize,
@@ -281,23 +282,29 @@ pub struct Copies {
 }
 
 impl Copies {
-    /// Counts the copies in `holder_sets` on the hosts that have a failure domain, which the absent ones have not.
-    pub(crate) fn count<'a>(
+    /// Counts the copies in `holder_sets`. A holder counts only in the session that listed it, since it may come back with any disk.
+    pub(crate) fn count(
+        state: &State,
         wanted: usize,
         holder_sets: &HolderSets,
-        domain_of: impl Fn(&HostId) -> Option<&'a str>,
         lost: Option<String>,
     ) -> Self {
-        let sets = || {
-            holder_sets
-                .iter()
-                .map(|(hosts, files)| (Vec::from_iter(hosts.iter().filter_map(&domain_of)), files))
+        let site = |(id, listed_in): &(HostId, u64)| {
+            let info = &state.session(id).filter(|session| session.number == *listed_in)?.info;
+            Some(Site { domain: &info.domain, is_spot: info.is_spot })
+        };
+        let sets = Vec::from_iter(
+            holder_sets.iter().map(|(hosts, files)| (Vec::from_iter(hosts.iter().filter_map(site)), *files)),
+        );
+        let domains = |sites: &[Site<'_>]| BTreeSet::from_iter(sites.iter().map(|site| site.domain)).len();
+        let is_short = |sites: &[Site<'_>]| {
+            count_copies(sites) < wanted || !Spread::of(sites.iter().copied(), wanted).survives_without_spot()
         };
         Self {
             wanted,
-            fewest: sets().map(|(domains, _)| domains.len()).min().unwrap_or(0),
-            fewest_domains: sets().map(|(domains, _)| BTreeSet::from_iter(domains).len()).min().unwrap_or(0),
-            files_short: sets().filter(|(domains, _)| domains.len() < wanted).map(|(_, files)| files).sum(),
+            fewest: sets.iter().map(|(sites, _)| count_copies(sites)).min().unwrap_or(0),
+            fewest_domains: sets.iter().map(|(sites, _)| domains(sites)).min().unwrap_or(0),
+            files_short: sets.iter().filter(|(sites, _)| is_short(sites)).map(|(_, files)| files).sum(),
             lost,
             shortages: Vec::new(),
         }

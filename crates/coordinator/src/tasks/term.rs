@@ -153,6 +153,7 @@ impl Term {
             let session = host.session.as_ref()?;
             Some(HostInventory {
                 peer: session.info.peer.clone(),
+                session: session.number,
                 domain: session.info.domain.clone(),
                 is_spot: session.info.is_spot,
                 // A stable host may only be restarting, so its copies stay.

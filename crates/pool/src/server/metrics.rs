@@ -60,7 +60,8 @@ pub(super) async fn metrics(
     caller: User,
 ) -> Result<impl IntoResponse, ApiError> {
     let leader = server.leader()?;
-    let (jobs, scrape) = (leader.jobs(), Scrape::default());
+    let (mut jobs, scrape) = (leader.jobs(), Scrape::default());
+    jobs.iter_mut().for_each(|job| job.copies = leader.copies(&job.id));
     let is_shown = |job: &&JobView| {
         let is_active = matches!(job.state, JobState::Running | JobState::Stalled);
         let lacks_copies = job.copies.as_ref().is_some_and(|copies| copies.files_short > 0);

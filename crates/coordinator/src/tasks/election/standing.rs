@@ -87,7 +87,7 @@ fn lacks_a_running_jobs_file(state: &State, hosts: &[&HostInfo]) -> bool {
     let running = state.jobs.values().filter(|entry| !entry.live.involved.is_empty());
     let mut holder_sets =
         running.flat_map(|entry| entry.live.copies.iter().flat_map(|(_, sets)| sets.keys()));
-    holder_sets.any(|holders| !holders.is_empty() && !holders.iter().any(|host| hosts.contains(host)))
+    holder_sets.any(|holders| !holders.is_empty() && !holders.iter().any(|(host, _)| hosts.contains(host)))
 }
 
 fn may_train(state: &State, info: &HostInfo) -> bool {

@@ -453,7 +453,7 @@ async fn newest_step<'a>(
 
 async fn replicate_all(inventory: &Inventory, files: &[FileId], copies: usize) -> bool {
     for file in files {
-        if inventory.replicate(file, None, copies).await.len() < copies {
+        if inventory.are_too_few(&inventory.replicate(file, None, copies).await, copies) {
             return false;
         }
     }

@@ -156,11 +156,12 @@ impl<'a> JobRepair<'a> {
         }
         let mut holder_sets = BTreeMap::new();
         for holders in &self.holders {
-            let ids = holders.iter().map(|&host| inventory.hosts[host].peer.id.clone());
+            let ids =
+                holders.iter().map(|&host| &inventory.hosts[host]).map(|it| (it.peer.id.clone(), it.session));
             *holder_sets.entry(Vec::from_iter(BTreeSet::from_iter(ids))).or_default() += 1;
         }
-        let domain_of = |id: &_| Some(inventory.host(id)?.domain.as_str());
-        let copies = Copies::count(self.files.copies(), &holder_sets, domain_of, self.lost(inventory));
+        let lost = self.lost(inventory);
+        let copies = Copies::count(&term.state(), self.files.copies(), &holder_sets, lost);
         let short_bytes =
             self.short(inventory).map(|(wanted, _)| wanted.file.bytes).reduce(u64::saturating_add);
         let is_safe = short_bytes.is_none() && term.state().jobs[&self.files.id].live.is_witnessed();
@@ -238,8 +239,7 @@ impl<'a> JobRepair<'a> {
         let known_step = term.state().jobs[id].known_step();
         // Only an absent host can still settle the doubt. Once there is none, the copies are all that can be done.
         let is_safe = move |file: &FileId| {
-            inventory.hosts.len() >= inventory.pool_size
-                && inventory.lasting_holders(file).len() >= self.files.copies()
+            inventory.hosts.len() >= inventory.pool_size && !inventory.lacks_a_copy(file, self.files.copies())
         };
         let in_doubt = inventory
             .files(id)
