@@ -342,7 +342,9 @@ fn a_job_that_is_deleted_while_its_hosts_are_away_is_archived_when_they_return()
         workspace.ask(&format!("status {job}"))
     });
     workspace.run("cluster up --dir pool --hosts 5 --archive archive --no-restart");
-    // The new hosts may be given submissions and history, but no shard moves to them.
+    // The new hosts vote once the old ones have confirmed a revision that names them, as that of any order does.
+    crate::security::add_user(&workspace, "ada");
+    // They may be given submissions and history, but no shard moves to them.
     let away = ["h0", "h1"].map(|host| workspace.process("pool", host));
     away.iter().for_each(|host| host.kill());
     for job in ["kept", "given-up"] {
@@ -475,11 +477,13 @@ fn a_fork_does_not_take_the_id_of_a_restore_that_is_under_way() {
     assert_sound(&workspace, "again");
 }
 
-/// Leaves only the shards of the job `lost`, which is then submitted again. Gives its archived step.
-fn lose_a_job_in_part(workspace: &Workspace) -> u64 {
+/// Leaves only the shards of the job `lost`, and its first submission if it `keeps_its_uid`. Gives its archived step.
+fn lose_all_but_shards(workspace: &Workspace, keeps_its_uid: bool) -> u64 {
     let up = "cluster up --dir pool --hosts 2 --archive archive";
     workspace.run(up);
     workspace.ask(&format!("submit job.toml --id lost --no-wait {ENDLESS}"));
+    let cards = on_hosts(workspace, "lost.", ".card").into_iter().filter(|_| keeps_its_uid);
+    let cards = Vec::from_iter(cards.filter_map(|path| Some((fs::read(&path).ok()?, path))));
     let archived = pause_after(workspace, "lost", 1);
     workspace.ask("archive lost");
     // The update that follows the server's first check of the archive must not take a later step there.
@@ -493,12 +497,21 @@ fn lose_a_job_in_part(workspace: &Workspace) -> u64 {
         .iter()
         .flat_map(|end| on_hosts(workspace, "lost.", end))
         .for_each(|it| fs::remove_file(it).unwrap());
-
+    cards.into_iter().for_each(|(content, path)| fs::write(path, content).unwrap());
     workspace.run(up);
-    assert_refused(workspace, "restore lost --dir pool", "--id");
+    archived
+}
+
+/// Leaves the job `lost` with a record that has no step, and with the shards of a later one. Gives its archived step.
+fn lose_a_job_in_part(workspace: &Workspace) -> u64 {
+    let archived = lose_all_but_shards(workspace, true);
+    let shards = on_hosts(workspace, "lost", ".shard");
+    let refused = workspace.try_run("restore lost --dir pool");
+    assert!(refused.status == Some(1) && refused.stderr.contains("no host has all of that"), "{refused:?}");
+    assert!(!shards.is_empty() && shards.iter().all(|shard| shard.exists()), "{shards:?}");
     assert_eq!(workspace.ask("restore lost --id again")["saved_step"], archived);
 
-    // A job that gets that id all the same says what it lacks.
+    // It says what it lacks, even if it is submitted again.
     workspace.try_run(&format!("submit job.toml --id lost --no-wait --dir pool {ENDLESS}"));
     let (address, token) = (workspace.process("pool", "s0").address, workspace.listing("pool").token);
     wait_until("the loss to be told", || {
@@ -506,6 +519,19 @@ fn lose_a_job_in_part(workspace: &Workspace) -> u64 {
     });
     assert!(workspace.try_run("status lost --dir pool").stderr.contains("delete id:lost --force"));
     archived
+}
+
+#[test]
+fn a_job_that_is_restored_under_the_id_of_stray_shards_neither_uses_nor_removes_them() {
+    let workspace = Workspace::new();
+    let archived = lose_all_but_shards(&workspace, false);
+    let shards = on_hosts(&workspace, "lost.", ".shard");
+    assert_eq!(workspace.ask("restore lost")["saved_step"], archived);
+    let step = pause_after(&workspace, "lost", archived + 5);
+    assert_sound(&workspace, "lost");
+    assert_eq!(workspace.run("steps lost --dir pool").len() as u64, step);
+    assert!(!on_hosts(&workspace, &format!("lost~2.{step:09}"), ".shard").is_empty());
+    assert!(!shards.is_empty() && shards.iter().all(|shard| shard.exists()));
 }
 
 #[test]

@@ -196,18 +196,21 @@ fn the_id_of_a_lost_job_is_not_given_away_while_its_manifests_give_errors() {
     assert_goes_on_from(&workspace, &before);
 }
 
-/// N1027. A host marks a file alike after a read error and after a wrong byte.
-#[test]
-fn a_lost_job_goes_on_from_a_step_whose_files_are_whole_and_still_marked_as_damaged() {
+const SUBMIT: &str = "submit job.toml --id dear --no-wait --hosts 2";
+
+/// Loses a paused job's record, and has the hosts mark its last manifest. Gives its status before, and what undoes the damage.
+fn lose_a_job_and_damage_its_manifest(
+    workspace: &Workspace,
+    submit: &str,
+) -> (serde_json::Value, impl Fn() + use<>) {
     use std::os::unix::fs::FileExt;
 
-    let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 4");
-    workspace.ask("submit job.toml --id dear --no-wait --hosts 2 --set steps=1000000");
+    workspace.ask(submit);
     wait_until("some steps", || workspace.saved_step("dear") > 20);
     workspace.ask("pause dear");
     let (before, processes) = (workspace.ask("status dear"), workspace.listing("pool").processes);
-    stop_and_lose(&workspace, ".card");
+    stop_and_lose(workspace, ".card");
     let saved = before["saved_step"].as_u64().unwrap();
     let mut copies = Vec::new();
     for host in processes.iter().filter(|process| process.role == "host") {
@@ -224,8 +227,9 @@ fn a_lost_job_goes_on_from_a_step_whose_files_are_whole_and_still_marked_as_dama
         }
     }
     assert!(!copies.is_empty());
-    let flip = || {
-        for (.., path) in &copies {
+    let paths = Vec::from_iter(copies.iter().map(|(.., path)| path.clone()));
+    let flip = move || {
+        for path in &paths {
             let file = fs::OpenOptions::new().write(true).open(path).unwrap();
             file.write_all_at(&[!fs::read(path).unwrap()[0]], 0).unwrap();
         }
@@ -238,8 +242,27 @@ fn a_lost_job_goes_on_from_a_step_whose_files_are_whole_and_still_marked_as_dama
             log.lines().any(|line| line.contains("damaged file") && line.contains(name))
         })
     });
-    flip();
-    assert_goes_on_from(&workspace, &before);
+    (before, flip)
+}
+
+/// N1027. A host marks a file alike after a read error and after a wrong byte. A kept step leaves an older manifest to read.
+#[test]
+fn a_lost_job_goes_on_from_a_step_whose_files_are_whole_and_still_marked_as_damaged() {
+    for flags in ["--set steps=1000000", "--set steps=5000 --set save.keep_every=16"] {
+        let workspace = Workspace::new();
+        let (before, mend) = lose_a_job_and_damage_its_manifest(&workspace, &format!("{SUBMIT} {flags}"));
+        mend();
+        assert_goes_on_from(&workspace, &before);
+    }
+}
+
+#[test]
+fn a_lost_job_gives_up_a_step_with_a_damaged_manifest_only_when_it_is_submitted_again() {
+    let (workspace, submit) =
+        (Workspace::new(), format!("{SUBMIT} --set steps=1000 --set save.keep_every=1"));
+    let (before, _) = lose_a_job_and_damage_its_manifest(&workspace, &submit);
+    wait_until("the loss to be told", || answer(&workspace, "jobs/dear").contains("submit it again under"));
+    assert_eq!(workspace.ask(&submit)["saved_step"], before["saved_step"].as_u64().unwrap() - 1);
 }
 
 /// N1025. A record in etcd that an earlier version wrote has no checksum.

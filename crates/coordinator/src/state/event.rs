@@ -192,7 +192,9 @@ impl State {
             Event::ResumesFrom(job, saved_at) => self.date_from_saved_step(job, saved_at),
             Event::StepLost(job, is_lost) => self.job(job).live.is_step_lost = is_lost,
             Event::StepGivenUp(job) => {
-                (self.job(job).live.proven_step, self.job(job).live.is_step_lost) = (0, false);
+                let live = &mut self.job(job).live;
+                (live.proven_step, live.is_step_lost, live.gave_up_step_at) =
+                    (0, false, Some(Instant::now()));
                 self.block(job, None);
             }
             Event::StepSuperseded(job, generation) => {

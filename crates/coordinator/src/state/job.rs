@@ -96,6 +96,8 @@ pub(crate) struct Live {
     pub proven_step: u64,
     /// The files of earlier generations prove nothing, since the job has gone on without the steps that they are parts of.
     pub proofs_from_generation: u64,
+    /// When a lost step was last given up. An inventory that began earlier may list parts of it that are gone.
+    pub gave_up_step_at: Option<Instant>,
     /// Whether the record is short of that step, and no host can bring it there.
     pub is_step_lost: bool,
     /// How often the record has been moved to a step on the disks, forward or back, with no regard for pins.
@@ -239,6 +241,9 @@ impl State {
 
     pub(super) fn note_proven_steps(&mut self, inventory: &Inventory) {
         for (id, JobEntry { record, live }) in &mut self.jobs {
+            if Some(inventory.begun_at) < live.gave_up_step_at {
+                continue;
+            }
             live.proven_step = live.proven_step.max(inventory.proven_since(id, live.proofs_from_generation));
             // This ends a running generation, whose driver then restores the job itself.
             if !live.involved.is_empty() && live.proven_step > record.saved_step() {

@@ -102,6 +102,11 @@ async fn submission_in_manifest(term: &Term, id: &JobId, inventory: &Inventory) 
     if state.jobs.contains_key(id) || state.register.proposed(id).is_some() {
         return None;
     }
+    // A record from an older manifest would give up a confirmed step for what may be a passing error. Only a resubmission does.
+    let unread = name.step + 1..=state.register.listed_jobs().saved_step(id);
+    if inventory.files(id).any(|file| file.kind == Kind::Manifest && unread.contains(&file.step)) {
+        return None;
+    }
     if submission.version > 0 {
         return Some(submission);
     }
