@@ -315,18 +315,32 @@ fn a_fork_of_a_step_within_history_that_is_away_is_refused_unless_it_may_skip_th
     assert_history_returns_to_a_fork(Some(5), false);
 }
 
-/// N1185. The hosts that have the snapshots cannot store what they replay.
-#[test]
-fn a_job_with_a_gradient_log_is_forked_while_its_own_disks_are_full() {
+/// Forks a job while the disks of its two hosts are full, and returns the answer. The fork must train once they have room.
+fn fork_while_its_own_disks_are_full(host_count: usize) -> Result<u64, String> {
     let mut scenario = Scenario { hosts_wanted: 2, snapshot_every: Some(8), ..Scenario::clean(0) };
-    scenario.layout = Layout { host_count: 4, copies: 2, ..scenario.layout };
+    scenario.layout = Layout { host_count, copies: 2, ..scenario.layout };
+    let mut answer = None;
     SIMULATOR.run_script(0, &scenario, &SETTINGS, |cluster| {
         cluster.poll_until("step 11 is saved", 1, |it| it.committed_step() >= Some(11));
         for host in cluster.job("job").unwrap().hosts {
             cluster.set_full(host.as_str()[1..].parse().unwrap(), true);
         }
-        let forked_at = fork_unchanged(cluster, None, "fork", false).unwrap();
-        (0..4).for_each(|host| cluster.set_full(host, false));
+        let forked_at = answer.insert(fork_unchanged(cluster, None, "fork", false)).clone().unwrap_or(11);
+        (0..host_count).for_each(|host| cluster.set_full(host, false));
         assert_follows_the_parent(cluster, "fork", forked_at + 3);
     });
+    answer.unwrap()
+}
+
+/// N1185. The hosts that have the snapshots cannot store what they replay.
+#[test]
+fn a_job_with_a_gradient_log_is_forked_while_its_own_disks_are_full() {
+    assert_eq!(fork_while_its_own_disks_are_full(5), Ok(11));
+}
+
+/// The full disks are half of the pool, with the one that breaks ties.
+#[test]
+fn a_fork_that_no_majority_has_room_for_is_unconfirmed_and_loses_nothing() {
+    let refusal = fork_while_its_own_disks_are_full(4).unwrap_err();
+    assert!(refusal.contains("it is not confirmed"), "{refusal}");
 }
