@@ -17,7 +17,7 @@ another dead link for a second restart in seed 1500223 with `--dead-links --grad
 
 **Second look.** All three tests fail with their rules disabled. Disks that were slow alike now cost healthy hosts their place, which is [N402](bug-n402-standing-still-for-disks-that-are-slow-alike.md). Links that were narrow alike did not,
 and a real pool on busy cores kept its four hosts for 150 s. `two_dead_links_cost_one_restart_although_an_end_of_one_looks_slow` scripts seed 1500223, and the first version of the rule takes two restarts in it.
-So does the present one if that end has been slow at three looks, with a wait of 17 s.
+So did the second if only that end's link was reported, with a wait of 17 s, until [the other hosts were probed too](bug-n782-n783-a-slow-host-hides-dead-links.md).
 
 ## Two later fixes
 

@@ -13,4 +13,8 @@ And it waited only 0.5 s for further reports, whatever the first ones said.
 **Test.** In `a_slow_host_that_explains_one_dead_link_does_not_hide_another_from_a_job_with_long_steps` in `chaos/tests/liveness.rs`, there is one restart. Experts serve only after 15 s without the first fix, and after 21 s without the second.
 In the seed, experts now serve after 10.2 s instead of 16.0 s. It still fails, since two saves then take over 20 s, which is L13.
 
-**Cost.** A restart may wait 1 s for probes that are under way, or 1.5 s more for a report that never comes. A job that saves more often than every 3 s has no early probes, and still takes the second restart.
+**Short steps.** A job that saves more often than every 3 s has no early probes, so it still took the second restart, and its experts served after 16.9 s. `two_dead_links_cost_one_restart_although_an_end_of_one_looks_slow`
+passed or failed with unrelated changes: the first host to give up closes its links, so the second link is reported only if it times out at almost the same moment.
+The hosts that stay are now always probed, unless early probes answer first. A round with the slow host in it would have been simpler, but a lossy host would then add up to 3 s to each restart.
+
+**Cost.** A restart waits for one round of probes among the hosts that stay, which takes 3 s if a link is dead. It may wait 1.5 s more for a report that never comes.

@@ -60,8 +60,8 @@ pub(crate) enum Duty {
     PublishRegister,
     /// Probe every pair of the job's hosts, since these links failed. The rest is for [`super::Event::Investigated`].
     Investigate(Vec<(HostId, HostId)>, Vec<(HostId, Fault)>, Instant),
-    /// A slow host explains these failed links, but probes that have already run may have found others.
-    UseEarlyProbes(Vec<(HostId, HostId)>),
+    /// A slow host explains these failed links, but links between the other hosts may be dead too.
+    ProbeTheRest(Vec<(HostId, HostId)>),
     /// Hold all hosts to this self-test from now on.
     SetReference(SelfTest),
     /// The step before a wrong result may be durable and not yet committed. Unless it is fenced off, the next generation

@@ -197,7 +197,7 @@ impl State {
         }
         if health::leave_out_if_slow(self, job, &ends) {
             self.judge(job, &faults, began_at);
-            return self.order([Order::Next(Duty::UseEarlyProbes(reported))]);
+            return self.order([Order::Next(Duty::ProbeTheRest(reported))]);
         }
         self.order([Order::Next(Duty::Investigate(reported, faults, began_at))]);
     }

@@ -89,7 +89,7 @@ impl Driver<'_> {
                 };
                 let duties = term.handle(Event::Ended(job, Some(&generation), ending));
                 self.investigation.early_probes = early_probes
-                    .filter(|_| matches!(duties[..], [Duty::Investigate(..) | Duty::UseEarlyProbes(_)]));
+                    .filter(|_| matches!(duties[..], [Duty::Investigate(..) | Duty::ProbeTheRest(_)]));
                 return Ok(duties);
             }
             Duty::Investigate(reported, faults, began_at) => {
@@ -97,7 +97,10 @@ impl Driver<'_> {
                 self.investigation.run(term, &hosts, &reported).await;
                 return Ok(term.handle(Event::Investigated(job, faults, began_at)));
             }
-            Duty::UseEarlyProbes(reported) => self.investigation.use_early_probes(term, reported).await,
+            Duty::ProbeTheRest(reported) => {
+                let hosts = term.state().jobs[job].live.grant.clone();
+                self.investigation.probe_the_rest(term, &hosts, &reported).await;
+            }
             Duty::PublishRegister => register::publish(term).await?,
             // The next generation copies the changed submission to the disks before it computes a step.
             Duty::SetReference(reference) => {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, FutureExt, OptionFuture, Shared};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::state::health::links::cover::{Cover, DeadLinks};
@@ -28,8 +28,6 @@ const LONG_STEP: Duration = Duration::from_secs(3);
 const EARLY_PROBES_HOLD_FOR: Duration = Duration::from_secs(7);
 /// Long transfers make healthy hosts idle too, so a generation waits twice as long before each further round.
 const EARLY_PROBES_APART_AT_FIRST: Duration = Duration::from_secs(10);
-/// A restart that needs no probes waits this long for those that are under way.
-const EARLY_PROBES_WAIT_MAX: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(500);
 
 /// What a job's driver remembers from one investigation to the next, until a step is saved.
@@ -121,26 +119,31 @@ impl Investigation {
         term.handle(Event::Links(Finding::Failed(&reported, &round, &cover)));
     }
 
-    /// After a slow host has been left out for the `reported` links, does the same for the other dead links that early probes
-    /// have found. Each would otherwise end another generation.
-    pub async fn use_early_probes(&mut self, term: &Arc<Term>, reported: Vec<(HostId, HostId)>) {
-        let Some(early) = self.early_probes.take() else { return };
-        let term = term.clone();
-        let task = tokio::spawn(async move {
-            if let Some(Some((round, found))) = term.over.run_until_cancelled(early.confirm(&reported)).await
-            {
-                leave_out_for_other_links(&term, &round, &found);
-            }
-        });
-        // If they take longer, their result ends the next generation before a host has waited for one of those links.
-        let _ = timeout(EARLY_PROBES_WAIT_MAX, task).await;
+    /// After a slow host has been left out for the `reported` links, does the same for any dead links among the other `hosts`.
+    /// Each would otherwise end another generation. Nobody waits for the slow host, so this takes time only if a link is dead.
+    pub async fn probe_the_rest(
+        &mut self,
+        term: &Arc<Term>,
+        hosts: &[HostId],
+        reported: &[(HostId, HostId)],
+    ) {
+        let rest = Vec::from_iter(hosts.iter().filter(|id| is_not_slow(term, id)).cloned());
+        let round = ProbeRound::of(term, &rest, &[]);
+        let early = OptionFuture::from(self.early_probes.take().map(|it| it.confirm(reported)));
+        tokio::select! {
+            biased;
+            Some(Some((round, found))) = early => leave_out_for_other_links(term, &round, &found),
+            found = round.run(term, Timeout::Short) => leave_out_for_other_links(term, &round, &found),
+        }
     }
 }
 
+fn is_not_slow(term: &Term, id: &HostId) -> bool {
+    term.state().hosts.get(id).is_some_and(|entry| entry.backoff.slow.is_none())
+}
+
 fn leave_out_for_other_links(term: &Arc<Term>, round: &ProbeRound, found: &DeadLinks) {
-    let stays = |&host: &usize| {
-        term.state().hosts.get(round.id(host)).is_some_and(|entry| entry.backoff.slow.is_none())
-    };
+    let stays = |&host: &usize| is_not_slow(term, round.id(host));
     let mut dead = DeadLinks::default();
     for host in (0..round.host_count()).filter(stays) {
         dead.extend(found.peers(host).filter(stays).map(|peer| (host, peer)));
