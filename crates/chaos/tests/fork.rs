@@ -315,7 +315,8 @@ fn a_fork_of_a_step_within_history_that_is_away_is_refused_unless_it_may_skip_th
     assert_history_returns_to_a_fork(Some(5), false);
 }
 
-/// Forks a job while the disks of its two hosts are full, and returns the answer. The fork must train once they have room.
+/// Forks a job while the disks of its two hosts are full, and returns the answer. Once they have room, a refused
+/// request is repeated, and the fork must train.
 fn fork_while_its_own_disks_are_full(host_count: usize) -> Result<u64, String> {
     let mut scenario = Scenario { hosts_wanted: 2, snapshot_every: Some(8), ..Scenario::clean(0) };
     scenario.layout = Layout { host_count, copies: 2, ..scenario.layout };
@@ -325,8 +326,9 @@ fn fork_while_its_own_disks_are_full(host_count: usize) -> Result<u64, String> {
         for host in cluster.job("job").unwrap().hosts {
             cluster.set_full(host.as_str()[1..].parse().unwrap(), true);
         }
-        let forked_at = answer.insert(fork_unchanged(cluster, None, "fork", false)).clone().unwrap_or(11);
+        let first = answer.insert(fork_unchanged(cluster, None, "fork", false)).clone();
         (0..host_count).for_each(|host| cluster.set_full(host, false));
+        let forked_at = first.or_else(|_| fork_unchanged(cluster, None, "fork", false)).unwrap();
         assert_follows_the_parent(cluster, "fork", forked_at + 3);
     });
     answer.unwrap()
