@@ -58,6 +58,9 @@ pub(super) fn multiply<M: Multiplier>(left: Factor, right: Factor, mut out: View
                                 prefetch_line(sums.as_ptr().wrapping_add(at));
                             }
                         }
+                        if fetches {
+                            prefetch_scales(&right, next_span, next_column);
+                        }
                         let out = out.part_mut(rows.clone(), columns.clone());
                         match a.word_step {
                             1 => piece.run::<M, BLOCK_WORDS, 1>(out, check),
@@ -72,6 +75,16 @@ pub(super) fn multiply<M: Multiplier>(left: Factor, right: Factor, mut out: View
         }
     }
     check.conclude(|| has_nan(&left) || has_nan(&right));
+}
+
+/// The scales and offsets of one span of a panel. They may lie past the factor's end.
+#[inline(always)]
+fn prefetch_scales(factor: &Factor, span: usize, first: usize) {
+    let scales = factor.scales.as_ptr().wrapping_add(factor.shape.scale_of(span, first));
+    for at in (0..PANEL).step_by(LANES) {
+        prefetch_line(scales.wrapping_add(at));
+        prefetch_line(scales.wrapping_add(factor.shape.scales_to_offsets + at));
+    }
 }
 
 #[cold]
