@@ -15,12 +15,14 @@ pub struct Random {
 
 impl Random {
     /// The stream for one `purpose`, such as `"batch"`, under a job's seed.
+    #[inline]
     pub fn new(seed: u64, purpose: &str) -> Self {
         purpose.bytes().fold(Self { key: mix(seed) }, |stream, byte| stream.fork(byte.into()))
     }
 
     /// An independent stream, such as that of one step or one tensor.
     #[must_use]
+    #[inline]
     pub fn fork(self, branch: u64) -> Self {
         Self { key: mix(!self.bits(branch)) }
     }

@@ -182,7 +182,10 @@ pub(crate) fn squared_norm(sums: &[i32], copy: &WorkingCopy) -> f64 {
                     }
                 };
                 let (whole, rest) = sums.as_chunks::<LANES>();
-                whole.iter().for_each(|sums| add(sums));
+                // `for_each` may stay a function of its own, which lacks the path's instructions.
+                for sums in whole {
+                    add(sums);
+                }
                 add(rest);
             }
         },
