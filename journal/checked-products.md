@@ -55,6 +55,33 @@ In the first build the compiler kept the loop over a tile's rows, and moved all 
 In nine more turns, in which tide's steps took from 0.49 to 1.19 s, the medians rose by 6% for tide and 6% for ocean. Over all eighteen, the means rose by 4.5% and 3.7%.
 With `TRIMTAB_SIMD=avx2`, the shared core gave 4.1, 4.8 and 4.5% for tide, and 5.0, 4.0 and 3.6% for ocean.
 
+### What it costs in a release build
+
+Those figures are from the dev profile. On another machine, a release build without link-time optimisation took 2.98 to 3.22 s for an ocean step, against 2.47 to 2.85 s with thin LTO and no checks.
+We suspected rolled loops and spilled sums, and were wrong. On all four x86 paths the checked kernel costs about 6% more than the old one, and 10 to 13% at a depth of 64, with or without a second round of optimisation.
+Each vector of sums needs five more instructions. Packing small matrices costs 20 to 35% more. Profiles of whole jobs did show three other losses.
+
+| Change | What it gains by itself |
+|---|---|
+| **Prefetch the next weights' scales and offsets with their words** | With the right factor flushed from the caches, 64 × 1,024 × 256 goes from 1.09 to 1.00 of the old time on AVX2, and from 1.05 to 1.02 with VNNI. Nothing if it is cached. |
+| **A plain loop in `squared_norm`** | Its `for_each` was no longer inlined, and so was scalar. That was 0.4% of an ocean job. |
+| **`#[inline]` on `Random::new` and `fork`** | 0.4% of a tide job, which hashes every assignment. |
+| Prefetch the left factor's scales too | Nothing. |
+| Two chains of comparisons, a row scaled in stages, or eight words in each turn of the loop | Nothing, or up to 4% slower on small products. |
+| Sum each panel of a left factor right after packing it | Less than the noise. |
+
+We then ran the three programs at once on one core of the busy Zen 5, with equal digests. These are the extra samples in user space over a whole job of `bench/step_cost.py`, for each run.
+
+| Widths and path | Before the three changes | After |
+|---|---|---|
+| ocean | 1.7, 5.6 and 5.1% | -0.3, 5.0 and 3.5% |
+| tide | 5.4, 7.6 and 7.7% | 4.8, 6.3 and 5.8% |
+| ocean, `avx512` | 3.9% | 2.0% |
+| ocean, `avx2` | 7.2% | 5.1% |
+| tide, `avx2` | 7.0% | 7.3% |
+
+So tide's widths miss the aim of 5%. We could not reproduce the other machine's gap. Part of it may be chance: the time spent on `checking` ran from 0.2 to 0.9 s for the same three ocean steps of one program.
+
 ## Marks
 
 We used to hold that a failed checksum casts no doubt on saved steps, since it was caught in time. But whatever flips a weight also flips activations, which have no checksum. It now counts as a finding against the host, which marks every job that the host has helped compute.
