@@ -37,6 +37,8 @@ We chose the last row. With the new features, `9f7478ef` took 1,423 CPU-seconds 
 - **The integer kernel ran at half its speed.** With its new checksums, one round of optimisation left a loop over two rows, whose sums lived in memory. We had compared the options by the time of a whole run of five steps,
   before the checksums existed, and that varied from 29 to 36 s with no pattern. The fault showed only in [a run on machines](repair-on-machines.md), in the records' seconds for dense layers.
   The rows are now unrolled by hand. After changing a profile or a kernel, run `bench/step_cost.py` on release builds.
+- **Two smaller loops lost their inlining too;** see [the checksums' entry](checked-products.md). Before that was mended, three alternating runs of `bench/step_cost.py` on a quiet machine gave
+  2.98 to 3.22 s at ocean's widths against 2.47 to 2.85 s for `14289529`, and 40 steps of tide-8 took 45 to 53 s against 44 to 50 s.
 - **Tokenizing costs more.** `data prepare` took 43, 52 and 52 CPU-seconds, in turn with 44, 39 and 46 for `14289529`. By the clock it took 2.9 to 3.4 s against 3.0 to 4.3 s. We did not look for the cause.
 - **A package's override does not inherit `strip`,** so the program at first kept its symbols.
 - **Level 0 compiles the control crates six times as fast,** but the simulator then takes three times as long, and a fork overflows its thread's stack.
