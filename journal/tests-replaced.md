@@ -782,6 +782,6 @@ All others are **accepted.** Most only follow a new name, flag or header, or tur
 | Test | Why it failed | What it demands now |
 |---|---|---|
 | The three that use `lose_a_job_in_part` | With every submission and manifest gone, a restore rightly makes `lost~2`, which shares no file with the stray shards. | Their job keeps its first submission, and so its uid. The restore is still refused, now with status 1 and the loss as its reason, and must remove no shard. The rest is as before. A new test has the old faults, and demands a sound restored job and untouched shards. |
-| `a_resume_removes_every_part_of_a_lost_step_although_repair_passes_come_between`, after that | **A fault.** A repair pass had listed parts that the resume then removed, and they proved the lost step again. Such an inventory now proves nothing. | The same. |
+| `a_resume_removes_every_part_of_a_lost_step_although_repair_passes_come_between`, after that | **A fault.** A repair pass had listed parts that the resume then removed, and they proved the lost step again. Such an inventory now proves nothing. In 1 of 15 further runs a part was still left, most likely a copy that repair had under way, so a resume now halts the copies of its job. | The same. |
 | `a_job_that_is_deleted_while_its_hosts_are_away_is_archived_when_they_return` | It killed both voters 0.1 s after three hosts had joined, before a revision gave those a vote. The pool must then wait. `cluster up` does not wait for that revision. | One confirmed order comes before the kills. Its faults and assertions are the same. |
 | `a_lost_job_goes_on_from_a_step_whose_files_are_whole_and_still_marked_as_damaged` | **A fault.** The job came back by itself from an older manifest, and so gave up its confirmed step for a passing error. It now waits for that manifest, or for a resubmission. | The same, and again with a kept step, so that an older manifest is sure to exist. A new test covers the resubmission. |

@@ -316,6 +316,8 @@ pub(crate) async fn give_up_lost_step(term: &Arc<Term>, id: &JobId) -> Result<()
             Err(_) => {}
         }
     };
+    // A copy that arrived after the removal would prove the lost step again.
+    let _no_copies = term.copier.gate(id).write_owned().await;
     let inventory = term.inventory(Some(id)).await;
     let record = term.state().jobs[id].record.clone();
     let (job, step) = (&record.submission.job, record.saved_step());

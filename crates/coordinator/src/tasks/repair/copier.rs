@@ -3,18 +3,19 @@
 //! Invariant: it only adds copies. So it may work from an inventory of any age, and pins no step. A copy of a file that has been
 //! superseded meanwhile fails, or is garbage to the next pass.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Deref;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, RwLock};
 use tokio::time::{Instant, sleep};
-use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::{File, FileId};
+use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::GenerationId;
 
 use crate::inventory::{Inventory, Preferences};
@@ -63,12 +64,22 @@ pub(super) struct Outcome {
 #[derive(Default)]
 pub(crate) struct Copier {
     queue: Mutex<RepairQueue<Work>>,
+    gates: Mutex<BTreeMap<JobId, Weak<RwLock<()>>>>,
     has_work: Notify,
     /// Asks for a pass at once, to count the copies of a job that has no repair left.
     pub(super) has_finished: Notify,
 }
 
 impl Copier {
+    /// Each copy of a file of `job` holds this for reading, so none is under way while somebody holds it for writing.
+    pub(crate) fn gate(&self, job: &JobId) -> Arc<RwLock<()>> {
+        let mut gates = self.gates.lock();
+        gates.retain(|_, gate| gate.strong_count() > 0);
+        let gate = gates.get(job).and_then(Weak::upgrade).unwrap_or_default();
+        gates.insert(job.clone(), Arc::downgrade(&gate));
+        gate
+    }
+
     pub(super) fn queue(&self) -> impl Deref<Target = RepairQueue<Work>> {
         self.queue.lock()
     }
@@ -152,6 +163,10 @@ async fn copy(
         if only_in_generation.is_some_and(|it| it != term.state().jobs[&file.job].record.generation) {
             continue;
         }
+        let Ok(_copying) = term.copier.gate(&file.job).try_read_owned() else {
+            has_failed = true;
+            continue;
+        };
         let content = match content {
             // A disk that cannot sync lists every file as damaged, and yet its copy may have the right hash.
             None if inventory.holders(file).intact.is_empty() => inventory.fetch(file).await.ok(),
