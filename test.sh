@@ -73,18 +73,36 @@ build_known() { build_python; }
 run_known() { python audit/run_known_issues.py "$venv/bin/trimtab"; }
 
 build_rust() { cargo test --locked --workspace --no-run; }
-run_rust() { cargo test --locked --workspace --no-fail-fast; }
+
+# Prints a `--test` flag for each of these files, but for those whose names match the first argument.
+# Targets are named, since leaving a package out would change the others' features and build them again.
+test_flags() {
+    local file
+    for file in "${@:2}"; do
+        file=$(basename "${file%/main.rs}" .rs)
+        [[ $file =~ ^($1)$ ]] || printf -- '--test=%s\n' "$file"
+    done | sort -u
+}
+
+# The simulated clusters keep no real time, so they take the processors that the other tests leave idle.
+run_rust() {
+    local simulated others status=0 test=(cargo test --locked --workspace --no-fail-fast)
+    mapfile -t simulated < <(test_flags '' crates/chaos/tests/{*.rs,*/main.rs})
+    mapfile -t others < <(test_flags '' crates/*/tests/{*.rs,*/main.rs} | grep -vxF "${simulated[@]/#/-e}")
+    nice "${test[@]}" "${simulated[@]}" >"$work/simulated.log" 2>&1 &
+    "${test[@]}" --lib --bins "${others[@]}" || status=1
+    "${test[@]}" --doc || status=1
+    wait $! || status=1
+    cat "$work/simulated.log"
+    return $status
+}
 
 build_quick() { build_rust; }
 
-# Targets are named, since leaving a package out would change the others' features and build them again.
 # Many tests mostly wait, so they run in three groups side by side.
 run_quick() {
-    local file others=()
-    for file in crates/*/tests/*.rs crates/*/tests/*/main.rs; do
-        file=$(basename "${file%/main.rs}" .rs)
-        [[ $file =~ ^(end_to_end|simulator)$ ]] || others+=(--test "$file")
-    done
+    local others
+    mapfile -t others < <(test_flags 'end_to_end|simulator' crates/*/tests/{*.rs,*/main.rs})
     cargo fmt --all --check
     printf '%s\n' "--test simulator" "${others[*]}" "--lib --bins" |
         xargs --max-lines=1 --max-procs="$lanes" cargo test --locked --workspace --no-fail-fast --quiet
