@@ -785,3 +785,11 @@ All others are **accepted.** Most only follow a new name, flag or header, or tur
 | `a_resume_removes_every_part_of_a_lost_step_although_repair_passes_come_between`, after that | **A fault.** A repair pass had listed parts that the resume then removed, and they proved the lost step again. Such an inventory now proves nothing. In 1 of 15 further runs a part was still left, most likely a copy that repair had under way, so a resume now halts the copies of its job. | The same. |
 | `a_job_that_is_deleted_while_its_hosts_are_away_is_archived_when_they_return` | It killed both voters 0.1 s after three hosts had joined, before a revision gave those a vote. The pool must then wait. `cluster up` does not wait for that revision. | One confirmed order comes before the kills. Its faults and assertions are the same. |
 | `a_lost_job_goes_on_from_a_step_whose_files_are_whole_and_still_marked_as_damaged` | **A fault.** The job came back by itself from an older manifest, and so gave up its confirmed step for a passing error. It now waits for that manifest, or for a resubmission. | The same, and again with a kept step, so that an older manifest is sure to exist. A new test covers the resubmission. |
+
+## Two planted bugs that went unnoticed
+
+After the majority rule, none of 300 seeds caught two of the planted bugs. Their tests and seeds are unchanged, and the plants are now complete.
+
+- **An old lease is trusted.** A leader without a majority answers nothing, which hid the bug. The plant now skips that check too, and seed 54 catches it.
+- **No fencing.** The plant read the record once and then swapped, so it still failed whenever the record changed in between. It now tries until it has overwritten the record, and seed 57 catches it.
+  Scenarios of nothing but frozen or isolated leaders had not caught the old plant in 100 seeds.

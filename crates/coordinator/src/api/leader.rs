@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::sabotage::{Bug, planted};
 
 use crate::api::reading::OpenedSteps;
 use crate::api::segment_cache::SegmentCache;
@@ -111,7 +112,7 @@ impl Leader {
     pub fn check_majority(&self) -> Result<(), LeaderError> {
         let has_lost_it =
             self.term.state().register.has_quorum() && self.term.state().missing_majority().is_some();
-        if has_lost_it {
+        if has_lost_it && !planted(Bug::TrustsAnOldLease) {
             Err(self.awaiting("too few hosts follow this server for it to know that it still leads"))
         } else {
             Ok(())

@@ -113,8 +113,9 @@ impl LockedKey {
     /// Call it from a task of its own. If it were cancelled halfway, the store could change without this term knowing.
     pub async fn swap(&mut self, new: Vec<u8>) -> Result<(), Deposed> {
         self.rate.pace(new.len()).await;
-        if planted(Bug::NoFencing)
-            && self.key.starts_with("jobs/")
+        while planted(Bug::NoFencing)
+            && self.key.starts_with(KEY_PREFIX)
+            && self.store.swap(&self.key, self.last_seen(), Some(&new)).await == Ok(false)
             && let Ok(current) = self.store.get(&self.key).await
         {
             self.state.last_seen = current;
