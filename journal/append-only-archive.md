@@ -48,3 +48,9 @@ Archiving only the kept step would avoid it, but a restore would begin earlier a
 
 `archive_writers.rs` and `test_s3_archive.py` kill a writer at each of its writes, and stop a writer or a prune while another pool goes on.
 By hand, one pool archived a running job 90 times in 50 s, beside 233 prunes and 14 restores in a second pool. None failed, and `verify` passed every restored job.
+
+## A restore beside prunes
+
+The audit found that a restore which had listed an index just before a prune removed it called the archive damaged. A restore now lists again before it believes that.
+Its next run showed that a restore can starve instead: with over 3,000 prunes in 150 s, of a job that was being archived all the while, it finished only when they stopped. That is open.
+A prune could spare an index for some time after its successor was written, but we have not built that.
