@@ -2,10 +2,14 @@
 
 import json
 import os
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 
-def play(runs, number, cores_each, side_by_side):
+def play(
+    runs: Mapping[str, Callable[[list[int]], Any]], number: int, cores_each: int, side_by_side: bool
+) -> Iterator[tuple[str, Any]]:
     """Yields each contender's name and result. `runs` maps names to functions of a list of cores.
 
     In turn, they share the same cores and every other round goes backwards. Side by side, they run at the same
@@ -24,7 +28,7 @@ def play(runs, number, cores_each, side_by_side):
         yield from zip(names, results)
 
 
-def keep(record, file):
+def keep(record: Mapping[str, Any], file: str | None) -> None:
     """Prints a run's figures, and appends them to `file` if there is one."""
     line = json.dumps(record) + "\n"
     print(line, end="", flush=True)

@@ -18,11 +18,11 @@ def call(*command, **options):
     subprocess.run([str(word) for word in command], check=True, **{"stdout": sys.stderr, "cwd": ROOT, **options})
 
 
-def scratch():
+def scratch() -> tempfile.TemporaryDirectory[str]:
     """A temporary folder in `BENCH_SCRATCH`, or else on the checkout's disk, since /tmp may be in memory."""
     parent = Path(os.environ.get("BENCH_SCRATCH", WORK))
     parent.mkdir(parents=True, exist_ok=True)
-    return tempfile.TemporaryDirectory(dir=parent)
+    return tempfile.TemporaryDirectory(dir=parent, ignore_cleanup_errors=True)
 
 
 def trimtab():
