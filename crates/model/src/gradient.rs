@@ -11,6 +11,7 @@
 //!   nothing has wrapped. It depends on the units alone, so whether a step overflows does not depend on the hosts.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use trimtab_numerics::{Path, View, add_rounded};
@@ -78,16 +79,16 @@ impl GradientSums {
     }
 }
 
-/// Where one unit adds its gradient during one call to the engine.
+/// Where one unit adds its gradient during one call to the engine. Several threads may add at once.
 pub struct UnitGradient<'a> {
     vectors: &'a [&'a GradientSums],
     /// Added before rounding to nearest. It is the same for all of a unit's values, and uniform over units.
     dither: f32,
     /// By vector and chunk, the largest integer so far. A vector's list is empty until it is used.
-    largest: Vec<Vec<u64>>,
+    largest: Mutex<Vec<Vec<u64>>>,
     path: Path,
     /// Of the tiles so far, while [`Self::with_checksum`] runs.
-    checksum: Option<u64>,
+    checksum: Option<AtomicU64>,
 }
 
 impl<'a> UnitGradient<'a> {
@@ -98,7 +99,7 @@ impl<'a> UnitGradient<'a> {
         Self {
             vectors,
             dither,
-            largest: vec![Vec::new(); vectors.len()],
+            largest: Mutex::new(vec![Vec::new(); vectors.len()]),
             path: Path::chosen(),
             checksum: None,
         }
@@ -111,8 +112,8 @@ impl<'a> UnitGradient<'a> {
 
     /// Also returns a checksum of the values that `work` adds. It does not depend on how they are cut into tiles.
     pub fn with_checksum<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> (T, u64) {
-        self.checksum = Some(0);
-        (work(self), self.checksum.take().unwrap_or_default())
+        self.checksum = Some(AtomicU64::new(0));
+        (work(self), self.checksum.take().unwrap_or_default().into_inner())
     }
 
     /// Notes that the unit has a gradient for a tensor of one of a vector's chunks, if there is such a chunk.
@@ -123,16 +124,14 @@ impl<'a> UnitGradient<'a> {
     }
 
     /// Adds `tile` to a vector. Its first value belongs at `offset`, and its rows are `stride` apart.
-    pub fn add(&mut self, vector: usize, offset: usize, stride: usize, tile: View) {
-        if let Some(checksum) = &mut self.checksum {
-            *checksum = checksum.wrapping_add(checksum_of_tile(self.path, vector, offset, stride, tile));
+    pub fn add(&self, vector: usize, offset: usize, stride: usize, tile: View) {
+        if let Some(checksum) = &self.checksum {
+            checksum.fetch_add(checksum_of_tile(self.path, vector, offset, stride, tile), Relaxed);
         }
         if self.vectors.is_empty() {
             return;
         }
-        let (chunks, largest, dither) =
-            (&self.vectors[vector].chunks, &mut self.largest[vector], self.dither);
-        largest.resize(chunks.len(), 0);
+        let (chunks, dither) = (&self.vectors[vector].chunks, self.dither);
         assert!(tile.width() <= stride);
         let (mut row, mut column) = (0, 0);
         // Each turn takes as many whole rows as one chunk holds, or else its part of a single row.
@@ -150,6 +149,8 @@ impl<'a> UnitGradient<'a> {
             gradient.sums.resize(*parameters, 0);
             let magnitude = add_rounded(self.path, part, (at, stride), factors, dither, &mut gradient.sums);
             if magnitude.is_finite() {
+                let largest = &mut self.largest.lock()[vector];
+                largest.resize(chunks.len(), 0);
                 largest[index] = largest[index].max((magnitude as u64).saturating_add(1));
             } else {
                 // Finite values can overflow when they are scaled, and a larger scale cures that.
@@ -196,7 +197,7 @@ pub fn comparable_bits(value: f32) -> u32 {
 
 impl Drop for UnitGradient<'_> {
     fn drop(&mut self) {
-        for (vector, largest) in self.vectors.iter().zip(&self.largest) {
+        for (vector, largest) in self.vectors.iter().zip(&*self.largest.get_mut()) {
             for (chunk, &largest) in vector.chunks.iter().zip(largest).filter(|(_, largest)| **largest > 0) {
                 chunk.gradient.lock().merge_bounds(largest, None);
             }

@@ -32,7 +32,7 @@ fn values(unit: u64) -> Vec<f32> {
 /// Adds one unit's whole gradient, in tiles of this size.
 fn add(sums: &GradientSums, unit: u64, values: &[f32], (height, width): (usize, usize)) {
     let (vectors, matrix) = ([sums], View::new(values, WIDTH));
-    let mut gradient = UnitGradient::new(&vectors, Random::new(0, "unit").bits(unit));
+    let gradient = UnitGradient::new(&vectors, Random::new(0, "unit").bits(unit));
     for columns in tiles(WIDTH, width).rev() {
         for rows in tiles(HEIGHT, height) {
             gradient.add(0, rows.start * WIDTH + columns.start, WIDTH, matrix.part(rows, columns.clone()));

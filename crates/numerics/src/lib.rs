@@ -4,6 +4,7 @@
 //! - [`Products`]: matrix products with one order of addition.
 //! - [`add_rounded`]: values as integers, whose sums do not depend on their order.
 //! - [`Random`] and [`math`]: draws and elementary functions that are the same everywhere.
+//! - [`share`]: loops in which idle threads help.
 //! - [`wire`]: the forms in which values travel between hosts.
 
 mod checksum;
@@ -19,6 +20,7 @@ mod random;
 mod rounding;
 mod row_precision;
 mod saved;
+pub mod sharing;
 mod vector;
 pub mod wire;
 
@@ -33,6 +35,7 @@ pub use random::Random;
 pub use rounding::{SCALE_BLOCK, add_rounded, power_of_two};
 pub use row_precision::RowPrecision;
 pub use saved::SavedMatrix;
+pub use sharing::{MACS_PER_VALUE, Turn, share, share_in_turns};
 pub use vector::{LANES, Vector, add_scaled, dot, scale};
 
 /// Goes up whenever the same job would give other bits. State saved under another version is not resumed.

@@ -4,6 +4,7 @@
 mod address;
 mod peers;
 mod pool;
+mod queue;
 mod timing;
 
 pub(crate) use address::{Address, Place, SamplePiece, TreeEdge};

@@ -1,23 +1,21 @@
 //! A host's compute threads, which take whichever ready task comes first in order of [`Priority`].
 //!
 //! A dense stage takes up to a thousand times as long as the tasks that other hosts wait for. So a thread that is in one
-//! runs those at the engine's preemption points, and no more threads ever compute than the host was given.
+//! runs those at the engine's preemption points, and no more threads ever compute than the host was given. A thread
+//! without a task takes pieces of the others' [shared loops](trimtab_numerics::sharing).
 //!
 //! Invariants:
 //! - Tasks write disjoint results or add integers, so neither the thread nor the order can change a bit.
 //! - The queue holds the tasks of the microbatches in flight, and no more.
 //! - Dropping a future cancels those of its tasks that have not begun.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use super::queue::Queue;
 use super::{Clocks, Task, Timer};
 
 /// The order in which ready tasks run. Within a variant, lower numbers come first.
@@ -33,7 +31,7 @@ pub(crate) enum Priority {
 }
 
 impl Priority {
-    fn preempts(self) -> bool {
+    pub(super) fn preempts(self) -> bool {
         self < Self::Dense(0)
     }
 }
@@ -41,6 +39,8 @@ impl Priority {
 pub(crate) const URGENT: Priority = Priority::Urgent;
 /// How much less the kernel favours a compute thread than the thread that passes its messages.
 pub const COMPUTE_NICE: i32 = 5;
+/// About a third of a millisecond, which is several times what it takes to wake a thread.
+const SHARED_MACS_MIN: usize = 1 << 25;
 
 /// Runs one task on a compute thread. A host measures each, and knows by this when the last thread has ended.
 pub type TaskRunner = Arc<dyn Fn(Box<dyn FnOnce() + Send>) + Send + Sync>;
@@ -50,6 +50,8 @@ pub type TaskRunner = Arc<dyn Fn(Box<dyn FnOnce() + Send>) + Send + Sync>;
 pub struct Compute {
     /// With none, tasks run inside the futures that submit them, which the simulator needs.
     pub threads: usize,
+    /// Idle threads help with a task's loops of at least so many multiply-adds.
+    pub shared_macs_min: usize,
     /// For the breakdown of a step's time, and for measuring the host's speed.
     pub clocks: Clocks,
     /// How the threads run a task.
@@ -58,7 +60,12 @@ pub struct Compute {
 
 impl Default for Compute {
     fn default() -> Self {
-        Self { threads: 0, clocks: Clocks::STOPPED, run_task: Arc::new(|task| task()) }
+        Self {
+            threads: 0,
+            shared_macs_min: SHARED_MACS_MIN,
+            clocks: Clocks::STOPPED,
+            run_task: Arc::new(|task| task()),
+        }
     }
 }
 
@@ -69,22 +76,6 @@ pub(crate) struct ComputePool {
     pub timer: Arc<Timer>,
 }
 
-#[derive(Default)]
-struct Queue {
-    state: Mutex<QueueState>,
-    ready: Condvar,
-    /// Whether the first task preempts. It spares nearly every preemption point the lock.
-    has_preempting: AtomicBool,
-}
-
-#[derive(Default)]
-struct QueueState {
-    /// By priority, then by arrival.
-    tasks: BTreeMap<(Priority, u64), Box<dyn FnOnce() + Send>>,
-    arrivals: u64,
-    closed: bool,
-}
-
 /// The results of one call to [`ComputePool::map`].
 struct Results<Output> {
     outputs: Vec<Option<std::thread::Result<Output>>>,
@@ -93,14 +84,20 @@ struct Results<Output> {
 }
 
 impl ComputePool {
-    pub fn new(Compute { threads, clocks, run_task }: Compute) -> std::io::Result<Self> {
-        let queue = (threads > 0).then(Arc::<Queue>::default);
-        let pool = Self { queue, threads: threads.max(1), timer: Arc::new(Timer::new(clocks)) };
+    pub fn new(Compute { threads, shared_macs_min, clocks, run_task }: Compute) -> std::io::Result<Self> {
+        let timer = Arc::new(Timer::new(clocks));
+        let shared_macs_min = if threads > 1 { shared_macs_min } else { usize::MAX };
+        let queue = (threads > 0).then(|| Arc::new(Queue::new(shared_macs_min, timer.clone())));
+        let pool = Self { queue, threads: threads.max(1), timer };
         for (number, queue) in (0..threads).zip(pool.queue.iter().cycle().cloned()) {
             let run_task = run_task.clone();
-            std::thread::Builder::new()
-                .name(format!("compute-{number}"))
-                .spawn(move || queue.serve(&run_task))?;
+            std::thread::Builder::new().name(format!("compute-{number}")).spawn(move || {
+                // On Linux this holds for the calling thread alone.
+                if let Err(error) = rustix::process::nice(COMPUTE_NICE) {
+                    tracing::warn!("cannot lower the priority of a compute thread: {error}");
+                }
+                queue.serve(&run_task);
+            })?;
         }
         Ok(pool)
     }
@@ -141,19 +138,17 @@ impl ComputePool {
         let outputs = items.iter().map(|_| None).collect();
         let results = Arc::new(Mutex::new(Results { outputs, missing: items.len(), done: Some(done) }));
         let work = Arc::new(work);
-        queue.push(
-            task.priority,
-            items.into_iter().enumerate().map(|(index, item)| {
-                let (results, work, timer) = (Arc::downgrade(&results), work.clone(), self.timer.clone());
-                move || {
-                    let Some(results) = results.upgrade() else { return };
-                    let output = catch_unwind(AssertUnwindSafe(|| timer.time(task, || work(item))));
-                    // The caller may rely on being the only owner of what `work` captured.
-                    drop(work);
-                    results.lock().put(index, output);
-                }
-            }),
-        );
+        let works = items.into_iter().enumerate().map(|(index, item)| {
+            let (results, work, timer) = (Arc::downgrade(&results), work.clone(), self.timer.clone());
+            Box::new(move || {
+                let Some(results) = results.upgrade() else { return };
+                let output = catch_unwind(AssertUnwindSafe(|| timer.time(task, || work(item))));
+                // The caller may rely on being the only owner of what `work` captured.
+                drop(work);
+                results.lock().put(index, output);
+            }) as _
+        });
+        queue.push(task, works.collect());
         drop(work);
         all_done.await.expect("the sender lives in `results`");
         let outputs = std::mem::take(&mut results.lock().outputs);
@@ -175,86 +170,112 @@ impl<Output> Results<Output> {
     }
 }
 
-impl Queue {
-    fn push(&self, priority: Priority, tasks: impl ExactSizeIterator<Item = impl FnOnce() + Send + 'static>) {
-        let (mut state, count) = (self.state.lock(), tasks.len());
-        for task in tasks {
-            state.arrivals += 1;
-            let key = (priority, state.arrivals);
-            state.tasks.insert(key, Box::new(task));
-        }
-        self.note_first(&state);
-        drop(state);
-        for _ in 0..count {
-            if !self.ready.notify_one() {
-                break;
-            }
-        }
-    }
-
-    fn note_first(&self, state: &QueueState) {
-        let first = state.tasks.first_key_value();
-        self.has_preempting.store(first.is_some_and(|((priority, _), _)| priority.preempts()), Relaxed);
-    }
-
-    fn run_preempting(&self) {
-        while self.has_preempting.load(Relaxed) {
-            let mut state = self.state.lock();
-            let Some(first) = state.tasks.first_entry().filter(|first| first.key().0.preempts()) else {
-                return;
-            };
-            let task = first.remove();
-            self.note_first(&state);
-            drop(state);
-            task();
-        }
-    }
-
-    fn serve(self: Arc<Self>, run_task: &TaskRunner) {
-        // On Linux this holds for the calling thread alone.
-        if let Err(error) = rustix::process::nice(COMPUTE_NICE) {
-            tracing::warn!("cannot lower the priority of a compute thread: {error}");
-        }
-        let in_long_task = Rc::new(Cell::new(false));
-        let (queue, may_be_preempted) = (self.clone(), in_long_task.clone());
-        trimtab_model::set_preemption_handler(move || {
-            if may_be_preempted.get() {
-                queue.run_preempting();
-            }
-        });
-        loop {
-            let mut state = self.state.lock();
-            self.ready.wait_while(&mut state, |state| state.tasks.is_empty() && !state.closed);
-            let Some(((priority, _), task)) = state.tasks.pop_first() else { return };
-            self.note_first(&state);
-            drop(state);
-            in_long_task.set(!priority.preempts());
-            run_task(task);
-        }
-    }
-}
-
 impl Drop for ComputePool {
     /// The threads end after their current task. They are not joined, since one may be blocked for good.
     fn drop(&mut self) {
         if let Some(queue) = &self.queue {
-            queue.state.lock().closed = true;
-            queue.ready.notify_all();
+            queue.close();
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Barrier;
+    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
     use std::time::{Duration, Instant};
+
+    use trimtab_numerics::{WrongProduct, share, share_in_turns};
 
     use super::*;
     use crate::exec::Phase;
 
+    fn task(priority: Priority) -> Task {
+        Task { phase: Phase::Dense, priority, name: "test", index: 0 }
+    }
+
+    fn sharing_pool(threads: usize) -> ComputePool {
+        ComputePool::new(Compute { threads, shared_macs_min: 0, clocks: Clocks::REAL, ..Compute::default() })
+            .unwrap()
+    }
+
+    #[tokio::test]
+    async fn all_threads_join_the_nested_loops_of_one_task_and_their_time_is_charged_to_it() {
+        let (pool, all, nap) = (sharing_pool(4), Barrier::new(4), Duration::from_millis(20));
+        let meet = move |_| {
+            all.wait();
+            std::thread::sleep(nap);
+        };
+        pool.run(task(Priority::Dense(0)), move || share(0, 0..2, |_| share(0, 0..2, &meet))).await;
+        assert!(pool.timer.task_seconds().dense >= 4.0 * nap.as_secs_f64());
+    }
+
+    #[tokio::test]
+    async fn a_helpers_panic_reaches_the_caller_and_the_helper_lives_on() {
+        let pool = sharing_pool(2);
+        for _ in 0..2 {
+            let failing = pool.run(task(Priority::Dense(0)), || {
+                let (both, owner) = (Barrier::new(2), std::thread::current().id());
+                share(0, 0..2, |_| {
+                    both.wait();
+                    if std::thread::current().id() != owner {
+                        resume_unwind(Box::new(WrongProduct));
+                    }
+                });
+            });
+            let outcome = futures::FutureExt::catch_unwind(AssertUnwindSafe(failing)).await;
+            assert!(outcome.unwrap_err().is::<WrongProduct>());
+        }
+    }
+
+    #[tokio::test]
+    async fn a_helper_leaves_for_a_task_of_its_own() {
+        let (pool, (begin, begun)) = (sharing_pool(2), oneshot::channel());
+        let (has_run, both, begin) =
+            (Arc::new(AtomicBool::new(false)), Barrier::new(2), Mutex::new(Some(begin)));
+        let seen = has_run.clone();
+        let long = pool.run(task(Priority::Dense(0)), move || {
+            share(0, 0..6000, |piece| {
+                if piece < 2 && both.wait().is_leader() {
+                    begin.lock().take().unwrap().send(()).unwrap();
+                } else if !seen.load(SeqCst) {
+                    std::thread::sleep(Duration::from_millis(10));
+                }
+            });
+        });
+        let later = async {
+            begun.await.unwrap();
+            let since = Instant::now();
+            pool.run(task(Priority::Dense(1)), move || has_run.store(true, SeqCst)).await;
+            assert!(since.elapsed() < Duration::from_secs(29), "it waited for the whole loop");
+        };
+        futures::join!(long, later);
+    }
+
+    #[tokio::test]
+    async fn tasks_of_every_priority_that_preempt_and_help_each_other_keep_the_order_of_their_sums() {
+        let pool = sharing_pool(5);
+        let sum_in_order = |_| {
+            let sum = Mutex::new(Vec::new());
+            share_in_turns(0, 0..20, |piece, turn| {
+                trimtab_model::preemption_point();
+                std::thread::yield_now();
+                turn.add_to(0, &sum, |sum| sum.push(piece));
+            });
+            assert_eq!(sum.into_inner(), Vec::from_iter(0..20));
+        };
+        let submit = async |priority| {
+            for _ in 0..30 {
+                pool.run(task(priority), move || share(0, 0..3, sum_in_order)).await;
+            }
+        };
+        let priorities = [URGENT, Priority::Experts(0), Priority::Dense(0), Priority::WhenIdle];
+        futures::future::join_all(priorities.map(submit)).await;
+    }
+
     #[tokio::test]
     async fn experts_run_inside_a_dense_task_and_other_dense_tasks_wait() {
         let pool = ComputePool::new(Compute { threads: 1, ..Compute::default() }).unwrap();
-        let task = |priority| Task { phase: Phase::Dense, priority, name: "test", index: 0 };
         let (order, (begin, begun)) = (Arc::new(Mutex::new(Vec::new())), oneshot::channel());
         let note = |name| {
             let order = order.clone();

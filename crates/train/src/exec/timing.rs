@@ -116,23 +116,32 @@ impl Timer {
         (self.clocks.wall)()
     }
 
-    pub fn time<Output>(&self, task: Task, work: impl FnOnce() -> Output) -> Output {
+    /// Returns when `work` began and ended, and its wall-clock and processor time, less what was measured inside it.
+    fn measure<Output>(&self, work: impl FnOnce() -> Output) -> (Output, [Duration; 2], [Duration; 2]) {
         let processor_time = || (self.clocks.thread)() + trimtab_model::worker_time();
         let (began, charged_before) = ([self.now(), processor_time()], CHARGED.get());
         let output = work();
         let lasted = [self.now() - began[0], processor_time() - began[1]];
-        // Tasks that preempted this one have been charged already.
         let charged = CHARGED.replace([0, 1].map(|clock| charged_before[clock] + lasted[clock]));
-        let [wall, processor] =
-            [0, 1].map(|clock| lasted[clock].saturating_sub(charged[clock] - charged_before[clock]));
+        let own = [0, 1].map(|clock| lasted[clock].saturating_sub(charged[clock] - charged_before[clock]));
+        (output, [began[0], began[0] + lasted[0]], own)
+    }
+
+    /// Keeps a wait for other threads out of the time of the task that waits, and so out of the host's speed.
+    pub fn leave_out(&self, wait: impl FnOnce()) {
+        self.measure(wait);
+    }
+
+    /// Charges `work` to `task`. Each thread that helps with a task charges its own part.
+    pub fn time<Output>(&self, task: Task, work: impl FnOnce() -> Output) -> Output {
+        let (output, span, [wall, processor]) = self.measure(work);
         let mut totals = self.totals.lock();
         *totals.processor.parts_mut()[task.phase as usize] += processor.as_secs_f64();
         *totals.wall.parts_mut()[task.phase as usize] += wall.as_secs_f64();
         let (phase, _) = totals.wall.parts()[task.phase as usize];
         drop(totals);
         let (name, index) = (task.name, task.index as u64);
-        let [began_micros, ended_micros] =
-            [began[0], began[0] + lasted[0]].map(|time| time.as_micros() as u64);
+        let [began_micros, ended_micros] = span.map(|time| time.as_micros() as u64);
         tracing::trace!(target: TIMELINE_TARGET, name, phase, index, began_micros, ended_micros, cpu_micros = processor.as_micros() as u64);
         output
     }

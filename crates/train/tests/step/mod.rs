@@ -118,7 +118,7 @@ impl Fixture {
             (Communicator::in_process(hosts.len()).await, Arc::new(Placement::fresh(&self.planned, hosts)));
         let start = |communicator| {
             let saved = from.map(|saved| Checkpoint::unguarded(saved.record.step, saved.chunks.clone()));
-            let compute = Compute { threads, ..Compute::default() };
+            let compute = Compute { threads, shared_macs_min: 0, ..Compute::default() };
             Trainer::start(
                 Arc::new(NativeEngine::new(self.job.native())),
                 self.job.clone(),
