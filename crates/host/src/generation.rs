@@ -223,9 +223,16 @@ async fn train(
     let fault = |error| train_fault(members, error);
     let data = job.open_data(&assignment.data_roots).map_err(|error| Fault::Data(error.to_string()))?;
     let hashes: BTreeMap<_, _> = sources.iter().map(|source| (source.index, source.hash)).collect();
-    let saved = (*saved_step > 0).then_some(Checkpoint { step: *saved_step, chunks, hashes: hashes.clone() });
-    let starting =
-        Trainer::start(engine.clone(), job.clone(), data, communicator, placement.clone(), compute, saved);
+    let saved = (*saved_step > 0).then_some(Checkpoint { step: *saved_step, chunks, hashes });
+    let starting = Trainer::start(
+        engine.clone(),
+        job.clone(),
+        data,
+        communicator,
+        placement.clone(),
+        compute,
+        saved.into(),
+    );
     let mut trainer = starting.await.map_err(fault)?;
     trainer.set_checks(checks);
     trainer.leave_state_in(resident);
@@ -234,7 +241,7 @@ async fn train(
     if has_log {
         trainer.log_gradients();
     }
-    let lent = if has_log && *saved_step > 0 { trainer.lend_chunks(&hashes) } else { Vec::new() };
+    let lent = if has_log && *saved_step > 0 { trainer.lend_chunks() } else { Vec::new() };
     let _serving =
         AbortOnDropHandle::new(tokio::spawn(trainer.experts_served().map(|()| serving.send(lent).ok())));
 

@@ -75,7 +75,7 @@ async fn take_step(
             communicator,
             placement,
             Compute::default(),
-            saved.clone(),
+            saved.clone().into(),
         )
         .await?;
         trainer.step().await.map(|output| (output, trainer))

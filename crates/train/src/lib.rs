@@ -20,6 +20,7 @@
 
 mod accounting;
 mod batch;
+mod boundary;
 mod context;
 mod cross_check;
 mod dispatch;
@@ -40,10 +41,11 @@ mod tests;
 mod totals;
 mod trainer;
 
+pub use boundary::Boundary;
 pub use error::TrainError;
 pub use exec::{COMPUTE_NICE, Clocks, Compute, TIMELINE_TARGET, TaskRunner};
 pub use report::{HostReport, StepSummary, check_step, read_drop_log};
 pub use sampling::Checks;
-pub use state::{Checkpoint, Replayer, Replaying, Resident};
+pub use state::{Checkpoint, Inheritance, LateChunks, Origin, Parcel, Replayer, Replaying, Resident};
 pub use step::StepOutput;
 pub use trainer::Trainer;

@@ -1,16 +1,21 @@
 //! The one all-reduce of a step, which ends its backward pass.
 //!
-//! It is short: the gradients themselves have already gone to their owners.
+//! It is short: the gradients themselves have already gone to their owners, and the hosts' rates take 2 KiB at most.
 
-use trimtab_job::placement::Bucket;
+use trimtab_job::placement::{Bucket, Speeds};
 use trimtab_numerics::ExactSum;
 
 use crate::accounting::Accounts;
+use crate::exec::{decode, encode};
 use crate::state::Gradients;
 use crate::{TrainError, Trainer};
 
 /// A step that computes for less than this says more about the kernel's scheduler than about the host.
 const MEASURABLE_SECONDS: f64 = 0.02;
+/// Where there are more hosts than this, they take turns to report their rates.
+const RATES_MAX: usize = 1024;
+/// A rate travels as the upper half of its `f32`, which is within 1% of it.
+const RATE_BITS_DROPPED: u32 = 16;
 /// A gradient that is not finite is named in one word: its bucket, its chunk, and its offset there.
 const CHUNK_BITS: u32 = 24;
 const OFFSET_BITS: u32 = 27;
@@ -25,8 +30,10 @@ pub(crate) struct Totals {
     pub squared_steps: ExactSum,
     /// Chunks whose gradient did not suit its scales.
     pub rescaled_chunks: i64,
-    /// Multiply-adds a second, by rank; 0 where it could not be measured.
+    /// Multiply-adds a second, by rank, as [`Speeds::observe`] takes them.
     pub rates: Vec<i64>,
+    /// The hosts that want this step to be the generation's last.
+    pub wishes_to_end: i64,
     /// Microseconds of computing: all of it, and the experts' part.
     busy_micros: [i64; 2],
 }
@@ -52,26 +59,30 @@ impl Trainer {
             squared_norm,
             squared_steps,
             rescaled_chunks: rescaled_chunks as i64,
-            rates: self.my_word(if busy_s < MEASURABLE_SECONDS {
-                0
-            } else {
-                self.macs_per_second(accounts, busy_s)
-            }),
+            rates: Vec::new(),
+            wishes_to_end: self.boundary.is_wanted().into(),
             busy_micros: [busy_s, seconds.experts].map(|seconds| (seconds * 1e6) as i64),
         };
-        let mut not_finite = self.my_word(self.first_not_finite(gradients).unwrap_or(0));
-        let Totals { squared_norm, squared_steps, rescaled_chunks, rates, busy_micros } = &mut totals;
+        let turns = RateTurns::new(self.context.placement.hosts.len(), self.state.step);
+        let rate = if busy_s < MEASURABLE_SECONDS { 0 } else { self.macs_per_second(accounts, busy_s) };
+        let (mut rates, not_finite) =
+            (turns.words(self.context.rank, rate), self.first_not_finite(gradients));
+        let mut hosts_not_finite = [i64::from(not_finite.is_some())];
         let extras = vec![
-            &mut squared_norm.0[..],
-            &mut squared_steps.0[..],
-            std::slice::from_mut(rescaled_chunks),
-            rates,
-            busy_micros,
-            &mut not_finite,
+            &mut totals.squared_norm.0[..],
+            &mut totals.squared_steps.0[..],
+            std::slice::from_mut(&mut totals.rescaled_chunks),
+            std::slice::from_mut(&mut totals.wishes_to_end),
+            &mut totals.busy_micros,
+            &mut hosts_not_finite,
+            &mut rates,
         ];
         accounts.all_reduce(self.peers.communicator(), extras).await?;
+        totals.rates = turns.rates(&rates);
 
-        let tensor = match not_finite.into_iter().max().filter(|&word| word > 0) {
+        let not_finite =
+            if hosts_not_finite == [0] { None } else { self.greatest_of_all(not_finite).await? };
+        let tensor = match not_finite {
             _ if !accounts.loss.value().is_finite() => "the loss".to_owned(),
             Some(word) => {
                 let (chunk, offset) = ((word >> OFFSET_BITS) % (1 << CHUNK_BITS), word % (1 << OFFSET_BITS));
@@ -106,10 +117,66 @@ impl Trainer {
         (macs / busy_s * self.context.pool.threads() as f64) as i64
     }
 
-    /// A word for each host, with `word` in this host's.
-    fn my_word(&self, word: i64) -> Vec<i64> {
-        let mut words = vec![0; self.context.placement.hosts.len()];
-        words[self.context.rank] = word;
+    /// All hosts call it together.
+    async fn greatest_of_all(&self, mut word: Option<i64>) -> Result<Option<i64>, TrainError> {
+        let communicator = self.peers.communicator();
+        for (rank, part) in communicator.gather(encode(&word)).await?.iter().flatten().enumerate() {
+            word = word.max(decode(rank, part)?);
+        }
+        decode(0, &communicator.broadcast(encode(&word)).await?)
+    }
+}
+
+/// Which hosts report their rates in one step: every `stride`th from the `first`.
+struct RateTurns {
+    hosts: usize,
+    stride: usize,
+    first: usize,
+}
+
+impl RateTurns {
+    fn new(hosts: usize, step: u64) -> Self {
+        let stride = hosts.div_ceil(RATES_MAX);
+        Self { hosts, stride, first: (step % stride as u64) as usize }
+    }
+
+    /// What `rank` adds to the all-reduce.
+    fn words(&self, rank: usize, rate: i64) -> Vec<i64> {
+        let mut words = vec![0; self.hosts.div_ceil(self.stride)];
+        if rank % self.stride == self.first {
+            words[rank / self.stride] = i64::from((rate as f32).to_bits() >> RATE_BITS_DROPPED);
+        }
         words
+    }
+
+    /// The rates that the summed `words` stand for.
+    fn rates(&self, words: &[i64]) -> Vec<i64> {
+        let rate = |rank: usize| match rank % self.stride == self.first {
+            true => f32::from_bits((words[rank / self.stride] as u32) << RATE_BITS_DROPPED) as i64,
+            false => Speeds::NOT_REPORTED,
+        };
+        (0..self.hosts).map(rate).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_host_among_thousands_is_found_with_a_bounded_message() {
+        let (hosts, slow) = (4001, 2345);
+        let mut speeds = Speeds::new(&vec![1; hosts]);
+        for step in 0..60 {
+            let turns = RateTurns::new(hosts, step);
+            let of_rank = |rank| turns.words(rank, if rank == slow { 5e10 } else { 1e11 } as i64);
+            let add = |sums: Vec<i64>, words: Vec<i64>| {
+                sums.iter().zip(words).map(|(sum, word)| sum + word).collect()
+            };
+            let sums = (0..hosts).map(of_rank).reduce(add).unwrap();
+            assert!(trimtab_net::collectives::pack(&sums).len() < 2100);
+            speeds.observe(&turns.rates(&sums), 0.5);
+        }
+        assert!((speeds.measured()[slow] - 0.5).abs() < 0.01 && speeds.measured()[slow + 1] == 1.0);
     }
 }

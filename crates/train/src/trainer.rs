@@ -19,7 +19,7 @@ use crate::replicas::Replicas;
 use crate::routing::Speculation;
 use crate::serving::Serving;
 use crate::state::{GradientScales, State};
-use crate::{Checkpoint, Checks, Resident, TrainError, cross_check};
+use crate::{Boundary, Checkpoint, Checks, LateChunks, Origin, Resident, TrainError, cross_check};
 
 /// One rank of a job's training. All ranks of a mesh start together and take each step together.
 ///
@@ -41,10 +41,11 @@ pub struct Trainer {
     pub(crate) speculation: Speculation,
     pub(crate) lull: Arc<Notify>,
     pub(crate) computed_step: watch::Sender<u64>,
+    pub(crate) boundary: Boundary,
 }
 
 impl Trainer {
-    /// Goes on from `saved`, or else starts from `[init]` or the seed.
+    /// Starts its threads, opens its links, and then takes up its state together with the other ranks.
     pub async fn start(
         engine: Arc<dyn Engine>,
         job: Arc<Job>,
@@ -52,7 +53,7 @@ impl Trainer {
         communicator: Communicator,
         placement: Arc<Placement>,
         compute: Compute,
-        saved: Option<Checkpoint>,
+        origin: Origin,
     ) -> Result<Self, TrainError> {
         job.spec.check_trainable()?;
         let (chunks, batches) = (Chunks::of(&job), job.batches(data.clone())?);
@@ -76,7 +77,8 @@ impl Trainer {
         let ring = cross_check::neighbours(context.rank, context.placement.hosts.len());
         communicator.open_links(group.chain(replicas.peers()).chain(ring));
 
-        let state = State::start(&context, &communicator, GradientScales::new(&job), saved).await?;
+        let (state, common, measured) =
+            State::start(&context, &communicator, GradientScales::new(&job), origin).await?;
         context.pool.timer.take(context.pool.threads());
         Ok(Self {
             layout: job.batch_layout(),
@@ -88,10 +90,12 @@ impl Trainer {
             state,
             replicas,
             peers: Peers::new(communicator),
-            speeds: Speeds::of_placement(&context.placement),
-            speculation: Speculation::default(),
+            speeds: Speeds::of_placement(&context.placement)
+                .with_measured(&measured, common.expert_time_share),
+            speculation: common.speculation,
             lull: Arc::default(),
             computed_step: watch::Sender::default(),
+            boundary: Boundary::default(),
             context,
         })
     }
@@ -112,7 +116,7 @@ impl Trainer {
             memory_bytes: 0,
         };
         let placement = Arc::new(Placement::fresh(&job, vec![host]));
-        Self::start(engine, job, data, Communicator::solo(), placement, compute, saved).await
+        Self::start(engine, job, data, Communicator::solo(), placement, compute, saved.into()).await
     }
 
     /// Call it before the first step.
@@ -130,9 +134,24 @@ impl Trainer {
         self.state.share_through(resident);
     }
 
-    /// The chunks that it started from, whose `hashes` are given. The first update waits for them as for a step's.
-    pub fn lend_chunks(&mut self, hashes: &BTreeMap<u32, blake3::Hash>) -> Vec<(u32, Bytes, blake3::Hash)> {
-        self.state.share_chunks(&self.context, hashes)
+    /// The chunks that it started from, but for those that are late. The first update waits for them as for a step's.
+    pub fn lend_chunks(&mut self) -> Vec<(u32, Bytes, blake3::Hash)> {
+        self.state.share_chunks(&self.context)
+    }
+
+    /// The hashes of the same chunks.
+    pub fn chunk_hashes(&self) -> &BTreeMap<u32, blake3::Hash> {
+        &self.state.hashes
+    }
+
+    /// Where to deliver the chunks of which it has inherited only the working copies.
+    pub fn late_chunks(&mut self) -> LateChunks {
+        self.state.late_chunks(&self.context)
+    }
+
+    /// Lets the host ask for a last step, and learn which that is.
+    pub fn set_boundary(&mut self, boundary: Boundary) {
+        self.boundary = boundary;
     }
 
     /// Completes when the next step leaves the network quiet for a while, which is the time to save the last step.

@@ -33,6 +33,9 @@ pub struct Speeds {
 }
 
 impl Speeds {
+    /// Stands for the rate of a host whose turn it is not. Its speed stays as it is.
+    pub const NOT_REPORTED: i64 = -1;
+
     /// Until it has been measured, a host's speed follows its threads.
     pub fn new(threads: &[u32]) -> Self {
         let mut sorted = threads.to_vec();
@@ -51,6 +54,20 @@ impl Speeds {
         new
     }
 
+    /// The same, with what the previous generation has `measured` of each rank.
+    pub fn with_measured(mut self, measured: &[Option<f64>], expert_time_share: f64) -> Self {
+        self.speeds
+            .iter_mut()
+            .zip(measured)
+            .for_each(|(speed, measured)| *speed = measured.unwrap_or(*speed));
+        Self { expert_time_share, ..self }
+    }
+
+    /// The part of all computing time that the experts take.
+    pub fn expert_time_share(&self) -> f64 {
+        self.expert_time_share
+    }
+
     /// Each rank's share under [`LIMITED_TOKEN_SHARE`]. Call it before any speed has been measured.
     pub(super) fn limited_token_shares(&self) -> impl Iterator<Item = f64> {
         let most = |by_threads: &f64| TOKEN_SHARE_MAX.min(by_threads.max(1.0) * LIMITED_TOKEN_SHARE);
@@ -62,7 +79,9 @@ impl Speeds {
         let mut measured: Vec<i64> = rates.iter().copied().filter(|&rate| rate > 0).collect();
         measured.sort_unstable();
         let Some(&median) = measured.get(measured.len() / 2) else { return };
-        for (speed, &rate) in self.speeds.iter_mut().zip(rates) {
+        for (speed, &rate) in
+            self.speeds.iter_mut().zip(rates).filter(|(_, rate)| **rate != Self::NOT_REPORTED)
+        {
             // An idle host drifts back to the median, so that it is tried again.
             let newest = if rate > 0 { rate as f64 / median as f64 } else { 1.0 };
             *speed += SMOOTHING * (newest.clamp(*speed / OUTLIER, *speed * OUTLIER) - *speed);

@@ -5,7 +5,7 @@
 //! spare, the hosts leave the capacity out, and compare it with the demand at the end. If any expert was above it, they
 //! discard the pass and do it again with the capacity.
 //!
-//! Invariant: this decides only how long a step takes. All hosts start a generation with the same state and observe the
+//! Invariant: this decides only how long a step takes. All hosts start a generation with one host's state and observe the
 //! same global counts, so they decide alike.
 
 /// A step has room to spare if its busiest expert uses at most this part of the room between the mean and the capacity.
@@ -14,7 +14,7 @@ const HEADROOM_USED_MAX: f64 = 0.7;
 const CALM_STEPS_MIN: u32 = 3;
 const CALM_STEPS_MAX: u32 = 96;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Speculation {
     calm_steps: u32,
     calm_steps_needed: u32,

@@ -2,6 +2,8 @@
 //!
 //! Every host has the same controllers. A chunk's weights and optimizer state exist at its owner alone.
 
+mod inheritance;
+mod late;
 mod owned;
 mod replay;
 mod resident;
@@ -16,10 +18,12 @@ use tokio::sync::mpsc;
 use trimtab_balance::Controller;
 use trimtab_model::ChunkGradient;
 
+pub use inheritance::{Inheritance, Parcel};
+pub use late::LateChunks;
 pub use replay::{Replayer, Replaying};
 pub use resident::Resident;
 pub(crate) use scales::{GradientScales, Shift};
-pub use start::Checkpoint;
+pub use start::{Checkpoint, Origin};
 
 use self::owned::{OwnedChunk, Update, squared_norm};
 use crate::TrainError;
@@ -44,9 +48,13 @@ pub(crate) struct State {
     /// By MoE layer.
     pub controllers: Vec<Controller>,
     pub(crate) owned: BTreeMap<u32, OwnedChunk>,
+    /// Of the chunks that this host saves, as of that step. There are none before the first, nor of chunks that are late.
+    pub hashes: BTreeMap<u32, blake3::Hash>,
+    awaited: late::Awaited,
+    arrivals: Option<mpsc::Receiver<late::Arrival>>,
     scales: GradientScales,
-    /// Closes when the saver has dropped the last step's bytes.
-    released: Option<mpsc::Receiver<()>>,
+    /// Each closes when a saver has dropped the last step's bytes. After a hand-over there may be two savers.
+    released: Vec<mpsc::Receiver<()>>,
     /// Whether updates also make entries for the gradient log.
     pub is_logged: bool,
     resident: Resident,
@@ -54,7 +62,6 @@ pub(crate) struct State {
 
 /// A host's chunks after an update.
 pub(crate) struct Snapshot {
-    pub hashes: BTreeMap<u32, blake3::Hash>,
     /// The step's entries for the gradient log.
     pub gradients: Vec<(u32, Bytes, blake3::Hash)>,
     /// The first chunk whose weights are no longer finite, and the name of the tensor.
@@ -139,6 +146,7 @@ impl State {
         gradients: Gradients,
         gradient_factor: f64,
     ) -> Result<Snapshot, TrainError> {
+        self.await_late_chunks(context).await?;
         self.await_saver(context).await;
         // While they are shared, the chunks would be copied instead of being changed in place.
         drop(self.resident.take());
@@ -160,11 +168,11 @@ impl State {
         let updated =
             context.pool.try_map(task, chunks, apply).await.map_err(|error| error.on(context.rank))?;
 
-        let mut snapshot = Snapshot { hashes: BTreeMap::new(), gradients: Vec::new(), not_finite: None };
+        let mut snapshot = Snapshot { gradients: Vec::new(), not_finite: None };
         for (chunk, owned, updated) in updated {
             let name = |offset| (chunk, context.engine.tensor_name(owned.id, offset));
             snapshot.not_finite = snapshot.not_finite.or_else(|| updated.not_finite_at.map(name));
-            snapshot.hashes.insert(chunk, updated.hash);
+            self.hashes.insert(chunk, updated.hash);
             snapshot.gradients.extend(updated.entry.map(|(bytes, hash)| (chunk, bytes, hash)));
             self.owned.insert(chunk, owned);
         }
@@ -180,31 +188,28 @@ impl State {
 
     async fn await_saver(&mut self, context: &Context) {
         let bytes: usize = self.owned.values().map(|owned| size_of_val(&owned.values[..])).sum();
-        if let Some(mut released) = self.released.take().filter(|_| bytes > COPY_ON_WRITE_BYTES_MAX) {
+        for mut released in self.released.drain(..).filter(|_| bytes > COPY_ON_WRITE_BYTES_MAX) {
             let (timer, since) = (&context.pool.timer, context.pool.timer.now());
             released.recv().await;
             timer.note_save_wait(timer.now() - since);
         }
     }
 
-    /// The chunks that this host saves, each with its hash. `hashes` are those of the last update.
-    pub fn share_chunks(
-        &mut self,
-        context: &Context,
-        hashes: &BTreeMap<u32, blake3::Hash>,
-    ) -> Vec<(u32, Bytes, blake3::Hash)> {
+    /// The chunks that this host saves, each with its hash, but for those that are late.
+    pub fn share_chunks(&mut self, context: &Context) -> Vec<(u32, Bytes, blake3::Hash)> {
         let (lease, released) = mpsc::channel(1);
-        self.released = Some(released);
+        self.released.push(released);
         let first_controller = context.chunks.controllers().start;
         let encode = |chunk: u32| match self.owned.get(&chunk) {
-            Some(owned) => (chunk, owned.to_bytes(lease.clone()), hashes[&chunk]),
+            Some(owned) => Some((chunk, owned.to_bytes(lease.clone()), *self.hashes.get(&chunk)?)),
             None => {
                 let bytes = self.controllers[(chunk - first_controller) as usize].to_bytes();
                 let hash = blake3::hash(&bytes);
-                (chunk, bytes.into(), hash)
+                self.hashes.insert(chunk, hash);
+                Some((chunk, bytes.into(), hash))
             }
         };
-        context.placement.owned_by(context.rank).map(encode).collect()
+        context.placement.owned_by(context.rank).filter_map(encode).collect()
     }
 
     /// A hash of the controllers. Only one host saves each, so the rest must agree with it.

@@ -13,6 +13,7 @@ use trimtab_model::{ChunkGradient, ChunkId, Engine, SCALE_BLOCK};
 use trimtab_numerics::wire::{LoggedGradient, WorkingCopy};
 use trimtab_numerics::{LANES, Path, power_of_two};
 
+use super::late::Flaw;
 use super::scales::GradientScales;
 use crate::error::TaskError;
 
@@ -66,23 +67,33 @@ impl OwnedChunk {
         Ok((Self { id, working, values: Arc::new(values), checksum }, extra))
     }
 
-    /// A chunk as it was saved after `step`. `None` if the bytes are not of its size.
-    pub fn restore(
+    /// A chunk as it was saved after `step`. The `hash` guards the bytes until the chunk has its checksum.
+    pub(super) fn restore(
         engine: &dyn Engine,
         scales: GradientScales,
         id: ChunkId,
         step: u64,
         saved: &[u8],
-    ) -> Option<Self> {
-        (saved.len() == engine.description().size_of(id).state_values * size_of::<f32>()).then(|| {
-            let (checksum, values) = (crc32fast::hash(saved), bytemuck::pod_collect_to_vec(saved));
-            Self {
-                id,
-                working: working_copy(engine, scales, id, step, &values),
-                values: Arc::new(values),
-                checksum,
-            }
-        })
+        hash: blake3::Hash,
+    ) -> Result<Self, Flaw> {
+        if saved.len() != engine.description().size_of(id).state_values * size_of::<f32>() {
+            return Err(Flaw::Size);
+        }
+        let (checksum, values) = (crc32fast::hash(saved), bytemuck::pod_collect_to_vec(saved));
+        let working = working_copy(engine, scales, id, step, &values);
+        (blake3::hash(saved) == hash)
+            .then(|| Self { id, working, values: Arc::new(values), checksum })
+            .ok_or(Flaw::Hash)
+    }
+
+    /// A chunk that has only its working copy so far.
+    pub fn awaited(id: ChunkId, working: WorkingCopy) -> Self {
+        Self { id, working: Arc::new(working), values: Arc::default(), checksum: 0 }
+    }
+
+    /// Gives such a chunk the rest. It keeps its working copy, whose scales the step may have changed.
+    pub fn complete(&mut self, restored: Self) {
+        (self.values, self.checksum) = (restored.values, restored.checksum);
     }
 
     pub fn update(&mut self, update: &Update, gradient: ChunkGradient) -> Result<Updated, TaskError> {

@@ -1,4 +1,4 @@
-//! The state that a generation starts from: drawn from the seed, imported, or restored from a checkpoint.
+//! The state that a generation starts from: drawn from the seed, imported, restored from a checkpoint, or inherited.
 //!
 //! Each owner reads its own chunks alone, so no host ever holds a whole model or sends one in a message.
 
@@ -6,14 +6,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
 use trimtab_balance::Controller;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_job::ImportSum;
 use trimtab_job::placement::Content;
 use trimtab_net::collectives::Communicator;
 
+use super::inheritance::Common;
+use super::late::{Awaited, Flaw};
 use super::owned::OwnedChunk;
-use super::{GradientScales, Resident, State};
+use super::{GradientScales, Inheritance, Resident, State};
 use crate::TrainError;
 use crate::context::Context;
 use crate::error::TaskError;
@@ -40,35 +45,79 @@ impl Checkpoint {
     }
 }
 
-/// What one host has read or drawn: its part of the model, and the controllers that it owns as they are saved.
-type Share = (Vec<(u32, OwnedChunk)>, Vec<(usize, Vec<u8>)>);
+/// Where a trainer's state comes from.
+pub enum Origin {
+    /// `[init]`, or else the seed.
+    Beginning,
+    /// A saved step.
+    Saved(Checkpoint),
+    /// The previous generation. This is first polled once the trainer has all else that it needs.
+    Inherited(BoxFuture<'static, Inheritance>),
+}
+
+impl From<Option<Checkpoint>> for Origin {
+    fn from(saved: Option<Checkpoint>) -> Self {
+        saved.map_or(Self::Beginning, Self::Saved)
+    }
+}
+
+/// What one host has read, drawn or inherited.
+#[derive(Default)]
+pub(super) struct Share {
+    /// A newcomer that owns nothing learns this from the others.
+    pub common: Option<Common>,
+    /// Its own, if that has been measured.
+    pub speed: Option<f64>,
+    pub owned: BTreeMap<u32, OwnedChunk>,
+    /// Those that it owns, by layer and as they are saved.
+    pub controllers: Vec<(usize, Vec<u8>)>,
+    pub hashes: BTreeMap<u32, blake3::Hash>,
+    pub awaited: Awaited,
+    pub released: Vec<mpsc::Receiver<()>>,
+}
+
+/// What some consecutive ranks know that all must know.
+#[derive(Default, Serialize, Deserialize)]
+struct Knowledge {
+    common: Option<Common>,
+    speeds: Vec<Option<f64>>,
+    controllers: Vec<(usize, Vec<u8>)>,
+}
 
 impl State {
-    /// All hosts call it together.
+    /// All hosts call it together. Also returns what they have agreed on, with the speeds that are known, by rank.
     pub async fn start(
         context: &Context,
         communicator: &Communicator,
         scales: GradientScales,
-        saved: Option<Checkpoint>,
-    ) -> Result<Self, TrainError> {
-        let step = saved.as_ref().map_or(0, |saved| saved.step);
-        let (owned, controllers) = match saved {
-            Some(saved) => restore(context, scales, saved).await?,
-            None if context.job.spec.fork.is_some() => {
+        origin: Origin,
+    ) -> Result<(Self, Common, Vec<Option<f64>>), TrainError> {
+        let Share { common, speed, owned, controllers, hashes, awaited, released } = match origin {
+            Origin::Saved(saved) => restore(context, scales, saved).await?,
+            Origin::Inherited(inheritance) => inheritance.await.unpack(context, scales).await?,
+            Origin::Beginning if context.job.spec.fork.is_some() => {
                 return Err(TrainError::Refused("a fork can only go on from a saved step".into()));
             }
-            None => initialize(context, communicator, scales).await?,
+            Origin::Beginning => initialize(context, communicator, scales).await?,
         };
-        let controllers = share_controllers(context, communicator, &controllers).await?;
-        Ok(Self {
-            step,
-            controllers,
-            owned: owned.into_iter().collect(),
+        let all =
+            pool_knowledge(communicator, &Knowledge { common, speeds: vec![speed], controllers }).await?;
+        let agreed = all.common.filter(|agreed| common.is_none_or(|own| own.step == agreed.step));
+        let agreed =
+            agreed.ok_or_else(|| TrainError::Refused("its hosts began from different steps".into()))?;
+        let state = Self {
+            step: agreed.step,
+            controllers: restore_controllers(context, all.controllers.into_iter().collect())?,
+            owned,
+            hashes,
+            awaited,
+            arrivals: None,
             scales,
-            released: None,
+            released,
             is_logged: false,
             resident: Resident::default(),
-        })
+        };
+        Ok((state, agreed, all.speeds))
     }
 }
 
@@ -77,33 +126,29 @@ async fn restore(
     scales: GradientScales,
     mut saved: Checkpoint,
 ) -> Result<Share, TrainError> {
-    let unusable = |chunk, why| TrainError::BadChunk(format!("{} {why}", context.chunks.describe(chunk)));
-    let damaged = |chunk| TrainError::Corrupt {
-        rank: context.rank,
-        what: format!("the restored copy of {}", context.chunks.describe(chunk)),
-    };
-    let (mut of_model, mut controllers) = (Vec::new(), Vec::new());
+    let (engine, step) = (context.engine.clone(), saved.step);
+    let mut share = Share { common: Some(Common { step, ..Common::default() }), ..Share::default() };
+    let mut of_model = Vec::new();
     for chunk in context.placement.owned_by(context.rank) {
-        let found = saved.chunks.remove(&chunk).zip(saved.hashes.remove(&chunk));
-        let (bytes, hash) = found.ok_or_else(|| unusable(chunk, "is missing"))?;
+        let missing = || TrainError::BadChunk(format!("{} is missing", context.chunks.describe(chunk)));
+        let (bytes, hash) =
+            saved.chunks.remove(&chunk).zip(saved.hashes.remove(&chunk)).ok_or_else(missing)?;
+        share.hashes.insert(chunk, hash);
         match context.chunks.get(chunk) {
-            Some(Content::Controller { .. }) if blake3::hash(&bytes) != hash => return Err(damaged(chunk)),
-            Some(Content::Controller { layer }) => controllers.push((layer, bytes.to_vec())),
+            Some(Content::Controller { .. }) if blake3::hash(&bytes) != hash => {
+                return Err(Flaw::Hash.of(chunk, context));
+            }
+            Some(Content::Controller { layer }) => share.controllers.push((layer, bytes.to_vec())),
             _ => of_model.push((chunk, context.chunks.id(chunk), bytes, hash)),
         }
     }
-    let (engine, step) = (context.engine.clone(), saved.step);
     let restore = move |(chunk, id, bytes, hash): (u32, _, Bytes, _)| {
-        let owned = OwnedChunk::restore(&*engine, scales, id, step, &bytes);
-        (chunk, owned, blake3::hash(&bytes) == hash)
+        (chunk, OwnedChunk::restore(&*engine, scales, id, step, &bytes, hash))
     };
-    let accept = |(chunk, owned, is_intact): (u32, Option<OwnedChunk>, bool)| match owned {
-        Some(owned) if is_intact => Ok((chunk, owned)),
-        Some(_) => Err(damaged(chunk)),
-        None => Err(unusable(chunk, "does not fit the job")),
-    };
-    let restored = context.pool.map(TASK, of_model, restore).await;
-    Ok((restored.into_iter().map(accept).collect::<Result<_, _>>()?, controllers))
+    for (chunk, restored) in context.pool.map(TASK, of_model, restore).await {
+        share.owned.insert(chunk, restored.map_err(|flaw| flaw.of(chunk, context))?);
+    }
+    Ok(share)
 }
 
 /// With `[init]`, the hosts together check exactly the values that they have read against the job's digest.
@@ -151,18 +196,24 @@ async fn initialize(
         communicator.all_reduce(&mut sum).await?;
         import.check(sum)?;
     }
-    Ok((owned, controllers))
+    Ok(Share { common: Some(Common::default()), owned, controllers, ..Share::default() })
 }
 
-async fn share_controllers(
-    context: &Context,
-    communicator: &Communicator,
-    mine: &[(usize, Vec<u8>)],
-) -> Result<Vec<Controller>, TrainError> {
-    let mut saved = BTreeMap::new();
-    for (rank, part) in communicator.all_gather(encode(&mine)).await?.iter().enumerate() {
-        saved.extend(decode::<Vec<(usize, Vec<u8>)>>(rank, part)?);
+async fn pool_knowledge(communicator: &Communicator, own: &Knowledge) -> Result<Knowledge, TrainError> {
+    let mut all = Knowledge::default();
+    for (rank, part) in communicator.gather(encode(own)).await?.iter().flatten().enumerate() {
+        let Knowledge { common, speeds, controllers } = decode(rank, part)?;
+        all.common = all.common.or(common);
+        all.speeds.extend(speeds);
+        all.controllers.extend(controllers);
     }
+    decode(0, &communicator.broadcast(encode(&all)).await?)
+}
+
+fn restore_controllers(
+    context: &Context,
+    saved: BTreeMap<usize, Vec<u8>>,
+) -> Result<Vec<Controller>, TrainError> {
     let (job, first) = (&context.job, context.chunks.controllers().start);
     let restore = |layer| {
         let shape = job.controller_shape(layer);

@@ -6,6 +6,7 @@ mod corruption;
 mod cross_check;
 mod flipped_weight;
 mod golden;
+mod hand_over;
 mod heldout;
 mod lull;
 mod range;
@@ -126,7 +127,7 @@ impl Fixture {
                 communicator,
                 placement.clone(),
                 compute,
-                saved,
+                saved.into(),
             )
         };
         let trainers = try_join_all(communicators.into_iter().map(start)).await.unwrap();
