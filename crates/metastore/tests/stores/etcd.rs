@@ -4,7 +4,7 @@ use std::os::unix::fs::FileExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use tokio::net::TcpSocket;
 use trimtab_metastore::{Etcd, EtcdMember, MetaStore};
 
@@ -72,8 +72,13 @@ impl Cluster {
         }
     }
 
+    /// A member's other threads go on answering until one of them has run to take the signal, so a stop is awaited.
     fn signal(&self, member: usize, signal: Signal) {
-        kill_process(Pid::from_child(&self.members[member]), signal).unwrap();
+        let pid = Pid::from_child(&self.members[member]);
+        kill_process(pid, signal).unwrap();
+        if signal == Signal::STOP {
+            assert!(waitpid(Some(pid), WaitOptions::UNTRACED).unwrap().unwrap().1.stopped());
+        }
     }
 }
 
