@@ -139,7 +139,13 @@ impl JobSpec {
 
     fn check_parallelism(&self) -> Result<(), JobError> {
         let keys = self.parallelism;
+        if self.torch.is_some() && keys.pipeline_stages.is_some_and(|stages| stages > 1) {
+            let problem =
+                "must be 1 in the PyTorch engine, which runs a model's layers on one host: leave it out";
+            return Err(JobError::key("parallelism.pipeline_stages", problem));
+        }
         [
+            ("parallelism.pipeline_stages", keys.pipeline_stages, HOSTS_MAX),
             ("parallelism.microbatch_tokens", keys.microbatch_tokens, ASSIGNMENTS_PER_STEP_MAX),
             ("parallelism.partition_tokens", keys.partition_tokens, ASSIGNMENTS_PER_STEP_MAX),
             ("parallelism.expert_parallel_size", keys.expert_parallel_size, HOSTS_MAX),

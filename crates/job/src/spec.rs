@@ -196,7 +196,10 @@ pub struct ParallelismConfig {
     pub partition_tokens: Option<usize>,
     /// About how many hosts share one replica of the experts.
     pub expert_parallel_size: Option<usize>,
-    /// Microbatches that an expert-parallel group works on at once.
+    /// Into about how many runs of layers a replica group is cut.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pipeline_stages: Option<usize>,
+    /// Microbatches that a replica group works on at once.
     pub microbatches_in_flight: Option<usize>,
     /// Whether activations are recomputed in the backward pass.
     // It saves the memory of the activations, and costs a second forward pass. Neither was measured for this key alone.

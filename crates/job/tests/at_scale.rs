@@ -85,8 +85,8 @@ fn on_any_number_of_hosts_no_group_is_overloaded_and_each_holds_every_expert_eve
     let (layout, chunks) = (job.batch_layout(), Chunks::of(&job));
     for hosts in (1..140).step_by(3).chain([257, 1000]) {
         let placement = Placement::fresh(&job, HostShape::uniform(hosts, 8, 1));
-        let (groups, holders) = (&placement.parallelism.groups, Holders::new(&placement, &chunks));
         let mut speeds = Speeds::new(&vec![1; hosts]);
+        let (groups, holders) = (&placement.parallelism.groups, Holders::new(&placement, &chunks, &speeds));
         (0..9).for_each(|_| {
             speeds.observe(&Vec::from_iter((0..hosts).map(|rank| 50 + rank as i64 / 8 % 5 * 25)), 0.5)
         });
@@ -206,4 +206,21 @@ fn the_disk_estimate_covers_a_copyset_that_owns_the_largest_chunks() {
     // Two old steps of its own copyset and the lost host's, and three new ones of a copyset of three.
     let peak_bytes = 2 * largest_shares_bytes(6, 4) + 3 * largest_shares_bytes(5, 3);
     assert!(peak_bytes <= footprint(&job, 6).disk_after_loss_bytes - job.spec.history_disk_bytes(6));
+}
+
+/// The shape of ERNIE-4.5-21B-A3B.
+#[test]
+fn the_hosts_of_a_pipeline_have_even_work_and_level_loads() {
+    let shape = "layers = 28, dense_layers = 1, dense_width = 12288, hidden = 2560, heads = 20, kv_heads = 4, seq_len = 4096, \
+                 experts = 64, shared_experts = 2, top_k = 6, expert_width = 1536, vocab = 103424, tie_embeddings = true";
+    let model = job(&format!("model = {{ {shape} }}"), 1 << 22).description();
+    for (hosts, stages) in [(16, 16), (32, 32), (64, 64), (33, 5), (64, 8)] {
+        let pipeline = Pipeline::new(&model, &vec![1.0; hosts], stages);
+        let work = pipeline.work(&model);
+        assert!(work.iter().all(|it| it * hosts as f64 <= 1.06 * work.iter().sum::<f64>()), "{work:?}");
+        let uneven = Vec::from_iter((0..hosts).map(|host| [1.0, 3.0, 0.5][host % 3]));
+        for load in [pipeline.busiest_load(), Pipeline::new(&model, &uneven, stages).busiest_load()] {
+            assert!(load <= 1.3, "{load} on {hosts} hosts in {stages} stages");
+        }
+    }
 }

@@ -17,8 +17,9 @@ fn busiest(job: &Job, hosts: usize) -> f64 {
     let (spec, layout) = (&job.spec, job.batch_layout());
     let (experts, top_k) = (spec.model.experts, spec.model.top_k);
     let placement = Placement::fresh(job, HostShape::uniform(hosts, 8, 1));
-    let (groups, holders) = (&placement.parallelism.groups, Holders::new(&placement, &Chunks::of(job)));
     let (speeds, mut loads) = (Speeds::new(&vec![1; hosts]), vec![0; hosts]);
+    let (groups, holders) =
+        (&placement.parallelism.groups, Holders::new(&placement, &Chunks::of(job), &speeds));
     // Without steering, or if it is hindered, the same experts may always be popular.
     let popularity =
         |expert: usize| if spec.balance.steers_unhindered() { 1.0 } else { 1.0 / (expert + top_k) as f64 };

@@ -13,6 +13,8 @@ pub struct ModelDescription {
     pub top_k: usize,
     /// The dense stages, one more than there are MoE layers.
     pub stages: Vec<Stage>,
+    /// The stage whose weights the head computes with, beside those of the last. It is the first if embeddings are tied.
+    pub head_stage: usize,
     /// Each routed expert is one chunk of this size.
     pub expert: ChunkSize,
     /// The size of one expert's [`Weights`](crate::Weights).
@@ -36,6 +38,8 @@ pub struct Stage {
     pub chunks: Vec<ChunkSize>,
     /// The size of the stage's [`Weights`](crate::Weights).
     pub weights_bytes: u64,
+    /// Its part of [`ModelDescription::dense_macs_per_token`].
+    pub macs_per_token: u64,
 }
 
 /// The size of a checkpoint chunk, whose *state* is its weights followed by the optimizer's values for them.

@@ -189,7 +189,21 @@ pub struct MoeGradient<'a> {
 /// [`backward`](Self::backward).
 ///
 /// `stages` always holds the weights of the stage at hand and of all earlier ones.
+///
+/// In a pipeline a pass covers only a run of stages. At each end of that run, in both directions, the step calls
+/// [`take_hidden`](Self::take_hidden) on one pass and [`put_hidden`](Self::put_hidden) on the next. Entries of `stages`
+/// outside the run may then hold nothing, apart from [`ModelDescription::head_stage`] in a run that has the head.
 pub trait Pass: Send {
+    /// `[t, d]`: gives away the hidden states that leave the pass's last layer, or the gradient of those that entered its first.
+    fn take_hidden(&mut self) -> Result<Vec<f32>, EngineError> {
+        Err(no_pipelines())
+    }
+
+    /// Takes what another pass has given away, and goes on as that one would have.
+    fn put_hidden(&mut self, _hidden_td: Vec<f32>) -> Result<(), EngineError> {
+        Err(no_pipelines())
+    }
+
     /// Runs stage `layer`, up to the input of that MoE layer's router.
     fn forward(&mut self, stages: &[Arc<dyn Weights>], layer: usize) -> Result<(), EngineError>;
 
@@ -235,6 +249,10 @@ pub trait Pass: Send {
     fn metrics(&self) -> Option<&MetricSums> {
         None
     }
+}
+
+fn no_pipelines() -> EngineError {
+    EngineError("this engine runs all of a model's layers on one host".to_owned())
 }
 
 /// `[t, k]`: the scores of the chosen experts, which [`Pass::set_choices`] takes.

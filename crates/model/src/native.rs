@@ -65,22 +65,28 @@ impl NativeJob<'_> {
             Role::Norm | Role::Bias => range.len() * F32_BYTES,
             Role::Vocabulary | Role::RouterInput => 0,
         };
+        // A query meets half of the keys and half of the values, on average.
+        let attention_macs = seq_len * (query_width + result_width) / 2;
         let stage = |stage: usize| {
+            let tensors = layout.stages[stage].tensors().iter();
+            let matrices = tensors.filter(|tensor| matches!(tensor.role, Role::Projection | Role::Router));
+            let other_macs = match stage {
+                _ if stage == moe_layers => hidden * vocab,
+                0 => (dense_layers + 1) * attention_macs,
+                _ => attention_macs,
+            };
+            let macs = matrices.map(|it| it.range.len()).sum::<usize>() + other_macs;
             let weights_bytes = layout.stages[stage].tensors().iter().map(tensor_bytes).sum::<usize>()
                 + if stage == 0 { vocab * row_bytes } else { 0 }
                 + if stage == layout.head.0 { linear_bytes(vocab, hidden) } else { 0 };
             Stage {
                 chunks: layout.chunks_of(stage).iter().map(|chunk| chunk_size(chunk.len())).collect(),
                 weights_bytes: weights_bytes as u64,
+                macs_per_token: (PRODUCTS_BOTH_WAYS * macs) as u64,
             }
         };
+        let stages: Vec<Stage> = (0..=moe_layers).map(stage).collect();
 
-        // A query meets half of the keys and half of the values, on average.
-        let attention_macs = seq_len * (query_width + result_width) / 2;
-        let tensors = layout.stages.iter().flat_map(|stage| stage.tensors());
-        let matrices = tensors.filter(|tensor| matches!(tensor.role, Role::Projection | Role::Router));
-        let dense_macs =
-            layers * attention_macs + matrices.map(|it| it.range.len()).sum::<usize>() + hidden * vocab;
         let choice_bytes = top_k * (size_of::<u32>() + F32_BYTES);
         let live_bytes = 2 * row_bytes + moe_layers * choice_bytes;
         let saved_layer_bytes = 2 * SavedMatrix::row_bytes(self.precision, hidden)
@@ -94,10 +100,11 @@ impl NativeJob<'_> {
             hidden,
             experts,
             top_k,
-            stages: (0..=moe_layers).map(stage).collect(),
+            dense_macs_per_token: stages.iter().map(|stage| stage.macs_per_token).sum(),
+            stages,
+            head_stage: layout.head.0,
             expert: chunk_size(layout.expert.parameters()),
             expert_weights_bytes: layout.expert.tensors().iter().map(tensor_bytes).sum::<usize>() as u64,
-            dense_macs_per_token: (PRODUCTS_BOTH_WAYS * dense_macs) as u64,
             expert_macs_per_row: (PRODUCTS_BOTH_WAYS * layout.expert.parameters()) as u64,
             activation_bytes_per_token: (live_bytes + layers * saved_layer_bytes) as u64,
             recomputed_activation_bytes_per_token: (live_bytes + layers * row_bytes) as u64,

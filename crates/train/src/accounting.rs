@@ -20,6 +20,8 @@ pub(crate) struct Accounts {
     pub heldout: Vec<SourceLoss>,
     /// The sum over this host's tokens, in training.
     pub loss: ExactSum,
+    /// The multiply-adds of this host's token chunks.
+    pub dense_macs: f64,
     /// This host's share of what the model reports. Rank 0 adds the shares, since their names may differ.
     pub metrics: MetricSums,
     /// The experts of each token chunk and their encoded inputs, by layer and first token.

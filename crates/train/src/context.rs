@@ -1,5 +1,6 @@
-//! What stays the same on one host throughout a generation.
+//! What stays the same on one host throughout a step. Only the holders change within a generation.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use trimtab_job::Job;
@@ -31,7 +32,7 @@ impl Context {
         self.chunks.description()
     }
 
-    /// The number of this host's expert-parallel group.
+    /// The number of this host's replica group.
     pub fn group(&self) -> usize {
         self.holders.coordinates[self.rank].group
     }
@@ -43,13 +44,23 @@ impl Context {
         if is_doubted { 1 } else { self.job.spec.checks.one_in }
     }
 
-    /// A group's ranks, by `ep_rank`.
-    pub fn ranks_of(&self, group: usize) -> &[u32] {
-        &self.placement.parallelism.groups[group]
+    /// The hosts of a layer in this host's group, by `ep_rank`.
+    pub fn hosts_of(&self, layer: usize) -> &[u32] {
+        self.holders.hosts_of(self.group(), layer)
     }
 
-    /// The rank in `group` that holds an expert.
-    pub fn holder(&self, group: usize, layer: usize, expert: usize) -> usize {
-        self.ranks_of(group)[self.holders.of_layer(group, layer)[expert] as usize] as usize
+    /// Whether hosts have only some of the layers.
+    pub fn has_pipelines(&self) -> bool {
+        self.placement.parallelism.pipeline_stages > 1
+    }
+
+    /// The hosts that this one may trade tokens or hidden states with.
+    pub fn token_peers(&self) -> impl Iterator<Item = usize> {
+        let last = self.model().moe_layers();
+        let mine = (0..=last).filter(|&layer| self.holders.ep_rank(self.rank, layer).is_some());
+        let near = BTreeSet::from_iter(mine.flat_map(|layer| layer.saturating_sub(1)..=last.min(layer + 1)));
+        BTreeSet::from_iter(near.into_iter().flat_map(|layer| self.hosts_of(layer)))
+            .into_iter()
+            .map(|&rank| rank as usize)
     }
 }

@@ -1,7 +1,8 @@
 //! Finding a host that computes wrongly, by computing a sample of its units again on other hosts.
 //!
-//! A unit gives the same bits on every host, so any difference is an error. Samples travel round the ring of ranks:
-//! the next rank computes each again beside its own work, and passes those that differ on to a third.
+//! A unit gives the same bits on every host, so any difference is an error. Samples travel round a ring of the hosts
+//! that hold their span's dense weights. The next computes each again beside its own work, and passes those that differ on
+//! to a third.
 //!
 //! Invariants:
 //! - No host joins the step's all-reduce before it has settled every sample that was sent to it.
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use futures::future::{try_join, try_join4};
+use futures::future::{try_join, try_join_all, try_join4};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{Semaphore, mpsc};
@@ -22,6 +23,7 @@ use trimtab_numerics::wire::{CopyShape, WorkingCopy};
 
 use crate::TrainError;
 use crate::batch::Batch;
+use crate::context::Context;
 use crate::error::{TaskError, garbled};
 use crate::exec::{Address, Phase, Priority, SamplePiece, Task, URGENT, decode, encode};
 use crate::replicas::LoadedExpert;
@@ -35,18 +37,32 @@ const TO_THIRD: usize = 1;
 /// A sample's unit and results, which come with the last piece of its input.
 type Header = Option<(Unit, Results)>;
 
-/// The ranks before and after `rank` in the ring.
-pub(crate) fn neighbours(rank: usize, hosts: usize) -> [usize; 2] {
-    [(rank + hosts - 1) % hosts, (rank + 1) % hosts]
+/// The ranks before and after this host in a span's ring, if it is in that.
+fn neighbours(context: &Context, span: usize) -> Option<[usize; 2]> {
+    let mut ring = context.holders.spans[span].ranks.clone();
+    ring.sort_unstable();
+    let place = ring.binary_search(&(context.rank as u32)).ok()?;
+    Some([ring.len() - 1, 1].map(|ahead| ring[(place + ahead) % ring.len()] as usize))
 }
 
-/// This host's part in the checks of a pass. It runs beside the microbatches.
-pub(crate) async fn run(batch: &Batch<'_>, TakenSamples(mut taken): TakenSamples) -> Result<(), TrainError> {
-    if batch.sampling.sampler.is_none() {
-        return Ok(());
-    }
-    let [previous, next] = neighbours(batch.context.rank, batch.context.placement.hosts.len());
-    let (ring, peers) = (Ring { batch, previous, next, sent: Default::default() }, &batch.peers);
+/// The hosts that this one trades samples with.
+pub(crate) fn peers(context: &Context) -> impl Iterator<Item = usize> {
+    (0..context.holders.spans.len()).filter_map(|span| neighbours(context, span)).flatten()
+}
+
+/// This host's part in the checks of a pass. It runs beside the microbatches. `taken` is by span.
+pub(crate) async fn run(batch: &Batch<'_>, taken: Vec<TakenSamples>) -> Result<(), TrainError> {
+    let spans = taken.into_iter().enumerate().filter(|_| batch.is_training);
+    try_join_all(spans.map(|(span, taken)| run_ring(batch, span, taken))).await.map(drop)
+}
+
+async fn run_ring(
+    batch: &Batch<'_>,
+    span: usize,
+    TakenSamples(mut taken): TakenSamples,
+) -> Result<(), TrainError> {
+    let Some([previous, next]) = neighbours(batch.context, span) else { return Ok(()) };
+    let (ring, peers) = (Ring { batch, span, previous, next, sent: Default::default() }, &batch.peers);
     let (sizes, mut unsettled) = mpsc::unbounded_channel();
     let send_own = async {
         let sizes = sizes;
@@ -74,8 +90,8 @@ pub(crate) async fn run(batch: &Batch<'_>, TakenSamples(mut taken): TakenSamples
         ring.end(TO_SECOND)
     };
     let note_one_settled = move |(number, size)| async move {
-        peers.receive(next, Address::SampleSettled { number }).await?;
-        batch.sampling.unsettled_bytes.send_modify(|bytes| *bytes -= size);
+        peers.receive(next, Address::SampleSettled { span, number }).await?;
+        batch.samplings[span].unsettled_bytes.send_modify(|bytes| *bytes -= size);
         Ok::<_, TrainError>(())
     };
     let note_settled = stream::poll_fn(move |context| unsettled.poll_recv(context))
@@ -93,6 +109,7 @@ pub(crate) async fn run(batch: &Batch<'_>, TakenSamples(mut taken): TakenSamples
 /// message is the last.
 struct Ring<'a> {
     batch: &'a Batch<'a>,
+    span: usize,
     previous: usize,
     next: usize,
     /// Samples begun so far, for the second host and for the third.
@@ -102,7 +119,7 @@ struct Ring<'a> {
 impl Ring<'_> {
     /// The address of the next sample's first message.
     fn begin(&self, hop: usize) -> SamplePiece {
-        SamplePiece { hop, number: self.sent[hop].fetch_add(1, Relaxed), piece: 0 }
+        SamplePiece { span: self.span, hop, number: self.sent[hop].fetch_add(1, Relaxed), piece: 0 }
     }
 
     async fn send(&self, message: SamplePiece, sample: Sample) -> Result<(), TrainError> {
@@ -123,7 +140,7 @@ impl Ring<'_> {
 
     fn holds_weights(&self, rank: usize, unit: Unit) -> bool {
         let (context, Unit::ExpertChunk { layer, expert }) = (self.batch.context, unit) else { return true };
-        context.holder(context.holders.coordinates[rank].group, layer, expert as usize) == rank
+        context.holders.of_expert(context.holders.coordinates[rank].group, layer, expert as usize) == rank
     }
 
     async fn verify_weights(&self, expert: Option<Arc<LoadedExpert>>) -> Result<(), TrainError> {
@@ -142,17 +159,22 @@ impl Ring<'_> {
         let (threads, one_in) = (context.pool.threads(), context.checks_one_in(self.previous, *step));
         let reviews = &Semaphore::new((2 * threads).div_ceil(one_in as usize).min(threads));
         let receive = move |number| async move {
-            let parts =
-                peers.receive(self.previous, Address::Sample(SamplePiece { hop, number, piece: 0 })).await?;
+            let parts = peers
+                .receive(
+                    self.previous,
+                    Address::Sample(SamplePiece { span: self.span, hop, number, piece: 0 }),
+                )
+                .await?;
             Ok((!parts.is_empty()).then_some(((number, parts), number + 1)))
         };
         let settle = move |(number, parts)| async move {
-            if let Some(disputed) = self.review(SamplePiece { hop, number, piece: 0 }, parts, reviews).await?
+            if let Some(disputed) =
+                self.review(SamplePiece { span: self.span, hop, number, piece: 0 }, parts, reviews).await?
             {
                 self.send(self.begin(TO_THIRD), disputed).await?;
             }
             if hop == TO_SECOND {
-                peers.send(self.previous, Address::SampleSettled { number }, Vec::new())?;
+                peers.send(self.previous, Address::SampleSettled { span: self.span, number }, Vec::new())?;
             }
             Ok(())
         };
@@ -254,7 +276,7 @@ impl Ring<'_> {
     async fn compute(&self, input: Bytes, expert: Option<Arc<LoadedExpert>>) -> Result<u32, TrainError> {
         let Some(expert) = expert else { return self.play(stream::iter([input]).boxed()).await };
         let context = self.batch.context;
-        let (engine, format, tamper) = (context.engine.clone(), context.format, self.batch.sampling.tamper);
+        let (engine, format, tamper) = (context.engine.clone(), context.format, context.checks.tamper);
         let replay =
             move |weights: &dyn Weights| Ok(expert_chunk::replay(&*engine, weights, format, tamper, &input)?);
         let result =
@@ -264,9 +286,9 @@ impl Ring<'_> {
 
     /// [`Self::compute`] for a token chunk.
     async fn play(&self, mut pieces: BoxStream<'_, Bytes>) -> Result<u32, TrainError> {
-        let Batch { context, model, sampling, .. } = self.batch;
+        let Batch { context, model, .. } = self.batch;
         let stages = model.stages_to(context.model().moe_layers()).await.weights;
-        let mut replay = Replay::new(context.engine.clone(), stages, sampling.tamper);
+        let mut replay = Replay::new(context.engine.clone(), stages, context.checks.tamper);
         // Left for last, a token chunk would keep one thread busy and all others waiting.
         let priority = if context.pool.threads() > 1 { Priority::Dense(0) } else { Priority::WhenIdle };
         while let Some(piece) = pieces.next().await {

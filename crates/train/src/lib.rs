@@ -26,6 +26,7 @@ mod cross_check;
 mod dispatch;
 mod error;
 mod exec;
+mod hidden;
 mod microbatch;
 mod replicas;
 mod report;

@@ -110,10 +110,8 @@ impl Trainer {
     /// With all of this host's threads at work.
     fn macs_per_second(&self, accounts: &Accounts, busy_s: f64) -> i64 {
         let model = self.context.model();
-        let tokens: u64 = accounts.sources.iter().map(|source| source.tokens).sum();
         let rows: i64 = accounts.layers.iter().map(|layer| layer.assignments.forward.count).sum();
-        let macs = tokens as f64 * model.dense_macs_per_token as f64
-            + rows as f64 * model.expert_macs_per_row as f64;
+        let macs = accounts.dense_macs + rows as f64 * model.expert_macs_per_row as f64;
         (macs / busy_s * self.context.pool.threads() as f64) as i64
     }
 

@@ -57,7 +57,8 @@ impl Trainer {
     ) -> Result<Self, TrainError> {
         job.spec.check_trainable()?;
         let (chunks, batches) = (Chunks::of(&job), job.batches(data.clone())?);
-        let holders = Holders::new(&placement, &chunks);
+        let speeds = Speeds::of_placement(&placement);
+        let holders = Holders::new(&placement, &chunks, &speeds);
         let context = Context {
             serving: Serving::new(holders.held_by(communicator.rank())),
             engine,
@@ -71,11 +72,7 @@ impl Trainer {
             chunks,
             placement,
         };
-        // Left to the first step, each exchange would wait for its own slowest first contact.
-        let replicas = Replicas::new(&context);
-        let group = context.ranks_of(context.group()).iter().map(|&rank| rank as usize);
-        let ring = cross_check::neighbours(context.rank, context.placement.hosts.len());
-        communicator.open_links(group.chain(replicas.peers()).chain(ring));
+        let replicas = connect(&context, &communicator);
 
         let (state, common, measured) =
             State::start(&context, &communicator, GradientScales::new(&job), origin).await?;
@@ -90,14 +87,23 @@ impl Trainer {
             state,
             replicas,
             peers: Peers::new(communicator),
-            speeds: Speeds::of_placement(&context.placement)
-                .with_measured(&measured, common.expert_time_share),
+            speeds: speeds.with_measured(&measured, common.expert_time_share),
             speculation: common.speculation,
             lull: Arc::default(),
             computed_step: watch::Sender::default(),
             boundary: Boundary::default(),
             context,
         })
+    }
+
+    /// Moves the pipelines' cuts if the hosts' speeds call for it. All hosts decide alike.
+    pub(crate) fn follow_speeds(&mut self) {
+        let Context { holders, placement, chunks, .. } = &mut self.context;
+        if holders.is_outdated(placement, chunks, &self.speeds) {
+            tracing::debug!(step = self.state.step, "moving the cuts of the pipelines");
+            *holders = Holders::new(placement, chunks, &self.speeds);
+            self.replicas = connect(&self.context, self.peers.communicator());
+        }
     }
 
     /// A trainer that needs no other host.
@@ -178,4 +184,12 @@ impl Trainer {
     pub fn note_save_wait(&mut self, waited: Duration) {
         self.context.pool.timer.note_save_wait(waited);
     }
+}
+
+/// Returns empty replicas, and starts to open every link that a step needs. Left to that step, each exchange would wait for
+/// its own slowest first contact.
+fn connect(context: &Context, communicator: &Communicator) -> Replicas {
+    let replicas = Replicas::new(context);
+    communicator.open_links(context.token_peers().chain(replicas.peers()).chain(cross_check::peers(context)));
+    replicas
 }

@@ -153,7 +153,13 @@ impl CostModel<'_> {
         let threads: Vec<f64> = groups.iter().map(threads).collect();
         let loads = LoadModel::of(&self.job.spec);
         let counts = microbatch_counts(layout, loads, &sizes, &threads);
-        let (memory, memory_bytes, excess_bytes) = self.memory.plan(hosts, &groups, &counts);
+        let (mut memory, memory_bytes, excess_bytes) = self.memory.plan(hosts, &groups, &counts);
+        let asked = self.job.spec.parallelism;
+        let pipeline_stages =
+            asked.pipeline_stages.unwrap_or(1).min(sizes.iter().copied().max().unwrap_or(1));
+        if pipeline_stages > 1 && asked.microbatches_in_flight.is_none() {
+            memory.microbatches_in_flight = memory.microbatches_in_flight.max(2 * pipeline_stages);
+        }
 
         let (mut load, mut work, mut token_bytes, mut weight_bytes) = (0f64, StepWork::default(), 0.0, 0.0);
         let [mut by_machine, mut by_rack] = [(); 2].map(|()| BTreeMap::<u32, Outflow>::new());
@@ -217,7 +223,15 @@ impl CostModel<'_> {
         let is_crowded = hosts.len() > super::hosts_max(self.job);
         let mean_load_max = if is_crowded { CROWDED_LOAD_MAX } else { PLANNED_LOAD_MAX };
         Candidate {
-            parallelism: Parallelism { groups, memory, memory_bytes, token_bytes, weight_bytes, work },
+            parallelism: Parallelism {
+                groups,
+                pipeline_stages,
+                memory,
+                memory_bytes,
+                token_bytes,
+                weight_bytes,
+                work,
+            },
             is_uneven: load > LOAD_MAX && mean_load > mean_load_max,
             overload: (load - PLANNED_LOAD_MAX).max(0.0),
             excess_bytes,

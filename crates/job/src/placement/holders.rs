@@ -1,12 +1,19 @@
-//! Which host of each expert-parallel group holds each expert's replica.
+//! Which hosts of each replica group compute each layer, and so which hosts hold each replica.
 //!
 //! Invariants:
-//! - In the owner's own group, the owner holds it.
-//! - Elsewhere it is held at the owner's position within the group, as far as an even share allows. A host then
-//!   trades weights and gradients with few others.
+//! - Each group has one replica of every expert, on one of its layer's hosts.
+//! - That host is the expert's owner, or else is at the owner's position within its group, as far as an even share
+//!   allows. A host then trades weights and gradients with few others.
+//! - All hosts of a layer hold its dense weights, and at least three of the job's hosts do, so that a third can say
+//!   which of two computes wrongly.
 
-use super::Placement;
-use crate::placement::Chunks;
+use std::ops::Range;
+
+use super::{Chunks, Pipeline, Placement, Speeds};
+
+const DENSE_HOLDERS_MIN: usize = 3;
+/// New cuts send all weights once more, so they must promise a group at least this part of its time.
+const RECUT_GAIN_MIN: f64 = 0.04;
 
 /// A host's group, and its position there.
 #[derive(Clone, Copy, Default)]
@@ -14,64 +21,197 @@ pub struct Coordinates {
     /// An index of the groups.
     pub group: usize,
     /// An index of that group's ranks.
-    pub ep_rank: usize,
+    pub position: usize,
 }
 
-/// The holder of every expert in every group.
+/// A run of layers inside which no group has a cut. A token chunk stays on one host throughout it.
+pub struct Span {
+    /// The head counts as the last layer.
+    pub layers: Range<usize>,
+    /// The hosts that hold its dense weights, group after group.
+    pub ranks: Vec<u32>,
+}
+
+/// The hosts of every layer, and the holder of every expert, in every group.
 pub struct Holders {
     /// By rank.
     pub coordinates: Vec<Coordinates>,
-    /// For each group, the `ep_rank` that holds each expert chunk.
-    ep_ranks: Vec<Vec<u32>>,
+    /// They tile the layers in order. A job without pipelines has one.
+    pub spans: Vec<Span>,
+    groups: Vec<Group>,
     experts: usize,
+    head_stage: usize,
+}
+
+struct Group {
+    ranks: Vec<u32>,
+    pipeline: Pipeline,
+    /// For each expert of each layer, its holder's `ep_rank`, which is its index among that layer's hosts.
+    ep_ranks: Vec<u32>,
 }
 
 impl Holders {
-    /// Every host derives the same holders from the same placement.
-    pub fn new(placement: &Placement, chunks: &Chunks) -> Self {
-        let (groups, experts) = (&placement.parallelism.groups, chunks.description().experts);
+    /// Every host derives the same holders from the same placement and speeds.
+    pub fn new(placement: &Placement, chunks: &Chunks, speeds: &Speeds) -> Self {
+        let (groups, model) = (&placement.parallelism.groups, chunks.description());
         let mut coordinates = vec![Coordinates::default(); placement.hosts.len()];
         for (group, ranks) in groups.iter().enumerate() {
-            for (ep_rank, &rank) in ranks.iter().enumerate() {
-                coordinates[rank as usize] = Coordinates { group, ep_rank };
+            for (position, &rank) in ranks.iter().enumerate() {
+                coordinates[rank as usize] = Coordinates { group, position };
             }
         }
-        let owners = &placement.owners[..chunks.description().moe_layers() * experts];
+        let owners = &placement.owners[..model.moe_layers() * model.experts];
         let owners: Vec<Coordinates> = owners.iter().map(|&owner| coordinates[owner as usize]).collect();
         let of_group = |(group, ranks): (usize, &Vec<u32>)| {
-            owners.chunks(experts).flat_map(|layer| spread(layer, group, ranks.len())).collect()
+            let pipeline =
+                Pipeline::new(model, &speeds.of_each(ranks), placement.parallelism.pipeline_stages);
+            let layers = owners.chunks(model.experts).enumerate();
+            let ep_ranks =
+                layers.flat_map(|(layer, owners)| spread(owners, group, &pipeline, layer)).collect();
+            Group { ranks: ranks.clone(), pipeline, ep_ranks }
         };
-        Self { ep_ranks: groups.iter().enumerate().map(of_group).collect(), coordinates, experts }
+        let groups: Vec<Group> = groups.iter().enumerate().map(of_group).collect();
+        let spans = spans(&groups, model.stages.len());
+        Self { coordinates, spans, groups, experts: model.experts, head_stage: model.head_stage }
     }
 
-    /// The layer and index of each expert that `rank` holds.
-    pub fn held_by(&self, rank: usize) -> impl Iterator<Item = (usize, u32)> {
-        let Coordinates { group, ep_rank } = self.coordinates[rank];
-        let held =
-            self.ep_ranks[group].iter().enumerate().filter(move |&(_, &holder)| holder as usize == ep_rank);
-        held.map(|(chunk, _)| (chunk / self.experts, (chunk % self.experts) as u32))
+    /// Whether cuts that follow these speeds would pay for moving the weights.
+    pub fn is_outdated(&self, placement: &Placement, chunks: &Chunks, speeds: &Speeds) -> bool {
+        let (model, stages) = (chunks.description(), placement.parallelism.pipeline_stages);
+        let would_gain = |group: &Group| {
+            let speeds = speeds.of_each(&group.ranks);
+            let time = |pipeline: &Pipeline| {
+                pipeline.work(model).iter().zip(&speeds).map(|(work, speed)| work / speed).fold(0.0, f64::max)
+            };
+            time(&Pipeline::new(model, &speeds, stages)) < (1.0 - RECUT_GAIN_MIN) * time(&group.pipeline)
+        };
+        stages > 1 && self.groups.iter().any(would_gain)
+    }
+
+    /// The ranks that compute a layer in `group`, by `ep_rank`.
+    pub fn hosts_of(&self, group: usize, layer: usize) -> &[u32] {
+        self.groups[group].hosts_of(layer)
+    }
+
+    /// The `ep_rank` of `rank` in a layer, if it is one of that layer's hosts.
+    pub fn ep_rank(&self, rank: usize, layer: usize) -> Option<usize> {
+        let Coordinates { group, position } = self.coordinates[rank];
+        let positions = self.groups[group].pipeline.positions(layer);
+        positions.contains(&position).then(|| position - positions.start)
     }
 
     /// The `ep_rank` that holds each expert of a layer in `group`.
     pub fn of_layer(&self, group: usize, layer: usize) -> &[u32] {
-        &self.ep_ranks[group][layer * self.experts..][..self.experts]
+        &self.groups[group].ep_ranks[layer * self.experts..][..self.experts]
+    }
+
+    /// The rank in `group` that holds an expert.
+    pub fn of_expert(&self, group: usize, layer: usize, expert: usize) -> usize {
+        self.hosts_of(group, layer)[self.of_layer(group, layer)[expert] as usize] as usize
+    }
+
+    /// The ranks that hold the weights of a dense stage, group after group.
+    pub fn of_stage(&self, stage: usize) -> Vec<u32> {
+        let mut ranks = self.spans[self.span_of(stage)].ranks.clone();
+        if stage == self.head_stage {
+            ranks.extend(&self.spans[self.spans.len() - 1].ranks);
+            ranks.sort_by_key(|&rank| {
+                let Coordinates { group, position } = self.coordinates[rank as usize];
+                (group, position)
+            });
+            ranks.dedup();
+        }
+        ranks
+    }
+
+    /// The layer and index of each expert that `rank` holds.
+    pub fn held_by(&self, rank: usize) -> impl Iterator<Item = (usize, u32)> {
+        let group = self.coordinates[rank].group;
+        let all = (0..self.groups[group].ep_ranks.len()).map(|it| (it / self.experts, it % self.experts));
+        all.filter(move |&(layer, expert)| self.of_expert(group, layer, expert) == rank)
+            .map(|(layer, expert)| (layer, expert as u32))
+    }
+
+    /// The index of a layer's span.
+    pub fn span_of(&self, layer: usize) -> usize {
+        self.spans.partition_point(|span| span.layers.end <= layer)
+    }
+
+    /// The greatest [`Pipeline::busiest_load`] of any group.
+    pub fn busiest_load(&self) -> f64 {
+        self.groups.iter().map(|group| group.pipeline.busiest_load()).fold(1.0, f64::max)
+    }
+
+    /// Each host's share of a layer's expert work, by `ep_rank` and in any unit. None is 0.
+    pub fn expert_shares(&self, group: usize, layer: usize, speeds: &Speeds) -> Vec<u32> {
+        let (Group { ranks, pipeline, .. }, hosts) = (&self.groups[group], self.hosts_of(group, layer).len());
+        let shares = pipeline.parts(layer).iter().flat_map(|part| {
+            let weight = (part.experts * hosts) as f64 / (self.experts * part.positions.len()) as f64;
+            let within = speeds.expert_shares(&ranks[part.positions.clone()]).into_iter();
+            within.map(move |share| ((f64::from(share) * weight) as u32).max(1))
+        });
+        shares.collect()
+    }
+
+    /// Each host's share of a layer's token chunks, likewise. Some may be 0.
+    pub(super) fn token_shares(&self, group: usize, layer: usize, speeds: &Speeds) -> Vec<f64> {
+        let (Group { ranks, pipeline, .. }, hosts) = (&self.groups[group], self.hosts_of(group, layer).len());
+        let shares = pipeline.parts(layer).iter().flat_map(|part| {
+            let weight = part.tokens * hosts as f64 / part.positions.len() as f64;
+            speeds.token_shares(&ranks[part.positions.clone()]).into_iter().map(move |share| share * weight)
+        });
+        shares.collect()
     }
 }
 
-/// The holders of one layer's experts in a group of `size` hosts.
-fn spread(owners: &[Coordinates], group: usize, size: usize) -> Vec<u32> {
-    let (share, mut held) = (owners.len().div_ceil(size), vec![0; size]);
-    owners.iter().filter(|owner| owner.group == group).for_each(|owner| held[owner.ep_rank] += 1);
-    let at_position = |owner: &Coordinates| {
-        let has_room = owner.group != group && held.get(owner.ep_rank).is_some_and(|&held| held < share);
-        if has_room {
-            held[owner.ep_rank] += 1;
+impl Group {
+    fn hosts_of(&self, layer: usize) -> &[u32] {
+        &self.ranks[self.pipeline.positions(layer)]
+    }
+}
+
+fn spans(groups: &[Group], layers: usize) -> Vec<Span> {
+    let is_cut = |&layer: &usize| groups.iter().any(|group| group.pipeline.is_cut_before(layer));
+    let ends = Vec::from_iter([0].into_iter().chain((1..layers).filter(is_cut)).chain([layers]));
+    let span = |ends: &[usize]| {
+        let mut runs = Vec::from_iter(groups.iter().map(|group| group.pipeline.positions(ends[0])));
+        let mut missing = DENSE_HOLDERS_MIN.saturating_sub(runs.iter().map(Range::len).sum());
+        // Later hosts have fewer activations, and so more room.
+        for (run, group) in runs.iter_mut().zip(groups) {
+            let length = group.ranks.len().min(run.len() + missing);
+            let start = run.start.min(group.ranks.len() - length);
+            missing -= length - run.len();
+            *run = start..start + length;
         }
-        (has_room || owner.group == group).then_some(owner.ep_rank)
+        let ranks = groups.iter().zip(runs).flat_map(|(group, run)| &group.ranks[run]).copied().collect();
+        Span { layers: ends[0]..ends[1], ranks }
     };
-    let holders: Vec<Option<usize>> = owners.iter().map(at_position).collect();
+    ends.windows(2).map(span).collect()
+}
+
+/// The `ep_rank` of the holder of each of one layer's experts in `group`.
+fn spread(owners: &[Coordinates], group: usize, pipeline: &Pipeline, layer: usize) -> Vec<u32> {
+    let (parts, positions) = (pipeline.parts(layer), pipeline.positions(layer));
+    let (mut held, mut holders) = (vec![0; positions.len()], vec![None; owners.len()]);
+    let mut wanted = Vec::from_iter(parts.iter().map(|part| part.experts));
+    for is_own in [true, false] {
+        for (holder, owner) in holders.iter_mut().zip(owners) {
+            if (owner.group == group) != is_own || !positions.contains(&owner.position) {
+                continue;
+            }
+            let part = parts.partition_point(|part| part.positions.end <= owner.position);
+            let (ep_rank, share) =
+                (owner.position - positions.start, parts[part].experts.div_ceil(parts[part].positions.len()));
+            if wanted[part] > 0 && held[ep_rank] < share {
+                (held[ep_rank], wanted[part], *holder) = (held[ep_rank] + 1, wanted[part] - 1, Some(ep_rank));
+            }
+        }
+    }
+    let mut takers = parts.iter().zip(wanted).flat_map(|(part, wanted)| std::iter::repeat_n(part, wanted));
     let mut emptiest = || {
-        let ep_rank = (0..size).min_by_key(|&ep_rank| held[ep_rank]).expect("a group has hosts");
+        let hosts = takers.next().expect("the parts hold every expert").positions.clone();
+        let ep_ranks = hosts.map(|position| position - positions.start);
+        let ep_rank = ep_ranks.min_by_key(|&ep_rank| held[ep_rank]).expect("a part has hosts");
         held[ep_rank] += 1;
         ep_rank
     };

@@ -27,6 +27,9 @@ pub struct LoadModel {
     kept_share: f64,
     /// The number of experts, if steering keeps them level.
     level_experts: Option<usize>,
+    pipeline_stages: usize,
+    /// The experts that the hosts of the fullest stage hold, over their group's mean.
+    stage_load: f64,
 }
 
 impl LoadModel {
@@ -43,7 +46,12 @@ impl LoadModel {
             1.0
         };
         let level_experts = (spec.balance.steers() && kept_share == 1.0).then_some(spec.model.experts);
-        Self { top_k, kept_share, level_experts }
+        Self { top_k, kept_share, level_experts, pipeline_stages: 1, stage_load: 1.0 }
+    }
+
+    /// The same for groups of so many stages, given their greatest [`Pipeline::busiest_load`](super::Pipeline::busiest_load).
+    pub fn in_pipelines(self, pipeline_stages: usize, stage_load: f64) -> Self {
+        if pipeline_stages > 1 { Self { pipeline_stages, stage_load, ..self } } else { self }
     }
 
     /// The fewest expert chunks that a step is assumed to keep, given its `experts`.
@@ -63,8 +71,9 @@ impl LoadModel {
             }
             _ => layout.expert_chunk_rows,
         };
-        let busiest = (rows.div_ceil(size) + chunk_rows).min(rows);
-        (busiest * hosts) as f64 / assignments as f64
+        let width = size.div_ceil(self.pipeline_stages);
+        let busiest = (rows.div_ceil(width) + chunk_rows).min(rows);
+        (busiest * hosts) as f64 / assignments as f64 * (self.stage_load * width as f64 / size as f64)
     }
 
     /// What `count` microbatches of one among several groups may weigh, in mean microbatches after drops. They may all

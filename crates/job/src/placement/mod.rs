@@ -1,9 +1,9 @@
 //! Which host does what. Everything here is a pure function, and nothing here can change a bit of the result.
 //!
-//! The hosts are divided into *expert-parallel groups*. Each group holds a replica of every expert and computes its
-//! own microbatches, so tokens never leave their group. With one group only tokens travel; with a group for each host
-//! only weights and gradients do. Apart from that, each checkpoint chunk has one *owner*, which keeps its optimizer
-//! state, updates it and saves it.
+//! The hosts are divided into *replica groups*. Each group holds a replica of the model and computes its own
+//! microbatches, so tokens never leave their group. With one group only tokens travel; with a group for each host
+//! only weights and gradients do. Within a group, each layer has its own hosts: all of them, or a stage of a pipeline.
+//! Apart from that, each checkpoint chunk has one *owner*, which keeps its optimizer state, updates it and saves it.
 
 mod chunks;
 mod cost;
@@ -11,6 +11,7 @@ mod holders;
 mod load;
 mod memory;
 mod owners;
+mod pipeline;
 mod resident;
 mod saving;
 mod schedule;
@@ -21,13 +22,14 @@ use crate::{Job, JobSpec};
 use serde::{Deserialize, Serialize};
 
 pub use chunks::{Bucket, Chunks, Content};
-pub use holders::{Coordinates, Holders};
+pub use holders::{Coordinates, Holders, Span};
 pub use load::LoadModel;
 pub use memory::{Footprint, MemoryNeed, UNSETTLED_BYTES_MAX, footprint, guaranteed_disk_bytes};
 pub use owners::OwnerHint;
+pub use pipeline::{Part, Pipeline};
 pub use resident::resident_bytes;
 pub use saving::{SavePlan, stable_disk_bytes};
-pub use schedule::{Schedule, TokenHolder};
+pub use schedule::{Schedule, TokenHolder, TokenHolders};
 pub use step_time::{MachineSpeeds, StepWork};
 pub use stragglers::Speeds;
 
@@ -56,8 +58,10 @@ impl HostShape {
 /// How a job runs on some hosts, apart from who owns what.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Parallelism {
-    /// The ranks of each expert-parallel group.
+    /// The ranks of each replica group.
     pub groups: Vec<Vec<u32>>,
+    /// Into how many stages each group is cut, if it has so many hosts.
+    pub pipeline_stages: usize,
     /// How a host trades memory for speed.
     pub memory: MemoryPlan,
     /// The estimated peak memory of the fullest host.

@@ -3,7 +3,7 @@
 //! Invariants:
 //! - Each group takes its microbatches in ascending order. The first unfinished microbatch is therefore always in
 //!   flight, and it depends only on earlier ones, so the step cannot deadlock.
-//! - A microbatch's token holders have consecutive runs of its token chunks.
+//! - In each layer, a microbatch's token holders have consecutive runs of its token chunks.
 //! - No group gets more expert work for each host than the load promise allows, unless the job is too small.
 
 use std::cmp::Reverse;
@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use crate::BatchLayout;
 
-use super::{LoadModel, Speeds};
+use super::{Holders, LoadModel, Speeds};
 
 /// The most expert work that a host is given, over the mean. The promise is 1.3.
 pub(super) const LOAD_MAX: f64 = 1.25;
@@ -26,14 +26,20 @@ pub struct TokenHolder {
     pub chunks: Range<usize>,
 }
 
-/// The group and the token holders of each microbatch of one batch.
+/// The group of each microbatch of one batch.
 pub struct Schedule {
     /// By group, ascending.
     pub microbatches_of: Vec<Vec<usize>>,
     /// By microbatch.
     pub group_of: Vec<usize>,
-    /// By microbatch.
-    pub token_holders: Vec<Vec<TokenHolder>>,
+}
+
+/// The hosts that compute each microbatch's token chunks in each layer.
+pub struct TokenHolders {
+    /// By span and microbatch.
+    holders: Vec<Vec<Vec<TokenHolder>>>,
+    /// By layer.
+    span_of: Vec<usize>,
     partitions: usize,
 }
 
@@ -52,29 +58,10 @@ impl Schedule {
         let microbatches_of = deal_microbatches(layout.microbatches, &counts, step);
 
         let mut group_of = vec![0; layout.microbatches];
-        let mut token_holders = vec![Vec::new(); layout.microbatches];
-        for (group, (ranks, microbatches)) in groups.iter().zip(&microbatches_of).enumerate() {
-            let mut dealer = Dealer::new(&speeds.token_shares(ranks));
-            for &microbatch in microbatches {
-                let mut counts = vec![0; ranks.len()];
-                (0..layout.chunks_in(microbatch)).for_each(|_| counts[dealer.deal(|_, _| true)] += 1);
-                let runs = ranks.iter().zip(counts).filter(|&(_, count)| count > 0).scan(
-                    0,
-                    |end, (&rank, count)| {
-                        *end += count;
-                        Some(TokenHolder { rank: rank as usize, chunks: *end - count..*end })
-                    },
-                );
-                (group_of[microbatch], token_holders[microbatch]) = (group, runs.collect());
-            }
+        for (group, microbatches) in microbatches_of.iter().enumerate() {
+            microbatches.iter().for_each(|&microbatch| group_of[microbatch] = group);
         }
-        Self { microbatches_of, group_of, token_holders, partitions: layout.partitions }
-    }
-
-    /// The rank that steers a partition in one layer. It holds tokens of the partition's first microbatch.
-    pub fn routing_leader(&self, partition: usize, layer: usize) -> usize {
-        let holders = &self.token_holders[partition];
-        holders[(partition + layer) % holders.len()].rank
+        Self { microbatches_of, group_of }
     }
 
     /// Decides which hosts of its group get a microbatch's remainder; see `trimtab_balance::Plan::in_turns`.
@@ -86,6 +73,46 @@ impl Schedule {
         const GOLDEN_RATIO: u32 = 0x9e37_79b9;
         let in_group = self.microbatches_of[self.group_of[microbatch]].partition_point(|&it| it < microbatch);
         (step as u32).wrapping_mul(ROOT_OF_TWO).wrapping_add((in_group as u32).wrapping_mul(GOLDEN_RATIO))
+    }
+}
+
+impl TokenHolders {
+    /// Deals each group's token chunks among the hosts of each span, by their shares.
+    pub fn new(layout: &BatchLayout, schedule: &Schedule, hosts: &Holders, speeds: &Speeds) -> Self {
+        let in_layer = |layer: usize| {
+            let mut holders = vec![Vec::new(); layout.microbatches];
+            for (group, microbatches) in schedule.microbatches_of.iter().enumerate() {
+                let ranks = hosts.hosts_of(group, layer);
+                let mut dealer = Dealer::new(&hosts.token_shares(group, layer, speeds));
+                for &microbatch in microbatches {
+                    let (mut counts, mut end) = (vec![0; ranks.len()], 0);
+                    (0..layout.chunks_in(microbatch)).for_each(|_| counts[dealer.deal(|_, _| true)] += 1);
+                    for (&rank, count) in ranks.iter().zip(counts).filter(|&(_, count)| count > 0) {
+                        end += count;
+                        holders[microbatch]
+                            .push(TokenHolder { rank: rank as usize, chunks: end - count..end });
+                    }
+                }
+            }
+            holders
+        };
+        let layers = hosts.spans.iter().flat_map(|span| span.layers.clone());
+        Self {
+            holders: hosts.spans.iter().map(|span| in_layer(span.layers.start)).collect(),
+            span_of: layers.map(|layer| hosts.span_of(layer)).collect(),
+            partitions: layout.partitions,
+        }
+    }
+
+    /// In the order of their chunks.
+    pub fn of(&self, microbatch: usize, layer: usize) -> &[TokenHolder] {
+        &self.holders[self.span_of[layer]][microbatch]
+    }
+
+    /// The rank that steers a partition in one layer. It holds tokens of the partition's first microbatch there.
+    pub fn routing_leader(&self, partition: usize, layer: usize) -> usize {
+        let holders = self.of(partition, layer);
+        holders[(partition + layer) % holders.len()].rank
     }
 
     /// The rank that counts a layer's demand over the whole batch, where capacity has that scope.

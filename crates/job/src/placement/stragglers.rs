@@ -20,7 +20,7 @@ const EXPERT_TIME_MAX: f64 = 0.85;
 const TOKEN_SHARE_MIN: f64 = 0.05;
 pub(super) const TOKEN_SHARE_MAX: f64 = 1.75;
 /// The most where memory is short or the links are busy. Every exchange waits for the fullest link, and a fast host's is no faster.
-const LIMITED_TOKEN_SHARE: f64 = 1.15;
+pub(super) const LIMITED_TOKEN_SHARE: f64 = 1.15;
 
 /// What is known of how fast each host computes.
 pub struct Speeds {
@@ -92,6 +92,11 @@ impl Speeds {
     /// Each host's speed over the median host's, by rank.
     pub fn measured(&self) -> &[f64] {
         &self.speeds
+    }
+
+    /// The speed of each of some hosts.
+    pub(super) fn of_each(&self, ranks: &[u32]) -> Vec<f64> {
+        ranks.iter().map(|&rank| self.of(rank)).collect()
     }
 
     /// The sum of some hosts' speeds.

@@ -190,10 +190,13 @@ impl Probe {
     /// The model's shape and costs. `model` holds the sizes that the probe found.
     pub fn description(&self, model: &ModelConfig) -> ModelDescription {
         let (dense, expert) = (values_in(&self.dense) as u64, self.expert_parameters());
-        let mut stages = vec![Stage { chunks: Vec::new(), weights_bytes: 0 }; model.layers + 1];
+        let mut stages =
+            vec![Stage { chunks: Vec::new(), weights_bytes: 0, macs_per_token: 0 }; model.layers + 1];
+        let dense_macs_per_token = PRODUCTS_BOTH_WAYS * self.costs.dense_macs_per_token.max(1);
         stages[0] = Stage {
             chunks: self.chunks.iter().copied().map(chunk_size).collect(),
             weights_bytes: F32_BYTES * dense,
+            macs_per_token: dense_macs_per_token,
         };
         let activation_bytes_per_token = self.costs.activation_bytes_per_token;
         ModelDescription {
@@ -201,9 +204,10 @@ impl Probe {
             experts: model.experts,
             top_k: model.top_k,
             stages,
+            head_stage: 0,
             expert: chunk_size([expert, self.expert_optimizer_values]),
             expert_weights_bytes: F32_BYTES * expert as u64,
-            dense_macs_per_token: PRODUCTS_BOTH_WAYS * self.costs.dense_macs_per_token.max(1),
+            dense_macs_per_token,
             // An expert's forward pass is repeated before its backward pass.
             expert_macs_per_row: (PRODUCTS_BOTH_WAYS + 1) * expert as u64,
             activation_bytes_per_token,

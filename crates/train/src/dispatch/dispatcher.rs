@@ -55,7 +55,7 @@ impl Dispatcher {
         plan: DispatchPlan,
     ) -> Result<(Self, Vec<TokenChunk>), TrainError> {
         let (context, layout) = (batch.context, batch.layout);
-        let (ranks, format) = (context.ranks_of(context.group()).to_vec(), context.format);
+        let (ranks, format) = (context.hosts_of(layer).to_vec(), context.format);
         let (top_k, holders_e) =
             (context.model().top_k, context.holders.of_layer(context.group(), layer).to_vec());
         let permute = move || {
@@ -74,7 +74,7 @@ impl Dispatcher {
             Some((routes, messages, sum_routed(&chunks, top_k), chunks))
         };
         let permuted = context.pool.run(batch.urgent(microbatch, Phase::Exchange, "permute"), permute).await;
-        let misfit = || garbled(batch.schedule.routing_leader(layout.partition_of(microbatch), layer));
+        let misfit = || garbled(batch.token_holders.routing_leader(layout.partition_of(microbatch), layer));
         let (routes, messages, routed, chunks) = permuted.ok_or_else(misfit)?;
 
         let dispatcher = Self { at: Place { microbatch, layer }, routes: Arc::new(routes) };
@@ -125,7 +125,9 @@ impl Dispatcher {
     ) -> Result<(), TrainError> {
         let mut addressed: Vec<_> = self.routes.ranks.iter().zip(messages).collect();
         // Everyone starts with the host after themselves, so that no host is everyone's first.
-        addressed.rotate_left(batch.context.holders.coordinates[batch.context.rank].ep_rank + 1);
+        addressed.rotate_left(
+            batch.context.holders.ep_rank(batch.context.rank, self.at.layer).map_or(0, |it| it + 1),
+        );
         let mut addressed = addressed.into_iter().filter_map(|(&rank, parts)| Some((rank as usize, parts?)));
         addressed.try_for_each(|(rank, parts)| batch.peers.send(rank, address, parts))
     }

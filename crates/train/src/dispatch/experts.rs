@@ -105,7 +105,7 @@ impl Experts {
             let parts = batch.peers.receive(rank, Address::Dispatch(at)).await?;
             Inbound::open(rank, parts, context.format, context.model().experts).ok_or_else(|| garbled(rank))
         };
-        let holders = &batch.schedule.token_holders[microbatch.number];
+        let holders = batch.token_holders.of(microbatch.number, layer);
         let mut inbound = try_join_all(holders.iter().map(|holder| receive(holder.rank))).await?;
         let shadows = std::mem::take(&mut inbound[0].header.shadows);
         lend(batch, at, &shadows).await?;
@@ -113,7 +113,7 @@ impl Experts {
 
         let work = Arc::new(Work {
             engine: context.engine.clone(),
-            sampling: batch.sampling.clone(),
+            sampling: batch.sampling(layer).clone(),
             layer,
             format: context.format,
             chunk_rows: batch.layout.expert_chunk_rows,
@@ -207,7 +207,7 @@ impl Experts {
             )?;
         }
         for shadow in &self.shadows {
-            let borrower = context.ranks_of(context.group())[shadow.borrower_ep_rank as usize] as usize;
+            let borrower = context.hosts_of(self.layer)[shadow.borrower_ep_rank as usize] as usize;
             let parts = batch
                 .peers
                 .receive(borrower, Address::ShadowGradient { at: self.place(), expert: shadow.expert })
@@ -229,9 +229,9 @@ async fn lend(
 ) -> Result<(), TrainError> {
     let (context, held) = (batch.context, batch.model.experts(layer).await);
     for shadow in shadows {
-        let borrower = context.ranks_of(context.group()).get(shadow.borrower_ep_rank as usize);
+        let borrower = context.hosts_of(layer).get(shadow.borrower_ep_rank as usize);
         let (Some(expert), Some(&borrower)) = (held.get(&shadow.expert).cloned(), borrower) else {
-            return Err(garbled(batch.schedule.token_holders[microbatch][0].rank));
+            return Err(garbled(batch.token_holders.of(microbatch, layer)[0].rank));
         };
         let pack = move || expert.copy.difference_from(None).map_err(TaskError::from);
         let weights = context.pool.run(batch.urgent(microbatch, Phase::Exchange, "spill"), pack).await;
@@ -264,7 +264,7 @@ async fn segments(
         let (expert, lender) = match held.get(&number) {
             Some(expert) => (expert.clone(), None),
             None => {
-                let lender = context.holder(context.group(), layer, number as usize);
+                let lender = context.holders.of_expert(context.group(), layer, number as usize);
                 let parts =
                     batch.peers.receive(lender, Address::ShadowWeights { at, expert: number }).await?;
                 let shape = CopyShape {

@@ -1,4 +1,4 @@
-//! Tokens on their way to the experts and back, within one expert-parallel group.
+//! Tokens on their way to the experts and back, among the hosts of one layer in one replica group.
 //!
 //! In each layer of each microbatch a token holder and an expert host exchange four messages:
 //!

@@ -22,6 +22,8 @@ pub(crate) struct TreeEdge {
 /// One piece of a sampled unit's input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct SamplePiece {
+    /// The span around whose hosts it travels.
+    pub span: usize,
     /// Whether it is for the second host or the third.
     pub hop: usize,
     pub number: usize,
@@ -69,7 +71,12 @@ pub(crate) enum Address {
         expert: u32,
     },
     Sample(SamplePiece),
+    /// The hidden states that enter a layer.
+    Hidden(Place),
+    /// Their gradient.
+    HiddenGradients(Place),
     SampleSettled {
+        span: usize,
         number: usize,
     },
 }
@@ -93,8 +100,10 @@ impl Address {
             Self::InputGradients(at) => (11, within(at, 0)),
             Self::ShadowWeights { at, expert } => (12, within(at, expert as usize)),
             Self::ShadowGradient { at, expert } => (13, within(at, expert as usize)),
-            Self::Sample(SamplePiece { hop, number, piece }) => (14, [hop, number, piece]),
-            Self::SampleSettled { number } => (15, [0, number, 0]),
+            Self::Sample(SamplePiece { span, hop, number, piece }) => (14, [2 * span + hop, number, piece]),
+            Self::SampleSettled { span, number } => (15, [span, number, 0]),
+            Self::Hidden(at) => (16, within(at, 0)),
+            Self::HiddenGradients(at) => (17, within(at, 0)),
         };
         Tag { sequence: pass, kind, indices: indices.map(|index| index as u32) }
     }

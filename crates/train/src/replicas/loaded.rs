@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 use futures::future::join_all;
 use tokio::sync::SetOnce;
 use trimtab_job::placement::Bucket;
-use trimtab_model::{Engine, GradientSums, Weights};
+use trimtab_model::{ChunkGradient, Engine, GradientSums, Weights};
 use trimtab_numerics::wire::WorkingCopy;
 
 use crate::error::TaskError;
@@ -124,6 +124,15 @@ impl LoadedExpert {
 /// The experts of one layer that a host holds, by their index in the layer.
 pub(crate) type HeldExperts = BTreeMap<u32, Arc<LoadedExpert>>;
 
+/// Stands for the weights of a stage that this host does not hold.
+struct Absent;
+
+impl Weights for Absent {
+    fn checksum(&self) -> u64 {
+        0
+    }
+}
+
 /// The dense stages up to some point of the model.
 #[derive(Clone, Default)]
 pub(crate) struct Stages {
@@ -132,7 +141,8 @@ pub(crate) struct Stages {
 }
 
 pub(crate) struct LoadedModel {
-    pub(super) stages: Vec<SetOnce<LoadedStage>>,
+    /// `None` for a stage that this host does not hold.
+    pub(super) stages: Vec<SetOnce<Option<LoadedStage>>>,
     pub(super) experts: Vec<SetOnce<HeldExperts>>,
 }
 
@@ -146,33 +156,42 @@ impl LoadedModel {
     pub async fn stages_to(&self, stage: usize) -> Stages {
         let mut stages = Stages::default();
         for stage in &self.stages[..=stage] {
-            let stage = stage.wait().await;
-            stages.weights.push(stage.weights.kept.clone().expect("a stage is always kept"));
-            stages.sums.push(stage.sums.clone());
+            let (weights, sums) = match stage.wait().await {
+                Some(stage) => {
+                    (stage.weights.kept.clone().expect("a stage is always kept"), stage.sums.clone())
+                }
+                None => (Arc::new(Absent) as Arc<dyn Weights>, Arc::new(GradientSums::new([]))),
+            };
+            stages.weights.push(weights);
+            stages.sums.push(sums);
         }
         stages
     }
 
-    /// Waits for every stage.
+    /// Waits for every stage that this host holds.
     pub async fn guarded_stages(&self) -> Vec<Arc<Guarded>> {
-        join_all(self.stages.iter().map(async |stage| stage.wait().await.weights.clone())).await
+        join_all((0..self.stages.len()).map(|stage| self.guarded(Bucket::Stage(stage)))).await.concat()
     }
 
     pub async fn experts(&self, layer: usize) -> &HeldExperts {
         self.experts[layer].wait().await
     }
 
-    /// Where the gradient of a bucket's chunk at `index` is summed, and the chunk's place there.
-    pub(super) async fn sums_of(&self, bucket: Bucket, index: u32) -> (Arc<GradientSums>, usize) {
+    /// Removes what this host has added to the gradient of a bucket's chunk at `index`, which it holds.
+    pub(super) async fn take_sums(&self, bucket: Bucket, index: u32) -> ChunkGradient {
         match bucket {
-            Bucket::Stage(stage) => (self.stages[stage].wait().await.sums.clone(), index as usize),
-            Bucket::Experts(layer) => (self.experts(layer).await[&index].sums.clone(), 0),
+            Bucket::Stage(stage) => {
+                self.stages[stage].wait().await.as_ref().expect("it is held").sums.take(index as usize)
+            }
+            Bucket::Experts(layer) => self.experts(layer).await[&index].sums.take(0),
         }
     }
 
     pub(super) async fn guarded(&self, bucket: Bucket) -> Vec<Arc<Guarded>> {
         match bucket {
-            Bucket::Stage(stage) => vec![self.stages[stage].wait().await.weights.clone()],
+            Bucket::Stage(stage) => {
+                self.stages[stage].wait().await.iter().map(|it| it.weights.clone()).collect()
+            }
             Bucket::Experts(layer) => {
                 self.experts(layer).await.values().map(|it| it.weights.clone()).collect()
             }

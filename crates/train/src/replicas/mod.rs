@@ -1,6 +1,6 @@
 //! Keeping the replicas of the weights in step with their owners.
 //!
-//! Every host has a replica of the dense weights, and each expert-parallel group has one of every expert. At the start
+//! A host has a replica of its layers' dense weights, and each replica group has one of every expert. At the start
 //! of a pass each owner broadcasts what has changed, bucket by bucket. During the backward pass each bucket's
 //! gradients are reduced to the owners as soon as this host's last microbatch has passed it.
 //!
@@ -64,6 +64,11 @@ impl Replicas {
     /// The hosts that this one trades weights and gradients with.
     pub fn peers(&self) -> BTreeSet<usize> {
         self.routes.iter().flat_map(Routes::peers).collect()
+    }
+
+    /// Whether this host has a replica of any of the bucket's chunks.
+    pub fn holds_any(&self, bucket: Bucket) -> bool {
+        !self.routes[bucket.index()].held.is_empty()
     }
 
     /// Sends the changes in the `owned` chunks to their replicas, receives those of the others, and fills `model`.
@@ -138,6 +143,7 @@ impl Replicas {
         }
 
         let mut copies = self.copies.lock();
+        copies.extend(routes.only_owned.iter().map(|&chunk| (chunk, owned[&chunk].clone())));
         let source = |chunk: &u32| match (copies.remove(chunk), owned.get(chunk)) {
             (_, Some(new)) => Source::Owned(new.clone()),
             (old, None) => {
@@ -163,11 +169,14 @@ impl Replicas {
         let priority = Priority::Dense(1 + 2 * bucket.index() as u64);
         let task = Task { phase: Phase::Exchange, priority, name: "load weights", index: bucket.index() };
         let (copies, is_first): (Vec<Arc<WorkingCopy>>, bool) = match bucket {
+            Bucket::Stage(stage) if !context.holders.of_stage(stage).contains(&(context.rank as u32)) => {
+                (Vec::new(), model.stages[stage].set(None).is_ok())
+            }
             Bucket::Stage(stage) => {
                 let copies = context.pool.try_map(task, sources, Source::into_copy).await.map_err(here)?;
                 let all = copies.clone();
                 let loaded = context.pool.run(task, move || LoadedStage::new(engine, stage, all)).await;
-                (copies, model.stages[stage].set(loaded.map_err(here)?).is_ok())
+                (copies, model.stages[stage].set(Some(loaded.map_err(here)?)).is_ok())
             }
             Bucket::Experts(layer) => {
                 let keep = context.placement.parallelism.memory.keep_experts_loaded;
@@ -203,31 +212,32 @@ impl Replicas {
     ) -> Result<Vec<(u32, ChunkGradient)>, TrainError> {
         let (routes, first) = (&self.routes[bucket.index()], context.chunks.of_bucket(bucket).start);
         let task = |name| Task { phase: Phase::Exchange, priority: URGENT, name, index: bucket.index() };
-        let sums_of = async |edge: &Edge| {
-            let mut sums = Vec::with_capacity(edge.chunks.len());
-            for &chunk in &edge.chunks {
-                sums.push((model.sums_of(bucket, chunk - first).await, context.chunks.parameters(chunk)));
-            }
-            sums
+        let mut all_sums =
+            BTreeMap::from_iter(routes.only_owned.iter().map(|&chunk| (chunk, Arc::default())));
+        for &chunk in &routes.held {
+            all_sums.insert(chunk, Arc::new(Mutex::new(model.take_sums(bucket, chunk - first).await)));
+        }
+        let sums_of = |edge: &Edge| -> Vec<(Arc<Mutex<ChunkGradient>>, usize)> {
+            edge.chunks
+                .iter()
+                .map(|&chunk| (all_sums[&chunk].clone(), context.chunks.parameters(chunk)))
+                .collect()
         };
         let send = async |level, edge: &Edge| {
-            let sums = sums_of(edge).await;
+            let sums = sums_of(edge);
             let pack =
-                move || sums.iter().map(|((sums, index), _)| pack_gradient(&sums.take(*index))).collect();
+                move || sums.iter().map(|(sum, _)| pack_gradient(&std::mem::take(&mut sum.lock()))).collect();
             let parts = context.pool.run(task("pack gradients"), pack).await;
             peers.send(edge.peer, Address::Gradients(on_tree(bucket, level, edge)), parts)
         };
         let receive = async |level, edge: &Edge| {
             let parts = peers.receive(edge.peer, Address::Gradients(on_tree(bucket, level, edge))).await?;
-            let sums = sums_of(edge).await;
+            let sums = sums_of(edge);
             let add = move || {
-                let add = |(((sums, index), parameters), part): (
-                    &((Arc<trimtab_model::GradientSums>, usize), usize),
-                    &Bytes,
-                )| {
-                    sums.with(*index, |sum| add_packed_gradient(sum, *parameters, part)).is_some()
-                };
-                parts.len() == sums.len() && sums.iter().zip(&parts).all(add)
+                parts.len() == sums.len()
+                    && sums.iter().zip(&parts).all(|((sum, parameters), part)| {
+                        add_packed_gradient(&mut sum.lock(), *parameters, part).is_some()
+                    })
             };
             if context.pool.run(task("add gradients"), add).await { Ok(()) } else { Err(garbled(edge.peer)) }
         };
@@ -241,16 +251,8 @@ impl Replicas {
         };
         try_join(all_levels, self.check(context, model, bucket)).await?;
 
-        let mut gradients = Vec::new();
-        for &chunk in routes
-            .held
-            .iter()
-            .filter(|&&chunk| context.placement.owners[chunk as usize] as usize == context.rank)
-        {
-            let (sums, index) = model.sums_of(bucket, chunk - first).await;
-            gradients.push((chunk, sums.take(index)));
-        }
-        Ok(gradients)
+        all_sums.retain(|&chunk, _| context.placement.owners[chunk as usize] as usize == context.rank);
+        Ok(all_sums.into_iter().map(|(chunk, sum)| (chunk, std::mem::take(&mut *sum.lock()))).collect())
     }
 
     /// Prepares [`Self::check`] while a thread is idle, so that the end of the step does not have to.

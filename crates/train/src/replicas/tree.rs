@@ -3,6 +3,7 @@
 //! Replicas on one machine meet first, so each chunk crosses a machine's link once in each direction. Beyond a few
 //! machines they then meet in the rows of a grid, and last at the owner. Who stands for a machine or a row follows
 //! the owner's position, so the work is spread evenly and a host has few peers however many owners there are.
+//! An owner that holds no replica of a chunk is its root all the same.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -31,6 +32,8 @@ pub(super) struct Edge {
 pub(super) struct Routes {
     /// All the chunks of which it has a replica, ascending.
     pub held: Vec<u32>,
+    /// The chunks that it owns without having one.
+    pub only_owned: Vec<u32>,
     /// By level.
     pub parents: [Vec<Edge>; LEVELS],
     pub children: [Vec<Edge>; LEVELS],
@@ -40,33 +43,47 @@ impl Routes {
     pub fn new(context: &Context, bucket: Bucket) -> Self {
         let (placement, chunks) = (&context.placement, context.chunks.of_bucket(bucket));
         let machine = |rank: usize| placement.hosts[rank].machine;
-        let everyone = placement.parallelism.groups.iter().flatten().map(|&rank| rank as usize);
-        let everyone = Grid::new(everyone.collect(), machine);
+        let of_stage = match bucket {
+            Bucket::Stage(stage) => {
+                context.holders.of_stage(stage).into_iter().map(|it| it as usize).collect()
+            }
+            Bucket::Experts(_) => Vec::new(),
+        };
+        let holds_stage = of_stage.contains(&context.rank);
 
-        let mut held = Vec::new();
+        let (mut held, mut only_owned) = (Vec::new(), Vec::new());
         let mut by_peer: [[BTreeMap<usize, Vec<u32>>; LEVELS]; 2] = Default::default();
         for (index, chunk) in chunks.enumerate() {
-            let holders;
-            let grid = match bucket {
-                Bucket::Stage(_) => &everyone,
-                Bucket::Experts(layer) if context.holder(context.group(), layer, index) == context.rank => {
-                    let groups = 0..placement.parallelism.groups.len();
-                    holders =
-                        Grid::new(groups.map(|group| context.holder(group, layer, index)).collect(), machine);
-                    &holders
+            let owner = placement.owners[chunk as usize] as usize;
+            let is_held = match bucket {
+                Bucket::Stage(_) => holds_stage,
+                Bucket::Experts(layer) => {
+                    context.holders.of_expert(context.group(), layer, index) == context.rank
                 }
-                Bucket::Experts(_) => continue,
             };
-            held.push(chunk);
+            if !is_held && owner != context.rank {
+                continue;
+            }
+            if is_held { &mut held } else { &mut only_owned }.push(chunk);
+            let mut members = match bucket {
+                Bucket::Stage(_) => of_stage.clone(),
+                Bucket::Experts(layer) => {
+                    let groups = 0..placement.parallelism.groups.len();
+                    groups.map(|group| context.holders.of_expert(group, layer, index)).collect()
+                }
+            };
+            if !members.contains(&owner) {
+                members.push(owner);
+            }
             for (level, (head, others)) in
-                grid.meetings(context.rank, placement.owners[chunk as usize] as usize).enumerate()
+                Grid::new(members, machine).meetings(context.rank, owner).enumerate()
             {
                 let (side, peers) = if head == context.rank { (1, others) } else { (0, vec![head]) };
                 peers.into_iter().for_each(|peer| by_peer[side][level].entry(peer).or_default().push(chunk));
             }
         }
         let [parents, children] = by_peer.map(|levels| levels.map(|by_peer| edges(context, by_peer)));
-        Self { held, parents, children }
+        Self { held, only_owned, parents, children }
     }
 
     pub fn peers(&self) -> impl Iterator<Item = usize> {
@@ -86,7 +103,7 @@ fn edges(context: &Context, by_peer: BTreeMap<usize, Vec<u32>>) -> Vec<Edge> {
     edges
 }
 
-/// The hosts that have a replica of some chunk.
+/// The hosts that have a replica of some chunk, and its owner.
 struct Grid {
     ranks: Vec<usize>,
     /// Runs of `ranks` that share a machine.

@@ -43,15 +43,21 @@ pub(crate) struct Shadow {
     pub borrower_ep_rank: u32,
 }
 
-/// The expert-parallel group that computes the microbatch.
+/// The hosts that compute the microbatch in this layer.
 pub(super) struct Hosts<'a> {
     /// The `ep_rank` that holds each expert.
     pub holders_e: &'a [u32],
     /// By `ep_rank`, in any unit.
     pub shares: Vec<u32>,
+    pub spill: bool,
+    /// `None` in a pipeline, whose hosts have unequal shares of a layer, and are level only over all layers.
+    pub level: Option<Level>,
+}
+
+/// What keeps hosts that have every layer level with the whole job's.
+pub(super) struct Level {
     /// The part of this microbatch that would put one of these hosts at the whole job's mean load.
     pub mean_share: f64,
-    pub spill: bool,
     /// See [`Plan::in_turns`].
     pub turn: u32,
 }
@@ -82,11 +88,13 @@ pub(super) fn plan_dispatch(
         }
     }
 
-    let mean_rows = (kept_e.iter().sum::<u64>() as f64 * hosts.mean_share) as u64;
-    let (chunk_rows, Hosts { holders_e, shares, .. }) = (chunk_rows as u64, hosts);
-    let segments = match hosts.spill {
-        true => Plan::in_turns(&kept_e, chunk_rows, holders_e, shares, mean_rows, hosts.turn),
-        false => Plan::new(&kept_e, chunk_rows, holders_e, shares, mean_rows, false),
+    let (rows, chunk_rows) = (kept_e.iter().sum::<u64>(), chunk_rows as u64);
+    let Hosts { holders_e, shares, .. } = hosts;
+    let segments = match hosts.level {
+        Some(Level { mean_share, turn }) if hosts.spill => {
+            Plan::in_turns(&kept_e, chunk_rows, holders_e, shares, (rows as f64 * mean_share) as u64, turn)
+        }
+        _ => Plan::new(&kept_e, chunk_rows, holders_e, shares, rows, hosts.spill),
     };
     for expert in 0..experts as u32 {
         let mut start = 0;

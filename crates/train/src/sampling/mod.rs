@@ -56,7 +56,7 @@ pub(crate) struct Sample {
     /// What has not left yet as [`Taken::Piece`].
     pub input: Bytes,
     pub earlier_input_bytes: usize,
-    /// The weights of an expert chunk. Every host has those of a token chunk.
+    /// The weights of an expert chunk. Every host of the ring has those of a token chunk.
     pub expert: Option<Arc<LoadedExpert>>,
     pub results: Results,
 }
@@ -76,7 +76,7 @@ pub(crate) enum Taken {
 /// What the compute threads need to take samples in one pass.
 pub(crate) struct Sampling {
     /// `None` in an evaluation, which is not checked.
-    pub sampler: Option<Sampler>,
+    sampler: Option<Sampler>,
     pub tamper: Tamper,
     rank: usize,
     taken: mpsc::UnboundedSender<Taken>,

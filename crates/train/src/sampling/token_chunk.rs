@@ -31,6 +31,10 @@ struct Beginning {
 /// A call of the [`Pass`] method of the same name.
 #[derive(Serialize, Deserialize)]
 enum Call {
+    TakeHidden,
+    PutHidden {
+        hidden_td: Bytes,
+    },
     Forward {
         layer: usize,
     },
@@ -154,6 +158,18 @@ impl CheckedPass {
 }
 
 impl Pass for CheckedPass {
+    fn take_hidden(&mut self) -> Result<Vec<f32>, EngineError> {
+        self.record(|| Call::TakeHidden);
+        let hidden_td = self.pass.take_hidden()?;
+        self.checksum.iter_mut().for_each(|checksum| checksum.add_values(&hidden_td));
+        Ok(hidden_td)
+    }
+
+    fn put_hidden(&mut self, hidden_td: Vec<f32>) -> Result<(), EngineError> {
+        self.record(|| Call::PutHidden { hidden_td: to_bytes(&hidden_td) });
+        self.pass.put_hidden(hidden_td)
+    }
+
     fn forward(&mut self, stages: &[Arc<dyn Weights>], layer: usize) -> Result<(), EngineError> {
         self.record(|| Call::Forward { layer });
         self.pass.forward(stages, layer)?;
@@ -294,6 +310,8 @@ impl Replay {
         };
         let Ok((call, rest)) = postcard::take_from_bytes(piece) else { return Ok(None) };
         let outcome = match call {
+            Call::TakeHidden => pass.take_hidden().map(drop),
+            Call::PutHidden { hidden_td } => pass.put_hidden(from_bytes(&hidden_td)),
             Call::Forward { layer } => {
                 *layer_at_hand = layer;
                 pass.forward(&stages[..=layer], layer)

@@ -20,14 +20,14 @@ const SPOILS_ONE_UNIT: Tamper = |site, bytes| {
 };
 
 /// The same input always gives the same wrong result, so only another host can show it up.
-const ALWAYS_WRONG: Tamper = |site, bytes| {
+pub(super) const ALWAYS_WRONG: Tamper = |site, bytes| {
     if site == TamperSite::UnitResult {
         bytes[0] ^= 1;
     }
 };
 
 impl Cluster {
-    fn check(&mut self, confirm_step: Option<u64>, faulty: Option<(usize, Tamper)>) {
+    pub(super) fn check(&mut self, confirm_step: Option<u64>, faulty: Option<(usize, Tamper)>) {
         for (rank, trainer) in self.trainers.iter_mut().enumerate() {
             let mut checks = Checks { confirm_step, ..Checks::default() };
             checks.tamper = faulty.filter(|(at, _)| *at == rank).map_or(checks.tamper, |(_, tamper)| tamper);

@@ -9,6 +9,7 @@ mod golden;
 mod hand_over;
 mod heldout;
 mod lull;
+mod pipelines;
 mod range;
 mod rerouting;
 mod rounding;

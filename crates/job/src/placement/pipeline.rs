@@ -1,0 +1,162 @@
+//! Which hosts of one replica group compute each layer. Pure.
+//!
+//! The layers and the head lie end to end on a line, each as long as it costs. The group's hosts are cut into runs, the
+//! *pipeline stages*, and each gets an interval of the line that follows its speed. A cut may fall inside a layer, whose
+//! experts and token chunks are then shared by the stages on both sides. With one stage, all hosts compute all layers.
+//!
+//! Here layer `l` is the model's dense stage `l` with the experts behind it. The last layer is the head, and has no experts.
+//!
+//! Invariant: every host has a part in some layer, and the hosts of a layer have consecutive positions in the group.
+
+use std::ops::Range;
+
+use trimtab_model::ModelDescription;
+
+use super::schedule::LOAD_MAX;
+use super::stragglers::LIMITED_TOKEN_SHARE;
+
+/// A cut moves to the end of a layer if that changes no interval by more than this part. A sliver of a layer would cost
+/// all of its dense weights, and an exchange of tokens.
+const SLIVER: f64 = 0.03;
+
+/// One pipeline stage's part in one layer.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Part {
+    /// Its hosts, among the group's.
+    pub positions: Range<usize>,
+    /// How many of the layer's experts they hold.
+    pub experts: usize,
+    /// Their share of the layer's token chunks.
+    pub tokens: f64,
+}
+
+/// The hosts of every layer in one group.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Pipeline {
+    /// By layer.
+    parts: Vec<Vec<Part>>,
+}
+
+impl Pipeline {
+    /// `speeds` has one for each of the group's hosts, in any unit. A group has at most one stage for each host.
+    pub fn new(model: &ModelDescription, speeds: &[f64], stages: usize) -> Self {
+        let (hosts, stages) = (speeds.len(), stages.clamp(1, speeds.len()));
+        let positions = |stage: usize| stage * hosts / stages..(stage + 1) * hosts / stages;
+        let costs = Vec::from_iter((0..model.stages.len()).map(|layer| costs_of(model, layer)));
+        let ends = running_sums(costs.iter().map(|[dense, experts]| dense + experts));
+        let length = ends[costs.len()];
+
+        // A host whose interval is all of the layer that is richest in experts has the greatest load for its length.
+        let richest = costs.iter().map(|[dense, experts]| experts / (dense + experts)).fold(0.0, f64::max);
+        let load = richest * length / costs.iter().map(|[_, experts]| experts).sum::<f64>();
+        let shares = limited_shares(speeds, (LOAD_MAX / load).clamp(1.0, LIMITED_TOKEN_SHARE));
+        let lengths = (0..stages).map(|it| shares[positions(it)].iter().sum::<f64>() * length / hosts as f64);
+        let cuts = without_slivers(&running_sums(lengths), &ends);
+
+        let of_layer = |layer: usize| {
+            let first = cuts.partition_point(|&cut| cut <= ends[layer]) - 1;
+            let overlapping = (first..stages).take_while(|&stage| cuts[stage] < ends[layer + 1]);
+            let reach = |stage: usize| (positions(stage), cuts[stage + 1].min(ends[layer + 1]) - ends[layer]);
+            share_layer(overlapping.map(reach), costs[layer], model.experts)
+        };
+        Self { parts: (0..costs.len()).map(of_layer).collect() }
+    }
+
+    /// In the order of their positions.
+    pub fn parts(&self, layer: usize) -> &[Part] {
+        &self.parts[layer]
+    }
+
+    /// The hosts of a layer.
+    pub fn positions(&self, layer: usize) -> Range<usize> {
+        let parts = self.parts(layer);
+        parts[0].positions.start..parts[parts.len() - 1].positions.end
+    }
+
+    /// Whether a token chunk may change its host between `layer` and the one before.
+    pub(super) fn is_cut_before(&self, layer: usize) -> bool {
+        let holders = |layer| self.parts(layer).iter().map(|part| (&part.positions, part.tokens));
+        !holders(layer - 1).eq(holders(layer))
+    }
+
+    /// Each host's multiply-adds for one of the group's tokens.
+    pub fn work(&self, model: &ModelDescription) -> Vec<f64> {
+        self.by_host(|layer, part| {
+            let [dense, experts] = costs_of(model, layer);
+            dense * part.tokens + experts * part.experts as f64 / model.experts as f64
+        })
+    }
+
+    /// The most experts that a host holds, over the group's mean.
+    pub fn busiest_load(&self) -> f64 {
+        let held = self.by_host(|_, part| part.experts as f64);
+        held.iter().copied().fold(0.0, f64::max) * held.len() as f64 / held.iter().sum::<f64>()
+    }
+
+    /// Adds up each host's even share of what its parts `weigh`.
+    fn by_host(&self, weigh: impl Fn(usize, &Part) -> f64) -> Vec<f64> {
+        let mut sums = vec![0.0; self.positions(self.parts.len() - 1).end];
+        for (layer, parts) in self.parts.iter().enumerate() {
+            for part in parts {
+                let each = weigh(layer, part) / part.positions.len() as f64;
+                sums[part.positions.clone()].iter_mut().for_each(|sum| *sum += each);
+            }
+        }
+        sums
+    }
+}
+
+/// One token's multiply-adds in a layer's dense stage, and in its experts.
+fn costs_of(model: &ModelDescription, layer: usize) -> [f64; 2] {
+    let rows = if layer < model.moe_layers() { model.top_k as u64 } else { 0 };
+    [model.stages[layer].macs_per_token.max(1) as f64, (rows * model.expert_macs_per_row) as f64]
+}
+
+/// They begin with 0.
+fn running_sums(lengths: impl Iterator<Item = f64>) -> Vec<f64> {
+    let mut sums = vec![0.0];
+    lengths.for_each(|length| sums.push(sums[sums.len() - 1] + length));
+    sums
+}
+
+/// Shares with a mean of 1 that follow `speeds`, as far as none is above `most`.
+fn limited_shares(speeds: &[f64], most: f64) -> Vec<f64> {
+    let mut fastest_first = Vec::from_iter(0..speeds.len());
+    fastest_first.sort_by(|&a, &b| speeds[b].total_cmp(&speeds[a]));
+    let (mut share_left, mut speed_left) = (speeds.len() as f64, speeds.iter().sum::<f64>());
+    let mut shares = vec![0.0; speeds.len()];
+    for host in fastest_first {
+        shares[host] = most.min(share_left * speeds[host] / speed_left);
+        (share_left, speed_left) = (share_left - shares[host], speed_left - speeds[host]);
+    }
+    shares
+}
+
+/// Moves each cut that is near one of the layers' `ends` there. The first and the last always are.
+fn without_slivers(cuts: &[f64], ends: &[f64]) -> Vec<f64> {
+    let inner = cuts.windows(3).map(|around| {
+        let reach = SLIVER * f64::min(around[1] - around[0], around[2] - around[1]);
+        ends.iter().copied().find(|end| (end - around[1]).abs() <= reach).unwrap_or(around[1])
+    });
+    [0.0].into_iter().chain(inner).chain(ends.last().copied()).collect()
+}
+
+/// `reaches` says how far into the layer each stage reaches. Experts are whole, so the token chunks make up the difference.
+fn share_layer(
+    reaches: impl Iterator<Item = (Range<usize>, f64)>,
+    [dense_cost, experts_cost]: [f64; 2],
+    experts: usize,
+) -> Vec<Part> {
+    let routed = if experts_cost > 0.0 { experts as f64 } else { 0.0 };
+    let experts_up_to = |reach: f64| (reach / (dense_cost + experts_cost) * routed).round() as usize;
+    let (mut parts, mut start) = (Vec::new(), 0.0);
+    for (positions, end) in reaches {
+        let held = experts_up_to(end) - experts_up_to(start);
+        let tokens = f64::max(end - start - experts_cost * held as f64 / experts as f64, 0.0);
+        parts.push(Part { positions, experts: held, tokens });
+        start = end;
+    }
+    let all: f64 = parts.iter().map(|part| part.tokens).sum();
+    parts.iter_mut().for_each(|part| part.tokens /= all);
+    parts
+}

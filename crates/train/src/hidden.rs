@@ -1,0 +1,79 @@
+//! Hidden states on their way from the token holders of one span to those of the next, and their gradient on its way back.
+//!
+//! Invariant: they travel as exact `f32`, so where a pipeline is cut cannot change a bit.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use trimtab_job::placement::TokenHolder;
+
+use crate::TrainError;
+use crate::batch::{Batch, Direction};
+use crate::error::garbled;
+use crate::exec::{Address, Place};
+
+/// One microbatch at the start of a span, as one of the token holders on either side sees it.
+pub(crate) struct Boundary<'a> {
+    pub batch: &'a Batch<'a>,
+    pub microbatch: usize,
+    /// The first layer above it.
+    pub layer: usize,
+    pub holder: &'a TokenHolder,
+}
+
+impl Boundary<'_> {
+    /// Sends the values of each of the holder's chunks to the host that has that chunk on the other side.
+    pub fn send(&self, direction: Direction, by_chunk: Vec<Vec<f32>>) -> Result<(), TrainError> {
+        let mut parts = by_chunk.into_iter().map(|values| Bytes::from_owner(Values(values)));
+        let (address, [_, to]) = self.crossing(direction);
+        self.partners_in(to).try_for_each(|(rank, chunks)| {
+            self.batch.peers.send(rank, address, parts.by_ref().take(chunks.len()).collect())
+        })
+    }
+
+    /// Waits for the values of each of the holder's chunks.
+    pub async fn receive(&self, direction: Direction) -> Result<Vec<Bytes>, TrainError> {
+        let (Batch { context, layout, peers, .. }, (address, [from, _])) =
+            (self.batch, self.crossing(direction));
+        let sequence_bytes = layout.seq_len * context.model().hidden * size_of::<f32>();
+        let receive = async |(rank, chunks): (usize, Range<usize>)| {
+            let parts = peers.receive(rank, address).await?;
+            let expected = chunks.map(|index| layout.chunk(self.microbatch, index).len() * sequence_bytes);
+            if expected.eq(parts.iter().map(Bytes::len)) { Ok(parts) } else { Err(garbled(rank)) }
+        };
+        let partners = Vec::from_iter(self.partners_in(from));
+        Ok(try_join_all(partners.into_iter().map(receive)).await?.concat())
+    }
+
+    /// The message's address, the layer that it leaves, and the layer that it goes to.
+    fn crossing(&self, direction: Direction) -> (Address, [usize; 2]) {
+        let at = Place { microbatch: self.microbatch, layer: self.layer };
+        match direction {
+            Direction::Forward => (Address::Hidden(at), [self.layer - 1, self.layer]),
+            Direction::Backward => (Address::HiddenGradients(at), [self.layer, self.layer - 1]),
+        }
+    }
+
+    /// Each host that has some of the holder's chunks in `layer`, with those chunks.
+    fn partners_in(&self, layer: usize) -> impl Iterator<Item = (usize, Range<usize>)> {
+        let mine = &self.holder.chunks;
+        let shared =
+            |it: &TokenHolder| (it.rank, it.chunks.start.max(mine.start)..it.chunks.end.min(mine.end));
+        self.batch
+            .token_holders
+            .of(self.microbatch, layer)
+            .iter()
+            .map(shared)
+            .filter(|(_, chunks)| !chunks.is_empty())
+    }
+}
+
+/// Lends its values to a message without a copy.
+struct Values(Vec<f32>);
+
+impl AsRef<[u8]> for Values {
+    fn as_ref(&self) -> &[u8] {
+        bytemuck::cast_slice(&self.0)
+    }
+}
