@@ -52,10 +52,25 @@ fn upper_edge(bin: usize) -> f64 {
 }
 
 /// One expert's part of a finished histogram: its load as a function of its bias.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+#[serde(into = "Vec<f64>", try_from = "Vec<f64>")]
 pub(crate) struct Margins {
     /// `above[bin]` tokens had a margin over `upper_edge(bin)`.
     above: [f64; BINS + 1],
+}
+
+impl From<Margins> for Vec<f64> {
+    fn from(margins: Margins) -> Self {
+        margins.above.to_vec()
+    }
+}
+
+impl TryFrom<Vec<f64>> for Margins {
+    type Error = std::array::TryFromSliceError;
+
+    fn try_from(above: Vec<f64>) -> Result<Self, Self::Error> {
+        Ok(Self { above: above[..].try_into()? })
+    }
 }
 
 impl Margins {

@@ -26,7 +26,7 @@ pub(super) fn is_extreme(demand: &[u64]) -> bool {
 }
 
 /// Multiplies one group's dither within one step.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub(super) struct BurstGain {
     is_watching: bool,
     gain: f64,

@@ -12,7 +12,7 @@ mod update_rule;
 
 use serde::{Deserialize, Serialize};
 
-pub use steering::{RoundSetting, Steering};
+pub use steering::{RoundSetting, Steering, SteeringProgress};
 
 use crate::{BalanceConfig, ControllerKind, GroupLimit, margins};
 

@@ -109,10 +109,10 @@ impl TokenHolders {
         &self.holders[self.span_of[layer]][microbatch]
     }
 
-    /// The rank that steers a partition in one layer. It holds tokens of the partition's first microbatch there.
-    pub fn routing_leader(&self, partition: usize, layer: usize) -> usize {
-        let holders = self.of(partition, layer);
-        holders[(partition + layer) % holders.len()].rank
+    /// The rank that steers a microbatch in one layer. It holds some of its tokens there.
+    pub fn routing_leader(&self, microbatch: usize, layer: usize) -> usize {
+        let holders = self.of(microbatch, layer);
+        holders[(microbatch % self.partitions + layer) % holders.len()].rank
     }
 
     /// The rank that counts a layer's demand over the whole batch, where capacity has that scope.

@@ -74,7 +74,7 @@ impl Dispatcher {
             Some((routes, messages, sum_routed(&chunks, top_k), chunks))
         };
         let permuted = context.pool.run(batch.urgent(microbatch, Phase::Exchange, "permute"), permute).await;
-        let misfit = || garbled(batch.token_holders.routing_leader(layout.partition_of(microbatch), layer));
+        let misfit = || garbled(batch.routing_leader(microbatch, layer));
         let (routes, messages, routed, chunks) = permuted.ok_or_else(misfit)?;
 
         let dispatcher = Self { at: Place { microbatch, layer }, routes: Arc::new(routes) };

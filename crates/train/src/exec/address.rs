@@ -58,6 +58,8 @@ pub(crate) enum Address {
         order: usize,
     },
     Room(Place),
+    /// How far the partition's steering has come before this microbatch.
+    Progress(Place),
     Dispatch(Place),
     Combine(Place),
     OutputGradients(Place),
@@ -104,6 +106,7 @@ impl Address {
             Self::SampleSettled { span, number } => (15, [span, number, 0]),
             Self::Hidden(at) => (16, within(at, 0)),
             Self::HiddenGradients(at) => (17, within(at, 0)),
+            Self::Progress(at) => (18, within(at, 0)),
         };
         Tag { sequence: pass, kind, indices: indices.map(|index| index as u32) }
     }
