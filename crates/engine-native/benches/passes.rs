@@ -1,6 +1,6 @@
 //! Nanoseconds a token in each call to the engine, on one core, with no routing decisions and no exchange.
 //!
-//! `cargo bench -p trimtab-engine-native -- [tide|tide-128|tide-1000|reef|large|vocab-150k] [bf16|f32] [recompute]`.
+//! `cargo bench -p trimtab-engine-native -- [tide|tide-128|tide-1000|reef|large|vocab-150k] [bf16|f32] [sampled] [recompute]`.
 //! `TRIMTAB_SIMD` picks the path. The calls come in the order of a real step and every expert has its own weights and
 //! sums, so the caches are as cold as they would be there, and a profile of this program has a real step's proportions.
 
@@ -46,8 +46,8 @@ fn main() {
         .find_map(|(name, precision)| given(name).then_some(precision))
         .unwrap_or_default();
     println!("{name}, {precision:?}, {}", Path::chosen());
-    let job =
-        NativeJob { model: &model, vocab, precision, optimizer: &Default::default(), steps: 9, seed: 1 };
+    let (head_samples, optimizer) = (if given("sampled") { 256 } else { 0 }, &Default::default());
+    let job = NativeJob { model: &model, vocab, precision, head_samples, optimizer, steps: 9, seed: 1 };
     let (engine, mut timer) = (NativeEngine::new(job), Timer::default());
     let held = Held::load(&engine, &mut timer);
     timer.print(&format!("ONCE A STEP, spread over {STEP_TOKENS} tokens"), STEP_TOKENS);

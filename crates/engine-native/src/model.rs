@@ -11,6 +11,8 @@ pub(crate) struct Model {
     /// With any padding.
     pub vocab: usize,
     pub z_loss: f64,
+    /// `None` if the head's backward pass is exact.
+    pub head_samples: Option<usize>,
     pub precision: Precision,
     /// For products with weights, and for the weights' gradients.
     pub products: Products,
@@ -25,6 +27,7 @@ impl Model {
             config: config.clone(),
             vocab: config.padded_vocab(job.vocab),
             z_loss: job.optimizer.z_loss,
+            head_samples: job.samples_head().then_some(job.head_samples),
             precision,
             products: Products { path, rounding: precision.rounding() },
             layout: job.layout(),

@@ -93,6 +93,15 @@ fn scaled_sizes() -> ModelConfig {
     }
 }
 
+pub(crate) fn job<'a>(
+    model: &'a ModelConfig,
+    vocab: usize,
+    precision: Precision,
+    optimizer: &'a OptimizerConfig,
+) -> NativeJob<'a> {
+    NativeJob { model, vocab, precision, head_samples: 0, optimizer, steps: 10, seed: 1 }
+}
+
 fn draws(purpose: &str, count: usize, bound: usize) -> Vec<u32> {
     (0..count as u64).map(|index| Random::new(1, purpose).below(index, bound as u64) as u32).collect()
 }
@@ -145,8 +154,7 @@ impl Rig {
     }
 
     fn with(model: &ModelConfig, vocab: usize, sequences: usize, precision: Precision, path: Path) -> Self {
-        let job = NativeJob { model, vocab, precision, optimizer: &Default::default(), steps: 10, seed: 1 };
-        let engine = NativeEngine::on_path(job, path);
+        let engine = NativeEngine::on_path(job(model, vocab, precision, &Default::default()), path);
         let initial = |chunk| {
             let mut weights = vec![0.0; engine.description().size_of(chunk).parameters];
             engine.initial_weights(chunk, &mut weights).unwrap();
@@ -522,7 +530,7 @@ fn muon_has_whole_matrices_and_gives_the_same_bits_on_every_path() {
         &OptimizerConfig { kind: OptimizerKind::Muon, ..Default::default() },
     );
     for precision in [Int16, Bf16, F32] {
-        let job = NativeJob { model, vocab: VOCAB, precision, optimizer, steps: 10, seed: 1 };
+        let job = job(model, VOCAB, precision, optimizer);
         let updated = |path| {
             let engine = NativeEngine::on_path(job, path);
             let dense = (0..engine.description().stages[0].chunks.len())

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use trimtab_numerics::{Checksum, Products, Right, View};
 
+use crate::layers::HeadMatrix;
 use crate::model::Model;
 use trimtab_model::{BottleneckOffsets, LayerOffsets, ProjectionOffsets, QkvOffsets, Weights};
 
@@ -217,7 +218,7 @@ pub(crate) struct StageWeights {
     /// Empty except in stage 0.
     pub dense_layers: Vec<LayerWeights>,
     pub moe_layer: LayerWeights,
-    head: Option<Linear>,
+    head: Option<HeadMatrix>,
 }
 
 impl StageWeights {
@@ -252,7 +253,7 @@ impl Weights for StageWeights {
 pub(crate) struct LastStage {
     /// Its weight is divided by `model.logits_scaling`, which so reaches every logit.
     norm: Norm,
-    head: Option<Linear>,
+    head: Option<HeadMatrix>,
 }
 
 impl LastStage {
@@ -273,16 +274,16 @@ impl Weights for LastStage {
 }
 
 /// The projection to the vocabulary, if it lies in `stage`. It does in the last, or with tied embeddings in the first.
-fn load_head(model: &Model, stage: usize, parameters: &[f32]) -> Option<Linear> {
-    let (head_stage, offset) = model.layout.head;
+fn load_head(model: &Model, stage: usize, parameters: &[f32]) -> Option<HeadMatrix> {
+    let ((head_stage, offset), hidden) = (model.layout.head, model.config.hidden);
     (stage == head_stage)
-        .then(|| Linear::load(model.products, &parameters[offset..], model.vocab, model.config.hidden))
+        .then(|| HeadMatrix::load(model, View::new(&parameters[offset..][..model.vocab * hidden], hidden)))
 }
 
 /// What turns the last hidden states into logits.
 pub(crate) struct HeadWeights<'a> {
     pub norm: &'a Norm,
-    pub head: &'a Linear,
+    pub head: &'a HeadMatrix,
 }
 
 impl<'a> HeadWeights<'a> {

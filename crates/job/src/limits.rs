@@ -17,6 +17,7 @@ const STEPS_MAX: u64 = 1 << 31;
 const ASSIGNMENTS_PER_STEP_MAX: u64 = 1 << 31;
 const HOSTS_MAX: u64 = 1 << 14;
 const COPIES_MAX: u64 = 16;
+const HEAD_SAMPLES: RangeInclusive<u64> = 16..=4096;
 const EVAL_TOKENS_MAX: u64 = 1 << 30;
 const CHECKS_ONE_IN_MAX: u64 = 1 << 20;
 const NAME_BYTES_MAX: usize = 64;
@@ -116,10 +117,23 @@ impl JobSpec {
         for (key, hosts) in [("hosts", self.hosts), ("min_hosts", self.min_hosts)] {
             within(key, hosts.unwrap_or(1) as u64, 1..=HOSTS_MAX)?;
         }
+        self.check_head_samples()?;
         self.check_fork()?;
         self.check_parallelism()?;
         self.check_batch()?;
         self.check_model_size(0)
+    }
+
+    fn check_head_samples(&self) -> Result<(), JobError> {
+        const KEY: &str = "numerics.head_samples";
+        let Some(samples @ 1..) = self.numerics.head_samples else { return Ok(()) };
+        if self.has_exact_weights() {
+            return Err(JobError::key(
+                KEY,
+                "needs the built-in model, and factors other than f32; leave it out",
+            ));
+        }
+        within(KEY, samples as u64, HEAD_SAMPLES)
     }
 
     fn check_name(&self) -> Result<(), JobError> {

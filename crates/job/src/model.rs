@@ -18,7 +18,8 @@ impl Job {
     pub fn native(&self) -> NativeJob<'_> {
         let (spec, vocab) = (&self.spec, self.vocab);
         let (model, optimizer, precision) = (&spec.model, &spec.optimizer, spec.factors());
-        NativeJob { model, vocab, precision, optimizer, steps: spec.steps, seed: spec.seed }
+        let head_samples = spec.numerics.head_samples.unwrap_or(0);
+        NativeJob { model, vocab, precision, head_samples, optimizer, steps: spec.steps, seed: spec.seed }
     }
 
     /// Whether each step moves a share of the controllers' bias into the routers. A rate of 0 leaves every weight as it is.

@@ -117,6 +117,7 @@ impl JobSpec {
         (spec.data.truncated_share, spec.data.stop_tokens) = (None, None);
         spec.model.family.take_if(|family| *family == Family::usual_for(self.model.gate));
         spec.numerics.tiny_gradients.take_if(|is_set| !*is_set);
+        spec.numerics.head_samples.take_if(|samples| *samples == 0);
         let ParallelismConfig { microbatch_tokens, partition_tokens, .. } = self.parallelism;
         spec.parallelism = ParallelismConfig { microbatch_tokens, partition_tokens, ..Default::default() };
         spec.paths_mut().for_each(|(_, path)| path.clear());
@@ -223,6 +224,10 @@ pub struct NumericsConfig {
     // for other jobs so that they keep their bits; its cost in time was not measured. Turn it on by hand for a fork of an
     // older job with such weights. See journal/bug-n265-gradients-below-the-floor.md.
     pub tiny_gradients: Option<bool>,
+    /// About how many words of each token the head's backward pass takes. With 0 it takes them all.
+    // With 256 the head is over twice as fast. It is off until the study of its loss has ended. Turn it on where the
+    // vocabulary is large for the model. See journal/sampled-head.md.
+    pub head_samples: Option<usize>,
 }
 
 /// The `[save]` section. Never changes the result.

@@ -129,6 +129,7 @@ fn the_fingerprint_covers_what_changes_the_result_and_nothing_else() {
         "optimizer.lr=1",
         "exchange.precision=f32",
         "numerics.factors=bf16",
+        "numerics.head_samples=16",
         "data.order=sequential",
     ] {
         assert_ne!(job(&[change]).fingerprint(), plain.fingerprint(), "{change}");
@@ -148,6 +149,8 @@ fn errors_name_the_key_and_the_remedy() {
         (LEAST, "balance.controller=best", "expected one of `steer`"),
         (LEAST, "tokens_per_step=1000", "such as 896"),
         (LEAST, "save.copies=1", "`save.copies` is 1: set it from 2"),
+        (LEAST, "numerics.head_samples=3", "`numerics.head_samples` is 3: set it from 16"),
+        (LEAST, "numerics={factors='f32', head_samples=256}", "factors other than f32"),
         (LEAST, "model=3", "`model` is a section: write its keys under [model]"),
         (LEAST, "priority=high", "expected a whole number"),
         (LEAST, "exchange.precision=fp16", "expected one of `int8`, `bf16`, `f32`"),

@@ -2,7 +2,7 @@
 //!
 //! Invariant: the sizes follow what `trimtab-engine-native` allocates, so change the two together.
 
-use trimtab_numerics::{Path, Precision, Products, Right, SavedMatrix};
+use trimtab_numerics::{LANES, Path, Precision, Products, Right, SavedMatrix, SparseMatrix};
 
 use crate::{
     ChunkSize, ModelConfig, ModelDescription, ModelLayout, OptimizerConfig, OptimizerKind, Role, Stage,
@@ -13,6 +13,8 @@ use crate::{
 pub const STATE_VALUES_PER_PARAMETER: usize = 3;
 /// The head computes its logits in bands of at most 128 MB of bfloat16, give or take a tile.
 pub const BAND_LOGITS_MAX: usize = 64 << 20;
+/// A word of a sample costs about as much as so many in an exact head, so a smaller vocabulary is not sampled.
+const WORDS_PER_SAMPLE_MIN: usize = 16;
 /// The part of the controller's bias that a router [absorbs](ModelConfig::absorbs_bias) in one step.
 pub const ABSORBED_BIAS_SHARE: f32 = 0.1;
 const F32_BYTES: usize = size_of::<f32>();
@@ -30,6 +32,8 @@ pub struct NativeJob<'a> {
     pub vocab: usize,
     /// What the inputs of matrix products are rounded to.
     pub precision: Precision,
+    /// `numerics.head_samples`, or 0.
+    pub head_samples: usize,
     /// The optimizer's settings.
     pub optimizer: &'a OptimizerConfig,
     /// The length of the learning rate's schedule.
@@ -43,6 +47,11 @@ impl NativeJob<'_> {
     pub fn layout(&self) -> ModelLayout {
         let layout = ModelLayout::new(self.model, self.vocab);
         if self.optimizer.kind == OptimizerKind::Muon { layout.with_whole_matrices() } else { layout }
+    }
+
+    /// Whether the head's backward pass takes a sample of the words.
+    pub fn samples_head(&self) -> bool {
+        (1..=self.model.padded_vocab(self.vocab) / WORDS_PER_SAMPLE_MIN).contains(&self.head_samples)
     }
 
     /// The model's shape and costs. It is the same on every processor.
@@ -67,11 +76,14 @@ impl NativeJob<'_> {
         };
         // A query meets half of the keys and half of the values, on average.
         let attention_macs = seq_len * (query_width + result_width) / 2;
+        let backward_words =
+            if self.samples_head() { WORDS_PER_SAMPLE_MIN * self.head_samples } else { vocab };
+        let head_words = (vocab + (PRODUCTS_BOTH_WAYS - 1) * backward_words) / PRODUCTS_BOTH_WAYS;
         let stage = |stage: usize| {
             let tensors = layout.stages[stage].tensors().iter();
             let matrices = tensors.filter(|tensor| matches!(tensor.role, Role::Projection | Role::Router));
             let other_macs = match stage {
-                _ if stage == moe_layers => hidden * vocab,
+                _ if stage == moe_layers => hidden * head_words,
                 0 => (dense_layers + 1) * attention_macs,
                 _ => attention_macs,
             };
@@ -110,7 +122,7 @@ impl NativeJob<'_> {
             recomputed_activation_bytes_per_token: (live_bytes + layers * row_bytes) as u64,
             scratch_bytes_per_token: (SCRATCH_ROWS * widest * F32_BYTES
                 + mlp_scratch_bytes
-                + head_scratch_bytes_per_token(self.precision, vocab, hidden))
+                + head_scratch_bytes_per_token(self, vocab, hidden))
                 as u64,
         }
     }
@@ -121,10 +133,15 @@ fn chunk_size(parameters: usize) -> ChunkSize {
 }
 
 /// The exponentials and, if they take several bands, the head's gradient, for a token chunk of about a thousand tokens.
-fn head_scratch_bytes_per_token(precision: Precision, vocab: usize, hidden: usize) -> usize {
+fn head_scratch_bytes_per_token(job: &NativeJob, vocab: usize, hidden: usize) -> usize {
     const TOKENS: usize = 1024;
-    let d_weight_bytes = if vocab * TOKENS > BAND_LOGITS_MAX { vocab * hidden * size_of::<f32>() } else { 0 };
-    SavedMatrix::row_bytes(precision, vocab.min(BAND_LOGITS_MAX / TOKENS)) + d_weight_bytes / TOKENS
+    let backward_bytes = match job.samples_head() {
+        // The sample by token, with room to grow, and by word.
+        true => 3 * (job.head_samples + LANES) * SparseMatrix::ENTRY_BYTES,
+        false if vocab * TOKENS > BAND_LOGITS_MAX => vocab * hidden * F32_BYTES / TOKENS,
+        false => 0,
+    };
+    SavedMatrix::row_bytes(job.precision, vocab.min(BAND_LOGITS_MAX / TOKENS)) + backward_bytes
 }
 
 /// Queries, keys, values and results, two numbers of each head's softmax, and the start of the token's document.

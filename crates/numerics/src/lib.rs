@@ -2,6 +2,7 @@
 //!
 //! - [`Vector`] and [`dispatch!`]: one kernel, compiled for each [`Path`].
 //! - [`Products`]: matrix products with one order of addition.
+//! - [`Sampler`] and [`SparseMatrix`]: an unbiased sample of probabilities, and its products.
 //! - [`add_rounded`]: values as integers, whose sums do not depend on their order.
 //! - [`Random`] and [`math`]: draws and elementary functions that are the same everywhere.
 //! - [`share`]: loops in which idle threads help.
@@ -21,6 +22,7 @@ mod rounding;
 mod row_precision;
 mod saved;
 pub mod sharing;
+mod sparse;
 mod vector;
 pub mod wire;
 
@@ -36,6 +38,7 @@ pub use rounding::{SCALE_BLOCK, add_rounded, power_of_two};
 pub use row_precision::RowPrecision;
 pub use saved::SavedMatrix;
 pub use sharing::{MACS_PER_VALUE, Turn, share, share_in_turns};
+pub use sparse::{Sampler, SparseMatrix};
 pub use vector::{LANES, Vector, add_scaled, dot, scale};
 
 /// Goes up whenever the same job would give other bits. State saved under another version is not resumed.

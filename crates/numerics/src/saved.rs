@@ -5,10 +5,10 @@
 
 use crate::matrix::Aligned;
 use crate::prefetch::prefetch_line;
-use crate::{LANES, Path, Precision, Vector, View, ViewMut, dispatch, for_lanes};
+use crate::{Checksum, LANES, Path, Precision, Vector, View, ViewMut, dispatch, for_lanes};
 
 /// Values of a row that share a vector of words.
-const RUN: usize = 2 * LANES;
+pub(crate) const RUN: usize = 2 * LANES;
 /// Rows are mostly read in order, but in runs too short for the processor's own prefetcher.
 const PREFETCHED_WORDS: usize = 1024;
 
@@ -47,6 +47,18 @@ impl SavedMatrix {
     /// As [`Self::read`], with each row multiplied by its factor.
     pub fn read_scaled(&self, path: Path, first: usize, factors: &[f32], rows: ViewMut) {
         dispatch!(path, Self::read_rows(self, first, Some(factors), rows));
+    }
+
+    /// Reads all of its memory.
+    pub fn add_to(&self, checksum: &mut Checksum) {
+        checksum.add(&self.words);
+    }
+
+    /// All runs of a matrix of bfloat16, and how many each row has.
+    #[inline(always)]
+    pub(crate) fn runs(&self) -> (&[[f32; LANES]], usize) {
+        assert!(self.rounds);
+        (self.words.as_chunks().0, self.row_words / LANES)
     }
 
     /// Rows may be as short as one run, so bounds are checked once for all whole runs.

@@ -144,7 +144,7 @@ impl LatentWeights {
         for (weights, scratch) in
             [&self.queries, &self.keys_and_values].into_iter().zip(&mut scratch.bottlenecks)
         {
-            let mut add = |factors: [&Right; 2], sum, offset| {
+            let add = |factors: [&Right; 2], sum, offset| {
                 let place = Place { vector: stage, offset, stride: factors[1].width() };
                 add_weight_gradient(model.products, factors, (run, sum), place, gradient);
             };

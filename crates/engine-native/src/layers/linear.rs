@@ -41,7 +41,7 @@ pub(super) fn add_weight_gradient(
     [d_outputs, inputs]: [&Right; 2],
     (run, sum): (Run, &mut Matrix),
     place: Place,
-    gradient: &mut UnitGradient,
+    gradient: &UnitGradient,
 ) {
     let (height, width, only) = (d_outputs.width(), inputs.width(), run.first && run.last);
     let band_rows = (BAND_VALUES / width).max(1).next_multiple_of(2 * Right::PANEL);

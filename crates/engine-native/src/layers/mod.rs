@@ -21,6 +21,7 @@ use std::cell::RefCell;
 
 pub(crate) use attention::SavedAttention;
 pub(crate) use expert::ExpertPlace;
+pub(crate) use head::HeadMatrix;
 use linear::Run;
 pub(crate) use rope::Rope;
 pub(crate) use router::Choices;

@@ -383,6 +383,11 @@ impl Vector for Avx2 {
     }
 
     #[inline(always)]
+    fn sign_bits(self) -> u16 {
+        unsafe { (_mm256_movemask_ps(self.0) | _mm256_movemask_ps(self.1) << 8) as u16 }
+    }
+
+    #[inline(always)]
     fn nearest_integers(self) -> Self {
         unsafe { Self::of_bits(_mm256_cvtps_epi32(self.0), _mm256_cvtps_epi32(self.1)) }
     }

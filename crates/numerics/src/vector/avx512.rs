@@ -175,11 +175,19 @@ impl Vector for Avx512 {
 
     #[inline(always)]
     fn words_along(self, next: Self) -> Self {
-        let low_halves: [i16; 2 * LANES] = std::array::from_fn(|lane| 2 * lane as i16);
+        // A call of `from_fn` here is not always inlined, and then makes packing ten times as slow.
+        const LOW_HALVES: [i16; 2 * LANES] = {
+            let (mut halves, mut lane) = ([0; 2 * LANES], 0);
+            while lane < halves.len() {
+                halves[lane] = 2 * lane as i16;
+                lane += 1;
+            }
+            halves
+        };
         unsafe {
             Self::of_bits(_mm512_permutex2var_epi16(
                 self.bits(),
-                _mm512_loadu_epi16(low_halves.as_ptr()),
+                _mm512_loadu_epi16(LOW_HALVES.as_ptr()),
                 next.bits(),
             ))
         }
@@ -220,6 +228,11 @@ impl Vector for Avx512 {
     #[inline(always)]
     fn largest_bits(self) -> u32 {
         self.halves().largest_bits()
+    }
+
+    #[inline(always)]
+    fn sign_bits(self) -> u16 {
+        unsafe { _mm512_movepi32_mask(self.bits()) }
     }
 
     #[inline(always)]

@@ -115,6 +115,8 @@ pub trait Vector:
     fn store_low_bytes(self, bytes: &mut [u8; LANES]);
     /// The largest lane, as a `u32`.
     fn largest_bits(self) -> u32;
+    /// The highest bit of each lane, with the first lane's as the lowest.
+    fn sign_bits(self) -> u16;
     /// The `i32` nearest to each lane, ties to even, or `i32::MIN` if there is none.
     fn nearest_integers(self) -> Self;
     /// The larger of `self`, which has no sign, and the magnitude of `other`. A NaN is larger than any number.

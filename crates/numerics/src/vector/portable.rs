@@ -222,6 +222,11 @@ impl Vector for Portable {
     }
 
     #[inline(always)]
+    fn sign_bits(self) -> u16 {
+        self.0.iter().rfold(0, |bits, lane| bits << 1 | u16::from(lane.is_sign_negative()))
+    }
+
+    #[inline(always)]
     fn nearest_integers(self) -> Self {
         Self::each(|lane| {
             let value = self.0[lane];

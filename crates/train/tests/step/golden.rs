@@ -28,6 +28,9 @@ const DIGESTS: &[(u32, &[&str])] = &[
 const LATER_DIGESTS: &[(u32, &[&str])] =
     &[(6, &["b8d01f63676a8975", "c633b5461ef034c6", "b56a8620035c910e", "931dba37de5f63bd"])];
 
+/// The same for the job of [`a_sampled_head_on_any_hosts`].
+const SAMPLED_DIGESTS: &[(u32, &str)] = &[(6, "e68f2a20224cf7ab")];
+
 #[tokio::test]
 async fn digests() {
     let in_partitions = |more: &[&'static str]| [&PARTITIONS, more].concat();
@@ -58,6 +61,20 @@ async fn digests() {
     assert!(DIGESTS.is_sorted_by(|older, newer| older.0 < newer.0));
     let digests = Vec::from_iter(digests.iter().map(String::as_str));
     assert_eq!((NUMERICS_VERSION, &digests[..]), DIGESTS[DIGESTS.len() - 1]);
+}
+
+#[tokio::test]
+async fn a_sampled_head_on_any_hosts() {
+    let fixture = Fixture::new(&[
+        "numerics.factors='int16'",
+        "numerics.head_samples=256",
+        "model.vocab=4200",
+        "checks.one_in=2",
+    ]);
+    for hosts in [1, 3] {
+        let digest = fixture.last_step(hosts).await.state_digest();
+        assert_eq!((NUMERICS_VERSION, &*digest), SAMPLED_DIGESTS[SAMPLED_DIGESTS.len() - 1]);
+    }
 }
 
 #[tokio::test]

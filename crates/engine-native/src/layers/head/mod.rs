@@ -1,0 +1,300 @@
+//! The last norm, the projection to the vocabulary and cross-entropy, fused with their backward pass.
+//!
+//! Logits exist for one tile of tokens and one block of words at a time, and never leave the cache. As in
+//! FlashAttention, each block is exponentiated relative to its own largest logit, and corrected once all are known.
+//! Only those exponentials wait for the backward pass, for one *band* of tokens at a time, so their memory is bounded.
+//!
+//! The backward pass is [`exact`] or [`sampled`]. The loss is the same with both.
+
+mod exact;
+mod sampled;
+#[cfg(test)]
+mod tests;
+
+use std::f32::consts::LOG2_E;
+use std::ops::Range;
+
+use parking_lot::Mutex;
+use trimtab_model::{BAND_LOGITS_MAX, IGNORED_TARGET, UnitGradient, preemption_point};
+use trimtab_numerics::{
+    Checksum, Left, Matrix, Right, SPAN, SavedMatrix, Vector, View, ViewMut, dispatch, for_lanes, math,
+    share, tiles,
+};
+
+use super::linear::{Place, Run, TILE_ROWS};
+use super::{norm, softmax, with_scratch};
+use crate::model::Model;
+use crate::weights::HeadWeights;
+
+/// Part of the numerics: words that share a largest logit.
+const BLOCK_WORDS: usize = 2 * SPAN;
+/// A head of at most this many weights stays in the cache.
+const CACHED_WEIGHTS: usize = 1 << 18;
+
+/// The projection to the vocabulary.
+pub(crate) struct HeadMatrix {
+    /// `W^T`.
+    forward: Right,
+    backward: Backward,
+}
+
+/// `W`, as the backward pass reads it.
+enum Backward {
+    Exact(Right),
+    Sampled(sampled::Weights),
+}
+
+impl HeadMatrix {
+    /// Takes a `[vocab, hidden]` matrix.
+    pub fn load(model: &Model, matrix: View) -> Self {
+        let (mut forward, mut whole) = <(Right, Right)>::default();
+        forward.pack_transposed(model.products, matrix);
+        let Some(samples) = model.head_samples else {
+            whole.pack(model.products, matrix);
+            return Self { forward, backward: Backward::Exact(whole) };
+        };
+        Self { forward, backward: Backward::Sampled(sampled::Weights::load(model.path(), matrix, samples)) }
+    }
+
+    pub fn add_to(&self, checksum: &mut Checksum) {
+        self.forward.add_to(checksum);
+        match &self.backward {
+            Backward::Exact(weights) => weights.add_to(checksum),
+            Backward::Sampled(weights) => weights.add_to(checksum),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Scratch {
+    band: Band,
+    exact: exact::Scratch,
+    sampled: sampled::Scratch,
+    d_normed: Matrix,
+    d_rows: Matrix,
+    d_norm_weight: Matrix,
+    /// For one piece of a shared loop.
+    tile: Matrix,
+}
+
+/// A band of tokens after the forward pass.
+#[derive(Default)]
+struct Band {
+    targets_t: Vec<u32>,
+    normed: Matrix,
+    normed_rows: Left,
+    /// For each block, `[token, word]`.
+    exponentials: Vec<SavedMatrix>,
+    /// `[block, token]`: each block's largest logit, and then what turns its exponentials into probabilities. That is
+    /// zero for a token without a loss.
+    factors: Vec<f32>,
+    /// `[block, token]`: the sum of each block's exponentials.
+    totals: Vec<f32>,
+    /// What turns a probability into its logit's gradient, except for the target.
+    gains_t: Vec<f32>,
+    /// Each target's logit, and then its gradient.
+    d_targets_t: Vec<f32>,
+}
+
+impl Band {
+    #[inline(always)]
+    fn factor(&self, block: usize, token: usize) -> f32 {
+        self.factors[block * self.targets_t.len() + token]
+    }
+}
+
+impl Model {
+    /// Each token's loss, for evaluation.
+    pub fn head_losses(
+        &self,
+        weights: &HeadWeights,
+        hidden_td: &[f32],
+        targets_t: &[u32],
+        scratch: &mut Scratch,
+    ) -> Vec<f32> {
+        let (hidden, band_rows) = (self.config.hidden, self.band_rows(targets_t.len()));
+        let bands = hidden_td.chunks(band_rows * hidden).zip(targets_t.chunks(band_rows));
+        bands
+            .flat_map(|(rows, targets)| self.band_forward(weights, rows, targets, false, &mut scratch.band))
+            .collect()
+    }
+
+    /// Turns `hidden_td` into its gradient, and returns each token's loss. `unit` keys the sample, if there is one.
+    pub fn head_backward(
+        &self,
+        weights: &HeadWeights,
+        hidden_td: &mut [f32],
+        targets_t: &[u32],
+        unit: u64,
+        gradient: &UnitGradient,
+        Scratch { band, exact, sampled, d_normed, d_rows, d_norm_weight, .. }: &mut Scratch,
+    ) -> Vec<f32> {
+        let (hidden, tokens) = (self.config.hidden, targets_t.len());
+        let (band_rows, mut losses) = (self.band_rows(tokens), Vec::new());
+        assert_eq!(hidden_td.len(), tokens * hidden);
+        let mut d_norm_weight = d_norm_weight.zeroed(1, hidden);
+        let bands = hidden_td.chunks_mut(band_rows * hidden).zip(targets_t.chunks(band_rows));
+        for (index, (rows, targets)) in bands.enumerate() {
+            losses.extend(self.band_forward(weights, rows, targets, true, band));
+            let (run, d_normed) = (Run::new(index, tokens.div_ceil(band_rows)), d_normed.flat(rows.len()));
+            match &weights.head.backward {
+                Backward::Exact(weights) => {
+                    self.exact_backward(weights, band, run, d_normed, gradient, exact)
+                }
+                Backward::Sampled(weights) => {
+                    let among = sampled::Among { unit, tokens, first: index * band_rows };
+                    self.sampled_backward(weights, band, among, d_normed, gradient, sampled);
+                }
+            }
+            let (d_normed, d_rows) = (View::new(d_normed, hidden), d_rows.flat(rows.len()));
+            d_rows.fill(0.0);
+            dispatch!(
+                self.path(),
+                norm::backward(weights.norm, rows, d_normed, d_rows, d_norm_weight.row_mut(0))
+            );
+            rows.copy_from_slice(d_rows);
+        }
+        d_norm_weight.row_mut(0).iter_mut().for_each(|it| *it /= self.config.logits_scaling as f32);
+        gradient.add(self.config.moe_layers(), self.layout.head_norm, hidden, d_norm_weight.view());
+        losses
+    }
+
+    /// All of `[t, vocab]`, for tests and tools.
+    pub fn logits(&self, weights: &HeadWeights, hidden_td: &[f32], scratch: &mut Scratch) -> Vec<f32> {
+        let mut logits = vec![0.0; hidden_td.len() / self.config.hidden * self.vocab];
+        self.norm_band(weights, hidden_td, &mut scratch.band);
+        let (normed, head) = (scratch.band.normed_rows.all(), weights.head.forward.all());
+        self.products.multiply(normed, head, ViewMut::new(&mut logits, self.vocab));
+        logits
+    }
+
+    /// How many of `rows` to take at once. While the weights fit in the cache, the exponentials should too. Beyond that
+    /// each band reads the weights from memory, so the bands are few.
+    fn band_rows(&self, rows: usize) -> usize {
+        if self.vocab * self.config.hidden <= CACHED_WEIGHTS {
+            return TILE_ROWS;
+        }
+        let bands = (rows * self.vocab).div_ceil(BAND_LOGITS_MAX).max(1);
+        rows.div_ceil(bands).max(1).next_multiple_of(TILE_ROWS)
+    }
+
+    fn norm_band(&self, weights: &HeadWeights, rows: &[f32], band: &mut Band) {
+        let mut normed = band.normed.shaped(rows.len() / self.config.hidden, self.config.hidden);
+        dispatch!(self.path(), norm::forward(weights.norm, rows, normed.view_mut()));
+        band.normed_rows.pack(self.products, normed.view());
+    }
+
+    /// Fills `band`, and returns each token's loss.
+    fn band_forward(
+        &self,
+        weights: &HeadWeights,
+        rows: &[f32],
+        targets: &[u32],
+        training: bool,
+        band: &mut Band,
+    ) -> Vec<f32> {
+        let tokens = targets.len();
+        assert!(targets.iter().all(|&target| (target as usize) < self.vocab || target == IGNORED_TARGET));
+        targets.clone_into(&mut band.targets_t);
+        self.norm_band(weights, rows, band);
+        self.exponentiate_blocks(&weights.head.forward, training, band);
+        let (mut factors, totals) =
+            (ViewMut::new(&mut band.factors, tokens), View::new(&band.totals, tokens));
+        let (mut largest_t, mut total_t) = (vec![0.0; tokens], vec![0.0; tokens]);
+        dispatch!(self.path(), join_blocks(factors.view_mut(), totals, &mut largest_t, &mut total_t));
+        band.gains_t.clear();
+        band.gains_t.resize(tokens, 1.0);
+        let loss = |token: usize| {
+            if targets[token] == IGNORED_TARGET {
+                (0..factors.height()).for_each(|block| factors.row_mut(block)[token] = 0.0);
+                return 0.0;
+            }
+            let log_total = math::ln(total_t[token].into());
+            let loss = f64::from(largest_t[token] - band.d_targets_t[token]) + log_total;
+            // The z-loss, `z_loss * logsumexp^2`, adds a multiple of the probabilities to the gradient. It is not reported.
+            let mut gain = 1.0;
+            if self.z_loss > 0.0 {
+                gain += 2.0 * self.z_loss * (f64::from(largest_t[token]) + log_total);
+                band.gains_t[token] = gain as f32;
+            }
+            // Taken from a rounded probability near 1, this would lose all of its digits.
+            band.d_targets_t[token] = (gain * math::exp(-loss) - 1.0) as f32;
+            loss as f32
+        };
+        (0..tokens).map(loss).collect()
+    }
+
+    /// The part of the forward pass that takes each block of words by itself.
+    fn exponentiate_blocks(&self, weights: &Right, training: bool, band: &mut Band) {
+        let Band { targets_t, normed_rows, exponentials, factors, totals, d_targets_t, .. } = band;
+        let (tokens, blocks) = (targets_t.len(), self.vocab.div_ceil(BLOCK_WORDS));
+        exponentials.resize_with(blocks, SavedMatrix::default);
+        factors.resize(blocks * tokens, 0.0);
+        totals.resize(blocks * tokens, 0.0);
+        d_targets_t.resize(tokens, 0.0);
+        let target_logits_t = Mutex::new(d_targets_t);
+        let results = factors.chunks_mut(tokens).zip(totals.chunks_mut(tokens));
+        let pieces = tiles(self.vocab, BLOCK_WORDS).zip(exponentials).zip(results);
+        share(
+            tokens * self.vocab * self.config.hidden,
+            pieces,
+            |((words, exponentials), (largest, totals))| {
+                exponentials.reshape(self.precision, if training { tokens } else { 0 }, words.len());
+                with_scratch(|scratch| {
+                    for rows in tiles(tokens, TILE_ROWS) {
+                        preemption_point();
+                        let (mut logits, weights) = (
+                            scratch.head.tile.shaped(rows.len(), words.len()),
+                            weights.columns(words.clone()),
+                        );
+                        self.products.multiply(normed_rows.rows(rows.clone()), weights, logits.view_mut());
+                        for (row, column) in targets_among(&targets_t[rows.clone()], &words) {
+                            target_logits_t.lock()[rows.start + row] = logits.row(row)[column];
+                        }
+                        let (largest, totals) = (&mut largest[rows.clone()], &mut totals[rows.clone()]);
+                        dispatch!(self.path(), exponentiate(logits.view_mut(), largest, totals));
+                        if training {
+                            exponentials.write(self.path(), rows.start, logits.view());
+                        }
+                    }
+                });
+            },
+        );
+    }
+}
+
+/// The row and the column of each target that is one of `words`.
+fn targets_among(targets: &[u32], words: &Range<usize>) -> impl Iterator<Item = (usize, usize)> {
+    let columns = targets.iter().map(|&target| (target as usize).wrapping_sub(words.start));
+    columns.enumerate().filter(|(_, column)| *column < words.len())
+}
+
+#[inline(always)]
+fn exponentiate<V: Vector>(mut logits: ViewMut, largest: &mut [f32], totals: &mut [f32]) {
+    let words = logits.width();
+    for (row, (largest, total)) in largest.iter_mut().zip(totals).enumerate() {
+        (*largest, *total) = softmax::exponentiate::<V>(logits.row_lines_mut(row), words, LOG2_E);
+    }
+}
+
+/// Finds each token's largest logit and its sum of exponentials relative to that, and turns each block's largest
+/// logit in `factors` into the factor of its exponentials.
+#[inline(always)]
+fn join_blocks<V: Vector>(mut factors: ViewMut, totals: View, largest_t: &mut [f32], total_t: &mut [f32]) {
+    for_lanes!(factors.width(), |at| {
+        let (mut largest, mut total) = (V::splat(f32::NEG_INFINITY), V::splat(0.0));
+        for block in 0..factors.height() {
+            largest = largest.max(V::read(factors.row(block), at));
+        }
+        for block in 0..factors.height() {
+            let factor = ((V::read(factors.row(block), at) - largest) * V::splat(LOG2_E)).exp2();
+            total = factor.mul_add(V::read(totals.row(block), at), total);
+            factor.write(factors.row_mut(block), at);
+        }
+        for block in 0..factors.height() {
+            (V::read(factors.row(block), at) / total).write(factors.row_mut(block), at);
+        }
+        largest.write(largest_t, at);
+        total.write(total_t, at);
+    });
+}
