@@ -6,6 +6,7 @@
 from ._program import BadInput, TrimtabError, TrimtabWarning
 from .data import Batches, DataSummary, Sequences, prepare
 from .job import Job, JobFailed, Status
+from .models import ModelSummary, upcycle
 from .pool import Cluster, Pool
 
 __all__ = [
@@ -15,10 +16,12 @@ __all__ = [
     "DataSummary",
     "Job",
     "JobFailed",
+    "ModelSummary",
     "Pool",
     "Sequences",
     "Status",
     "TrimtabError",
     "TrimtabWarning",
     "prepare",
+    "upcycle",
 ]

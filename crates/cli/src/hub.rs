@@ -23,15 +23,14 @@ pub const CACHE_VARIABLE: &str = "TRIMTAB_MODEL_CACHE";
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 const WEIGHTS: &str = "model.safetensors";
 const INDEX: &str = "model.safetensors.index.json";
-const SMALL_FILES: [&str; 8] = [
-    "config.json",
+/// The tokenizer, and the settings that do not describe the weights.
+pub const FILES_BESIDE_A_MODEL: [&str; 6] = [
     "generation_config.json",
     "tokenizer.json",
     "tokenizer_config.json",
     "special_tokens_map.json",
     "added_tokens.json",
     "chat_template.jinja",
-    INDEX,
 ];
 
 /// A model's name on the hub.
@@ -98,8 +97,10 @@ impl HubName {
             address: format!("{repository}/resolve/{}", listing.sha),
             files: listing.siblings.into_iter().map(|it| it.rfilename).collect(),
         };
-        SMALL_FILES
+        ["config.json"]
             .into_iter()
+            .chain(FILES_BESIDE_A_MODEL)
+            .chain([INDEX])
             .filter(|name| snapshot.files.contains(*name))
             .try_for_each(|name| snapshot.fetch(name))?;
         Ok(snapshot)

@@ -13,6 +13,7 @@ mod notice;
 mod recover_etcd;
 mod run;
 mod server;
+mod upcycle;
 
 use clap::Subcommand;
 use trimtab_launcher::failure::Outcome;
@@ -26,6 +27,8 @@ pub enum Command {
     /// Prepare or check training data
     #[command(subcommand)]
     Data(data::Command),
+    /// Give a dense Llama or Qwen model experts, without changing what it computes
+    Upcycle(upcycle::Args),
     #[command(flatten)]
     Client(client::Command),
     /// Start or stop a pool of hosts that many jobs can share
@@ -57,6 +60,7 @@ impl Command {
         match self {
             Self::Run(args) => block_on(run::run(args, output)),
             Self::Data(command) => data::run(command, output),
+            Self::Upcycle(args) => upcycle::run(args, output),
             Self::Client(command) => block_on(command.run(output)),
             Self::Cluster(command) => block_on(command.run(output)),
             Self::Server(args) => server::run(args),

@@ -25,6 +25,7 @@ const IDLE_KEYS: [&str; 11] = [
     "top_k",
     "top_p",
 ];
+const ONLY_KNOWN_KEYS: &str = "no key that it does not know";
 
 /// A `config.json` that does not describe a model that the built-in engine trains.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,6 +42,12 @@ pub struct Unsupported {
 impl Unsupported {
     /// What the class asks for, without the remedy for a file.
     pub(crate) fn requirement(&self) -> String {
+        if self.needed == ONLY_KNOWN_KEYS {
+            return format!(
+                "its {} is a key that trimtab does not know; remove it if it changes nothing",
+                self.key
+            );
+        }
         format!("its {} must be {}", self.key, self.needed)
     }
 }
@@ -140,7 +147,7 @@ impl<'a> ConfigReader<'a> {
             .filter(|(_, value)| !value.is_null())
             .map(|(key, _)| key.as_str());
         let unknown = keys.find(|key| !self.read.contains(key) && !is_ignored(key));
-        let unknown = unknown.map(|key| self.refuse(key, "no key that it does not know"));
+        let unknown = unknown.map(|key| self.refuse(key, ONLY_KNOWN_KEYS));
         self.doubt.or(unknown).map_or(Ok(()), Err)
     }
 }

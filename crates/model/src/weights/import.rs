@@ -32,8 +32,8 @@ const PARSED_BYTES_MAX: usize = 256 << 20;
 const HEADER_VALUES_MAX: usize = 8 << 20;
 /// For a tensor's type, shape and offsets.
 const ENTRY_BYTES_MAX: usize = 1 << 10;
-/// Bounds the memory that taking a digest needs.
-const READ_VALUES: usize = 1 << 21;
+/// Bounds the memory that reading a whole tensor needs.
+pub(super) const READ_VALUES: usize = 1 << 21;
 
 /// A Hugging Face folder, open for reading.
 pub struct ModelFolder {
@@ -179,6 +179,14 @@ impl ModelFolder {
     /// Whether the folder has a tensor of this name.
     pub fn has(&self, name: &str) -> bool {
         self.tensors.contains_key(name)
+    }
+
+    pub(super) fn shape_of(&self, name: &str) -> Option<&Vec<usize>> {
+        self.tensors.get(name).map(|(_, info)| &info.shape)
+    }
+
+    pub(super) fn has_only_bf16(&self) -> bool {
+        self.tensors.values().all(|(_, info)| info.dtype == Dtype::BF16)
     }
 
     /// Fails if the folder has a tensor that is not in `used`, since the job would then train another model. Those

@@ -9,6 +9,7 @@ mod import;
 mod own_model;
 pub(crate) mod same_config;
 mod twin;
+mod upcycle;
 
 use std::path::{Path, PathBuf};
 
@@ -22,6 +23,7 @@ pub use export::{
 pub use import::{FolderFile, ModelFolder, OpenFile};
 pub use own_model::{OwnModel, OwnModelSizes, TensorPart, Vector};
 pub use twin::{twin_tensors, with_twin_experts};
+pub use upcycle::Upcycled;
 
 /// The names and shapes of a model's tensors.
 pub type TensorList = Vec<(String, Vec<usize>)>;
