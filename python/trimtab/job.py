@@ -50,6 +50,7 @@ class Status:
     saved_step: int
     digest: str | None
     parent: Parent | None = None
+    generation: int = 0
 
 
 class JobFailed(TrimtabError):

@@ -39,6 +39,10 @@ pub enum Bug {
     RemovesOnOneHostsView,
     /// A generation places its copies as if spot hosts were stable.
     TrustsSpotHosts,
+    /// A new leader adopts any generation that the job's record names, even in a store that has forgotten its fence.
+    AdoptsAFencedGeneration,
+    /// A new leader commits an adopted generation's first step on rank 0's word alone.
+    TrustsAnAdoptedStep,
 }
 
 #[cfg(feature = "sabotage")]

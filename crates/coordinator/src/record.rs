@@ -243,6 +243,10 @@ impl JobRecord {
         self.saved.as_ref().map_or(0, |saved| saved.manifest.step)
     }
 
+    pub fn has_saved(&self, manifest: &FileId) -> bool {
+        self.saved.as_ref().is_some_and(|saved| saved.manifest == *manifest)
+    }
+
     /// The saved step, and the generation that saved it.
     pub fn saved_position(&self) -> (u64, u64) {
         self.saved.as_ref().map_or((0, 0), |saved| (saved.manifest.step, saved.manifest.generation))

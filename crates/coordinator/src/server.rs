@@ -10,8 +10,8 @@ use trimtab_net::Acceptor;
 use crate::api::leader::Leader;
 use crate::config::CoordinatorConfig;
 use crate::error::Deposed;
-use crate::state::State;
 use crate::state::register::Memory;
+use crate::state::{Event, State};
 use crate::store::{POLL, TermStore};
 use crate::tasks::election::reach::{self, Callers, Reach};
 use crate::tasks::election::{self, Tenure};
@@ -107,6 +107,10 @@ async fn lead(
             config.platform.compute(async move { copier::run(&copying).await }).await.map_err(|_| Deposed)
         };
         register::publish(&term).await?;
+        term.handle(Event::TakeOver {
+            data_roots: &config.data_roots,
+            now_s: (config.platform.unix_time_s)(),
+        });
         role.send_replace(Role::Leading(Leader::new(term.clone())));
         futures::try_join!(jobs::run(&term).map(Ok), repair, copy, membership::remember(&term))
     };

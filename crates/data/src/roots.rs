@@ -29,7 +29,7 @@ const HANDLE_FLAGS: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::
 const PRIVATE_EXPORTS: &str = ".trimtab-init";
 
 /// The folders and `s3://` prefixes that jobs may read under, as absolute paths without links. With none, they may read anywhere.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DataRoots(Vec<OsString>);
 
 impl DataRoots {

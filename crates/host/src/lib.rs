@@ -3,9 +3,10 @@
 //! Invariants:
 //! - A host's only durable state is its files, and it makes no decisions. It can therefore miss any number of
 //!   events while it is away, and rejoin without a special recovery.
-//! - It works for at most one generation, and abandons it as soon as it loses its connection to the leader.
+//! - It works for at most one generation. If it loses its leader it goes on, until the next one stops or adopts that.
 //! - It serves its files whether or not there is a leader.
-//! - After a notice it goes on as before, until the leader lets it leave, the time is up, or it has no leader.
+//! - After a notice it goes on as before, until the leader lets it leave, or the time is up. Without a leader it
+//!   stays only for a generation that the next could adopt.
 //! - A job loads, trains and saves in [`job_process`], which the host can kill. Only bounded replays of logs run here.
 
 mod checkup;
@@ -16,6 +17,7 @@ mod engines;
 mod faults;
 mod generation;
 pub mod job_process;
+mod last_work;
 mod leader_link;
 mod machine;
 mod manifest_writer;
@@ -34,6 +36,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::select_all};
+use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
@@ -46,9 +49,10 @@ use trimtab_net::{Acceptor, ConnectionError, Endpoint, Purpose, Receiver, Sender
 
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::{
-    GenerationId, Greeting, Hello, HostInfo, LastRank, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Report,
+    GenerationId, Greeting, Hello, HostInfo, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Report,
 };
 
+use crate::last_work::LastWork;
 use crate::meter::{Meter, send_with_pulses};
 use job_process::{Host, JobConfig, JobProgram, Starter, Supervisor};
 pub use machine::{Machine, MemoryMeter};
@@ -64,6 +68,10 @@ const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(5);
 const REDIAL_DEPOSED_AFTER: Duration = Duration::from_secs(2);
 /// Longer than a slow leader may take to repeat its order.
 const CALL_STANDBYS_FOR: Duration = Duration::from_secs(5);
+/// A host that has a notice waits no longer for a leader. An election takes about half of this.
+const LEADER_AWAITED_WITH_NOTICE: Duration = Duration::from_secs(10);
+/// After this long without a leader, a generation gives its memory back.
+const LEADERLESS_WORK_MAX: Duration = Duration::from_secs(600);
 
 /// What a host is built from.
 pub struct HostConfig {
@@ -108,15 +116,19 @@ pub async fn serve_until_notice(
     let mut supervisor =
         Supervisor::new(starter.clone(), blob_store.clone(), mesh_listener.clone(), lender.clone());
     let follow = async {
-        let (mut last_work, mut deposed) = (LastWork::default(), None);
+        let (last_work, mut deposed) = (&Mutex::new(LastWork::default()), None);
         loop {
             let lost_at = Instant::now();
-            let hello = || Hello {
-                numerics: NUMERICS_VERSION,
-                info: info.clone(),
-                last_rank: last_work.rank.clone(),
-                leaderless_for: Some(lost_at.elapsed()),
-                idle_for: last_work.worked_at.map(|at| at.elapsed()),
+            let hello = || {
+                let last_work = last_work.lock();
+                Hello {
+                    numerics: NUMERICS_VERSION,
+                    info: info.clone(),
+                    last_rank: last_work.rank.clone(),
+                    leaderless_for: Some(lost_at.elapsed()),
+                    idle_for: last_work.worked_at().map(|at| at.elapsed()),
+                    running: last_work.running().cloned(),
+                }
             };
             let (endpoint, hello, last_leader) = (&endpoint, &hello, deposed.take());
             let calls = servers.iter().enumerate().map(|(index, server)| {
@@ -129,13 +141,14 @@ pub async fn serve_until_notice(
             });
             let ((sender, receiver), leader, _) = tokio::select! {
                 biased;
-                _ = exits_at.clone() => return,
                 accepted = select_all(calls) => accepted,
-                never = supervisor.idle() => match never {},
+                () = work_without_leader(&mut supervisor, last_work, exits_at.clone()) => return,
             };
             let (reports, outbox) = mpsc::channel(OUTBOX_MESSAGES);
-            let (roll_call, hello) =
-                (watch::Sender::new(Instant::now()), Hello { leaderless_for: None, ..hello() });
+            let (roll_call, hello) = (
+                watch::Sender::new(Instant::now()),
+                Hello { leaderless_for: None, running: None, ..hello() },
+            );
             let standbys = servers.iter().enumerate().filter(|(index, _)| *index != leader);
             let calls = standbys
                 .map(|(_, server)| Box::pin(call_standby(endpoint, server, &hello, roll_call.subscribe())));
@@ -143,13 +156,10 @@ pub async fn serve_until_notice(
             tokio::select! {
                 biased;
                 () = send_with_pulses(sender, outbox, info.heartbeat_timeout, &disk_meter, free_bytes, exits_at.clone()) => {}
-                () = follow_orders(&mut supervisor, receiver, reports, &mut last_work, &roll_call) => {}
+                may_leave = follow_orders(&mut supervisor, receiver, reports, last_work, &roll_call) => if may_leave { return },
                 _ = async { select_all(calls).await }, if servers.len() > 1 => deposed = Some(leader),
             }
-            supervisor.stop();
-            if exits_at.peek().is_some() {
-                return;
-            }
+            last_work.lock().lose_leader();
             tracing::info!(host = %info.peer.id, "lost the leading server; looking for one");
         }
     };
@@ -267,48 +277,56 @@ async fn call(
     Ok(greeting.map(|()| (sender, receiver)))
 }
 
-/// What a host tells its next leader of its latest generation.
-#[derive(Default)]
-struct LastWork {
-    rank: Option<LastRank>,
-    /// The latest time after which it finished a computation, or else when it began. `None` once it was told to stop.
-    worked_at: Option<Instant>,
+/// Looks after the job's process while there is no leader. Returns if the host has a notice, and nothing to wait for.
+async fn work_without_leader(supervisor: &mut Supervisor, last_work: &Mutex<LastWork>, notice: impl Future) {
+    let (lost_at, mut notice, mut has_notice) = (Instant::now(), std::pin::pin!(notice), false);
+    while !has_notice || last_work.lock().is_training() {
+        let patience = if has_notice { LEADER_AWAITED_WITH_NOTICE } else { LEADERLESS_WORK_MAX };
+        let is_running = last_work.lock().running().is_some();
+        tokio::select! {
+            biased;
+            _ = &mut notice, if !has_notice => has_notice = true,
+            () = sleep_until(lost_at + patience), if is_running => {
+                supervisor.stop();
+                last_work.lock().end();
+            }
+            (id, report) = supervisor.next_report() => { last_work.lock().note_report(&id, &report); }
+        }
+    }
 }
 
-/// Passes the leader's orders to the job's process, and its reports back, until the connection ends or times out.
+/// Passes the leader's orders to the job's process, and its reports back, until the connection ends or times out. Says whether
+/// the leader has let this host leave.
 async fn follow_orders(
     supervisor: &mut Supervisor,
     mut receiver: Receiver,
     reports: mpsc::Sender<(GenerationId, Report)>,
-    last_work: &mut LastWork,
+    last_work: &Mutex<LastWork>,
     roll_call: &watch::Sender<Instant>,
-) {
+) -> bool {
     loop {
         tokio::select! {
             biased;
-            received = receiver.receive::<Option<Order>>(MESSAGE_BYTES_MAX) => {
-                let Ok((order, _)) = received else { return };
-                match &order {
-                    Some(Order::Start(assignment)) => {
-                        *last_work = LastWork { rank: Some(assignment.last_rank()), worked_at: Some(Instant::now()) };
+            received = receiver.receive::<Option<Order>>(MESSAGE_BYTES_MAX) => match received.map(|(order, _)| order) {
+                Err(_) => return false,
+                Ok(None) => {}
+                Ok(Some(Order::Leave)) => return true,
+                Ok(Some(Order::CallStandbys)) => _ = roll_call.send_replace(Instant::now() + CALL_STANDBYS_FOR),
+                Ok(Some(Order::Adopt(id, saved_step))) => {
+                    let Some(repeated) = last_work.lock().adopt(&id, saved_step) else { return false };
+                    for report in repeated {
+                        drop(reports.send((id.clone(), report)).await);
                     }
-                    Some(Order::Stop(id)) if last_work.rank.as_ref().is_some_and(|it| it.generation == *id) => {
-                        last_work.worked_at = None;
-                    }
-                    Some(Order::Leave) => return,
-                    Some(Order::CallStandbys) => {
-                        roll_call.send_replace(Instant::now() + CALL_STANDBYS_FOR);
-                        continue;
-                    }
-                    _ => {}
                 }
-                order.into_iter().for_each(|order| supervisor.obey(order));
-            }
-            report = supervisor.next_report() => {
-                if let (_, Report::Vitals(vitals)) = &report && vitals.compute.finished_calls > 0 {
-                    last_work.worked_at = last_work.worked_at.max(Instant::now().checked_sub(vitals.elapsed));
+                Ok(Some(order)) => {
+                    last_work.lock().note_order(&order);
+                    supervisor.obey(order);
                 }
-                drop(reports.send(report).await);
+            },
+            (id, report) = supervisor.next_report() => {
+                if last_work.lock().note_report(&id, &report) {
+                    drop(reports.send((id, report)).await);
+                }
             }
         }
     }

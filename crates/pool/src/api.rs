@@ -73,6 +73,9 @@ pub struct JobStatus {
     pub hosts_wanted: usize,
     /// The hosts that it has now.
     pub hosts: Vec<String>,
+    /// It rises whenever the job is started, stopped or given other hosts. A new leader that adopts the job leaves it as it is.
+    #[serde(default)]
+    pub generation: u64,
     /// Unix time in seconds.
     pub submitted_at: f64,
     /// Only a fork has one.

@@ -1,8 +1,8 @@
 //! The control messages between a host and the leader.
 //!
 //! Invariants:
-//! - A host works for a generation only while the connection that assigned it stays open. A lost message
-//!   therefore needs no retransmission: the connection ends, and a new generation starts from the saved step.
+//! - No message is lost unless its connection ends. The host then tells its next leader what it is [`Running`], and reports
+//!   nothing more of that until the leader has stopped or adopted it. Only an adoption makes it repeat reports.
 //! - No tokens, counts, gradients or shards travel here. For each saved step, the leader receives one message
 //!   from one host and answers it. Besides, each host sends its heartbeats and its vitals.
 
@@ -80,6 +80,22 @@ pub struct Hello {
     pub leaderless_for: Option<Duration>,
     /// For how long it has finished no computation, if it was still in the generation of `last_rank` when it lost its leader.
     pub idle_for: Option<Duration>,
+    pub running: Option<Running>,
+}
+
+/// A host's part in a generation that it has not been told to stop. It does not grow with the generation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Running {
+    pub generation: GenerationId,
+    pub mesh_id: u128,
+    pub rank: usize,
+    /// How many ranks there are.
+    pub size: usize,
+    /// Every host that it writes to.
+    pub holders: Vec<Peer>,
+    pub data_roots: DataRoots,
+    /// Not if it only tests a job's code, or has lost a link. Nobody could tell any more whose fault that was.
+    pub is_adoptable: bool,
 }
 
 /// The leader's answer to [`Hello`], with the reason if the host may not join. Other servers just disconnect.
@@ -107,6 +123,8 @@ pub enum Order {
     /// Abandon any current work and start this assignment.
     Start(Box<Assignment>),
     Stop(GenerationId),
+    /// Go on with what an earlier leader began, and repeat the reports that it may have taken with it. This step is saved.
+    Adopt(GenerationId, u64),
     /// Sent to rank 0, which broadcasts it to the other ranks.
     Committed(GenerationId, CommitAck),
     /// Likewise. The step that the generation starts from has its copies again.
@@ -129,7 +147,7 @@ pub struct SaveOrder {
 }
 
 /// From a host to the leader.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Report {
     /// From rank 0: every file of a step is durable on all of its hosts.
     Prepared {
@@ -211,6 +229,19 @@ impl Assignment {
     /// Every host that this one writes to.
     pub fn holders(&self) -> BTreeSet<&Peer> {
         self.state_copysets.iter().chain(self.log_holders.values()).flatten().collect()
+    }
+
+    /// What a later leader needs to adopt it.
+    pub fn running(&self) -> Running {
+        Running {
+            generation: self.generation.clone(),
+            mesh_id: self.mesh_id,
+            rank: self.rank,
+            size: self.members.len(),
+            holders: self.holders().into_iter().cloned().collect(),
+            data_roots: self.data_roots.clone(),
+            is_adoptable: !self.job.runs_code() || self.reference.is_some(),
+        }
     }
 
     /// What is remembered of it, so that the next generation moves as little as it can.

@@ -32,3 +32,4 @@ mod save_every;
 mod security;
 mod spot;
 mod support;
+mod takeover;

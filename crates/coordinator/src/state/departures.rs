@@ -1,7 +1,7 @@
 //! Hosts that go: letting those with a notice leave, and forgetting spot hosts. No I/O.
 //!
 //! Invariants:
-//! - A notice belongs to a session, so a host that has restarted has none.
+//! - A notice belongs to a session, so a host that has restarted has none. It repeats its notice to a new leader.
 //! - A host is told to leave only once no generation uses it, and its last copies have been handed over if any host could take them.
 //! - Nothing durable names a spot host as part of the pool, so one that is forgotten may come back as a new one.
 
@@ -74,6 +74,9 @@ impl State {
     }
 
     pub(super) fn forget_departed_spot_hosts(&mut self) {
+        if self.began.elapsed() >= SPOT_HOSTS_REMEMBERED_FOR {
+            self.end_inherited_spot_drains();
+        }
         let departed = self.hosts.iter().filter(|(id, host)| {
             host.session.is_none()
                 && host.is_spot()
@@ -82,6 +85,7 @@ impl State {
         });
         for id in Vec::from_iter(departed.map(|(id, _)| id.clone())) {
             self.hosts.remove(&id);
+            self.end_spot_drain(&id);
             for entry in self.jobs.values_mut() {
                 entry.live.health.forget(&id);
                 entry.live.full_disks.forget(&id);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_job::StepRecord;
+use trimtab_job::{DataRoots, StepRecord};
 use trimtab_protocol::vitals::FromHost;
 use trimtab_protocol::{Fault, LastRank};
 
@@ -33,6 +33,12 @@ pub(crate) enum Event<'a> {
     Left(&'a HostId, u64, Instant),
     /// These hosts, which have a notice, have handed over what they could.
     HandedOver(Vec<HostId>),
+
+    /// The hosts have gathered, and the store has been compared with their disks. Clients are about to be answered.
+    TakeOver {
+        data_roots: &'a DataRoots,
+        now_s: f64,
+    },
 
     // From timers.
     /// The grants may be out of date.
@@ -144,6 +150,11 @@ impl State {
             Event::Heard(host, message) => self.hear(host, message),
             Event::Left(host, session, heard_at) => self.host_left(host, session, heard_at),
             Event::HandedOver(hosts) => self.let_go(hosts),
+
+            Event::TakeOver { data_roots, now_s } => {
+                std::mem::take(&mut self.inherited_set_aside).restore(self, now_s);
+                self.take_over(data_roots);
+            }
 
             Event::Reschedule => self.reschedule(),
             Event::Tick => self.tick(),

@@ -9,7 +9,7 @@ use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::HostId;
 use trimtab_protocol as protocol;
 use trimtab_protocol::vitals::FromHost;
-use trimtab_protocol::{GenerationId, HostInfo, LastRank, Report};
+use trimtab_protocol::{GenerationId, HostInfo, LastRank, Report, Running};
 
 use crate::inventory::Inventory;
 use crate::state::departures::Notice;
@@ -81,6 +81,8 @@ pub(crate) struct Session {
     /// The other address at which this id still had a session when this one began.
     pub displaced: Option<Arc<str>>,
     pub notice: Option<Notice>,
+    /// What it was working on when it connected, until that is stopped or adopted.
+    pub running: Option<Running>,
 }
 
 impl Session {
@@ -121,7 +123,7 @@ impl State {
     }
 
     pub(super) fn host_joined(&mut self, mut session: Session, last_rank: Option<LastRank>) {
-        let peer = &session.info.peer;
+        let peer = session.info.peer.clone();
         self.arrivals += 1;
         self.forgotten.remove(&peer.id);
         let is_new = !self.hosts.contains_key(&peer.id);
@@ -133,6 +135,10 @@ impl State {
         host.is_examined = is_new;
         host.backoff.arrived(*host.heard_at.insert(Instant::now()));
         host.is_listed = false;
+        host.draining |= is_new && self.register.drain_order(&peer.id).is_some_and(|order| order.draining);
+        if self.has_taken_over {
+            self.stop_earlier_work(&peer.id);
+        }
         self.order([Order::Announce, Order::Repair]);
     }
 

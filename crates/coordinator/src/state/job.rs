@@ -114,6 +114,8 @@ pub(crate) struct Live {
     pub awaits_fence: bool,
     /// Whether the lease has lapsed since the repairer last began that, so that the attempt under way does not count.
     pub is_fence_due: bool,
+    /// An earlier leader's generation that this term has left unfenced, until it commits a step. See `takeover`.
+    pub adopted_generation: Option<u64>,
     /// The generation that this term has given the record, until hosts may hear of it.
     pub unused_generation: Option<u64>,
     /// The commit file that this term wrote last.

@@ -32,6 +32,7 @@ pub use self::job::Copies;
 pub(crate) use self::job::{HolderSets, Interruption, JobEntry, Live, Pin};
 pub(crate) use self::order::{Duty, Order, Task};
 use crate::policy::Policy;
+use crate::state::health::set_aside::SetAside;
 use crate::state::register::{Memory, Register};
 
 pub(crate) struct State {
@@ -49,6 +50,12 @@ pub(crate) struct State {
     pub arrivals: u64,
     /// When the hosts that jobs had under the last leader stop being reserved for them. Set by the first decision.
     pub reserved_until: Option<Instant>,
+    /// Whether the generations that hosts were running for earlier leaders have been adopted or stopped.
+    has_taken_over: bool,
+    /// The slow hosts that are left out.
+    cases: Vec<health::Case>,
+    /// Whom the last leader had set aside, until this one takes over.
+    pub inherited_set_aside: SetAside,
     pub register: Register,
     /// Whether the expected hosts that have never joined are too few to hold every copy of some unknown job's
     /// submission.
@@ -72,6 +79,9 @@ impl State {
             policy,
             arrivals: 0,
             reserved_until: None,
+            has_taken_over: false,
+            cases: Vec::new(),
+            inherited_set_aside: SetAside::default(),
             register: Register::new(memory.clone()),
             knows_every_job: expected_hosts < 2,
             expected_hosts,

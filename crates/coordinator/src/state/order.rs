@@ -24,6 +24,8 @@ pub(crate) enum Order {
     ShowProgress,
     /// Ask the repairer for a pass soon.
     Repair,
+    /// Write what the next leader inherits at once.
+    WriteHandover,
     Start(Task),
     /// For the driver that sent the event.
     Next(Duty),
@@ -31,8 +33,8 @@ pub(crate) enum Order {
 
 /// Work that goes on beside all other work, and sends events of its own.
 pub(crate) enum Task {
-    /// Form generations for a job for as long as it has hosts.
-    Drive(JobId),
+    /// Form generations for a job for as long as it has hosts, after these duties.
+    Drive(JobId, Vec<Duty>),
     /// Tell this rank 0, which waits so long at most, when the saved step has its copies again.
     Release(protocol::GenerationId, HostId, Duration),
     /// Copy the files that would go with these hosts, which have a notice.

@@ -33,8 +33,16 @@ fn join(state: &mut State, name: &str, number: u64) -> CancellationToken {
         python: Default::default(),
     };
     let (gone, orders) = (CancellationToken::new(), mpsc::channel(1).0);
-    let session =
-        Session { number, info, gone: gone.clone(), generation: None, orders, displaced: None, notice: None };
+    let session = Session {
+        number,
+        info,
+        gone: gone.clone(),
+        generation: None,
+        orders,
+        displaced: None,
+        notice: None,
+        running: None,
+    };
     assert_eq!(orders_after(state, Event::Joined(session.into(), None, None)), ["announce", "repair"]);
     gone
 }
@@ -52,7 +60,7 @@ fn orders_after(state: &mut State, event: Event<'_>) -> Vec<&'static str> {
     let name = |order| match order {
         Order::Announce => "announce",
         Order::Repair => "repair",
-        Order::Start(Task::Drive(_)) => "drive",
+        Order::Start(Task::Drive(..)) => "drive",
         Order::Start(Task::ProbeData(..)) => "probe data",
         Order::Next(Duty::DiscardUncommittedStep { .. }) => "discard",
         Order::Next(Duty::PublishRegister) => "publish",

@@ -44,6 +44,8 @@ pub(crate) struct Term {
     progress: watch::Sender<()>,
     /// Asks the repairer for a pass soon.
     pub repair: Notify,
+    /// Asks for the handover to be written.
+    pub handover: Notify,
     pub copier: Copier,
     last_listings: LastListings,
     /// Imports hold this for reading, and a sweep for writing.
@@ -74,6 +76,7 @@ impl Term {
             control,
             progress,
             repair,
+            handover: Notify::new(),
             copier: Copier::default(),
             last_listings: LastListings::default(),
             imports,
@@ -97,6 +100,7 @@ impl Term {
                 Order::Announce => self.announce(),
                 Order::ShowProgress => self.progress.send_replace(()),
                 Order::Repair => self.repair.notify_one(),
+                Order::WriteHandover => self.handover.notify_one(),
                 Order::Start(task) => drop(tokio::spawn(self.clone().run(task))),
                 Order::Next(duty) => duties.push(duty),
             }
@@ -109,7 +113,7 @@ impl Term {
         let ends_the_term = self.over.clone().drop_guard();
         let work = async {
             match task {
-                Task::Drive(job) => driver::drive(&self, &job).await?,
+                Task::Drive(job, duties) => driver::drive(&self, &job, duties).await?,
                 Task::Release(generation, rank_0, waits) => {
                     copier::release(&self, &generation, &rank_0, waits).await
                 }

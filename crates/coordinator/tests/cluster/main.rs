@@ -164,6 +164,7 @@ impl Cluster {
             last_rank: None,
             leaderless_for: Some(Duration::ZERO),
             idle_for: None,
+            running: None,
         };
         sender.send(&hello, Default::default()).await.unwrap();
         let (greeting, _) = receiver.receive::<Result<(), String>>(1 << 10).await.unwrap();

@@ -5,7 +5,6 @@
 //! - If the process dies or falls silent during a generation, the leader is told.
 //! - Time is counted in the supervisor's own ticks, so a host that was frozen does not wake up and blame its job.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +24,7 @@ use crate::recompute::Lender;
 const STOP_TICKS: u32 = BEATS_PER_TIMEOUT;
 /// A process that has yet to send its first heartbeat may still be waiting for its program to be read from disk.
 const START_TICKS: u32 = 4 * BEATS_PER_TIMEOUT;
-/// Longer than a recovery or a change of leader takes.
+/// Longer than a recovery takes.
 const KEPT_FOR: Duration = Duration::from_secs(30);
 
 pub(crate) struct Supervisor {
@@ -121,13 +120,6 @@ impl Supervisor {
         {
             resident.process.send(ToJob::Order(Order::Stop(working.generation.clone())));
             resident.state = State::Stopping { ticks: 0 };
-        }
-    }
-
-    /// Looks after the process while there is no leader to report to.
-    pub async fn idle(&mut self) -> Infallible {
-        loop {
-            self.next_report().await;
         }
     }
 

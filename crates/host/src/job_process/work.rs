@@ -133,7 +133,7 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
                             current.is_repaired.send_replace(true);
                         }
                     }
-                    Some(ToJob::Order(Order::CallStandbys | Order::Leave)) => {}
+                    Some(ToJob::Order(Order::Adopt(..) | Order::CallStandbys | Order::Leave)) => {}
                     Some(ToJob::ProbeData(request)) => {
                         let host = host.clone();
                         answers.spawn(async move { FromJob::DataProbed(data_probe::read(&host, request).await) });

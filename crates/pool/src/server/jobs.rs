@@ -40,6 +40,7 @@ impl From<&JobView> for JobStatus {
             steps: job.spec.steps,
             priority: job.spec.priority.into(),
             hosts_wanted: trimtab_coordinator::hosts_wanted(job),
+            generation: view.generation,
             hosts: view.hosts.iter().map(ToString::to_string).collect(),
             submitted_at: view.submission.submitted_at,
             parent: job.spec.fork.clone().map(|fork| Parent { id: fork.job, step: fork.step }),

@@ -52,7 +52,10 @@ fn lines(Status { job, report }: &Status) -> Vec<(&'static str, String)> {
     );
     lines.extend(job.model_notes.iter().map(|note| ("model", note.clone())));
     if !job.state.has_ended() {
-        lines.push(("hosts", format!("{} of {} wanted", job.hosts.len(), job.hosts_wanted)));
+        lines.push((
+            "hosts",
+            format!("{} of {} wanted, in generation {}", job.hosts.len(), job.hosts_wanted, job.generation),
+        ));
     }
     if let Some(report) = report {
         lines.extend(report.recent.iter().flat_map(recent_lines));

@@ -7,8 +7,11 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
+
+use crate::cause;
 
 pub(crate) const DISK_IS_HUNG: &str = "it does not say what its disk holds";
 const FLAP_PENALTY: Duration = Duration::from_secs(1);
@@ -37,7 +40,36 @@ pub(crate) struct Backoff {
     pub has_hung_disk: bool,
 }
 
+/// A backoff that ends by itself, in the form in which it is stored.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Penalty {
+    /// Unix time.
+    until_s: f64,
+    losses: u32,
+    offences: u32,
+    why: String,
+}
+
 impl Backoff {
+    pub(super) fn penalty(&self, now: Instant, now_s: f64) -> Option<Penalty> {
+        let until_s = now_s + (self.trusted_from.filter(|from| now < *from)? - now).as_secs_f64();
+        let mut why = self.why.clone();
+        cause::shorten(&mut why, cause::BRIEF_BYTES_MAX);
+        Some(Penalty { until_s, losses: self.losses, offences: self.offences, why })
+    }
+
+    pub(super) fn inherit(
+        &mut self,
+        Penalty { until_s, losses, offences, why }: Penalty,
+        now: Instant,
+        now_s: f64,
+    ) {
+        if let Ok(left) = Duration::try_from_secs_f64(until_s - now_s) {
+            (self.trusted_from, self.losses, self.offences, self.why) =
+                (Some(now + left.min(PENALTY_MAX)), losses, offences, why);
+        }
+    }
+
     /// Notes that the host disconnected during a generation.
     pub fn lost(&mut self) {
         self.losses += 1;

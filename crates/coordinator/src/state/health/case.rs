@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 
@@ -19,6 +20,7 @@ const LONG_RUNS_COMPARED: (usize, Duration) = (4, Duration::from_secs(60));
 const GAIN_MIN: f64 = 1.05;
 
 /// Hosts of one machine that were left out together.
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Case {
     pub job: JobId,
     pub hosts: Vec<HostId>,
@@ -38,6 +40,8 @@ pub(crate) struct Case {
 impl Case {
     /// Leaves the hosts out.
     pub fn open(&self, state: &mut State) {
+        state.cases.push(self.clone());
+        state.order([Order::WriteHandover]);
         for id in &self.hosts {
             tracing::warn!(job = %self.job, host = %id, "set aside: {}", self.why);
             if self.is_for_this_job {
@@ -54,6 +58,7 @@ impl Case {
 
     /// Takes the hosts back.
     pub fn close(&self, state: &mut State, well_for_next_time: Duration) {
+        state.cases.retain(|open| (&open.job, &open.hosts) != (&self.job, &self.hosts));
         for id in &self.hosts {
             state.job(&self.job).live.avoid.remove(id);
             state

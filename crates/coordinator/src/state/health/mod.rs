@@ -5,7 +5,7 @@
 //! Invariants:
 //! - A wrong verdict costs time and nothing else, and every verdict comes with a reason that `trimtab hosts` shows.
 //! - A host that is left out still serves its files, and trains if a job cannot run without it.
-//! - All of this is soft state. The next leader measures for itself.
+//! - All of this is soft state. The next leader learns who is set aside, and otherwise measures for itself.
 //!
 //! | Module | Question |
 //! |---|---|
@@ -21,6 +21,7 @@
 //! | `case` | Which slow hosts were left out together, and what follows when they are taken back? |
 //! | `links` | Which links are dead, and which end is left out? |
 //! | `backoff`, `verdict` | How long does a host that made a generation fail stay out? |
+//! | `set_aside` | What does the next leader learn of this? |
 
 pub(crate) mod backoff;
 pub(crate) mod case;
@@ -30,6 +31,7 @@ pub(crate) mod links;
 pub(crate) mod loading;
 pub(crate) mod outside_holders;
 mod pace;
+pub(crate) mod set_aside;
 pub(crate) mod spare_disks;
 pub(crate) mod symptoms;
 mod verdict;

@@ -35,7 +35,18 @@ const SLOW_ROUND_TRIPS_MIN: usize = 3;
 const RETRANSMISSION_MIN_S: f64 = 0.2;
 
 /// The part of a host that is slow. An earlier one can make the later ones look slow too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::IntoStaticStr)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    serde::Serialize,
+    serde::Deserialize,
+    strum::IntoStaticStr,
+)]
 #[strum(serialize_all = "lowercase")]
 pub(crate) enum Part {
     Process,

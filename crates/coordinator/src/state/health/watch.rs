@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::{Job, SaveConfig, StepRecord};
 use trimtab_protocol::vitals::{VITALS_EVERY, Vitals};
-use trimtab_protocol::{Assignment, Fault, Report};
+use trimtab_protocol::{Fault, Report};
 
 use crate::state::health::case::Case;
 use crate::state::health::cost::{self, Harmless, Look, Suspect};
@@ -83,12 +83,12 @@ impl JobHealth {
         self.disk_tests.passed.remove(host);
     }
 
-    /// Takes any assignment of a generation that starts.
-    pub fn begin_generation(&mut self, assignment: &Assignment) {
-        let machines = assignment.placement.hosts.iter().map(|shape| shape.machine);
-        self.members = assignment.members.iter().map(|peer| peer.id.clone()).zip(machines).collect();
+    /// Takes the hosts of a generation with their machines, by rank. An adopted one `has_loaded` if it has saved a step.
+    pub fn begin_generation(&mut self, members: Vec<(HostId, u32)>, has_loaded: bool) {
+        self.members = members;
         self.ranks = self.members.iter().map(|(id, _)| id.clone()).zip(0..).collect();
         self.work = self.members.iter().map(|_| Work::default()).collect();
+        self.work.iter_mut().for_each(|work| work.has_begun = has_loaded);
         self.suspects.retain(|id, _| self.ranks.contains_key(id));
         self.served_at = Some(Instant::now());
         self.loading_test_at = Some(Instant::now() + loading::TESTED_AFTER);

@@ -13,12 +13,12 @@ use trimtab_protocol::{Assignment, Fault, GenerationId, HostInfo, LastRank, Repo
 
 use crate::inventory::HostInventory;
 use crate::state::health::{is_too_slow_to_hold, links};
-use crate::state::jobs::assign::Restored;
+use crate::state::jobs::assign::{Restored, host_shapes};
 use crate::state::jobs::ranks::in_rank_order;
 use crate::state::jobs::suitability::{could_add_a_domain, must_add_a_domain, spare_holders, too_few_racks};
 use crate::state::jobs::wind_down::WindDown;
 use crate::state::register::Change;
-use crate::state::{Duty, HostEntry, Order, State, Task};
+use crate::state::{Duty, JobEntry, Order, State, Task};
 
 /// Why a generation ended.
 pub(crate) enum Ending {
@@ -47,8 +47,19 @@ pub(crate) struct Generation {
     pub inbox: mpsc::Receiver<(HostId, Report)>,
     /// Whether its hosts only test the job's own code, because there is no reference to train by yet.
     pub is_self_test: bool,
-    /// When the step that it starts from was saved, in Unix seconds.
+    /// When the job's newest step was saved, in Unix seconds.
     pub saved_at: Option<f64>,
+}
+
+/// The hosts of a generation that is started or adopted.
+pub(super) struct Roster {
+    pub id: GenerationId,
+    pub mesh_id: u128,
+    /// By rank.
+    pub members: Vec<HostId>,
+    /// The session of every host that computes or keeps copies.
+    pub sessions: BTreeMap<HostId, u64>,
+    pub manifest_holders: Vec<HostId>,
 }
 
 /// A generation that has fenced off the older ones, with its hosts as they were when it was planned.
@@ -183,30 +194,40 @@ impl State {
             self.order([Order::Start(release)]);
         }
         let assignments = links::read_over_dead_links_last(self, assignments);
-        let Assignment { copyset, saved_step, job, reference, .. } = &assignments[0];
+        let Assignment { mesh_id, copyset, saved_step, job, reference, .. } = &assignments[0];
         let is_self_test = job.runs_code() && reference.is_none();
         tracing::info!(job = %id.job, generation = id.number, hosts = members.len(), "starting after step {saved_step}");
-        self.change_register(Change::RunBegins {
-            job: &id.job,
-            manifest_holders: copyset.iter().map(|peer| peer.id.clone()).collect(),
-        });
-        let live = &mut self.job(&id.job).live;
-        live.interruption.iter_mut().for_each(|it| it.began_at = it.began_at(*saved_step));
-        live.health.begin_generation(&assignments[0]);
-        (live.involved, live.awaits_first_step) = (sessions.keys().cloned().collect(), true);
-        live.wind_down = if is_self_test { WindDown::default() } else { WindDown::of(id.clone()) };
-        // Room for one prepared step, and for each host to say that it serves and to report one fault.
-        let (reports, inbox) = mpsc::channel(2 * members.len() + 1);
-        for (member, assignment) in members.iter().zip(assignments) {
-            if let Some(HostEntry { session: Some(session), last_rank, .. }) = self.hosts.get_mut(member) {
-                *last_rank = Some(assignment.last_rank());
-                session.generation = Some((id.clone(), reports.clone()));
-                self.order([Order::Tell(member.clone(), protocol::Order::Start(assignment.into()))]);
-            }
+        let manifest_holders = copyset.iter().map(|peer| peer.id.clone()).collect();
+        let roster = Roster { id, mesh_id: *mesh_id, members, sessions, manifest_holders };
+        let generation = Generation { saved_at, ..self.watch_generation(roster, is_self_test) };
+        for (member, assignment) in generation.members.iter().zip(assignments) {
+            self.hosts.entry(member.clone()).and_modify(|host| host.last_rank = Some(assignment.last_rank()));
+            self.order([Order::Tell(member.clone(), protocol::Order::Start(assignment.into()))]);
         }
-        let generation = Generation { id, grant, members, sessions, inbox, is_self_test, saved_at };
         // The hosts load and compute while the register is published, so that adds no delay.
         self.order([Duty::PublishRegister, Duty::Watch(generation)].map(Order::Next));
+    }
+
+    /// Makes this the job's running generation. Its members must be connected, and be the job's grant.
+    pub(super) fn watch_generation(&mut self, roster: Roster, is_self_test: bool) -> Generation {
+        let Roster { id, mesh_id, members, sessions, manifest_holders } = roster;
+        self.change_register(Change::RunBegins { job: &id.job, mesh_id, manifest_holders });
+        // Room for one prepared step, and for each host to say that it serves and to report one fault.
+        let (reports, inbox) = mpsc::channel(2 * members.len() + 1);
+        for member in &members {
+            if let Some(session) = self.hosts.get_mut(member).and_then(|host| host.session.as_mut()) {
+                (session.generation, session.running) = (Some((id.clone(), reports.clone())), None);
+            }
+        }
+        let shapes = host_shapes(members.iter().filter_map(|id| Some(&self.session(id)?.info)));
+        let JobEntry { record, live } = self.job(&id.job);
+        let (saved_step, saved_by) = record.saved_position();
+        live.interruption.iter_mut().for_each(|it| it.began_at = it.began_at(saved_step));
+        let machines = members.iter().cloned().zip(shapes.iter().map(|shape| shape.machine));
+        live.health.begin_generation(machines.collect(), saved_by == id.number);
+        (live.involved, live.awaits_first_step) = (sessions.keys().cloned().collect(), saved_by != id.number);
+        live.wind_down = if is_self_test { WindDown::default() } else { WindDown::of(id.clone()) };
+        Generation { id, grant: live.grant.clone(), members, sessions, inbox, is_self_test, saved_at: None }
     }
 
     /// Orders the hosts that are still working for `generation` to stop.

@@ -33,7 +33,7 @@ impl State {
             self.jobs.iter().filter(|(_, entry)| !entry.live.grant.is_empty() && !entry.live.driven);
         for id in Vec::from_iter(undriven.map(|(id, _)| id.clone())) {
             self.job(&id).live.driven = true;
-            self.order([Order::Start(Task::Drive(id))]);
+            self.order([Order::Start(Task::Drive(id, Vec::new()))]);
         }
         self.start_handover();
         self.forget_departed_spot_hosts();

@@ -27,6 +27,7 @@ pub(crate) enum Change<'a> {
     /// The next steps of this job will have their manifests on these hosts.
     RunBegins {
         job: &'a JobId,
+        mesh_id: u128,
         manifest_holders: Vec<HostId>,
     },
     /// This commit file is on its job's witnesses, but for these.
@@ -93,7 +94,7 @@ impl State {
                 register.quarantine.readmit(host);
                 self.order([Order::Announce]);
             }
-            Change::RunBegins { job, manifest_holders } => {
+            Change::RunBegins { job, mesh_id, manifest_holders } => {
                 self.job(job).live.failed_witnesses.clear();
                 let (witnesses, lists_every_commit) = self.choose_witnesses(job, &manifest_holders);
                 let (record, register) = (&self.jobs[job].record, &mut self.register);
@@ -103,6 +104,7 @@ impl State {
                     witnesses,
                     lists_every_commit,
                     generation: record.generation,
+                    mesh_id: Some(mesh_id),
                     floor: register.runs.get(job).and_then(|run| run.floor.clone()).max(saved),
                     submission_version: record.submission.version,
                     saved_step: record.saved_step(),
@@ -115,6 +117,7 @@ impl State {
             Change::CommitWritten(file @ FileId { job, .. }, failed) => {
                 if let Some(JobEntry { live, .. }) = jobs.get_mut(job) {
                     (live.last_commit, live.is_fenced) = (Some(file.clone()), true);
+                    live.adopted_generation = None;
                 }
                 let Some(run) = register.runs.get(job).cloned() else { return };
                 if !failed.is_empty() || run.lists_every_commit {
@@ -162,7 +165,10 @@ impl State {
             }
             Change::RunsEnd | Change::ImportsEnd(_) if !register.is_settled() => {}
             Change::RunsEnd => register.runs.retain(|id, run| {
-                jobs.get(id).is_some_and(|job| job.live.driven || !job.live.is_current || run.doubt.is_some())
+                // The run is what tells `needs_a_fence` of an adopted generation that has ended.
+                jobs.get(id).is_some_and(|job| {
+                    job.live.driven || !job.live.is_current || run.doubt.is_some() || job.is_adopted()
+                })
             }),
             Change::ImportBegins(job) => drop(register.imports.insert(job.clone())),
             Change::ImportsEnd(inventory) => register.imports.retain(|id| {
@@ -309,6 +315,7 @@ impl State {
         }
         self.obey_drain_orders();
         let pool = snapshot(&self.hosts, &self.jobs, inventory, expected_hosts);
+        let was_rewound = self.register.is_rewound;
         self.register.review(&pool);
         self.register.has_heard_every_host |= self.register.has_quorum && pool.absent.is_empty();
         let mut current = Vec::new();
@@ -333,6 +340,7 @@ impl State {
                 || copies < copies_needed(self.hosts.len(), submission);
             self.job(id).live.is_current = true;
             self.job(id).live.is_unwitnessed = is_unwitnessed;
+            self.put_off_fence(id, was_rewound);
             self.job(id).live.awaits_fence = self.needs_a_fence(id, inventory);
         }
         for (id, JobEntry { record, live }) in self.jobs.iter_mut().filter(|(_, it)| !it.live.is_current) {
@@ -376,7 +384,8 @@ impl State {
     pub fn draft_revision(&self, term_id: u128) -> Revision {
         let stable = || self.stable_hosts().map(|(id, _)| id.clone());
         let (present, away) = stable().partition(|id| self.hosts[id].session.is_some());
-        let draining = stable().filter(|id| self.hosts[id].draining).collect();
+        let draining =
+            self.hosts.iter().filter(|(_, host)| host.draining).map(|(id, _)| id.clone()).collect();
         let drain_orders_ms = self.drain_orders_ms();
         let mut revision = Revision {
             present,

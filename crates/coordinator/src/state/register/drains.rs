@@ -49,6 +49,8 @@ impl Register {
     }
 
     pub(super) fn note_drain_orders_of(&mut self, revision: &Revision) {
+        let is_spot = |id: &&HostId| !revision.present.contains(id) && !revision.away.contains(id);
+        self.inherited_spot_drains.extend(revision.draining.iter().filter(is_spot).cloned());
         for (host, &at_ms) in &revision.drain_orders_ms {
             self.note_drain_order(DrainOrder {
                 host: host.clone(),
@@ -78,6 +80,20 @@ impl State {
                 None => {}
             }
         }
+    }
+
+    /// Ends the drain of a spot host that has left the pool, so that its name is free for a new one.
+    pub fn end_spot_drain(&mut self, id: &HostId) {
+        if !self.hosts.contains_key(id) && self.register.drain_order(id).is_some_and(|order| order.draining) {
+            self.register.give_drain_order(id, false, 0);
+        }
+    }
+
+    /// The same for those that left before this term began.
+    pub fn end_inherited_spot_drains(&mut self) {
+        std::mem::take(&mut self.register.inherited_spot_drains)
+            .iter()
+            .for_each(|id| self.end_spot_drain(id));
     }
 
     /// The times of the orders that the next revision takes in.

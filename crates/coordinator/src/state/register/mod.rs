@@ -113,6 +113,8 @@ pub(crate) struct Register {
     pub drain_files: BTreeMap<FileId, DrainOrder>,
     /// The latest for each host, from wherever it came.
     drain_orders: BTreeMap<HostId, DrainOrder>,
+    /// The spot hosts that a revision of another term lists as draining.
+    inherited_spot_drains: BTreeSet<HostId>,
     /// The submissions on the disks that are of another job than the record with their id.
     foreign_submissions: BTreeSet<FileId>,
     /// For each job, the manifest of a step that was lost, and of which every file has been found again.

@@ -38,10 +38,10 @@ pub(crate) struct Revision {
     /// It is set where spot hosts let jobs go on with one stable host.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub one_of_two_will_do: bool,
-    /// The hosts in either list that are draining, and so train nothing.
+    /// The hosts that are draining, and so train nothing. Those in neither list are spot hosts.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub draining: BTreeSet<HostId>,
-    /// The Unix time at which each was last told to drain, or to stop that. For a host in neither list, its drain ended then.
+    /// The Unix time at which each was last told to drain, or to stop that. For a host that has left the pool, its drain ended then.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub drain_orders_ms: BTreeMap<HostId, u64>,
     /// The jobs that may save steps without a new revision.

@@ -26,6 +26,9 @@ pub(crate) struct Run {
     /// The generation whose commits the `witnesses` hold. It is 0 if a version without witnesses began the run.
     #[serde(default)]
     pub generation: u64,
+    /// That generation's mesh, since a store that has gone back may give its number to another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mesh_id: Option<u128>,
     /// Each of these has a file for every commit after `floor`, before anybody learns of it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub witnesses: Witnesses,

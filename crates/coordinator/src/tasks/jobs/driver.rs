@@ -2,7 +2,7 @@
 //! `conclusion` decides.
 //!
 //! Invariant: a step is committed by swapping (generation, previous saved step) for (generation, step, manifest), so an older
-//! generation can commit nothing, however late it wakes.
+//! generation can commit nothing, however late it wakes. A step whose acknowledgement was lost with a leader is swapped for itself.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -24,7 +24,7 @@ use crate::state::jobs::recoveries::{self, push_bounded};
 use crate::state::jobs::{blame, own_code, suitability};
 use crate::state::{Duty, Event};
 use crate::tasks::health::links::{self, Investigation};
-use crate::tasks::jobs::records;
+use crate::tasks::jobs::{records, takeover};
 use crate::tasks::register;
 use crate::tasks::term::Term;
 
@@ -45,11 +45,12 @@ struct Driver<'a> {
     investigation: Investigation,
 }
 
-/// Runs `job` for as long as it has hosts.
-pub(crate) async fn drive(term: &Arc<Term>, job: &JobId) -> Result<(), Deposed> {
+/// Runs `job` for as long as it has hosts. An adopted generation comes with its `duties`.
+pub(crate) async fn drive(term: &Arc<Term>, job: &JobId, duties: Vec<Duty>) -> Result<(), Deposed> {
     let turn = term.state().jobs[job].live.turn.clone();
     let _turn = turn.lock().await;
     let mut driver = Driver { term, job, investigation: Investigation::default() };
+    driver.carry_out_all(duties).await?;
     loop {
         term.handle(Event::Reschedule);
         driver.await_joining_hosts().await;
@@ -62,19 +63,25 @@ pub(crate) async fn drive(term: &Arc<Term>, job: &JobId) -> Result<(), Deposed> 
             driver.carry_out(Duty::Fail(refusal.to_string())).await?;
             continue;
         }
-        let mut duties = VecDeque::from(match Plan::make(term, job).await? {
+        let duties = match Plan::make(term, job).await? {
             Ok(plan) => term.handle(Event::Planned(plan.into())),
             Err(ending) => term.handle(Event::Ended(job, None, ending)),
-        });
-        while let Some(duty) = duties.pop_front() {
-            duties.extend(driver.carry_out(duty).await?);
-        }
+        };
+        driver.carry_out_all(duties).await?;
         let failures = term.state().jobs[job].live.failures;
         sleep((RETRY_FIRST * (1 << failures.min(10)) / 2).min(RETRY_MAX)).await;
     }
 }
 
 impl Driver<'_> {
+    async fn carry_out_all(&mut self, duties: Vec<Duty>) -> Result<(), Deposed> {
+        let mut duties = VecDeque::from(duties);
+        while let Some(duty) = duties.pop_front() {
+            duties.extend(self.carry_out(duty).await?);
+        }
+        Ok(())
+    }
+
     /// Returns the duties that follow from this one.
     async fn carry_out(&mut self, duty: Duty) -> Result<Vec<Duty>, Deposed> {
         let Self { term, job, .. } = *self;
@@ -203,20 +210,27 @@ impl Driver<'_> {
     /// Commits a step by swapping the job's record. Returns whether the generation continues.
     async fn commit(
         &mut self,
-        generation: &Generation,
+        generation: &mut Generation,
         manifest: FileId,
         steps: Vec<Arc<StepRecord>>,
         records_json: Vec<Bytes>,
     ) -> Result<bool, Deposed> {
         let previous_step = manifest.previous_saved_step();
         let record = steps.last().expect("a prepared step has a record").clone();
+        let is_adopted = self.term.state().jobs[self.job].is_adopted();
+        if is_adopted && !takeover::check_first_step(self.term, generation, &manifest).await {
+            return Ok(false);
+        }
         let interruption = self.term.state().jobs[self.job].live.interruption.clone();
+        // A step that has waited for this leader has the time at which it was prepared, so only the next one shows the delay.
+        let interruption = interruption.filter(|it| !(is_adopted && it.is_only_a_change_of_leader()));
         let recovery = interruption.map(|interruption| {
             interruption.ended_by(&record, generation.saved_at, generation.members.len())
         });
         let advance = |now: Option<&JobRecord>| {
             let is_next = |now: &&JobRecord| {
-                now.generation == generation.id.number && now.saved_step() == previous_step
+                now.generation == generation.id.number
+                    && (now.saved_step() == previous_step || now.has_saved(&manifest))
             };
             let mut next = now.filter(|now| is_next(now) || planted(Bug::NoFencing))?.clone();
             next.saved = Some(Saved { manifest, digest: record.digest.clone() });
@@ -229,7 +243,7 @@ impl Driver<'_> {
         if !is_stored || self.term.state().jobs[self.job].live.is_unwitnessed {
             return Ok(false);
         }
-        self.investigation = Investigation::default();
+        (self.investigation, generation.saved_at) = (Investigation::default(), Some(record.saved_at));
         self.term.handle(Event::Committed(generation, steps, recovery));
         let state = self.term.state();
         Ok(!state.jobs[self.job].record.is_done()

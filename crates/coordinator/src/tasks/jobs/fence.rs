@@ -7,6 +7,7 @@
 //! - Before such a step's files are removed, the job's record has a later generation and a revision on the disks says so.
 //! - A job is fenced before it is shown, whether or not it can get hosts or be loaded. If too few disks take that revision, the
 //!   job is shown and the revision is tried again. Hiding the job for longer would not keep the store from going back.
+//! - An adopted generation passes over no step, since it has only one manifest for each. It is fenced if it ends without a commit.
 //! - A term that has fenced a job or committed a step of it need not do so again, until its lease lapses or it finds a loss.
 //! - A job that waits keeps a later step that may have been shown. If its saved step cannot be loaded, a later one may be
 //!   all that it has, and so can still be adopted after the fence.

@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - The record is only a hint. It may be missing, old or written by a deposed leader, and then some jobs change hosts.
-//! - It is written when a grant changes or a job cannot be loaded, and otherwise twice a minute, never for each step.
+//! - It is written when a grant changes, a host is set aside or a job cannot be loaded, and otherwise twice a minute, never for each step.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -10,11 +10,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_metastore::{MetaStore, MetaStoreError, decode, encode};
 
 use crate::cause;
+use crate::state::health::set_aside::SetAside;
+use crate::state::jobs::takeover::CHANGE_OF_LEADER;
 use crate::state::lacked::Lacked;
 use crate::state::{Event, Interruption, JobEntry, State};
 use crate::store::TermStore;
@@ -42,6 +44,8 @@ struct Handover {
     faults: BTreeMap<JobId, (u64, f64)>,
     #[serde(default)]
     lacked: BTreeMap<JobId, Lacked>,
+    #[serde(default)]
+    set_aside: SetAside,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -79,6 +83,7 @@ impl Handover {
         });
         Self {
             lacked: lacked.collect(),
+            set_aside: SetAside::of(&state, now_s),
             jobs: running.collect(),
             policy: state.policy.snapshot(),
             usual_steps: usual_steps.collect(),
@@ -89,15 +94,16 @@ impl Handover {
 
 /// Takes up what the last leader left. The jobs must have been loaded.
 pub(crate) async fn load(store: &dyn MetaStore, state: &mut State, now_s: f64) -> Result<(), MetaStoreError> {
-    let Handover { jobs, policy, usual_steps, faults, lacked } =
+    let Handover { jobs, policy, usual_steps, faults, lacked, set_aside } =
         decode(store.get(KEY).await?.as_deref()).unwrap_or_default();
     state.policy.restore(policy);
+    state.inherited_set_aside = set_aside;
     state.note_handed_over(&lacked);
     state.jobs.values_mut().for_each(|entry| entry.live.lacked = entry.live.lacked_in_handover.clone());
     for (id, Running { hosts, interruption }) in jobs {
         if let Some(entry) = state.jobs.get_mut(&id).filter(|entry| entry.record.wants_hosts()) {
             usual_steps.get(&id).into_iter().for_each(|&usual| entry.live.health.inherit_usual_step(usual));
-            let cause = interruption.unwrap_or_else(|| "the leading server was restarted or replaced".into());
+            let cause = interruption.unwrap_or_else(|| CHANGE_OF_LEADER.into());
             let handed_over = faults.get(&id).and_then(|&(step, at_s)| {
                 Some((step, Instant::now().checked_sub(Duration::try_from_secs_f64(now_s - at_s).ok()?)?))
             });
@@ -114,7 +120,7 @@ pub(super) async fn keep(term: &Arc<Term>) -> Infallible {
     // What this term has found so far is not in the store yet.
     written.lacked.clear();
     loop {
-        sleep(POLL).await;
+        let _ = timeout(POLL, term.handover.notified()).await;
         let current = Handover::of(term);
         let has_drifted = current.policy != written.policy || current.usual_steps != written.usual_steps;
         let policy_is_due = has_drifted && written_at.elapsed() >= POLICY_SAVED_EVERY;
@@ -123,6 +129,7 @@ pub(super) async fn keep(term: &Arc<Term>) -> Infallible {
         if (current.jobs != written.jobs
             || steps(&current) != steps(&written)
             || current.lacked != written.lacked
+            || !current.set_aside.has_the_hosts_of(&written.set_aside)
             || policy_is_due)
             && write(&term.store, &current).await == Ok(true)
         {

@@ -2,7 +2,7 @@
 //!
 //! Each job that has hosts has one `driver`. It calls `restore` to find the saved step, gets a generation from `planning`, and
 //! commits its steps through `records`. `fence` keeps a step that is passed over from coming back, and `handover` passes the
-//! grants on to the next leader.
+//! grants on to the next leader. `takeover` checks the first step of a generation that another leader began.
 
 pub(crate) mod driver;
 pub(crate) mod fence;
@@ -14,6 +14,7 @@ mod planning;
 pub(crate) mod records;
 pub(crate) mod restore;
 pub(crate) mod submissions;
+mod takeover;
 
 use std::convert::Infallible;
 use std::sync::Arc;

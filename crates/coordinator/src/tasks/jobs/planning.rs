@@ -11,12 +11,13 @@ use std::time::Duration;
 use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{FileId, Kind};
-use trimtab_checkpoint::saved::history;
+use trimtab_checkpoint::saved::{Manifest, history};
 use trimtab_history::sealed;
 use trimtab_job::StepRecord;
 use trimtab_protocol::GenerationId;
 
 use crate::error::Deposed;
+use crate::inventory::Inventory;
 use crate::state::Event;
 use crate::state::jobs::assign::{Restored, assignments};
 use crate::state::jobs::generation::{Ending, Plan};
@@ -89,7 +90,7 @@ impl Plan {
         term.handle(Event::Register(Change::GenerationUsed(job)));
         // Only now, since the files that were just removed may have taken the room.
         let planned_copies = repair_newest_step(term, job, &restored);
-        let saved_at = saved_at(term, job, &restored).await;
+        let saved_at = saved_at(term, job, restored.manifest.as_ref(), inventory).await;
         let age = |at_s| Duration::try_from_secs_f64((term.config.platform.unix_time_s)() - at_s).ok();
         if let Some(instant) = saved_at.and_then(age).and_then(|age| Instant::now().checked_sub(age)) {
             term.handle(Event::ResumesFrom(job, instant));
@@ -124,15 +125,20 @@ impl Plan {
 }
 
 /// When the step that a job resumes from was saved. Unless this leader committed it, that is read from the disks.
-pub(super) async fn saved_at(term: &Term, job: &JobId, restored: &Restored) -> Option<f64> {
-    let manifest = restored.manifest.as_ref()?;
+pub(super) async fn saved_at(
+    term: &Term,
+    job: &JobId,
+    manifest: Option<&Manifest>,
+    inventory: &Inventory,
+) -> Option<f64> {
+    let manifest = manifest?;
     let latest = term.state().jobs[job].live.recent.back().cloned();
     if let Some(latest) = latest.filter(|latest| latest.step == manifest.step) {
         return Some(latest.saved_at);
     }
     let segment = manifest.records.last()?;
     let (content, last) =
-        (restored.inventory.fetch(&segment.file).await.ok()?.bytes().clone(), segment.steps() as usize);
+        (inventory.fetch(&segment.file).await.ok()?.bytes().clone(), segment.steps() as usize);
     let unseal = async |content| {
         term.config.platform.compute(async move { sealed::records(content, last - 1..last) }).await
     };

@@ -53,7 +53,7 @@ pub(crate) async fn admit(term: &Arc<Term>, acceptor: &mut Acceptor) {
 /// Serves one host's connection until it ends.
 async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
     let (mut sender, mut receiver) = connection.split();
-    let Ok((Hello { numerics, info, last_rank, leaderless_for, idle_for }, _)) =
+    let Ok((Hello { numerics, info, last_rank, leaderless_for, idle_for, running }, _)) =
         receiver.receive(MESSAGE_BYTES_MAX).await
     else {
         return;
@@ -77,8 +77,16 @@ async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
 
     let (id, gone) = (info.peer.id.clone(), CancellationToken::new());
     let (orders, outbox) = mpsc::channel(OUTBOX_MESSAGES);
-    let session =
-        Session { number, info, gone: gone.clone(), generation: None, orders, displaced: None, notice: None };
+    let session = Session {
+        number,
+        info,
+        gone: gone.clone(),
+        generation: None,
+        orders,
+        displaced: None,
+        notice: None,
+        running,
+    };
     tracing::debug!(host = %id, "joined");
     term.handle(Event::Joined(session.into(), last_rank, worked_at));
 
@@ -139,10 +147,11 @@ pub(crate) async fn await_hosts(term: &Term) {
     }
 }
 
-/// Spot hosts are known only as the hosts that jobs had under the last leader.
+/// Spot hosts are known only as the hosts that jobs had under the last leader, or have by the word of others.
 fn has_every_jobs_hosts(state: &State) -> bool {
     let mut inherited = state.jobs.values().flat_map(|entry| &entry.live.inherited);
     inherited.all(|id| state.session(id).is_some() || state.forgotten.contains_key(id))
+        && !state.awaits_members()
 }
 
 /// The store's record.
