@@ -36,6 +36,13 @@ def test_a_notice_that_reaches_the_workers_too_is_no_fault(tmp_path):
         job = pool.submit(keys | {"model.code": code, "model.args": args, "model.seq_len": 32})
         until(lambda: job.status().saved_step > 0)
         processes = json.loads((tmp_path / "pool/cluster.json").read_text())["processes"]
+        [server] = [process["pid"] for process in processes if process["id"] == "s0"]
+        before = job.status()
+        os.kill(server, signal.SIGKILL)
+        until(lambda: job.status().saved_step > before.saved_step + 5)
+        assert job.status().generation == before.generation, "a new leader adopts a PyTorch job too"
+        recoveries = job._run("status")[0]["recoveries"]
+
         [host] = [process["pid"] for process in processes if process["id"] == "p0"]
         victims = with_descendants(host)
         assert len(victims) > 3
@@ -44,4 +51,4 @@ def test_a_notice_that_reaches_the_workers_too_is_no_fault(tmp_path):
         until(lambda: not any(Path(f"/proc/{pid}/exe").exists() for pid in victims))
         step = job.status().saved_step
         until(lambda: job.status().saved_step > step)
-        assert job._run("status")[0]["recoveries"] == []
+        assert job._run("status")[0]["recoveries"] == recoveries

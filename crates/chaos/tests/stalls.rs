@@ -185,7 +185,7 @@ fn a_restart_of_the_server_does_not_end_a_users_turn() {
             cluster.wait(10);
         }
         assert!(cluster.job("job").unwrap().generation <= before + 1);
-        assert_eq!(cluster.job("bobs").unwrap().generation, bobs + 1);
+        assert_eq!(cluster.job("bobs").unwrap().generation, bobs);
         assert_eq!(cluster.job("bobs").unwrap().hosts.len(), HOSTS);
     });
 }
