@@ -31,6 +31,9 @@ Three things did not follow from the first design.
 
 A change of leader is listed among a job's recoveries only if a step had to wait for it. That step has the time at which it was prepared, so the recovery goes with the next one.
 
+**A planted bug went unnoticed.** A commit without fencing used to show within 300 seeds, when a deposed leader overwrote its successor's generation. Now both have the same generation, and neither those seeds
+nor 300 with only frozen leaders caught it. A script now lets a pause of the old leader reach the store just after the new one has read the record, which catches it every time.
+
 ## Hosts that were set aside
 
 | Option | Verdict |

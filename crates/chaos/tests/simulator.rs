@@ -222,11 +222,6 @@ fn a_missing_fsync_is_caught() {
 }
 
 #[test]
-fn a_commit_without_fencing_is_caught() {
-    assert_caught(Bug::NoFencing, Promise::NeverGoesBack);
-}
-
-#[test]
 fn a_controller_that_is_not_restored_is_caught() {
     assert_caught(Bug::ControllerNotRestored, Promise::SameAsCleanRun);
 }

@@ -5,12 +5,12 @@
 use std::sync::LazyLock;
 
 use rayon::prelude::*;
-use trimtab_chaos::history::Seen;
+use trimtab_chaos::history::{Promise, Seen};
 use trimtab_chaos::nemesis::{Ailment, Disruption, Node, Position, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::sabotage::{Bug, plant};
-use trimtab_coordinator::{HostState, Leader};
+use trimtab_coordinator::{DesiredState, HostState, Leader};
 
 const HOSTS: usize = 5;
 const SERVER: Node = HOSTS;
@@ -205,6 +205,34 @@ fn a_fenced_generation_is_not_adopted_from_a_store_that_has_gone_back() {
     assert!(!revives_a_fenced_generation());
     plant(Some(Bug::AdoptsAFencedGeneration));
     assert!(revives_a_fenced_generation());
+}
+
+/// The promises that are broken if the last leader's pause reaches the store only after the next has read the record.
+fn broken_by_a_late_fence() -> Vec<Promise> {
+    let mut broken = Vec::new();
+    on_a_job(2500, |cluster| {
+        let generation = position(cluster).generation;
+        cluster.begin_request(async |leader: Leader| {
+            leader.set_desired_state(&"job".parse().unwrap(), DesiredState::Pause).await
+        });
+        let let_through = cluster.hold_next_order("jobs/job");
+        cluster.give_up_request();
+        restart_the_server(cluster, 0);
+        let register = cluster.record("register");
+        cluster.poll_until("it writes a revision", 1, |it| it.record("register") != register);
+        let_through();
+        assert_eq!(position(cluster).generation, generation + 1);
+        cluster.wait(60_000);
+        broken.extend(cluster.violations.drain(..).map(|violation| violation.promise));
+    });
+    broken
+}
+
+#[test]
+fn a_commit_without_fencing_is_caught() {
+    assert_eq!(broken_by_a_late_fence(), []);
+    plant(Some(Bug::NoFencing));
+    assert!(broken_by_a_late_fence().contains(&Promise::NeverGoesBack));
 }
 
 #[test]
