@@ -14,8 +14,10 @@ pub(crate) struct Model {
     /// `None` if the head's backward pass is exact.
     pub head_samples: Option<usize>,
     pub precision: Precision,
-    /// For products with weights, and for the weights' gradients.
+    /// For forward products with weights, and for all those of the router, the head and the optimizer.
     pub products: Products,
+    /// For the other products that make the gradients of inputs and of weights.
+    pub backward: Products,
     pub layout: ModelLayout,
     pub rope: Rope,
 }
@@ -30,6 +32,7 @@ impl Model {
             head_samples: job.samples_head().then_some(job.head_samples),
             precision,
             products: Products { path, rounding: precision.rounding() },
+            backward: Products { path, rounding: precision.rounding() },
             layout: job.layout(),
             rope: Rope::new(config),
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use trimtab_model::*;
 use trimtab_numerics::Precision::{self, Bf16, F32, Int16};
-use trimtab_numerics::{Path, Random};
+use trimtab_numerics::{Path, Random, sharing};
 
 use crate::*;
 
@@ -324,6 +324,24 @@ fn every_path_gives_the_same_bits_whatever_the_scratch_held() {
                 assert!(run(path) == expected, "{path}, {precision:?}, {config:?}");
             }
         }
+    }
+}
+
+#[test]
+fn threads_that_share_every_loop_change_no_bit() {
+    let wide = ModelConfig { hidden: 530, kv_heads: Some(1), head_dim: Some(40), ..long_sizes() };
+    for (config, precision, recompute) in [
+        (wide, Int16, false),
+        (ModelConfig { layers: 3, seq_len: 400, ..every_option() }, Int16, true),
+        (ModelConfig { seq_len: 300, ..scaled_sizes() }, Bf16, false),
+        (latent_sizes(Some(25)), F32, false),
+    ] {
+        let step = || Rig { recompute, ..Rig::new(&config, precision) }.step();
+        let shared = || {
+            sharing::join_team(std::rc::Rc::new(sharing::EagerTeam(3)));
+            step()
+        };
+        assert!(std::thread::scope(|scope| scope.spawn(shared).join().unwrap()) == step(), "{config:?}");
     }
 }
 

@@ -20,6 +20,9 @@ pub trait Team {
     /// Whether a loop of about so many multiply-adds repays waking a thread.
     fn is_worth_sharing(&self, macs: usize) -> bool;
 
+    /// Whether a thread has nothing to do at this moment.
+    fn has_idle_thread(&self) -> bool;
+
     /// Calls [`SharedLoop::run_piece`], here and on any other threads, until no piece is left and all calls have ended.
     fn run(&self, pieces: &SharedLoop);
 
@@ -41,6 +44,10 @@ fn team() -> Option<Rc<dyn Team>> {
     TEAM.with_borrow(Clone::clone)
 }
 
+fn team_for(macs: usize) -> Option<Rc<dyn Team>> {
+    team().filter(|team| team.is_worth_sharing(macs))
+}
+
 /// Calls `work` on every piece. Together they take about as long as `macs` multiply-adds in a product. Loops may nest.
 pub fn share<Piece: Send>(macs: usize, pieces: impl IntoIterator<Item = Piece>, work: impl Fn(Piece) + Sync) {
     share_in_turns(macs, pieces, |piece, _| work(piece));
@@ -52,20 +59,32 @@ pub fn share_in_turns<Piece: Send>(
     pieces: impl IntoIterator<Item = Piece>,
     work: impl Fn(Piece, &Turn) + Sync,
 ) {
+    let work: &(dyn Fn(Piece, &Turn) + Sync) = &work;
+    let Some(team) = team_for(macs) else {
+        return pieces
+            .into_iter()
+            .enumerate()
+            .for_each(|(index, piece)| work(piece, &Turn::new(index, None)));
+    };
     let pieces = Vec::from_iter(pieces.into_iter().map(|piece| Mutex::new(Some(piece))));
-    run_loop(macs, pieces.len(), &|turn| {
+    run_loop(&*team, pieces.len(), &|turn| {
         let piece = pieces[turn.piece].lock().take();
         work(piece.expect("a piece begins once"), turn);
     });
 }
 
+/// Whether a loop of so many multiply-adds would get help at once. It is for work that costs more in pieces.
+pub fn has_idle_help(macs: usize) -> bool {
+    team_for(macs).is_some_and(|team| team.has_idle_thread())
+}
+
 /// What copying or norming one value costs, in the multiply-adds that [`share`] counts.
 pub const MACS_PER_VALUE: usize = 64;
 
-fn run_loop(macs: usize, count: usize, work: &(dyn Fn(&Turn) + Sync)) {
-    let Some(team) = team().filter(|team| count > 1 && team.is_worth_sharing(macs)) else {
+fn run_loop(team: &dyn Team, count: usize, work: &(dyn Fn(&Turn) + Sync)) {
+    if count <= 1 {
         return (0..count).for_each(|piece| work(&Turn::new(piece, None)));
-    };
+    }
     let shared = SharedLoop {
         work,
         begun: AtomicUsize::new(0),
@@ -187,6 +206,10 @@ pub struct EagerTeam(pub usize);
 
 impl Team for EagerTeam {
     fn is_worth_sharing(&self, _: usize) -> bool {
+        true
+    }
+
+    fn has_idle_thread(&self) -> bool {
         true
     }
 

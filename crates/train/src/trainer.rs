@@ -72,6 +72,7 @@ impl Trainer {
             chunks,
             placement,
         };
+        context.pool.limit_token_chunks(context.pool.threads());
         let replicas = connect(&context, &communicator);
 
         let (state, common, measured) =

@@ -1,200 +1,197 @@
-//! Causal self-attention with its norm, its projections and its residual, one sequence at a time.
+//! Causal self-attention with its norm, its projections and its residual.
 //!
 //! The projections go tile by tile of tokens, and attention itself goes head by head. Between them the activations lie
-//! in [`Heads`], where each head's rows are together. The forward pass reads them from there too, so both passes see the
-//! same rounded values.
+//! in [`Heads`]. The forward pass reads them from there too, so both passes see the same rounded values.
 
-use trimtab_model::{ModelConfig, UnitGradient, preemption_point};
-use trimtab_numerics::{Left, Matrix, Right, View, add_scaled, dispatch, scale, tiles};
+use trimtab_model::UnitGradient;
+use trimtab_numerics::{
+    Left, Matrix, SavedMatrix, View, ViewMut, add_scaled, dispatch, scale, share, share_in_turns, with_room,
+};
 
-use super::attention_head::{HeadScratch, Softmax};
+use super::attention_head::SavedAttention;
 use super::heads::{Heads, Part};
-use super::linear::{Place, Run, TILE_ROWS, add_weight_gradient};
-use super::{latent, norm, qkv};
+use super::tile::{Tile, by_columns};
+use super::token_sums::{Columns, LEAD_TILES, MatrixSum, VectorSum};
+use super::{SavedTile, latent, norm, qkv};
 use crate::model::Model;
 use crate::weights::{LayerWeights, Projections};
 
-/// What the backward pass needs of one sequence, besides its input.
+/// For the backward pass of a token chunk.
 #[derive(Default)]
-pub(crate) struct SavedAttention {
-    heads: Heads,
-    /// `[head, position]`.
-    softmaxes: Vec<Softmax>,
-    /// The first key that each position sees. Without a document mask it is empty.
-    first_keys: Vec<u32>,
+pub(super) struct ChunkRoom {
+    qkv: qkv::ChunkRoom,
+    latent: latent::ChunkRoom,
+    d_heads: Heads,
+    inputs: Columns,
+    d_outputs: Columns,
 }
 
 #[derive(Default)]
-pub(super) struct Scratch {
+struct TileRoom {
     rows: Matrix,
+    other_rows: Matrix,
     left: Left,
-    qkv: qkv::Scratch,
-    latent: latent::Scratch,
-    head: HeadScratch,
-    d_heads: Heads,
-    d_outputs: Matrix,
-    /// The factors of the weights' gradients, for a whole sequence.
-    input_columns: Right,
-    d_output_columns: Right,
-    /// The weights' gradients over the sequences so far.
-    d_out: Matrix,
-    d_norm: Matrix,
+}
+
+/// Turns the rows of a tile from the projections' inputs into their gradient.
+pub(super) type TileBackward<'a> = &'a (dyn Fn(&Tile, ViewMut) + Sync);
+
+/// What the backward pass of either kind of projections is given.
+pub(super) struct ProjectionsBackward<'a> {
+    pub stage: usize,
+    pub sequences: usize,
+    pub d_heads: &'a Heads,
+    /// Runs its argument on every tile, and meanwhile packs `inputs`.
+    pub each_tile: &'a mut dyn FnMut(TileBackward),
+    pub inputs: &'a Columns,
+    pub gradient: &'a UnitGradient<'a>,
 }
 
 impl Model {
-    /// Adds attention to one sequence's `hidden_td`, and fills `saved`.
+    /// Computes the heads' results from the hidden states of a token chunk's tiles.
     pub(super) fn attention_forward(
         &self,
         weights: &LayerWeights,
         document_starts_t: &[u32],
-        hidden_td: &mut [f32],
-        saved: &mut SavedAttention,
-        scratch: &mut Scratch,
-    ) {
-        let (products, &ModelConfig { hidden, seq_len, heads, .. }) = (self.products, &self.config);
-        saved.heads.reshape(self);
-        saved.softmaxes.resize(heads * seq_len, Softmax::default());
-        saved.first_keys = if self.config.document_mask { document_starts_t.to_vec() } else { Vec::new() };
-        for (tile, inputs) in tiles(seq_len, TILE_ROWS).zip(hidden_td.chunks(TILE_ROWS * hidden)) {
-            let mut rows = scratch.rows.shaped(tile.len(), hidden);
-            dispatch!(self.path(), norm::forward(&weights.attention_norm, inputs, rows.view_mut()));
-            let normed = scratch.left.pack(products, rows.view());
-            match &weights.projections {
-                Projections::Qkv(it) => it.forward(self, normed, tile, &mut saved.heads, &mut scratch.qkv),
-                Projections::Latent(it) => {
-                    it.forward(self, normed, tile, &mut saved.heads, &mut scratch.latent)
+        tiles: &[(Tile, &mut [f32])],
+    ) -> SavedAttention {
+        let tokens = document_starts_t.len();
+        let mut heads = Heads::default();
+        heads.reshape(self, tokens);
+        share(self.projection_macs(tokens), tiles, |(tile, inputs)| {
+            with_room(|room: &mut TileRoom| {
+                let mut rows = room.rows.shaped(tile.height(), self.config.hidden);
+                dispatch!(self.path(), norm::forward(&weights.attention_norm, inputs, rows.view_mut()));
+                let normed = room.left.pack(self.products, rows.view());
+                match &weights.projections {
+                    Projections::Qkv(it) => with_room(|room| it.forward(self, normed, tile, &heads, room)),
+                    Projections::Latent(it) => with_room(|room| it.forward(self, normed, tile, &heads, room)),
                 }
+            });
+        });
+        self.attend(heads, document_starts_t)
+    }
+
+    /// Projects one tile's results, and adds them to its hidden states.
+    pub(super) fn add_attention(
+        &self,
+        weights: &LayerWeights,
+        heads: &Heads,
+        tile: &Tile,
+        hidden_td: &mut [f32],
+        saved: Option<&mut SavedTile>,
+    ) {
+        let save = |saved: Option<&mut SavedMatrix>, hidden_td: &[f32]| {
+            if let Some(saved) = saved {
+                saved.reshape(self.precision, tile.height(), self.config.hidden);
+                saved.write(self.path(), 0, View::new(hidden_td, self.config.hidden));
             }
-        }
-        for (head, softmaxes) in saved.softmaxes.chunks_exact_mut(seq_len).enumerate() {
-            self.attend(head, &mut saved.heads, softmaxes, &saved.first_keys, &mut scratch.head);
-        }
-        for (tile, hidden_td) in tiles(seq_len, TILE_ROWS).zip(hidden_td.chunks_mut(TILE_ROWS * hidden)) {
-            preemption_point();
-            let results = saved.heads.read_all(self, Part::Result, tile.clone(), &mut scratch.rows);
-            let results = scratch.left.pack(products, results.view());
-            let mut rows = scratch.rows.shaped(tile.len(), hidden);
-            products.multiply(results, weights.out.forward.all(), rows.view_mut());
-            for (row, state) in hidden_td.chunks_exact_mut(hidden).enumerate() {
+        };
+        let (input, middle) = saved.map(|it| (&mut it.input, &mut it.middle)).unzip();
+        save(input, hidden_td);
+        with_room(|TileRoom { rows, left, .. }| {
+            let results = left.pack(self.products, heads.read_all(self, Part::Result, tile, rows).view());
+            let mut rows = rows.shaped(tile.height(), self.config.hidden);
+            by_columns(rows.view_mut(), self.config.result_width(), &|columns, block| {
+                self.products.multiply(results, weights.out.forward.columns(columns), block);
+            });
+            for (row, state) in hidden_td.chunks_exact_mut(self.config.hidden).enumerate() {
                 dispatch!(
                     self.path(),
                     add_scaled(state, self.config.residual_multiplier as f32, rows.row(row))
                 );
             }
-        }
+        });
+        save(middle, hidden_td);
     }
 
-    /// Adds to one sequence's `d_hidden_td` what comes back through attention.
-    #[allow(clippy::too_many_arguments)]
+    /// Adds to `d_hidden_td` what comes back through attention.
     pub(super) fn attention_backward(
         &self,
         weights: &LayerWeights,
-        run: Run,
-        input_td: &[f32],
-        saved: &SavedAttention,
+        (saved_tiles, saved): (&[SavedTile], SavedAttention),
         d_hidden_td: &mut [f32],
-        gradient: &mut UnitGradient,
-        scratch: &mut Scratch,
+        gradient: &UnitGradient,
+        ChunkRoom { qkv, latent, d_heads, inputs, d_outputs }: &mut ChunkRoom,
     ) {
-        let (products, hidden, offsets) = (self.products, self.config.hidden, weights.offsets);
-        self.output_backward(weights, saved, View::new(d_hidden_td, hidden), scratch);
-        let factors = [&scratch.d_output_columns, &scratch.input_columns];
-        let place = Place { vector: offsets.stage, offset: offsets.out, stride: self.config.result_width() };
-        add_weight_gradient(products, factors, (run, &mut scratch.d_out), place, gradient);
-        for (head, softmaxes) in saved.softmaxes.chunks_exact(self.config.seq_len).enumerate() {
-            self.attend_backward(
-                head,
-                &saved.heads,
-                &mut scratch.d_heads,
-                softmaxes,
-                &saved.first_keys,
-                &mut scratch.head,
+        let (hidden, seq_len, offsets) = (self.config.hidden, self.config.seq_len, weights.offsets);
+        let (tokens, stage) = (d_hidden_td.len() / hidden, offsets.stage);
+        let (sequences, macs) = (tokens / seq_len, self.projection_macs(tokens));
+        d_heads.reshape(self, tokens);
+        inputs.for_inputs(self, [sequences, seq_len], self.config.result_width());
+        d_outputs.for_gradients(self, [sequences, seq_len], hidden);
+        let of_out = MatrixSum::new([d_outputs, inputs], stage, offsets.out);
+        share(macs, self.by_tile(d_hidden_td), |(tile, d_added)| {
+            self.output_backward(weights, [&saved.heads, d_heads], &tile, View::new(d_added, hidden), of_out);
+        });
+        self.add_matrix_sums(&[of_out], tokens, gradient);
+        self.attend_backward(saved, d_heads);
+
+        inputs.for_inputs(self, [sequences, seq_len], hidden);
+        let (norm, d_norm, inputs) = (&weights.attention_norm, VectorSum::new(hidden), &*inputs);
+        let each_tile = &mut |backward: TileBackward| {
+            share_in_turns(
+                macs,
+                self.by_tile(d_hidden_td).zip(saved_tiles),
+                |((tile, d_inputs), saved), turn| {
+                    turn.limit_lead(LEAD_TILES);
+                    with_room(|TileRoom { rows, other_rows, .. }| {
+                        let mut rows = rows.shaped(tile.height(), hidden);
+                        let input = self.norm_saved(norm, &saved.input, rows.view_mut(), other_rows);
+                        inputs.pack(self, &tile, rows.view());
+                        backward(&tile, rows.view_mut());
+                        norm.tile_backward(
+                            self,
+                            &tile,
+                            [input, rows.view()],
+                            ViewMut::new(d_inputs, hidden),
+                            &d_norm,
+                        );
+                    });
+                },
             );
-        }
-        if run.first {
-            scratch.d_norm.zeroed(1, hidden);
-        }
-        self.projections_backward(weights, run, input_td, d_hidden_td, scratch);
-        let (unit, inputs) = ((offsets.stage, run), &scratch.input_columns);
+        };
+        let backward = ProjectionsBackward { stage, sequences, d_heads, each_tile, inputs, gradient };
         match &weights.projections {
-            Projections::Qkv(it) => it.add_gradients(self, unit, inputs, gradient, &mut scratch.qkv),
-            Projections::Latent(it) => it.add_gradients(self, unit, inputs, gradient, &mut scratch.latent),
+            Projections::Qkv(it) => it.backward(self, backward, qkv),
+            Projections::Latent(it) => it.backward(self, backward, latent),
         }
-        if run.last {
-            gradient.add(
-                offsets.stage,
-                offsets.attention_norm,
-                hidden,
-                scratch.d_norm.shaped(1, hidden).view(),
-            );
-        }
+        d_norm.finish(stage, offsets.attention_norm, gradient);
     }
 
-    /// Writes the gradient of the heads' results, and packs the factors of the output projection's gradient.
+    /// Writes the gradient of one tile's results, and packs its part of the output projection's gradient.
     fn output_backward(
         &self,
         weights: &LayerWeights,
-        saved: &SavedAttention,
-        d_hidden: View,
-        scratch: &mut Scratch,
+        [heads, d_heads]: [&Heads; 2],
+        tile: &Tile,
+        d_added: View,
+        of_out: MatrixSum,
     ) {
-        let Scratch { rows, left, d_heads, input_columns, d_output_columns: d_columns, d_outputs, .. } =
-            scratch;
-        let (products, seq_len) = (self.products, self.config.seq_len);
-        d_heads.reshape(self);
-        input_columns.reshape(products, seq_len, self.config.result_width());
-        d_columns.reshape(products, seq_len, self.config.hidden);
-        for tile in tiles(seq_len, TILE_ROWS) {
-            preemption_point();
-            let mut rows = saved.heads.read_all(self, Part::Result, tile.clone(), rows);
-            input_columns.pack_rows(products, tile.start, rows.view());
-            let (d_added, mut scaled) =
-                (d_hidden.rows(tile.clone()), d_outputs.shaped(tile.len(), d_hidden.width()));
+        with_room(|TileRoom { rows, other_rows, left }| {
+            let mut rows = heads.read_all(self, Part::Result, tile, rows);
+            of_out.inputs.pack(self, tile, rows.view());
+            let mut scaled = other_rows.shaped(tile.height(), d_added.width());
             let d_outputs = match self.config.residual_multiplier as f32 {
                 1.0 => d_added,
                 factor => {
-                    for row in 0..tile.len() {
+                    for row in 0..tile.height() {
                         dispatch!(self.path(), scale(d_added.row(row), factor, scaled.row_mut(row)));
                     }
                     scaled.view()
                 }
             };
-            let d_outputs = left.pack_beside(products, d_outputs, d_columns, tile.start);
-            products.multiply(d_outputs, weights.out.backward.all(), rows.view_mut());
-            d_heads.write(self, Part::Result, 0, tile.start, rows.view());
-        }
+            of_out.d_outputs.pack(self, tile, d_outputs);
+            let d_outputs = left.pack(self.backward, d_outputs);
+            by_columns(rows.view_mut(), self.config.hidden, &|columns, block| {
+                self.backward.multiply(d_outputs, weights.out.backward.columns(columns), block);
+            });
+            d_heads.write(self, Part::Result, 0, tile, rows.view());
+        });
     }
 
-    /// Takes `scratch.d_heads` back through the projections and the norm, and packs the factors of their gradients.
-    fn projections_backward(
-        &self,
-        weights: &LayerWeights,
-        run: Run,
-        input_td: &[f32],
-        d_hidden_td: &mut [f32],
-        scratch: &mut Scratch,
-    ) {
-        let Scratch { rows, qkv, latent, d_heads, input_columns, d_norm, .. } = scratch;
-        let (products, hidden, seq_len) = (self.products, self.config.hidden, self.config.seq_len);
-        let (norm_weight, mut d_norm) = (&weights.attention_norm, d_norm.shaped(1, hidden));
-        input_columns.reshape(products, seq_len, hidden);
-        match &weights.projections {
-            Projections::Qkv(it) => it.begin_backward(self, run, qkv),
-            Projections::Latent(it) => it.begin_backward(self, run, latent),
-        }
-        let by_tile = input_td.chunks(TILE_ROWS * hidden).zip(d_hidden_td.chunks_mut(TILE_ROWS * hidden));
-        for (tile, (inputs, d_inputs)) in tiles(seq_len, TILE_ROWS).zip(by_tile) {
-            let mut rows = rows.shaped(tile.len(), hidden);
-            dispatch!(self.path(), norm::forward(norm_weight, inputs, rows.view_mut()));
-            input_columns.pack_rows(products, tile.start, rows.view());
-            match &weights.projections {
-                Projections::Qkv(it) => it.backward(self, rows.view_mut(), tile, d_heads, qkv),
-                Projections::Latent(it) => it.backward(self, rows.view_mut(), tile, d_heads, latent),
-            }
-            dispatch!(
-                self.path(),
-                norm::backward(norm_weight, inputs, rows.view(), d_inputs, d_norm.row_mut(0))
-            );
-        }
+    /// About what one projection of so many tokens costs.
+    pub(super) fn projection_macs(&self, tokens: usize) -> usize {
+        tokens * self.config.hidden * self.config.result_width()
     }
 }

@@ -1,49 +1,112 @@
-//! One head of causal attention over one sequence.
+//! Causal attention itself, from the queries, keys and values to the heads' results.
 //!
-//! Scores exist for one tile of queries at a time, against only the keys that the tile may see. The backward pass
-//! recomputes them.
+//! A *group* is one sequence's query heads that share a key and value head. Its keys are packed once, in blocks. Scores
+//! exist for one tile of queries at a time, against only the blocks that it may see, and the backward pass recomputes
+//! them. So memory grows with the length of a sequence, and under a document mask time grows with that of a document.
 //!
-//! Heads must be taken in order: those that share a key and value head also share its packed copy and its gradient in the
-//! scratch.
-//!
-//! A product that sums along a wide head takes the model's usual factors. One that sums over tokens never takes integers,
-//! because a scale shared along the keys would let a later token touch an earlier one's bits.
+//! Invariants:
+//! - A key's gradient takes its terms head by head and query by query, and a key that is not seen adds zero. So neither
+//!   the sizes of tiles and blocks nor the threads that share them change a bit.
+//! - A product that sums along a wide head takes the model's usual factors. One that sums over tokens never takes
+//!   integers, because a scale shared along the keys would let a later token touch an earlier one's bits.
 
 use std::f32::consts::LOG2_E;
 use std::ops::Range;
 
+use parking_lot::Mutex;
 use trimtab_model::preemption_point;
-use trimtab_numerics::{LANES, Left, Matrix, Products, Right, Vector, ViewMut, dispatch, for_lanes, tiles};
+use trimtab_numerics::{
+    LANES, Left, MACS_PER_VALUE, Matrix, Products, Right, Turn, Vector, ViewMut, dispatch, for_lanes, share,
+    share_in_turns, tiles, with_room,
+};
 
 use super::heads::{Heads, Part};
-use super::linear::Run;
+use super::linear::TILE_ROWS;
+use super::tile::Tile;
 use super::{rope, softmax};
 use crate::model::Model;
 
-const TILE_QUERIES: usize = 32;
+const BLOCK_KEYS: usize = 2 * TILE_ROWS;
 const NARROW_HEAD: usize = 32;
+
+/// What the backward pass needs of a token chunk, besides its input.
+pub(crate) struct SavedAttention {
+    pub(super) heads: Heads,
+    /// `[sequence, head, position]`.
+    softmaxes: Vec<Softmax>,
+    /// The first key that each token sees.
+    first_keys: Vec<u32>,
+}
 
 /// What turns a query's scores into its probabilities again.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Softmax {
+struct Softmax {
     largest: f32,
     per_total: f32,
 }
 
 #[derive(Default)]
-pub(super) struct HeadScratch {
-    rows: Matrix,
-    left: Left,
+struct KeyBlock {
     keys: Right,
     keys_transposed: Right,
+    /// Transposed in the backward pass.
     values: Right,
+    /// Of the keys and of the values.
+    gradients: Mutex<[Matrix; 2]>,
+}
+
+#[derive(Default)]
+struct TileRoom {
+    rows: Matrix,
+    lefts: [Left; 2],
     queries: Right,
     d_results: Right,
-    by_key: Right,
+    by_key: [Right; 2],
     scores: Matrix,
-    d_scores: Matrix,
-    d_keys: Matrix,
-    d_values: Matrix,
+    /// For each block, the probabilities and their gradient.
+    blocks: Vec<[Matrix; 2]>,
+    /// For each query, lanes that add up to the mean of that gradient.
+    means: Matrix,
+}
+
+#[derive(Clone, Copy)]
+struct Group<'a> {
+    model: &'a Model,
+    heads: &'a Heads,
+    sequence: usize,
+    kv_head: usize,
+    first_keys: &'a [u32],
+}
+
+/// Some queries of one head.
+struct Queries<'a> {
+    head: usize,
+    tile: Tile,
+    first_keys: &'a [u32],
+    /// It covers all that they see.
+    keys: Range<usize>,
+}
+
+impl Queries<'_> {
+    /// For each block that they see: its number, their keys in it, and the same counted from the block's start.
+    fn blocks(&self) -> impl Iterator<Item = (usize, Range<usize>, Range<usize>)> {
+        (self.keys.start / BLOCK_KEYS..self.keys.end.div_ceil(BLOCK_KEYS)).map(|block| {
+            let first = block * BLOCK_KEYS;
+            let keys = self.keys.start.max(first)..self.keys.end.min(first + BLOCK_KEYS);
+            (block, keys.clone(), counted_from(first, &keys))
+        })
+    }
+}
+
+fn counted_from(first: usize, range: &Range<usize>) -> Range<usize> {
+    range.start - first..range.end - first
+}
+
+/// How many queries go together if they see so many keys. More read the keys and their gradients less often, but waste
+/// more work beyond the diagonal.
+fn queries_together(keys: usize) -> usize {
+    std::sync::LazyLock::new(|| std::env::var("QK").map_or(4, |it| it.parse().unwrap()));
+    (keys / 8).next_power_of_two().clamp(32, TILE_ROWS)
 }
 
 impl Model {
@@ -56,145 +119,270 @@ impl Model {
         Products { rounding: self.precision.rounding_by_value(), ..self.products }
     }
 
-    /// The key and value head of a query head, and its place among the query heads that share that.
-    fn group_of(&self, head: usize) -> (usize, Run) {
-        let size = self.config.heads / self.config.kv_heads();
-        (head / size, Run::new(head % size, size))
+    /// Writes the results of a token chunk's `heads` from their queries, keys and values.
+    pub(super) fn attend(&self, heads: Heads, document_starts_t: &[u32]) -> SavedAttention {
+        let tokens = document_starts_t.len();
+        let first_keys = if self.config.document_mask { document_starts_t.to_vec() } else { vec![0; tokens] };
+        let mut softmaxes = vec![Softmax::default(); self.config.heads * tokens];
+        let macs = self.attention_macs(softmaxes.len());
+        let groups = self.groups(&heads, &first_keys).zip(softmaxes.chunks_mut(self.queries_of_a_group()));
+        share(macs, groups, |(group, softmaxes)| with_room(|blocks| group.forward(softmaxes, blocks)));
+        SavedAttention { heads, softmaxes, first_keys }
     }
 
-    fn read_head<'a>(
-        &self,
-        heads: &Heads,
-        part: Part,
-        head: usize,
-        positions: Range<usize>,
-        room: &'a mut Matrix,
-    ) -> ViewMut<'a> {
-        heads.read(self, part, head..head + 1, positions, room)
+    /// Writes the gradients of the queries, keys and values, as they were before RoPE, from that of the results.
+    pub(super) fn attend_backward(&self, saved: SavedAttention, d_heads: &Heads) {
+        let SavedAttention { heads, softmaxes, first_keys } = &saved;
+        let groups = self.groups(heads, first_keys).zip(softmaxes.chunks(self.queries_of_a_group()));
+        share(self.attention_macs(softmaxes.len()), groups, |(group, softmaxes)| {
+            with_room(|blocks| group.backward(softmaxes, d_heads, blocks));
+        });
     }
 
-    /// Writes one head's results from its queries, keys and values.
-    pub(super) fn attend(
-        &self,
-        head: usize,
-        heads: &mut Heads,
-        softmaxes: &mut [Softmax],
-        first_keys: &[u32],
-        scratch: &mut HeadScratch,
-    ) {
-        let HeadScratch { rows, left, keys_transposed, values, scores, .. } = scratch;
-        let (along_head, over_tokens, seq_len) =
-            (self.products_along_head(), self.products_over_tokens(), softmaxes.len());
-        let (kv_head, run) = self.group_of(head);
-        if run.first {
-            keys_transposed.pack_transposed(
-                along_head,
-                self.read_head(heads, Part::Key, kv_head, 0..seq_len, rows).view(),
-            );
-            values.pack(over_tokens, self.read_head(heads, Part::Value, kv_head, 0..seq_len, rows).view());
-        }
-        for tile in tiles(seq_len, TILE_QUERIES) {
-            preemption_point();
-            let first_keys = first_keys.get(tile.clone()).unwrap_or_default();
-            let (mut scores, softmaxes) = (scores.shaped(tile.len(), tile.end), &mut softmaxes[tile.clone()]);
-            let query_rows = self.read_head(heads, Part::Query, head, tile.clone(), rows);
-            along_head.multiply(
-                left.pack(along_head, query_rows.view()),
-                keys_transposed.columns(0..tile.end),
-                scores.view_mut(),
-            );
-            dispatch!(
-                self.path(),
-                causal_softmax(scores.view_mut(), self.config.score_scale(), softmaxes, first_keys)
-            );
-            let mut rows = rows.shaped(tile.len(), self.config.value_head_dim());
-            over_tokens.multiply(
-                left.pack(over_tokens, scores.view()),
-                values.rows(0..tile.end),
-                rows.view_mut(),
-            );
-            dispatch!(self.path(), normalise(rows.view_mut(), softmaxes));
-            heads.write(self, Part::Result, head, tile.start, rows.view());
-        }
+    fn groups<'a>(&'a self, heads: &'a Heads, first_keys_t: &'a [u32]) -> impl Iterator<Item = Group<'a>> {
+        first_keys_t.chunks(self.config.seq_len).enumerate().flat_map(move |(sequence, first_keys)| {
+            (0..self.config.kv_heads()).map(move |kv_head| Group {
+                model: self,
+                heads,
+                sequence,
+                kv_head,
+                first_keys,
+            })
+        })
     }
 
-    /// Writes the gradients of one head's queries, keys and values, as they were before RoPE, from that of its results.
-    pub(super) fn attend_backward(
-        &self,
-        head: usize,
-        heads: &Heads,
-        d_heads: &mut Heads,
-        softmaxes: &[Softmax],
-        first_keys: &[u32],
-        scratch: &mut HeadScratch,
-    ) {
-        let HeadScratch { rows, left, keys, keys_transposed, values, queries, d_results, by_key, .. } =
-            scratch;
-        let (along_head, over_tokens, seq_len) =
-            (self.products_along_head(), self.products_over_tokens(), softmaxes.len());
-        let (kv_head, run) = self.group_of(head);
-        if run.first {
-            let key_rows = self.read_head(heads, Part::Key, kv_head, 0..seq_len, rows);
-            keys.pack(over_tokens, key_rows.view());
-            keys_transposed.pack_transposed(along_head, key_rows.view());
-            values.pack_transposed(
-                along_head,
-                self.read_head(heads, Part::Value, kv_head, 0..seq_len, rows).view(),
-            );
-            scratch.d_keys.zeroed(seq_len, self.config.head_dim());
-            scratch.d_values.zeroed(seq_len, self.config.value_head_dim());
-        }
-        let mut d_keys = scratch.d_keys.shaped(seq_len, self.config.head_dim());
-        let mut d_values = scratch.d_values.shaped(seq_len, self.config.value_head_dim());
-        for tile in tiles(seq_len, TILE_QUERIES) {
-            preemption_point();
-            let (seen, first_keys) = (0..tile.end, first_keys.get(tile.clone()).unwrap_or_default());
-            let [mut scores, mut d_scores] = [&mut scratch.scores, &mut scratch.d_scores]
-                .map(|matrix| matrix.shaped(tile.len(), tile.end));
-            let query_rows = self.read_head(heads, Part::Query, head, tile.clone(), rows);
-            queries.pack(over_tokens, query_rows.view());
-            along_head.multiply(
-                left.pack(along_head, query_rows.view()),
-                keys_transposed.columns(seen.clone()),
-                scores.view_mut(),
-            );
-            let d_rows = self.read_head(d_heads, Part::Result, head, tile.clone(), rows);
-            d_results.pack(over_tokens, d_rows.view());
-            along_head.multiply(
-                left.pack(along_head, d_rows.view()),
-                values.columns(seen.clone()),
-                d_scores.view_mut(),
-            );
-            let (softmaxes, scale) = (&softmaxes[tile.clone()], self.config.score_scale());
-            dispatch!(
-                self.path(),
-                causal_softmax_backward(scores.view_mut(), d_scores.view_mut(), scale, softmaxes, first_keys)
-            );
+    fn queries_of_a_group(&self) -> usize {
+        self.config.heads / self.config.kv_heads() * self.config.seq_len
+    }
 
-            let probabilities = by_key.pack(over_tokens, scores.view()).transposed();
-            over_tokens.multiply_add(probabilities, d_results.all(), d_values.rows_mut(seen.clone()));
-            let by_query = left.pack_both(over_tokens, d_scores.view(), by_key);
-            let mut d_rows = rows.shaped(tile.len(), self.config.head_dim());
-            over_tokens.multiply(by_query, keys.rows(seen.clone()), d_rows.view_mut());
-            over_tokens.multiply_add(by_key.transposed(), queries.all(), d_keys.rows_mut(seen));
-            dispatch!(self.path(), rope::turn(&self.rope, tile.start, d_rows.view_mut(), -1.0));
-            d_heads.write(self, Part::Query, head, tile.start, d_rows.view());
-        }
-        if run.last {
-            dispatch!(self.path(), rope::turn(&self.rope, 0, d_keys.view_mut(), -1.0));
-            d_heads.write(self, Part::Key, kv_head, 0, d_keys.view());
-            d_heads.write(self, Part::Value, kv_head, 0, d_values.view());
-        }
+    fn attention_macs(&self, queries: usize) -> usize {
+        queries * self.config.seq_len * self.config.head_dim()
     }
 }
 
-/// Turns a tile's scores into weights that are not yet divided by their total. The last row is the last key's
-/// position. A row sees no key before its entry in `first_keys`, if that has any.
+impl<'a> Group<'a> {
+    fn forward(self, mut softmaxes: &mut [Softmax], blocks: &mut Vec<KeyBlock>) {
+        let (along_head, over_tokens) = (self.model.products_along_head(), self.model.products_over_tokens());
+        self.each_block(blocks, &|keys, block, room| {
+            block.keys_transposed.pack_transposed(along_head, self.read(Part::Key, keys, room).view());
+            block.values.pack(over_tokens, self.read(Part::Value, keys, room).view());
+        });
+        let macs = self.model.attention_macs(softmaxes.len());
+        let tiles = self.queries().filter_map(|it| Some((softmaxes.split_off_mut(..it.tile.height())?, it)));
+        share(macs, tiles, |(softmaxes, it)| {
+            with_room(|room| self.tile_forward(&it, blocks, softmaxes, room))
+        });
+    }
+
+    fn backward(self, mut softmaxes: &[Softmax], d_heads: &Heads, blocks: &mut Vec<KeyBlock>) {
+        let (model, macs) = (self.model, self.model.attention_macs(softmaxes.len()));
+        self.each_block(blocks, &|keys, block, room| {
+            let key_rows = self.read(Part::Key, keys, room);
+            block.keys.pack(model.products_over_tokens(), key_rows.view());
+            block.keys_transposed.pack_transposed(model.products_along_head(), key_rows.view());
+            block
+                .values
+                .pack_transposed(model.products_along_head(), self.read(Part::Value, keys, room).view());
+            for mut gradient in self.shaped(block.gradients.get_mut(), keys.len()) {
+                gradient.lines_mut().fill([0.0; LANES]);
+            }
+        });
+        let tiles = self.queries().filter_map(|it| Some((softmaxes.split_off(..it.tile.height())?, it)));
+        share_in_turns(macs, tiles, |(softmaxes, queries), turn| {
+            with_room(|room| {
+                self.recompute_probabilities(&queries, blocks, softmaxes, d_heads, room);
+                self.tile_backward(&queries, blocks, turn, d_heads, room);
+            });
+        });
+        self.each_block(blocks, &|keys, block, _| {
+            let [mut d_keys, d_values] = self.shaped(block.gradients.get_mut(), keys.len());
+            dispatch!(model.path(), rope::turn(&model.rope, keys.start, d_keys.view_mut(), -1.0));
+            for (tile, rows) in self.tiles_of(keys) {
+                d_heads.write(model, Part::Key, self.kv_head, &tile, d_keys.rows(rows.clone()));
+                d_heads.write(model, Part::Value, self.kv_head, &tile, d_values.rows(rows));
+            }
+        });
+    }
+
+    /// Head by head, and position by position.
+    fn queries(self) -> impl Iterator<Item = Queries<'a>> {
+        let (Self { sequence, kv_head, .. }, config) = (self, &self.model.config);
+        let heads = config.heads / config.kv_heads();
+        let of_head = move |head| {
+            self.tiles_of(&(0..config.seq_len)).flat_map(move |(_, whole)| {
+                let together = queries_together(whole.end - self.first_keys[whole.start] as usize);
+                whole.clone().step_by(together).map(move |start| {
+                    let positions = start..whole.end.min(start + together);
+                    let first_keys = &self.first_keys[positions.clone()];
+                    let first =
+                        first_keys.iter().min().map_or(0, |&key| key as usize / Right::PANEL * Right::PANEL);
+                    Queries {
+                        head,
+                        keys: first..positions.end,
+                        tile: Tile { sequence, positions },
+                        first_keys,
+                    }
+                })
+            })
+        };
+        (kv_head * heads..(kv_head + 1) * heads).flat_map(of_head)
+    }
+
+    /// The tiles of some positions, each with its rows among them.
+    fn tiles_of(
+        self,
+        &Range { start, end }: &Range<usize>,
+    ) -> impl Iterator<Item = (Tile, Range<usize>)> + use<> {
+        let sequence = self.sequence;
+        tiles(end - start, TILE_ROWS)
+            .map(move |rows| (Tile { sequence, positions: start + rows.start..start + rows.end }, rows))
+    }
+
+    #[allow(clippy::type_complexity)]
+    fn each_block(
+        self,
+        blocks: &mut Vec<KeyBlock>,
+        work: &(dyn Fn(&Range<usize>, &mut KeyBlock, &mut Matrix) + Sync),
+    ) {
+        let seq_len = self.model.config.seq_len;
+        blocks.resize_with(seq_len.div_ceil(BLOCK_KEYS), KeyBlock::default);
+        let macs = seq_len * self.model.config.head_dim() * MACS_PER_VALUE;
+        share(macs, tiles(seq_len, BLOCK_KEYS).zip(blocks), |(keys, block)| {
+            with_room(|room| work(&keys, block, room))
+        });
+    }
+
+    /// One block's keys or values.
+    fn read<'b>(self, part: Part, keys: &Range<usize>, room: &'b mut Matrix) -> ViewMut<'b> {
+        let mut block = room.shaped(keys.len(), part.shape(self.model).1);
+        for (tile, rows) in self.tiles_of(keys) {
+            self.heads.read_into(self.model, part, self.kv_head, &tile, block.rows_mut(rows));
+        }
+        block
+    }
+
+    fn shaped(self, [d_keys, d_values]: &mut [Matrix; 2], keys: usize) -> [ViewMut<'_>; 2] {
+        [
+            d_keys.shaped(keys, self.model.config.head_dim()),
+            d_values.shaped(keys, self.model.config.value_head_dim()),
+        ]
+    }
+
+    fn tile_forward(
+        self,
+        queries: &Queries,
+        blocks: &[KeyBlock],
+        softmaxes: &mut [Softmax],
+        room: &mut TileRoom,
+    ) {
+        let (Self { model, heads, .. }, Queries { head, tile, keys: seen, .. }) = (self, queries);
+        let (along_head, over_tokens) = (model.products_along_head(), model.products_over_tokens());
+        let (mut scores, [left, _]) = (room.scores.shaped(tile.height(), seen.len()), &mut room.lefts);
+        left.pack(along_head, heads.read(model, Part::Query, *head..head + 1, tile, &mut room.rows).view());
+        preemption_point();
+        for (block, keys, in_block) in queries.blocks() {
+            let scores = scores.columns_mut(counted_from(seen.start, &keys));
+            along_head.multiply(left.all(), blocks[block].keys_transposed.columns(in_block), scores);
+        }
+        dispatch!(
+            model.path(),
+            causal_softmax(scores.view_mut(), model.config.score_scale(), softmaxes, queries)
+        );
+        let mut results = room.rows.shaped(tile.height(), model.config.value_head_dim());
+        for (block, keys, in_block) in queries.blocks() {
+            let weights = left.pack(over_tokens, scores.columns(counted_from(seen.start, &keys)));
+            over_tokens.accumulate(
+                weights,
+                blocks[block].values.rows(in_block),
+                results.view_mut(),
+                keys.start > seen.start,
+            );
+        }
+        dispatch!(model.path(), normalise(results.view_mut(), softmaxes));
+        heads.write(model, Part::Result, *head, tile, results.view());
+    }
+
+    /// Fills `room` for [`Self::tile_backward`].
+    fn recompute_probabilities(
+        self,
+        queries: &Queries,
+        blocks: &[KeyBlock],
+        softmaxes: &[Softmax],
+        d_heads: &Heads,
+        room: &mut TileRoom,
+    ) {
+        let (model, Queries { head, tile, .. }) = (self.model, queries);
+        let (along_head, [of_queries, of_d_results]) = (model.products_along_head(), &mut room.lefts);
+        for (heads, part, left, right) in [
+            (self.heads, Part::Query, &mut *of_queries, &mut room.queries),
+            (d_heads, Part::Result, &mut *of_d_results, &mut room.d_results),
+        ] {
+            let rows = heads.read(model, part, *head..head + 1, tile, &mut room.rows);
+            left.pack(along_head, rows.view());
+            right.pack(model.products_over_tokens(), rows.view());
+        }
+        room.blocks.resize_with(blocks.len(), Default::default);
+        let (mut means, scale) = (room.means.zeroed(tile.height(), LANES), model.config.score_scale());
+        for ((block, keys, in_block), kept) in queries.blocks().zip(&mut room.blocks) {
+            preemption_point();
+            let KeyBlock { keys_transposed, values, .. } = &blocks[block];
+            let [mut scores, mut d_scores] = kept.each_mut().map(|it| it.shaped(tile.height(), keys.len()));
+            along_head.multiply(
+                of_queries.all(),
+                keys_transposed.columns(in_block.clone()),
+                scores.view_mut(),
+            );
+            along_head.multiply(of_d_results.all(), values.columns(in_block), d_scores.view_mut());
+            let (both, means) = ([scores, d_scores], means.lines_mut());
+            dispatch!(model.path(), to_probabilities(both, scale, softmaxes, (queries, keys.start), means));
+        }
+    }
+
+    /// Writes the queries' gradient, and in their turn adds to those of the keys and values.
+    fn tile_backward(
+        self,
+        queries: &Queries,
+        blocks: &[KeyBlock],
+        turn: &Turn,
+        d_heads: &Heads,
+        room: &mut TileRoom,
+    ) {
+        let (model, Queries { head, tile, keys: seen, .. }) = (self.model, queries);
+        let (products, [of_scores, of_d_scores]) = (model.products_over_tokens(), &mut room.by_key);
+        let mut d_queries = room.rows.shaped(tile.height(), model.config.head_dim());
+        let (mut means, scale) = (room.means.shaped(tile.height(), LANES), model.config.score_scale());
+        for ((block, keys, in_block), kept) in queries.blocks().zip(&mut room.blocks) {
+            let [mut scores, mut d_scores] = kept.each_mut().map(|it| it.shaped(tile.height(), keys.len()));
+            dispatch!(model.path(), softmax_backward(&mut scores, &mut d_scores, scale, means.lines_mut()));
+            let by_query = room.lefts[0].pack_both(products, d_scores.view(), of_d_scores);
+            let key_rows = blocks[block].keys.rows(in_block.clone());
+            products.accumulate(by_query, key_rows, d_queries.view_mut(), keys.start > seen.start);
+            of_scores.pack(products, scores.view());
+            turn.add_to(block, &blocks[block].gradients, |gradients| {
+                let [mut d_keys, mut d_values] = self.shaped(gradients, in_block.end);
+                products.multiply_add(
+                    of_scores.transposed(),
+                    room.d_results.all(),
+                    d_values.rows_mut(in_block.clone()),
+                );
+                products.multiply_add(
+                    of_d_scores.transposed(),
+                    room.queries.all(),
+                    d_keys.rows_mut(in_block),
+                );
+            });
+        }
+        dispatch!(model.path(), rope::turn(&model.rope, tile.positions.start, d_queries.view_mut(), -1.0));
+        d_heads.write(model, Part::Query, *head, tile, d_queries.view());
+    }
+}
+
+/// Turns scores into weights that are not yet divided by their total.
 #[inline(always)]
-fn causal_softmax<V: Vector>(mut scores: ViewMut, scale: f32, softmaxes: &mut [Softmax], first_keys: &[u32]) {
+fn causal_softmax<V: Vector>(mut scores: ViewMut, scale: f32, softmaxes: &mut [Softmax], queries: &Queries) {
     let first_seen = scores.width() - scores.height() + 1;
     for (row, softmax) in softmaxes.iter_mut().enumerate() {
-        let (end, masked) = (first_seen + row, first_keys.get(row).map_or(0, |&key| key as usize));
+        let (end, masked) = (first_seen + row, queries.first_keys[row] as usize - queries.keys.start);
         // The keys that are seen move to the front and back again, so that the masked ones touch no bit.
         if masked > 0 {
             scores.row_mut(row).copy_within(masked..end, 0);
@@ -219,39 +407,57 @@ fn normalise<V: Vector>(mut results: ViewMut, softmaxes: &[Softmax]) {
     }
 }
 
-/// Turns `scores` into probabilities, and the probabilities' gradient into the scores'.
+/// Turns the scores of the keys from `first_key` on into probabilities, and adds their part to `means`.
+/// FlashAttention takes those means from the rounded results, and its rows then fail to add up to zero.
 #[inline(always)]
-fn causal_softmax_backward<V: Vector>(
-    mut scores: ViewMut,
-    mut d_scores: ViewMut,
+fn to_probabilities<V: Vector>(
+    [mut scores, mut d_scores]: [ViewMut; 2],
     scale: f32,
     softmaxes: &[Softmax],
-    first_keys: &[u32],
+    (queries, first_key): (&Queries, usize),
+    means: &mut [[f32; LANES]],
 ) {
-    let (first_seen, zero) = (scores.width() - scores.height() + 1, V::splat(0.0));
-    // With these values, masked keys stay finite and add nothing to a row's mean.
-    for (row, &masked) in first_keys.iter().enumerate() {
-        scores.row_mut(row)[..masked as usize].fill(softmaxes[row].largest);
-        d_scores.row_mut(row)[..masked as usize].fill(0.0);
-    }
-    for (row, softmax) in softmaxes.iter().enumerate() {
-        let (lines, d_lines) = (scores.row_lines_mut(row), d_scores.row_lines_mut(row));
-        let (mut seen, mut mean) = (first_seen + row, zero);
-        for (line, d_line) in lines.iter_mut().zip(&*d_lines) {
-            let weight = ((V::load(line) - V::splat(softmax.largest)) * V::splat(scale * LOG2_E)).exp2();
-            let probability = (weight * V::splat(softmax.per_total)).first_or(seen, zero);
-            mean = probability.mul_add(V::load(d_line).first_or(seen, zero), mean);
-            probability.store(line);
-            seen = seen.saturating_sub(LANES);
+    let (scale, zero, width) = (V::splat(scale * LOG2_E), V::splat(0.0), scores.width());
+    for (row, (softmax, mean_line)) in softmaxes.iter().zip(means).enumerate() {
+        let [masked, seen] = [queries.first_keys[row] as usize, queries.tile.positions.start + row + 1]
+            .map(|key| key.saturating_sub(first_key).min(width));
+        // With these values, masked keys stay finite and add nothing to the mean.
+        if masked > 0 {
+            scores.row_mut(row)[..masked].fill(softmax.largest);
+            d_scores.row_mut(row)[..masked].fill(0.0);
         }
-        // FlashAttention takes this mean from the rounded result, and its rows then fail to add up to zero.
-        let mean = V::splat(mean.sum());
-        for (line, d_line) in lines.iter().zip(d_lines) {
+        let (largest, per_total, mut mean) =
+            (V::splat(softmax.largest), V::splat(softmax.per_total), V::load(mean_line));
+        let lines = scores.row_lines_mut(row).iter_mut().zip(d_scores.row_lines_mut(row));
+        for (index, (line, d_line)) in lines.enumerate() {
+            let (mut probability, mut d) =
+                (((V::load(line) - largest) * scale).exp2() * per_total, V::load(d_line));
+            if index >= seen / LANES {
+                let count = seen.saturating_sub(index * LANES);
+                (probability, d) = (probability.first_or(count, zero), d.first_or(count, zero));
+            }
+            mean = probability.mul_add(d, mean);
+            probability.store(line);
+        }
+        mean.store(mean_line);
+        if masked > 0 {
+            scores.row_mut(row)[..masked].fill(0.0);
+        }
+    }
+}
+
+/// Turns the gradient of the probabilities into that of the scores.
+#[inline(always)]
+fn softmax_backward<V: Vector>(
+    probabilities: &mut ViewMut,
+    d_scores: &mut ViewMut,
+    scale: f32,
+    means: &[[f32; LANES]],
+) {
+    for (row, mean) in means.iter().enumerate() {
+        let mean = V::splat(V::load(mean).sum());
+        for (line, d_line) in probabilities.row_lines_mut(row).iter().zip(d_scores.row_lines_mut(row)) {
             (V::load(line) * (V::load(d_line) - mean) * V::splat(scale)).store(d_line);
         }
-    }
-    for (row, &masked) in first_keys.iter().enumerate() {
-        scores.row_mut(row)[..masked as usize].fill(0.0);
-        d_scores.row_mut(row)[..masked as usize].fill(0.0);
     }
 }

@@ -1,69 +1,97 @@
 //! A SwiGLU expert: `down(silu(gate(x)) * up(x))`.
 //!
-//! The inner activations would outweigh everything else that a step keeps, so they never leave the
-//! cache: they exist for one tile of rows and one chunk of the width at a time, and the backward pass recomputes
-//! them.
+//! The inner activations would outweigh everything else that a step keeps, so they exist for one tile of rows at a time,
+//! and the backward pass recomputes them. Threads share the tiles, and within a tile first the chunks of the width and
+//! then the columns of the result.
 
 use std::ops::Range;
 
+use parking_lot::Mutex;
 use trimtab_model::{UnitGradient, preemption_point};
-use trimtab_numerics::{LANES, Left, LeftView, Matrix, Right, SPAN, Vector, View, ViewMut, dispatch, tiles};
+use trimtab_numerics::{
+    LANES, Left, LeftView, Matrix, SPAN, Vector, View, ViewMut, dispatch, share, share_in_turns, tiles,
+    with_room,
+};
 
-use super::linear::{Place, Run, TILE_ROWS, add_weight_gradient};
+use super::linear::{Place, TILE_ROWS};
+use super::tile::{Tile, by_columns};
+use super::token_sums::{Columns, MatrixSum};
 use crate::model::Model;
 use crate::weights::ExpertWeights;
 
 /// Part of the numerics: an input's gradient adds one chunk of the gate, then one of `up`, and so on.
 const CHUNK_WIDTH: usize = SPAN;
 
+/// The factors of the weights' gradients, for all rows.
 #[derive(Default)]
 pub(crate) struct Scratch {
+    inputs: Columns,
+    d_outputs: Columns,
+    /// For each chunk, the gradients of its gate and up values, and its inner values.
+    chunks: Vec<[Columns; 3]>,
+}
+
+#[derive(Default)]
+struct TileRoom {
     inputs: Left,
     d_outputs: Left,
-    tile: Left,
-    /// Gate, up and inner values of one tile, or their gradients.
-    activations: [Matrix; 3],
-    /// For the weights' gradients, these hold all of the rows: inputs, outputs, and each chunk's activations.
-    input_columns: Right,
-    d_output_columns: Right,
-    chunk_columns: Vec<[Right; 3]>,
-    d_weight: Matrix,
-    /// For each row of a tile, lanes that add up to its gate's gradient.
+    /// For each chunk, its inner values, or the gradients of its gate and up values.
+    chunks: Vec<[Left; 2]>,
+    /// For each row, lanes that add up to its gate's gradient.
     d_gates: Matrix,
+}
+
+/// Gate, up and inner values of one chunk of one tile, or their gradients.
+type Activations = [Matrix; 3];
+
+impl ExpertWeights {
+    fn chunks(&self) -> impl Iterator<Item = Range<usize>> + use<> {
+        tiles(self.width, CHUNK_WIDTH)
+    }
+
+    /// Gives each chunk one of `rooms`.
+    fn chunks_with<'a, Room: Default>(
+        &self,
+        rooms: &'a mut Vec<Room>,
+    ) -> impl Iterator<Item = (Range<usize>, &'a mut Room)> {
+        rooms.resize_with(self.width.div_ceil(CHUNK_WIDTH).max(rooms.len()), Room::default);
+        self.chunks().zip(rooms)
+    }
 }
 
 /// Where an expert's tensors lie among a unit's gradients.
 pub(crate) struct ExpertPlace<'a, 'b> {
-    pub gradient: &'a mut UnitGradient<'b>,
+    pub gradient: &'a UnitGradient<'b>,
     pub vector: usize,
     pub offset: usize,
 }
 
 impl Model {
     /// Runs an expert on any number of rows.
-    pub fn expert_forward(
-        &self,
-        weights: &ExpertWeights,
-        inputs: &[f32],
-        outputs: &mut [f32],
-        scratch: &mut Scratch,
-    ) {
+    pub fn expert_forward(&self, weights: &ExpertWeights, inputs: &[f32], outputs: &mut [f32]) {
         assert_eq!(inputs.len(), outputs.len());
         let (products, hidden) = (self.products, self.config.hidden);
-        for (inputs, outputs) in inputs.chunks(TILE_ROWS * hidden).zip(outputs.chunks_mut(TILE_ROWS * hidden))
-        {
-            let inputs = scratch.inputs.pack(products, View::new(inputs, hidden));
-            let mut result = ViewMut::new(outputs, hidden);
-            for chunk in tiles(weights.width, CHUNK_WIDTH) {
-                let [gate, up, _] = &mut scratch.activations;
-                let [mut gate, mut up] = [gate, up].map(|matrix| matrix.shaped(result.height(), chunk.len()));
-                self.gate_and_up(weights, inputs, &chunk, [&mut gate, &mut up]);
-                dispatch!(self.path(), activate(gate.lines_mut(), up.lines_mut()));
-                let (inner, down) =
-                    (scratch.tile.pack(products, gate.view()), weights.down.forward.rows(chunk.clone()));
-                products.accumulate(inner, down, result.view_mut(), chunk.start > 0);
-            }
-        }
+        let tiles = inputs.chunks(TILE_ROWS * hidden).zip(outputs.chunks_mut(TILE_ROWS * hidden));
+        share(3 * inputs.len() * weights.width, tiles, |(inputs, outputs)| {
+            with_room(|room: &mut TileRoom| {
+                let (height, macs) = (inputs.len() / hidden, 2 * inputs.len() * weights.width);
+                let inputs = room.inputs.pack(products, View::new(inputs, hidden));
+                share(macs, weights.chunks_with(&mut room.chunks), |(chunk, [inner, _])| {
+                    with_room(|[gate, up, _]: &mut Activations| {
+                        let [mut gate, mut up] = [gate, up].map(|matrix| matrix.shaped(height, chunk.len()));
+                        self.gate_and_up(weights, inputs, &chunk, [&mut gate, &mut up]);
+                        dispatch!(self.path(), activate(gate.lines_mut(), up.lines_mut()));
+                        inner.pack(products, gate.view());
+                    });
+                });
+                by_columns(ViewMut::new(outputs, hidden), weights.width, &|columns, mut block| {
+                    for (chunk, [inner, _]) in weights.chunks().zip(&room.chunks) {
+                        let down = weights.down.forward.part(chunk.clone(), columns.clone());
+                        products.accumulate(inner.all(), down, block.view_mut(), chunk.start > 0);
+                    }
+                });
+            });
+        });
     }
 
     /// As [`trimtab_model::Engine::expert_backward`]. The gates scale the inner activations rather than the outputs,
@@ -81,87 +109,83 @@ impl Model {
         if inputs.is_empty() {
             return;
         }
-        let (products, hidden, height) = (self.products, self.config.hidden, gates_r.len());
-        let chunks = || tiles(weights.width, CHUNK_WIDTH);
-        scratch.input_columns.reshape(products, height, hidden);
-        scratch.d_output_columns.reshape(products, height, hidden);
-        scratch
-            .chunk_columns
-            .resize_with(chunks().count().max(scratch.chunk_columns.len()), Default::default);
-        for (chunk, columns) in chunks().zip(&mut scratch.chunk_columns) {
-            columns.iter_mut().for_each(|columns| columns.reshape(products, height, chunk.len()));
+        let (hidden, height) = (self.config.hidden, gates_r.len());
+        scratch.inputs.for_inputs(self, [1, height], hidden);
+        scratch.d_outputs.for_gradients(self, [1, height], hidden);
+        for (chunk, [d_gate, d_up, inner]) in weights.chunks_with(&mut scratch.chunks) {
+            d_gate.for_gradients(self, [1, height], chunk.len());
+            d_up.for_gradients(self, [1, height], chunk.len());
+            inner.for_inputs(self, [1, height], chunk.len());
         }
-        for rows in tiles(height, TILE_ROWS) {
-            let (values, gates_r) = (rows.start * hidden..rows.end * hidden, &mut gates_r[rows.clone()]);
-            let (inputs, d_rows) = (View::new(&inputs[values.clone()], hidden), &mut d_rows[values]);
-            scratch.inputs.pack_beside(products, inputs, &mut scratch.input_columns, rows.start);
-            scratch.d_outputs.pack_beside(
-                products,
-                View::new(d_rows, hidden),
-                &mut scratch.d_output_columns,
-                rows.start,
-            );
-            scratch.d_gates.zeroed(rows.len(), LANES);
-            for chunk in chunks() {
-                self.chunk_backward(
-                    weights,
-                    &chunk,
-                    rows.start,
-                    gates_r,
-                    ViewMut::new(d_rows, hidden),
-                    scratch,
-                );
-            }
-            dispatch!(self.path(), sum_lanes(scratch.d_gates.shaped(rows.len(), LANES).lines_mut(), gates_r));
-        }
-        let mut add = |factors, start: usize, stride| {
-            let place = Place { vector, offset: offset + start, stride };
-            add_weight_gradient(products, factors, (Run::ONLY, &mut scratch.d_weight), place, gradient);
-        };
-        for (chunk, [d_gate, d_up, inner]) in chunks().zip(&scratch.chunk_columns) {
-            add([d_gate, &scratch.input_columns], chunk.start * hidden, hidden);
-            add([d_up, &scratch.input_columns], (weights.width + chunk.start) * hidden, hidden);
-            add([&scratch.d_output_columns, inner], 2 * weights.width * hidden + chunk.start, weights.width);
-        }
+        let rows = inputs.chunks(TILE_ROWS * hidden).zip(d_rows.chunks_mut(TILE_ROWS * hidden));
+        let tiles = tiles(height, TILE_ROWS).zip(rows).zip(gates_r.chunks_mut(TILE_ROWS));
+        share(5 * inputs.len() * weights.width, tiles, |((positions, rows), gates_r)| {
+            let tile = &Tile { sequence: 0, positions };
+            with_room(|room| self.expert_tile_backward(weights, tile, rows, gates_r, scratch, room));
+        });
+        let sums = weights.chunks().zip(&scratch.chunks).flat_map(|(chunk, [d_gate, d_up, inner])| {
+            [
+                (d_gate, &scratch.inputs, chunk.start * hidden, hidden),
+                (d_up, &scratch.inputs, (weights.width + chunk.start) * hidden, hidden),
+                (&scratch.d_outputs, inner, 2 * weights.width * hidden + chunk.start, weights.width),
+            ]
+        });
+        let sums = sums.map(|(d_outputs, inputs, start, stride)| MatrixSum {
+            d_outputs,
+            inputs,
+            place: Place { vector, offset: offset + start, stride },
+        });
+        self.add_matrix_sums(&Vec::from_iter(sums), height, gradient);
     }
 
-    /// For the tile that starts at `first_row`, adds one chunk's part to `d_inputs` and
-    /// `scratch.d_gates`, and packs its rows of `scratch.chunk_columns`.
-    fn chunk_backward(
+    /// Turns one tile's `d_rows` and `gates_r` into their gradients, and packs its rows of `columns`.
+    fn expert_tile_backward(
         &self,
         weights: &ExpertWeights,
-        chunk: &Range<usize>,
-        first_row: usize,
-        gates_r: &[f32],
-        mut d_inputs: ViewMut,
-        scratch: &mut Scratch,
+        tile: &Tile,
+        (inputs, d_rows): (&[f32], &mut [f32]),
+        gates_r: &mut [f32],
+        columns: &Scratch,
+        room: &mut TileRoom,
     ) {
-        let (products, height) = (self.products, gates_r.len());
-        let [mut gate, mut up, mut inner] =
-            scratch.activations.each_mut().map(|matrix| matrix.shaped(height, chunk.len()));
-        self.gate_and_up(weights, scratch.inputs.all(), chunk, [&mut gate, &mut up]);
-        products.multiply(
-            scratch.d_outputs.all(),
-            weights.down.backward.columns(chunk.clone()),
-            inner.view_mut(),
-        );
-        let mut d_gates = scratch.d_gates.shaped(height, LANES);
-        dispatch!(
-            self.path(),
-            activate_backward([&mut gate, &mut up, &mut inner], gates_r, d_gates.lines_mut())
-        );
-
-        let [gate_columns, up_columns, inner_columns] = &mut scratch.chunk_columns[chunk.start / CHUNK_WIDTH];
-        inner_columns.pack_rows(products, first_row, inner.view());
-        let d_gate = scratch.tile.pack_beside(products, gate.view(), gate_columns, first_row);
-        products.accumulate(
-            d_gate,
-            weights.gate.backward.rows(chunk.clone()),
-            d_inputs.view_mut(),
-            chunk.start > 0,
-        );
-        let d_up = scratch.tile.pack_beside(products, up.view(), up_columns, first_row);
-        products.multiply_add(d_up, weights.up.backward.rows(chunk.clone()), d_inputs);
+        let (products, macs) = (self.backward, 3 * inputs.len() * weights.width);
+        let (inputs, d_rows) =
+            (View::new(inputs, self.config.hidden), ViewMut::new(d_rows, self.config.hidden));
+        columns.inputs.pack(self, tile, inputs);
+        let inputs = room.inputs.pack(self.products, inputs);
+        columns.d_outputs.pack(self, tile, d_rows.view());
+        let d_outputs = room.d_outputs.pack(products, d_rows.view());
+        let d_gates = Mutex::new(room.d_gates.zeroed(tile.height(), LANES));
+        let chunks = weights.chunks_with(&mut room.chunks).zip(&columns.chunks);
+        share_in_turns(macs, chunks, |((chunk, [d_gate, d_up]), columns), turn| {
+            with_room(|activations: &mut Activations| {
+                let mut activations = activations.each_mut().map(|it| it.shaped(tile.height(), chunk.len()));
+                let [gate, up, inner] = &mut activations;
+                self.gate_and_up(weights, inputs, &chunk, [gate, up]);
+                products.multiply(d_outputs, weights.down.backward.columns(chunk), inner.view_mut());
+                turn.add_to(0, &d_gates, |d_gates| {
+                    dispatch!(
+                        self.path(),
+                        activate_backward([gate, up, inner], gates_r, d_gates.lines_mut())
+                    );
+                });
+                d_gate.pack(products, gate.view());
+                d_up.pack(products, up.view());
+                columns
+                    .iter()
+                    .zip(&activations)
+                    .for_each(|(columns, rows)| columns.pack(self, tile, rows.view()));
+            });
+        });
+        dispatch!(self.path(), sum_lanes(d_gates.into_inner().lines_mut(), gates_r));
+        by_columns(d_rows, 2 * weights.width, &|columns, mut block| {
+            for (chunk, [d_gate, d_up]) in weights.chunks().zip(&room.chunks) {
+                let [gate, up] =
+                    [&weights.gate, &weights.up].map(|it| it.backward.part(chunk.clone(), columns.clone()));
+                products.accumulate(d_gate.all(), gate, block.view_mut(), chunk.start > 0);
+                products.multiply_add(d_up.all(), up, block.view_mut());
+            }
+        });
     }
 
     fn gate_and_up(

@@ -2,8 +2,11 @@
 
 use std::ops::Range;
 
+use parking_lot::RwLock;
 use trimtab_numerics::{Matrix, SavedMatrix, View, ViewMut, tiles};
 
+use super::linear::TILE_ROWS;
+use super::tile::Tile;
 use crate::model::Model;
 
 /// What each head has for each token.
@@ -17,7 +20,7 @@ pub(super) enum Part {
 
 impl Part {
     /// Its number of heads, and their width.
-    fn shape(self, Model { config, .. }: &Model) -> (usize, usize) {
+    pub fn shape(self, Model { config, .. }: &Model) -> (usize, usize) {
         match self {
             Self::Query => (config.heads, config.head_dim()),
             Self::Key => (config.kv_heads(), config.head_dim()),
@@ -27,55 +30,59 @@ impl Part {
     }
 }
 
-/// One sequence's activations or their gradients. Each part is `[head, position, width]`.
+/// A token chunk's activations or their gradients. Each part of each tile is `[head, position, width]`, and is
+/// allocated by the first thread that writes to it.
 #[derive(Default)]
-pub(super) struct Heads([SavedMatrix; 4]);
+pub(super) struct Heads(Vec<[RwLock<SavedMatrix>; 4]>);
 
 impl Heads {
-    pub fn reshape(&mut self, model: &Model) {
-        for part in [Part::Query, Part::Key, Part::Value, Part::Result] {
-            let (heads, width) = part.shape(model);
-            self.0[part as usize].reshape(model.precision, heads * model.config.seq_len, width);
+    pub fn reshape(&mut self, model: &Model, tokens: usize) {
+        self.0.resize_with(model.tiles_of(tokens).count(), Default::default);
+    }
+
+    /// The matrix that holds some positions of one tile, the rows that it has for each head, and the first position's.
+    fn place(&self, model: &Model, part: Part, tile: &Tile) -> (&RwLock<SavedMatrix>, usize, usize) {
+        let (seq_len, index) = (model.config.seq_len, tile.positions.start / TILE_ROWS);
+        let (height, first) = (TILE_ROWS.min(seq_len - index * TILE_ROWS), tile.positions.start % TILE_ROWS);
+        assert!(first + tile.height() <= height);
+        (&self.0[tile.sequence * seq_len.div_ceil(TILE_ROWS) + index][part as usize], height, first)
+    }
+
+    /// The columns of `rows` are the heads from `first_head` on.
+    pub fn write(&self, model: &Model, part: Part, first_head: usize, tile: &Tile, rows: View) {
+        let ((heads, width), (saved, height, first)) = (part.shape(model), self.place(model, part, tile));
+        let mut saved = saved.write();
+        saved.reshape(model.precision, heads * height, width);
+        for (head, columns) in (first_head..).zip(tiles(rows.width(), width)) {
+            saved.write(model.path(), head * height + first, rows.columns(columns));
         }
     }
 
-    /// Writes `rows` from `position` on. Their columns are the heads from `first_head` on.
-    pub fn write(&mut self, model: &Model, part: Part, first_head: usize, position: usize, rows: View) {
+    /// The inverse of [`Self::write`].
+    pub fn read_into(&self, model: &Model, part: Part, first_head: usize, tile: &Tile, mut rows: ViewMut) {
+        let (saved, height, first) = self.place(model, part, tile);
+        let saved = saved.read();
         for (head, columns) in (first_head..).zip(tiles(rows.width(), part.shape(model).1)) {
-            self.0[part as usize].write(
-                model.path(),
-                head * model.config.seq_len + position,
-                rows.columns(columns),
-            );
+            saved.read(model.path(), head * height + first, rows.columns_mut(columns));
         }
     }
 
-    /// Reads some positions of some heads into `room`.
+    /// Reads some heads into `room`.
     pub fn read<'a>(
         &self,
         model: &Model,
         part: Part,
         heads: Range<usize>,
-        positions: Range<usize>,
+        tile: &Tile,
         room: &'a mut Matrix,
     ) -> ViewMut<'a> {
-        let (_, width) = part.shape(model);
-        let mut rows = room.shaped(positions.len(), heads.len() * width);
-        for (head, columns) in heads.zip(tiles(rows.width(), width)) {
-            let first = head * model.config.seq_len + positions.start;
-            self.0[part as usize].read(model.path(), first, rows.columns_mut(columns));
-        }
+        let mut rows = room.shaped(tile.height(), heads.len() * part.shape(model).1);
+        self.read_into(model, part, heads.start, tile, rows.view_mut());
         rows
     }
 
     /// The same for all heads.
-    pub fn read_all<'a>(
-        &self,
-        model: &Model,
-        part: Part,
-        positions: Range<usize>,
-        room: &'a mut Matrix,
-    ) -> ViewMut<'a> {
-        self.read(model, part, 0..part.shape(model).0, positions, room)
+    pub fn read_all<'a>(&self, model: &Model, part: Part, tile: &Tile, room: &'a mut Matrix) -> ViewMut<'a> {
+        self.read(model, part, 0..part.shape(model).0, tile, room)
     }
 }

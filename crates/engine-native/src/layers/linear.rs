@@ -1,9 +1,7 @@
 //! What the layers' products with weights have in common: their tiles, and how a weight's gradient is made.
 
 use trimtab_model::{UnitGradient, preemption_point};
-use trimtab_numerics::{Left, Matrix, Products, Right, SPAN, View, ViewMut, tiles};
-
-use crate::weights::Linear;
+use trimtab_numerics::{Matrix, Products, Right, SPAN, tiles};
 
 /// Tokens that go through a layer's products together, so that what lies between products stays in the cache. A
 /// weight's gradient sums over tokens, so its factors can only be packed in whole spans of them.
@@ -20,7 +18,7 @@ pub(super) struct Place {
 }
 
 /// Which of a unit's runs of tokens is at hand, since a unit may add to each parameter only once.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) struct Run {
     pub first: bool,
     pub last: bool,
@@ -43,7 +41,7 @@ pub(super) fn add_weight_gradient(
     place: Place,
     gradient: &UnitGradient,
 ) {
-    let (height, width, only) = (d_outputs.width(), inputs.width(), run.first && run.last);
+    let (height, width, only) = (d_outputs.width(), inputs.width(), run == Run::ONLY);
     let band_rows = (BAND_VALUES / width).max(1).next_multiple_of(2 * Right::PANEL);
     let mut sum = sum.shaped(if only { band_rows.min(height) } else { height }, width);
     for band in tiles(height, band_rows) {
@@ -58,39 +56,5 @@ pub(super) fn add_weight_gradient(
         if run.last {
             gradient.add(place.vector, place.offset + band.start * place.stride, place.stride, sum.view());
         }
-    }
-}
-
-/// Room to pack the factors of one product after another.
-#[derive(Default)]
-pub(super) struct Factors {
-    left: Left,
-    inputs: Right,
-    d_outputs: Right,
-}
-
-impl Linear {
-    /// The forward pass of one tile.
-    pub(super) fn apply(&self, products: Products, inputs: View, outputs: ViewMut, factors: &mut Factors) {
-        products.multiply(factors.left.pack(products, inputs), self.forward.all(), outputs);
-    }
-
-    /// The backward pass of one tile. It writes `d_inputs`, and adds to `d_weight`.
-    pub(super) fn back(
-        &self,
-        products: Products,
-        inputs: View,
-        d_outputs: View,
-        d_inputs: ViewMut,
-        d_weight: ViewMut,
-        factors: &mut Factors,
-    ) {
-        let d_outputs = factors.left.pack_both(products, d_outputs, &mut factors.d_outputs);
-        products.multiply(d_outputs, self.backward.all(), d_inputs);
-        products.multiply_add(
-            factors.d_outputs.transposed(),
-            factors.inputs.pack(products, inputs),
-            d_weight,
-        );
     }
 }

@@ -16,63 +16,70 @@ mod qkv;
 mod rope;
 mod router;
 mod softmax;
+mod tile;
+mod token_sums;
 
-use std::cell::RefCell;
-
-pub(crate) use attention::SavedAttention;
+use attention_head::SavedAttention;
 pub(crate) use expert::ExpertPlace;
 pub(crate) use head::HeadMatrix;
-use linear::Run;
 pub(crate) use rope::Rope;
 pub(crate) use router::Choices;
+use router::RouterBackward;
+use token_sums::{LEAD_TILES, VectorSum};
 use trimtab_model::{MoeGradient, PassOptions, UnitGradient};
-use trimtab_numerics::{Matrix, SavedMatrix, View, ViewMut, add_scaled, dispatch};
+use trimtab_numerics::{
+    MACS_PER_VALUE, Matrix, SavedMatrix, View, ViewMut, add_scaled, dispatch, share, share_in_turns,
+    with_chunk_room, with_room,
+};
 
 use crate::model::Model;
-use crate::weights::LayerWeights;
+use crate::weights::{LayerWeights, Norm};
 
-/// One thread's working memory. No result depends on what an earlier call left in it.
+/// One thread's working memory for the engine's calls.
 #[derive(Default)]
 pub(crate) struct Scratch {
-    attention: attention::Scratch,
-    /// For a sequence whose attention is not kept.
-    unsaved: SavedAttention,
     pub expert: expert::Scratch,
     pub head: head::Scratch,
     pub router: router::Scratch,
-    /// A layer's saved hidden states.
-    restored: Matrix,
-    normed: Matrix,
-    d_normed: Matrix,
-    shared_rows: Matrix,
-    d_norm_weight: Matrix,
 }
 
-/// Lends `work` a scratch of the calling thread. A task that preempts another gets a second one.
 pub(crate) fn with_scratch<R>(work: impl FnOnce(&mut Scratch) -> R) -> R {
-    thread_local!(static UNUSED: RefCell<Vec<Scratch>> = const { RefCell::new(Vec::new()) });
-    let mut scratch = UNUSED.with_borrow_mut(Vec::pop).unwrap_or_default();
-    let result = work(&mut scratch);
-    UNUSED.with_borrow_mut(|unused| unused.push(scratch));
-    result
+    with_room(work)
 }
+
+/// For the backward pass of a token chunk.
+#[derive(Default)]
+struct ChunkRoom {
+    attention: attention::ChunkRoom,
+    shared: expert::Scratch,
+    normed: Matrix,
+    d_shared: Matrix,
+}
+
+/// Two tiles of hidden states.
+#[derive(Default)]
+struct TileRoom([Matrix; 2]);
 
 /// What the backward pass of one layer needs of one token chunk.
 pub(crate) enum SavedLayer {
     /// In an evaluation.
     Nothing,
-    /// The exact input, from which the rest is recomputed.
-    Input(Vec<f32>),
+    /// The exact input of each tile, from which the rest is recomputed.
+    Input(Vec<Vec<f32>>),
     Activations(Activations),
 }
 
 /// They take most of a host's memory, and so limit the microbatches in flight. All are rounded to bfloat16.
 pub(crate) struct Activations {
-    input_td: SavedMatrix,
-    /// By sequence.
-    attention: Vec<SavedAttention>,
-    /// The hidden states after attention.
-    middle_td: SavedMatrix,
+    tiles: Vec<SavedTile>,
+    attention: SavedAttention,
+}
+
+/// One tile's hidden states before and after attention.
+#[derive(Default)]
+struct SavedTile {
+    input: SavedMatrix,
+    middle: SavedMatrix,
 }
 
 impl Model {
@@ -84,39 +91,41 @@ impl Model {
         hidden_td: &mut [f32],
         normed_td: &mut [f32],
         options: PassOptions,
-        scratch: &mut Scratch,
     ) -> SavedLayer {
-        let saved = if options.training && !options.recompute {
-            SavedLayer::Activations(self.attend_and_save(weights, document_starts_t, hidden_td, scratch))
-        } else {
-            let saved =
-                if options.training { SavedLayer::Input(hidden_td.to_vec()) } else { SavedLayer::Nothing };
-            for (starts, sequence) in document_starts_t
-                .chunks(self.config.seq_len)
-                .zip(hidden_td.chunks_exact_mut(self.sequence_values()))
-            {
-                self.attention_forward(
-                    weights,
-                    starts,
-                    sequence,
-                    &mut scratch.unsaved,
-                    &mut scratch.attention,
-                );
-            }
-            saved
-        };
-        let normed = ViewMut::new(normed_td, self.config.hidden);
-        dispatch!(self.path(), norm::forward(&weights.expert_norm, hidden_td, normed));
-        if let Some(shared) = &weights.shared {
-            let outputs_td = scratch.shared_rows.flat(hidden_td.len());
-            self.expert_forward(shared, normed_td, outputs_td, &mut scratch.expert);
-            dispatch!(self.path(), add_scaled(hidden_td, self.config.residual_multiplier as f32, outputs_td));
+        let (tokens, keeps) = (document_starts_t.len(), options.training && !options.recompute);
+        let mut tiles = Vec::from_iter(self.by_tile(hidden_td));
+        let attention = self.attention_forward(weights, document_starts_t, &tiles);
+        let mut saved = Vec::from_iter(tiles.iter().map(|_| (Vec::new(), SavedTile::default())));
+        let tiles = tiles.iter_mut().zip(self.by_tile(normed_td)).zip(&mut saved);
+        share(
+            self.projection_macs(tokens),
+            tiles,
+            |(((tile, hidden_td), (_, normed_td)), (input, saved))| {
+                if options.training && options.recompute {
+                    *input = hidden_td.to_vec();
+                }
+                self.add_attention(weights, &attention.heads, tile, hidden_td, keeps.then_some(saved));
+                let normed = ViewMut::new(normed_td, self.config.hidden);
+                dispatch!(self.path(), norm::forward(&weights.expert_norm, hidden_td, normed));
+                if let Some(shared) = &weights.shared {
+                    with_room(|TileRoom([outputs, _])| {
+                        let (outputs_td, factor) =
+                            (outputs.flat(hidden_td.len()), self.config.residual_multiplier as f32);
+                        self.expert_forward(shared, normed_td, outputs_td);
+                        dispatch!(self.path(), add_scaled(hidden_td, factor, outputs_td));
+                    });
+                }
+            },
+        );
+        let (inputs, tiles) = saved.into_iter().unzip();
+        match options.training {
+            true if keeps => SavedLayer::Activations(Activations { tiles, attention }),
+            true => SavedLayer::Input(inputs),
+            false => SavedLayer::Nothing,
         }
-        saved
     }
 
     /// Takes `d_hidden_td` back through the router, the shared experts and attention. A dense layer has nothing `routed`.
-    #[allow(clippy::too_many_arguments)]
     pub fn layer_backward(
         &self,
         weights: &LayerWeights,
@@ -124,98 +133,114 @@ impl Model {
         saved: SavedLayer,
         routed: Option<(&Choices, MoeGradient)>,
         d_hidden_td: &mut [f32],
-        gradient: &mut UnitGradient,
-        scratch: &mut Scratch,
+        gradient: &UnitGradient,
     ) {
-        let (hidden, offsets) = (self.config.hidden, weights.offsets);
-        let saved = match saved {
+        let Activations { tiles, attention } = match saved {
             SavedLayer::Activations(activations) => activations,
-            SavedLayer::Input(mut input_td) => {
-                self.attend_and_save(weights, document_starts_t, &mut input_td, scratch)
-            }
+            SavedLayer::Input(inputs) => self.recompute(weights, document_starts_t, inputs),
             SavedLayer::Nothing => unreachable!("an evaluation has no backward pass"),
         };
-        let (values, attention) = (d_hidden_td.len(), saved.attention);
-        let middle_td = scratch.restored.flat(values);
-        saved.middle_td.read(self.path(), 0, ViewMut::new(middle_td, hidden));
-        let (normed_td, d_normed_td) = (scratch.normed.flat(values), scratch.d_normed.flat(values));
-        dispatch!(
-            self.path(),
-            norm::forward(&weights.expert_norm, middle_td, ViewMut::new(normed_td, hidden))
-        );
-        if let Some((choices, moe)) = routed {
-            let d_router =
-                self.router_backward(weights, normed_td, choices, moe, d_normed_td, &mut scratch.router);
-            gradient.add(offsets.stage, offsets.router, hidden, d_router.view());
-            if let Some(offset) =
-                offsets.router_input.filter(|_| self.config.router_projection || moe.bias_e.is_some())
-            {
-                let mut sums = moe
-                    .bias_e
-                    .map_or(Vec::new(), |bias_e| self.logit_offset_sums(bias_e, &choices.scores_tk));
-                let start = offset - sums.len();
-                sums.extend(self.router_input_sum(normed_td));
-                gradient.add(offsets.stage, start, sums.len(), View::new(&sums, sums.len()));
-            }
-        } else {
-            d_normed_td.fill(0.0);
-        }
-        if let Some(shared) = &weights.shared {
-            let (d_rows_td, gates_t) = (
-                scratch.shared_rows.flat(values),
-                &mut vec![self.config.residual_multiplier as f32; values / hidden],
-            );
-            d_rows_td.copy_from_slice(d_hidden_td);
-            let place = ExpertPlace { gradient, vector: offsets.stage, offset: offsets.shared };
-            self.expert_backward(shared, normed_td, d_rows_td, gates_t, place, &mut scratch.expert);
-            dispatch!(self.path(), add_scaled(d_normed_td, 1.0, d_rows_td));
-        }
-        let (mut d_weight, d_normed) =
-            (scratch.d_norm_weight.zeroed(1, hidden), View::new(d_normed_td, hidden));
-        dispatch!(
-            self.path(),
-            norm::backward(&weights.expert_norm, middle_td, d_normed, d_hidden_td, d_weight.row_mut(0))
-        );
-        gradient.add(offsets.stage, offsets.expert_norm, hidden, d_weight.view());
-        let input_td = scratch.restored.flat(values);
-        saved.input_td.read(self.path(), 0, ViewMut::new(input_td, hidden));
-        let sequences =
-            input_td.chunks(self.sequence_values()).zip(d_hidden_td.chunks_mut(self.sequence_values()));
-        for (index, (saved, (input_td, d_td))) in attention.iter().zip(sequences).enumerate() {
-            let run = Run::new(index, attention.len());
-            self.attention_backward(weights, run, input_td, saved, d_td, gradient, &mut scratch.attention);
-        }
+        with_chunk_room(|room| {
+            self.feed_forward_backward(weights, &tiles, routed, d_hidden_td, gradient, room);
+            self.attention_backward(weights, (&tiles, attention), d_hidden_td, gradient, &mut room.attention);
+        });
     }
 
-    fn attend_and_save(
+    fn recompute(
         &self,
         weights: &LayerWeights,
         document_starts_t: &[u32],
-        hidden_td: &mut [f32],
-        scratch: &mut Scratch,
+        mut inputs: Vec<Vec<f32>>,
     ) -> Activations {
-        let input_td = self.save_rows(hidden_td);
-        let attend = |(starts, sequence)| {
-            let mut saved = SavedAttention::default();
-            self.attention_forward(weights, starts, sequence, &mut saved, &mut scratch.attention);
-            saved
-        };
-        let sequences = document_starts_t
-            .chunks(self.config.seq_len)
-            .zip(hidden_td.chunks_exact_mut(self.sequence_values()));
-        let attention = sequences.map(attend).collect();
-        Activations { input_td, attention, middle_td: self.save_rows(hidden_td) }
+        let tokens = document_starts_t.len();
+        let by_tile = Vec::from_iter(self.tiles_of(tokens).zip(inputs.iter_mut().map(Vec::as_mut_slice)));
+        let attention = self.attention_forward(weights, document_starts_t, &by_tile);
+        let mut tiles = Vec::from_iter(inputs.iter().map(|_| SavedTile::default()));
+        let by_tile = self.tiles_of(tokens).zip(inputs).zip(&mut tiles);
+        share(self.projection_macs(tokens), by_tile, |((tile, mut hidden_td), saved)| {
+            self.add_attention(weights, &attention.heads, &tile, &mut hidden_td, Some(saved));
+        });
+        Activations { tiles, attention }
     }
 
-    fn save_rows(&self, hidden_td: &[f32]) -> SavedMatrix {
-        let (mut saved, rows) = (SavedMatrix::default(), View::new(hidden_td, self.config.hidden));
-        saved.reshape(self.precision, rows.height(), rows.width());
-        saved.write(self.path(), 0, rows);
-        saved
+    /// The half of a layer that follows attention.
+    fn feed_forward_backward(
+        &self,
+        weights: &LayerWeights,
+        saved: &[SavedTile],
+        routed: Option<(&Choices, MoeGradient)>,
+        d_hidden_td: &mut [f32],
+        gradient: &UnitGradient,
+        room: &mut ChunkRoom,
+    ) {
+        let (hidden, offsets, norm, values) =
+            (self.config.hidden, weights.offsets, &weights.expert_norm, d_hidden_td.len());
+        let (normed_td, macs) = (room.normed.flat(values), values * MACS_PER_VALUE);
+        share(macs, self.by_tile(normed_td).zip(saved), |((_, normed_td), saved)| {
+            with_room(|TileRoom([middle, _])| {
+                self.norm_saved(norm, &saved.middle, ViewMut::new(normed_td, hidden), middle);
+            });
+        });
+        let d_shared_td = weights.shared.as_ref().map(|shared| {
+            let d_rows_td = room.d_shared.flat(values);
+            let by_tile = self.by_tile(d_rows_td).zip(self.by_tile(d_hidden_td));
+            share(macs, by_tile, |((_, d_rows), (_, d_hidden))| d_rows.copy_from_slice(d_hidden));
+            let gates_t = &mut vec![self.config.residual_multiplier as f32; values / hidden];
+            let place = ExpertPlace { gradient, vector: offsets.stage, offset: offsets.shared };
+            self.expert_backward(shared, normed_td, d_rows_td, gates_t, place, &mut room.shared);
+            &*d_rows_td
+        });
+        let router = routed.map(|routed| RouterBackward::new(self, weights, normed_td, routed));
+        let d_norm = VectorSum::new(hidden);
+        share_in_turns(macs, self.by_tile(d_hidden_td).zip(saved), |((tile, d_hidden_td), saved), turn| {
+            turn.limit_lead(LEAD_TILES);
+            with_room(|TileRoom(rooms)| {
+                let (tokens, values) = (self.tokens_of(&tile), d_hidden_td.len());
+                let [middle_td, d_normed_td] = rooms.each_mut().map(|room| room.flat(values));
+                match &router {
+                    Some(router) => router.write_d_normed(tokens.clone(), d_normed_td),
+                    None => d_normed_td.fill(0.0),
+                }
+                if let Some(d_shared_td) = d_shared_td {
+                    dispatch!(
+                        self.path(),
+                        add_scaled(d_normed_td, 1.0, &d_shared_td[tokens.start * hidden..][..values])
+                    );
+                }
+                saved.middle.read(self.path(), 0, ViewMut::new(middle_td, hidden));
+                let rows = [middle_td, d_normed_td].map(|it| View::new(it, hidden));
+                norm.tile_backward(self, &tile, rows, ViewMut::new(d_hidden_td, hidden), &d_norm);
+            });
+        });
+        d_norm.finish(offsets.stage, offsets.expert_norm, gradient);
+        if let Some(router) = router {
+            router.add_gradient(gradient);
+        }
     }
 
-    /// The values in one sequence's hidden states.
-    fn sequence_values(&self) -> usize {
-        self.config.seq_len * self.config.hidden
+    /// Writes the norm of a tile's saved hidden states, and returns those.
+    fn norm_saved<'a>(
+        &self,
+        norm: &Norm,
+        saved: &SavedMatrix,
+        normed: ViewMut,
+        room: &'a mut Matrix,
+    ) -> View<'a> {
+        let hidden_td = room.flat(normed.height() * self.config.hidden);
+        saved.read(self.path(), 0, ViewMut::new(hidden_td, self.config.hidden));
+        dispatch!(self.path(), norm::forward(norm, hidden_td, normed));
+        View::new(hidden_td, self.config.hidden)
+    }
+
+    /// Adds a token chunk's `values_td` to its `sums_td`.
+    pub fn add_rows(&self, sums_td: &mut [f32], values_td: &[f32]) {
+        let tile = linear::TILE_ROWS * self.config.hidden;
+        share(
+            sums_td.len() * MACS_PER_VALUE,
+            sums_td.chunks_mut(tile).zip(values_td.chunks(tile)),
+            |(sums, values)| {
+                dispatch!(self.path(), add_scaled(sums, 1.0, values));
+            },
+        );
     }
 }

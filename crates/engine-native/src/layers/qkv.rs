@@ -1,12 +1,13 @@
 //! The queries, keys and values of grouped-query attention: one projection each, with an optional bias and norm, and RoPE.
 
-use std::ops::Range;
+use std::array::from_fn;
 
-use trimtab_model::{UnitGradient, preemption_point};
-use trimtab_numerics::{Left, LeftView, Matrix, Right, View, ViewMut, add_scaled, dispatch};
+use trimtab_numerics::{Left, LeftView, Matrix, ViewMut, add_scaled, dispatch, with_room};
 
+use super::attention::ProjectionsBackward;
 use super::heads::{Heads, Part};
-use super::linear::{Place, Run, add_weight_gradient};
+use super::tile::{Tile, by_columns};
+use super::token_sums::{Columns, MatrixSum, Terms, VectorSum};
 use super::{norm, rope};
 use crate::model::Model;
 use crate::weights::QkvWeights;
@@ -14,20 +15,17 @@ use crate::weights::QkvWeights;
 /// In the order of [`QkvWeights::linears`].
 const PROJECTED: [Part; 3] = [Part::Query, Part::Key, Part::Value];
 
+/// The gradient of each projection's outputs.
+pub(super) type ChunkRoom = [Columns; 3];
+
 #[derive(Default)]
-pub(super) struct Scratch {
+pub(super) struct TileRoom {
     rows: Matrix,
     /// Queries or keys before their norm, and their gradient.
     raw: Matrix,
     d_raw: Matrix,
-    left: Left,
+    d_outputs: [Left; 3],
     inputs: Left,
-    /// A factor of each weight's gradient, for a whole sequence.
-    d_output_columns: [Right; 3],
-    /// The weights' gradients over the sequences so far.
-    d_linears: [Matrix; 3],
-    d_biases: [Vec<f32>; 3],
-    d_norms: [Vec<f32>; 3],
 }
 
 impl QkvWeights {
@@ -36,16 +34,16 @@ impl QkvWeights {
         &self,
         model: &Model,
         inputs: LeftView,
-        tile: Range<usize>,
-        heads: &mut Heads,
-        scratch: &mut Scratch,
+        tile: &Tile,
+        heads: &Heads,
+        room: &mut TileRoom,
     ) {
         for (index, (part, width)) in PROJECTED.into_iter().zip(model.config.qkv_widths()).enumerate() {
-            let mut rows = scratch.rows.shaped(tile.len(), width);
+            let mut rows = room.rows.shaped(tile.height(), width);
             if let Some(norm) = &self.norms[index] {
-                let mut raw = scratch.raw.shaped(tile.len(), width);
+                let mut raw = room.raw.shaped(tile.height(), width);
                 self.project(model, index, inputs, raw.view_mut());
-                for row in 0..tile.len() {
+                for row in 0..tile.height() {
                     let normed = ViewMut::new(rows.row_mut(row), norm.weight.len());
                     dispatch!(model.path(), norm::forward(norm, raw.row(row), normed));
                 }
@@ -53,16 +51,17 @@ impl QkvWeights {
                 self.project(model, index, inputs, rows.view_mut());
             }
             if part != Part::Value {
-                dispatch!(model.path(), rope::turn(&model.rope, tile.start, rows.view_mut(), 1.0));
+                dispatch!(model.path(), rope::turn(&model.rope, tile.positions.start, rows.view_mut(), 1.0));
             }
-            heads.write(model, part, 0, tile.start, rows.view());
+            heads.write(model, part, 0, tile, rows.view());
         }
     }
 
     /// Applies the projection that has `index` in [`PROJECTED`], with its bias.
     fn project(&self, model: &Model, index: usize, inputs: LeftView, mut outputs: ViewMut) {
-        preemption_point();
-        model.products.multiply(inputs, self.linears[index].forward.all(), outputs.view_mut());
+        by_columns(outputs.view_mut(), model.config.hidden, &|columns, block| {
+            model.products.multiply(inputs, self.linears[index].forward.columns(columns), block);
+        });
         if let Some(bias) = &self.biases[index] {
             for row in 0..outputs.height() {
                 dispatch!(model.path(), add_scaled(outputs.row_mut(row), 1.0, bias));
@@ -70,83 +69,56 @@ impl QkvWeights {
         }
     }
 
-    /// Comes before the tiles of a sequence's backward pass.
-    pub(super) fn begin_backward(&self, model: &Model, run: Run, scratch: &mut Scratch) {
-        for (columns, width) in scratch.d_output_columns.iter_mut().zip(model.config.qkv_widths()) {
-            columns.reshape(model.products, model.config.seq_len, width);
+    pub(super) fn backward(&self, model: &Model, backward: ProjectionsBackward, d_columns: &mut ChunkRoom) {
+        let ProjectionsBackward { stage, sequences, d_heads, each_tile, inputs, gradient } = backward;
+        let (seq_len, widths) = (model.config.seq_len, model.config.qkv_widths());
+        for (columns, width) in d_columns.iter_mut().zip(widths) {
+            columns.for_gradients(model, [sequences, seq_len], width);
         }
-        if run.first {
-            scratch.d_biases =
-                self.biases.each_ref().map(|bias| vec![0.0; bias.as_ref().map_or(0, Vec::len)]);
-            scratch.d_norms =
-                self.norms.each_ref().map(|norm| vec![0.0; norm.as_ref().map_or(0, |it| it.weight.len())]);
-        }
-    }
-
-    /// Turns `rows` from one tile's inputs into their gradient.
-    pub(super) fn backward(
-        &self,
-        model: &Model,
-        mut rows: ViewMut,
-        tile: Range<usize>,
-        d_heads: &Heads,
-        scratch: &mut Scratch,
-    ) {
-        let products = model.products;
-        if model.config.qk_norm {
-            scratch.inputs.pack(products, rows.view());
-        }
-        for (index, part) in PROJECTED.into_iter().enumerate() {
-            preemption_point();
-            let mut d_outputs = d_heads.read_all(model, part, tile.clone(), &mut scratch.rows);
-            if let Some(norm) = &self.norms[index] {
-                // Projecting again costs less than keeping the norm's input for every layer.
-                let mut raw = scratch.raw.shaped(tile.len(), d_outputs.width());
-                let mut d_raw = scratch.d_raw.zeroed(tile.len(), d_outputs.width());
-                self.project(model, index, scratch.inputs.all(), raw.view_mut());
-                for row in 0..tile.len() {
-                    let (d_normed, d_weight) =
-                        (View::new(d_outputs.row(row), norm.weight.len()), &mut scratch.d_norms[index]);
-                    dispatch!(
-                        model.path(),
-                        norm::backward(norm, raw.row(row), d_normed, d_raw.row_mut(row), d_weight)
-                    );
-                }
-                d_outputs = d_raw;
+        let d_biases = self.biases.each_ref().map(|it| VectorSum::new(it.as_ref().map_or(0, Vec::len)));
+        let d_norms =
+            self.norms.each_ref().map(|it| VectorSum::new(it.as_ref().map_or(0, |it| it.weight.len())));
+        let tile_backward = |tile: &Tile, rows: ViewMut, room: &mut TileRoom| {
+            if model.config.qk_norm {
+                room.inputs.pack(model.products, rows.view());
             }
-            if self.biases[index].is_some() {
-                for row in 0..tile.len() {
-                    dispatch!(
-                        model.path(),
-                        add_scaled(&mut scratch.d_biases[index], 1.0, d_outputs.row(row))
+            for (index, part) in PROJECTED.into_iter().enumerate() {
+                let mut d_outputs = d_heads.read_all(model, part, tile, &mut room.rows);
+                if let Some(norm) = &self.norms[index] {
+                    // Projecting again costs less than keeping the norm's input for every layer.
+                    let mut raw = room.raw.shaped(tile.height(), d_outputs.width());
+                    self.project(model, index, room.inputs.all(), raw.view_mut());
+                    let mut d_raw = room.d_raw.zeroed(tile.height(), d_outputs.width());
+                    norm.tile_backward(
+                        model,
+                        tile,
+                        [raw.view(), d_outputs.view()],
+                        d_raw.view_mut(),
+                        &d_norms[index],
                     );
+                    d_outputs = d_raw;
                 }
+                if self.biases[index].is_some() {
+                    d_biases[index].add(model, tile, Terms { d_outputs: d_outputs.view(), normed: None });
+                }
+                d_columns[index].pack(model, tile, d_outputs.view());
+                room.d_outputs[index].pack(model.backward, d_outputs.view());
             }
-            let d_columns = &mut scratch.d_output_columns[index];
-            let d_outputs = scratch.left.pack_beside(products, d_outputs.view(), d_columns, tile.start);
-            products.accumulate(d_outputs, self.linears[index].backward.all(), rows.view_mut(), index > 0);
-        }
-    }
-
-    /// Comes after those tiles, whose inputs are in `input_columns`.
-    pub(super) fn add_gradients(
-        &self,
-        model: &Model,
-        (stage, run): (usize, Run),
-        input_columns: &Right,
-        gradient: &mut UnitGradient,
-        scratch: &mut Scratch,
-    ) {
-        for ((d_outputs, sum), offset) in
-            scratch.d_output_columns.iter().zip(&mut scratch.d_linears).zip(self.offsets.linears)
-        {
-            let place = Place { vector: stage, offset, stride: model.config.hidden };
-            add_weight_gradient(model.products, [d_outputs, input_columns], (run, sum), place, gradient);
-        }
-        let sums = scratch.d_biases.iter().chain(&scratch.d_norms);
-        for (offset, sum) in self.offsets.biases.into_iter().chain(self.offsets.norms).zip(sums) {
-            if let Some(offset) = offset.filter(|_| run.last) {
-                gradient.add(stage, offset, sum.len(), View::new(sum, sum.len()));
+            by_columns(rows, widths.iter().sum(), &|columns, mut block| {
+                for (index, (d_outputs, linear)) in room.d_outputs.iter().zip(&self.linears).enumerate() {
+                    let weights = linear.backward.columns(columns.clone());
+                    model.backward.accumulate(d_outputs.all(), weights, block.view_mut(), index > 0);
+                }
+            });
+        };
+        each_tile(&|tile, rows| with_room(|room| tile_backward(tile, rows, room)));
+        let sums: [_; 3] =
+            from_fn(|it| MatrixSum::new([&d_columns[it], inputs], stage, self.offsets.linears[it]));
+        model.add_matrix_sums(&sums, sequences * seq_len, gradient);
+        let offsets = self.offsets.biases.into_iter().chain(self.offsets.norms);
+        for (offset, sum) in offsets.zip(d_biases.into_iter().chain(d_norms)) {
+            if let Some(offset) = offset {
+                sum.finish(stage, offset, gradient);
             }
         }
     }

@@ -10,7 +10,7 @@
 //! - The mean is that of the step's whole batch. It is added up as a part of the gradient, so it is the same on any
 //!   hosts, and no state outlives the step.
 
-use trimtab_numerics::{Path, add_scaled, dispatch, dot};
+use trimtab_numerics::{Path, View, add_scaled, dispatch, dot};
 
 use crate::model::Model;
 
@@ -19,11 +19,11 @@ use crate::model::Model;
 pub(super) const INPUT_SCALE: f32 = 1.0 / (1 << 15) as f32;
 
 impl Model {
-    /// What a token chunk adds to the gradient at [`Role::RouterInput`](trimtab_model::Role::RouterInput).
-    pub(crate) fn router_input_sum(&self, normed_td: &[f32]) -> Vec<f32> {
-        let mut sum_d = vec![0.0; self.config.hidden];
-        for normed_d in normed_td.chunks_exact(self.config.hidden) {
-            dispatch!(self.path(), add_scaled(&mut sum_d, INPUT_SCALE, normed_d));
+    /// What some columns of a token chunk add to the gradient at [`Role::RouterInput`](trimtab_model::Role::RouterInput).
+    pub(crate) fn router_input_sum(&self, normed: View) -> Vec<f32> {
+        let mut sum_d = vec![0.0; normed.width()];
+        for token in 0..normed.height() {
+            dispatch!(self.path(), add_scaled(&mut sum_d, INPUT_SCALE, normed.row(token)));
         }
         sum_d
     }

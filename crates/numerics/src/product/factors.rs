@@ -295,6 +295,12 @@ impl Right {
         RightView(self.all().0.outer(columns))
     }
 
+    /// Some columns of some rows.
+    #[inline(always)]
+    pub fn part(&self, rows: Range<usize>, columns: Range<usize>) -> RightView<'_> {
+        RightView(self.all().0.depth(rows).outer(columns))
+    }
+
     /// The transpose, as a left factor.
     #[inline(always)]
     pub fn transposed(&self) -> LeftView<'_> {

@@ -4,7 +4,10 @@
 //! take the same form, so where an expert runs cannot change a bit. The first byte lets the receiver notice a row
 //! that is in the place of another.
 
-use crate::RowPrecision;
+use crate::{MACS_PER_VALUE, RowPrecision, share};
+
+/// Threads share a token chunk's rows in runs of so many.
+pub const SHARED_ROWS: usize = 128;
 
 /// How one job's rows are encoded.
 #[derive(Clone, Copy)]
@@ -38,8 +41,14 @@ impl RowFormat {
     /// Encodes the rows of consecutive tokens.
     pub fn encode_all(self, first_token: u32, values_td: &[f32]) -> Vec<u8> {
         let mut rows = vec![0; values_td.len() / self.hidden * self.bytes()];
-        let by_token = values_td.chunks_exact(self.hidden).zip(rows.chunks_exact_mut(self.bytes()));
-        (first_token..).zip(by_token).for_each(|(token, (values_d, row))| self.encode(token, values_d, row));
+        let runs =
+            values_td.chunks(SHARED_ROWS * self.hidden).zip(rows.chunks_mut(SHARED_ROWS * self.bytes()));
+        share(values_td.len() * MACS_PER_VALUE, runs.enumerate(), |(run, (values_td, rows))| {
+            let by_token = values_td.chunks_exact(self.hidden).zip(rows.chunks_exact_mut(self.bytes()));
+            for ((values_d, row), token) in by_token.zip(first_token + (run * SHARED_ROWS) as u32..) {
+                self.encode(token, values_d, row);
+            }
+        });
         rows
     }
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use trimtab_balance::{AssignmentSum, DropReason, DropRecord, LogRecord};
-use trimtab_numerics::prefetch;
-use trimtab_numerics::wire::{RowFormat, pack};
+use trimtab_numerics::wire::{RowFormat, SHARED_ROWS, pack};
+use trimtab_numerics::{MACS_PER_VALUE, prefetch, share};
 
 use super::permutation::{Destination, Permutation, Slot};
 use super::{GATE_BYTES, Header};
@@ -238,7 +238,7 @@ impl Returned {
         gates_tk: &[f32],
         output_td: &mut Vec<f32>,
     ) -> Result<(), TaskError> {
-        self.add_rows(index, chunk, output_td, |assignment, _| gates_tk[assignment])
+        self.add_rows(index, chunk, output_td, |assignment| gates_tk[assignment]).map(drop)
     }
 
     /// Writes the gradient of the experts' inputs for the holder's chunk at `index`, and returns that of its gates.
@@ -248,46 +248,54 @@ impl Returned {
         chunk: &TokenChunk,
         d_inputs_td: &mut Vec<f32>,
     ) -> Result<Vec<f32>, TaskError> {
-        let mut d_gates_tk = vec![0.0; chunk.experts_tk.len()];
-        self.add_rows(index, chunk, d_inputs_td, |assignment, row| {
-            d_gates_tk[assignment] =
-                f32::from_le_bytes(*row.last_chunk().expect("the row's length was checked"));
-            1.0
-        })?;
-        Ok(d_gates_tk)
+        self.add_rows(index, chunk, d_inputs_td, |_| 1.0)
     }
 
     pub fn aux_e(&self) -> Option<&[f32]> {
         self.routes.plan.aux_e.as_deref()
     }
 
-    /// `factor` is given each kept assignment of the chunk, and its row.
+    /// `factor` is given each kept assignment of the chunk. Returns the `f32` that ends each one's row, which in the
+    /// backward pass is its gate's gradient.
     fn add_rows(
         &self,
         index: usize,
         chunk: &TokenChunk,
         sums_td: &mut Vec<f32>,
-        mut factor: impl FnMut(usize, &[u8]) -> f32,
-    ) -> Result<(), TaskError> {
+        factor: impl Fn(usize) -> f32 + Sync,
+    ) -> Result<Vec<f32>, TaskError> {
         let Routes { plan, permutation, format, top_k, chunk_tokens, ranks } = &*self.routes;
         let slots = &permutation.slots[index * chunk_tokens * top_k..][..chunk.experts_tk.len()];
         let row_at = |slot: &Slot| {
             Some(&self.by_run.get(slot.run as usize)?[slot.row as usize * self.row_bytes..][..self.row_bytes])
         };
-        sums_td.clear();
-        sums_td.resize(chunk.tokens.len() * format.hidden, 0.0);
-        let mut assignment = 0;
-        for (token, sums_d) in chunk.tokens.clone().zip(sums_td.chunks_exact_mut(format.hidden)) {
-            for slot in &slots[assignment..assignment + top_k] {
-                prefetch(slots.get(assignment + ROWS_AHEAD).and_then(row_at).unwrap_or_default());
-                if let Some(row) = row_at(slot) {
-                    let from = || ranks[plan.runs[slot.run as usize].ep_rank as usize] as usize;
-                    let added = format.add_scaled(token, row, factor(assignment, row), sums_d);
-                    added.map_err(|_| TaskError::Garbled { from: from() })?;
+        let first_token = chunk.tokens.start;
+        let add_run = |run: usize, sums_td: &mut [f32], ends_tk: &mut [f32]| {
+            let first = run * SHARED_ROWS;
+            for (offset, sums_d) in (first..).zip(sums_td.chunks_exact_mut(format.hidden)) {
+                sums_d.fill(0.0);
+                for (assignment, slot) in slots.iter().enumerate().skip(offset * top_k).take(*top_k) {
+                    prefetch(slots.get(assignment + ROWS_AHEAD).and_then(row_at).unwrap_or_default());
+                    if let Some(row) = row_at(slot) {
+                        let from = || ranks[plan.runs[slot.run as usize].ep_rank as usize] as usize;
+                        let added =
+                            format.add_scaled(first_token + offset as u32, row, factor(assignment), sums_d);
+                        added.map_err(|_| TaskError::Garbled { from: from() })?;
+                        ends_tk[assignment - first * top_k] =
+                            row.last_chunk().copied().map_or(0.0, f32::from_le_bytes);
+                    }
                 }
-                assignment += 1;
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        sums_td.resize(chunk.tokens.len() * format.hidden, 0.0);
+        let (mut ends_tk, macs) = (vec![0.0; slots.len()], sums_td.len() * MACS_PER_VALUE);
+        let mut outcomes = Vec::from_iter(chunk.tokens.clone().step_by(SHARED_ROWS).map(|_| Ok(())));
+        let runs =
+            sums_td.chunks_mut(SHARED_ROWS * format.hidden).zip(ends_tk.chunks_mut(SHARED_ROWS * top_k));
+        share(macs, runs.enumerate().zip(&mut outcomes), |((run, (sums_td, ends_tk)), outcome)| {
+            *outcome = add_run(run, sums_td, ends_tk);
+        });
+        outcomes.into_iter().collect::<Result<(), _>>().map(|()| ends_tk)
     }
 }

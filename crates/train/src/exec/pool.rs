@@ -106,6 +106,11 @@ impl ComputePool {
         self.threads
     }
 
+    /// From now on at most `count` token chunks are computed at once, and the other threads help with those.
+    pub fn limit_token_chunks(&self, count: usize) {
+        self.queue.iter().for_each(|queue| queue.limit_token_chunks(count));
+    }
+
     pub async fn run<Output: Send + 'static>(
         &self,
         task: Task,
@@ -208,6 +213,19 @@ mod tests {
         };
         pool.run(task(Priority::Dense(0)), move || share(0, 0..2, |_| share(0, 0..2, &meet))).await;
         assert!(pool.timer.task_seconds().dense >= 4.0 * nap.as_secs_f64());
+    }
+
+    #[tokio::test]
+    async fn beyond_the_limit_of_token_chunks_threads_help_and_begin_no_other() {
+        let (pool, is_computing) = (sharing_pool(3), AtomicBool::new(false));
+        pool.limit_token_chunks(1);
+        let chunk = move |()| {
+            assert!(!is_computing.swap(true, SeqCst));
+            let all = Barrier::new(3);
+            share(0, 0..3, |_| _ = all.wait());
+            is_computing.store(false, SeqCst);
+        };
+        pool.map(task(Priority::Dense(0)), vec![(); 5], chunk).await;
     }
 
     #[tokio::test]

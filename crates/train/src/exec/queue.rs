@@ -1,7 +1,8 @@
 //! What each compute thread does next: a task of its own if there is one, or else pieces of another thread's loop.
 //!
 //! Invariants:
-//! - A thread helps only while no task is ready, other than those that wait for an idle thread.
+//! - A thread helps only while no task is ready, other than those that wait for an idle thread, and token chunks
+//!   beyond the limit.
 //! - A loop is listed for exactly as long as its owner is inside [`Team::run`], which outlasts all of its helpers.
 //! - A thread that waits inside a task takes on only work that cannot wait for that task: what preempts it, or a loop
 //!   within the one whose end it awaits.
@@ -12,7 +13,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use trimtab_numerics::sharing::{SharedLoop, Team, join_team};
 
 use super::pool::TaskRunner;
@@ -31,6 +32,8 @@ pub(super) struct Queue {
     progress: Condvar,
     /// Whether the first task preempts. It spares nearly every preemption point the lock.
     has_preempting: AtomicBool,
+    /// Threads that sleep for want of a task, or at the end of a loop.
+    idle: AtomicUsize,
     shared_macs_min: usize,
     timer: Arc<Timer>,
 }
@@ -42,6 +45,9 @@ struct State {
     /// By arrival.
     loops: BTreeMap<u64, OpenLoop>,
     arrivals: u64,
+    /// Those that are being computed.
+    token_chunks: usize,
+    token_chunks_max: Option<usize>,
     closed: bool,
 }
 
@@ -74,8 +80,14 @@ fn may_be_preempted() -> bool {
 }
 
 impl State {
+    /// The key of the first task that may begin.
+    fn first(&self) -> Option<(Priority, u64)> {
+        let has_room = self.token_chunks_max.is_none_or(|max| self.token_chunks < max);
+        self.tasks.iter().find(|(_, (task, _))| has_room || !task.computes_token_chunk()).map(|(key, _)| *key)
+    }
+
     fn first_priority(&self) -> Option<Priority> {
-        self.tasks.first_key_value().map(|((priority, _), _)| *priority)
+        self.first().map(|(priority, _)| priority)
     }
 
     fn loops_with_pieces(&self) -> impl Iterator<Item = (&u64, &OpenLoop)> {
@@ -117,8 +129,8 @@ impl Drop for Helper {
 
 impl Queue {
     pub fn new(shared_macs_min: usize, timer: Arc<Timer>) -> Self {
-        let (state, ready, progress, has_preempting) = Default::default();
-        Self { state, ready, progress, has_preempting, shared_macs_min, timer }
+        let (state, ready, progress, has_preempting, idle) = Default::default();
+        Self { state, ready, progress, has_preempting, idle, shared_macs_min, timer }
     }
 
     /// None of `works` may panic.
@@ -132,6 +144,11 @@ impl Queue {
         self.note_first(&state);
         drop(state);
         self.announce(task.priority, count);
+    }
+
+    pub fn limit_token_chunks(&self, count: usize) {
+        self.state.lock().token_chunks_max = Some(count.max(1));
+        self.ready.notify_all();
     }
 
     /// The threads end once no task is left.
@@ -155,16 +172,36 @@ impl Queue {
         loop {
             let help = self.join_loop(&state, |it| !state.outranks_helping(it.task.priority));
             match help.or_else(|| self.take_task(&mut state, |_| true)) {
-                None if !state.closed => self.ready.wait(&mut state),
+                None if !state.closed => self.sleep_idle(&self.ready, &mut state),
                 work => return work,
             }
         }
     }
 
-    fn take_task(&self, state: &mut State, is_wanted: impl Fn(Priority) -> bool) -> Option<Work> {
-        let (task, work) = state.tasks.first_entry().filter(|first| is_wanted(first.key().0))?.remove();
+    fn sleep_idle(&self, until: &Condvar, state: &mut MutexGuard<State>) {
+        self.idle.fetch_add(1, Relaxed);
+        until.wait(state);
+        self.idle.fetch_sub(1, Relaxed);
+    }
+
+    fn take_task(self: &Arc<Self>, state: &mut State, is_wanted: impl Fn(Priority) -> bool) -> Option<Work> {
+        let first = state.first().filter(|(priority, _)| is_wanted(*priority))?;
+        let (task, work) = state.tasks.remove(&first)?;
+        let counted_by = task.computes_token_chunk().then(|| self.clone());
+        state.token_chunks += usize::from(counted_by.is_some());
         self.note_first(state);
-        Some(Box::new(move || work_at(task, None, work)))
+        Some(Box::new(move || {
+            work_at(task, None, work);
+            counted_by.inspect(|queue| queue.end_token_chunk());
+        }))
+    }
+
+    fn end_token_chunk(&self) {
+        let mut state = self.state.lock();
+        if state.token_chunks_max == Some(state.token_chunks) {
+            self.ready.notify_one();
+        }
+        state.token_chunks -= 1;
     }
 
     /// Outer loops come before inner ones, since their pieces have less memory in common.
@@ -195,7 +232,7 @@ impl Queue {
         self.progress.notify_all();
     }
 
-    fn run_preempting(&self) {
+    fn run_preempting(self: &Arc<Self>) {
         while self.has_preempting.load(Relaxed) && may_be_preempted() {
             let Some(work) = self.take_task(&mut self.state.lock(), Priority::preempts) else { return };
             work();
@@ -216,6 +253,7 @@ impl Queue {
             let mut state = self.state.lock();
             while !is_over() {
                 match self.take_task(&mut state, preempts).or_else(|| self.join_loop(&state, may_help)) {
+                    None if ending.is_some() => self.sleep_idle(&self.progress, &mut state),
                     None => self.progress.wait(&mut state),
                     work => return work,
                 }
@@ -231,6 +269,10 @@ struct Member(Arc<Queue>);
 impl Team for Member {
     fn is_worth_sharing(&self, macs: usize) -> bool {
         macs >= self.0.shared_macs_min
+    }
+
+    fn has_idle_thread(&self) -> bool {
+        self.0.idle.load(Relaxed) > 0
     }
 
     fn run(&self, pieces: &SharedLoop) {

@@ -43,6 +43,17 @@ pub(crate) struct Task {
     pub index: usize,
 }
 
+impl Task {
+    /// Whether it runs a dense stage on a token chunk, and so holds working memory for all of the chunk's tokens.
+    pub(super) fn computes_token_chunk(self) -> bool {
+        match self.phase {
+            Phase::Dense | Phase::Evaluation => !self.priority.preempts(),
+            Phase::Checking => matches!(self.priority, Priority::Dense(_)),
+            _ => false,
+        }
+    }
+}
+
 /// The clocks that a trainer reads.
 #[derive(Clone, Copy, Debug)]
 pub struct Clocks {
