@@ -1,6 +1,6 @@
 //! Nanoseconds a token in each call to the engine, on one core, with no routing decisions and no exchange.
 //!
-//! `cargo bench -p trimtab-engine-native -- [tide|tide-128|tide-1000|reef|large|vocab-150k] [bf16|f32] [sampled] [recompute]`.
+//! `cargo bench -p trimtab-engine-native -- [tide|tide-128|tide-1000|reef|large|vocab-150k] [bf16|f32|int8|int7] [sampled] [recompute]`.
 //! `TRIMTAB_SIMD` picks the path. The calls come in the order of a real step and every expert has its own weights and
 //! sums, so the caches are as cold as they would be there, and a profile of this program has a real step's proportions.
 
@@ -10,7 +10,7 @@ use rustix::time::{ClockId, clock_gettime};
 use trimtab_engine_native::NativeEngine;
 use trimtab_model::*;
 use trimtab_model::{ModelConfig, NativeJob};
-use trimtab_numerics::{Path, Precision, Random};
+use trimtab_numerics::{IntegerFactors, Path, Precision, Random};
 
 /// The program's own allocator, since huge pages and the reuse of freed memory both show in the times.
 #[global_allocator]
@@ -45,9 +45,21 @@ fn main() {
         .into_iter()
         .find_map(|(name, precision)| given(name).then_some(precision))
         .unwrap_or_default();
-    println!("{name}, {precision:?}, {}", Path::chosen());
-    let (head_samples, optimizer) = (if given("sampled") { 256 } else { 0 }, &Default::default());
-    let job = NativeJob { model: &model, vocab, precision, head_samples, optimizer, steps: 9, seed: 1 };
+    let backward_factors = [("int8", IntegerFactors::Int8), ("int7", IntegerFactors::Int7)]
+        .into_iter()
+        .find_map(|(name, factors)| given(name).then_some(factors))
+        .unwrap_or_default();
+    println!("{name}, {precision:?}, backward {backward_factors:?}, {}", Path::chosen());
+    let job = NativeJob {
+        model: &model,
+        vocab,
+        precision,
+        backward_factors,
+        head_samples: if given("sampled") { 256 } else { 0 },
+        optimizer: &Default::default(),
+        steps: 9,
+        seed: 1,
+    };
     let (engine, mut timer) = (NativeEngine::new(job), Timer::default());
     let held = Held::load(&engine, &mut timer);
     timer.print(&format!("ONCE A STEP, spread over {STEP_TOKENS} tokens"), STEP_TOKENS);

@@ -32,7 +32,7 @@ impl Model {
             head_samples: job.samples_head().then_some(job.head_samples),
             precision,
             products: Products { path, rounding: precision.rounding() },
-            backward: Products { path, rounding: precision.rounding() },
+            backward: Products { path, rounding: job.backward_factors.rounding(precision) },
             layout: job.layout(),
             rope: Rope::new(config),
         }

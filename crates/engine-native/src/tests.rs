@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use trimtab_model::*;
 use trimtab_numerics::Precision::{self, Bf16, F32, Int16};
-use trimtab_numerics::{Path, Random, sharing};
+use trimtab_numerics::{IntegerFactors, Path, Random, sharing};
 
 use crate::*;
 
@@ -99,7 +99,16 @@ pub(crate) fn job<'a>(
     precision: Precision,
     optimizer: &'a OptimizerConfig,
 ) -> NativeJob<'a> {
-    NativeJob { model, vocab, precision, head_samples: 0, optimizer, steps: 10, seed: 1 }
+    NativeJob {
+        model,
+        vocab,
+        precision,
+        head_samples: 0,
+        backward_factors: IntegerFactors::Int16,
+        optimizer,
+        steps: 10,
+        seed: 1,
+    }
 }
 
 fn draws(purpose: &str, count: usize, bound: usize) -> Vec<u32> {
@@ -154,7 +163,19 @@ impl Rig {
     }
 
     fn with(model: &ModelConfig, vocab: usize, sequences: usize, precision: Precision, path: Path) -> Self {
-        let engine = NativeEngine::on_path(job(model, vocab, precision, &Default::default()), path);
+        Self::with_arithmetic(model, vocab, sequences, (precision, IntegerFactors::Int16), path)
+    }
+
+    fn with_arithmetic(
+        model: &ModelConfig,
+        vocab: usize,
+        sequences: usize,
+        (precision, backward_factors): (Precision, IntegerFactors),
+        path: Path,
+    ) -> Self {
+        let optimizer = &Default::default();
+        let job = NativeJob { backward_factors, ..job(model, vocab, precision, optimizer) };
+        let engine = NativeEngine::on_path(job, path);
         let initial = |chunk| {
             let mut weights = vec![0.0; engine.description().size_of(chunk).parameters];
             engine.initial_weights(chunk, &mut weights).unwrap();
@@ -407,13 +428,39 @@ fn rounded_products_stay_close_to_exact_ones() {
         for (vector, layout) in layout.stages.iter().chain([&layout.expert]).enumerate() {
             let (exact, rounded) = (exact.gradient(vector), rounded.gradient(vector));
             for Tensor { name, range, .. } in layout.tensors() {
-                let squares =
-                    |term: &dyn Fn(usize) -> f32| range.clone().map(|at| term(at).powi(2)).sum::<f32>();
-                let error = (squares(&|at| rounded[at] - exact[at]) / squares(&|at| exact[at])).sqrt();
+                let error = relative_error(&rounded[range.clone()], &exact[range.clone()]);
                 assert!(error < 0.02, "{name}: {error}");
             }
         }
     }
+}
+
+#[test]
+fn backward_products_of_bytes_are_close_and_the_same_on_every_path() {
+    let wide_latent = ModelConfig { kv_lora_rank: Some(70), ..latent_sizes(Some(130)) };
+    for config in [long_sizes(), ModelConfig { seq_len: 70, ..every_option() }, wide_latent, scaled_sizes()] {
+        let step = |factors, path| Rig::with_arithmetic(&config, VOCAB, 2, (Int16, factors), path).step();
+        let (exact, layout) = (step(IntegerFactors::Int16, Path::chosen()), ModelLayout::new(&config, VOCAB));
+        for (factors, bound) in [(IntegerFactors::Int8, 0.06), (IntegerFactors::Int7, 0.1)] {
+            let rounded = step(factors, Path::chosen());
+            assert!(Path::available().into_iter().all(|path| step(factors, path) == rounded));
+            assert!(rounded.logits == exact.logits && rounded != exact);
+            for (vector, layout) in layout.stages.iter().chain([&layout.expert]).enumerate() {
+                let (exact, rounded) = (exact.gradient(vector), rounded.gradient(vector));
+                for Tensor { name, range, .. } in
+                    layout.tensors().iter().filter(|it| it.role != Role::RouterInput)
+                {
+                    let error = relative_error(&rounded[range.clone()], &exact[range.clone()]);
+                    assert!(error < bound, "{factors:?}, {name}: {error}");
+                }
+            }
+        }
+    }
+}
+
+fn relative_error(rounded: &[f32], exact: &[f32]) -> f32 {
+    let squares: f32 = rounded.iter().zip(exact).map(|(rounded, exact)| (rounded - exact).powi(2)).sum();
+    (squares / exact.iter().map(|exact| exact * exact).sum::<f32>()).sqrt()
 }
 
 #[test]

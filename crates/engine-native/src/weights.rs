@@ -24,10 +24,19 @@ pub(crate) struct Linear {
 
 impl Linear {
     /// Takes an `[outputs, inputs]` matrix from the start of `parameters`.
-    fn load(products: Products, parameters: &[f32], outputs: usize, inputs: usize) -> Self {
+    fn load(model: &Model, parameters: &[f32], outputs: usize, inputs: usize) -> Self {
+        Self::load_for([model.products, model.backward], parameters, outputs, inputs)
+    }
+
+    fn load_for(
+        [forward, backward]: [Products; 2],
+        parameters: &[f32],
+        outputs: usize,
+        inputs: usize,
+    ) -> Self {
         let (mut linear, matrix) = (Self::default(), View::new(&parameters[..outputs * inputs], inputs));
-        linear.forward.pack_transposed(products, matrix);
-        linear.backward.pack(products, matrix);
+        linear.forward.pack_transposed(forward, matrix);
+        linear.backward.pack(backward, matrix);
         linear
     }
 
@@ -58,12 +67,12 @@ pub(crate) struct ExpertWeights {
 }
 
 impl ExpertWeights {
-    pub fn load(products: Products, parameters: &[f32], hidden: usize, width: usize) -> Self {
+    pub fn load(model: &Model, parameters: &[f32], hidden: usize, width: usize) -> Self {
         Self {
             width,
-            gate: Linear::load(products, parameters, width, hidden),
-            up: Linear::load(products, &parameters[width * hidden..], width, hidden),
-            down: Linear::load(products, &parameters[2 * width * hidden..], hidden, width),
+            gate: Linear::load(model, parameters, width, hidden),
+            up: Linear::load(model, &parameters[width * hidden..], width, hidden),
+            down: Linear::load(model, &parameters[2 * width * hidden..], hidden, width),
         }
     }
 
@@ -110,9 +119,8 @@ impl Projections {
     fn load(model: &Model, offsets: ProjectionOffsets, parameters: &[f32]) -> Self {
         let (config, widths) = (&model.config, model.config.qkv_widths());
         let vector = |offset: usize, width: usize| &parameters[offset..][..width];
-        let linear = |offset: usize, outputs, inputs| {
-            Linear::load(model.products, &parameters[offset..], outputs, inputs)
-        };
+        let linear =
+            |offset: usize, outputs, inputs| Linear::load(model, &parameters[offset..], outputs, inputs);
         match offsets {
             ProjectionOffsets::Qkv(offsets) => Self::Qkv(Box::new(QkvWeights {
                 offsets,
@@ -179,7 +187,7 @@ impl LayerWeights {
         let (hidden, mlp_width) = (config.hidden, config.mlp_width(layer));
         let norm = |offset: usize, width: usize| Norm::load(model, &parameters[offset..][..width]);
         let linear =
-            |offset: usize, outputs, inputs| Linear::load(products, &parameters[offset..], outputs, inputs);
+            |offset: usize, outputs, inputs| Linear::load(model, &parameters[offset..], outputs, inputs);
         Self {
             offsets,
             attention_norm: norm(offsets.attention_norm, hidden),
@@ -189,7 +197,7 @@ impl LayerWeights {
             router: if layer < config.dense_layers {
                 Linear::default()
             } else {
-                linear(offsets.router, config.experts, hidden)
+                Linear::load_for([products; 2], &parameters[offsets.router..], config.experts, hidden)
             },
             router_rows: if layer < config.dense_layers {
                 Vec::new()
@@ -197,7 +205,7 @@ impl LayerWeights {
                 parameters[offsets.router..][..config.experts * hidden].to_vec()
             },
             shared: (mlp_width > 0)
-                .then(|| ExpertWeights::load(products, &parameters[offsets.shared..], hidden, mlp_width)),
+                .then(|| ExpertWeights::load(model, &parameters[offsets.shared..], hidden, mlp_width)),
         }
     }
 

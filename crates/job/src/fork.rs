@@ -134,8 +134,10 @@ impl Job {
             apply_override(&mut table, argument)
                 .map_err(|problem| JobError::Override { argument: argument.clone(), problem })?;
         }
-        retired::refuse_in(&mut parse_table("", overrides)?)?;
+        let mut named = parse_table("", overrides)?;
+        retired::refuse_in(&mut named)?;
         let mut spec: JobSpec = serde_path_to_error::deserialize(table).map_err(explain)?;
+        spec.settle_arithmetic_of_fork(&named);
         if let Some(change) = parent.changes(&spec).into_iter().find(|change| !change.suits_a_fork()) {
             return Err(refusal(change, &point).into());
         }

@@ -36,6 +36,7 @@ impl Job {
     /// The folder of `[init]` is not judged anew, so the caller must refuse other initial weights than `earlier` has.
     pub fn bind_again(mut spec: JobSpec, data: &Dataset, earlier: Option<&Self>) -> Result<Self, JobError> {
         spec.settle_left_out(earlier.map(|job| &job.spec));
+        spec.settle_arithmetic(earlier.map(|job| &job.spec));
         let is_asked_for = spec.numerics.tiny_gradients == Some(true);
         if data.path().to_str().is_none() {
             return Err(JobError::key("data.path", "leads to a folder whose path is not UTF-8; rename it"));
@@ -81,9 +82,9 @@ impl Job {
     pub fn as_earlier_versions_bound_it(&self, probe: Option<&Probe>) -> Vec<Self> {
         let mut jobs = Vec::new();
         for probe in [probe.cloned(), probe.and_then(Probe::before_the_guard)] {
-            for tiny_gradients in [self.spec.numerics.tiny_gradients, Some(false)] {
+            for numerics in self.spec.numerics.earlier_forms() {
                 let mut job = self.clone();
-                job.spec.numerics.tiny_gradients = tiny_gradients;
+                job.spec.numerics = numerics;
                 if let (Some(torch), Some(probe)) = (&mut job.spec.torch, &probe) {
                     torch.probe = Some(probe.clone());
                 }
@@ -99,6 +100,7 @@ impl Job {
     pub fn spec_to_submit(&self) -> JobSpec {
         let mut spec = self.spec.clone();
         spec.data.packing.get_or_insert(Packing::Wrapped);
+        spec.pin_arithmetic();
         if spec.expects_tiny_gradients() {
             spec.numerics.tiny_gradients.get_or_insert(false);
         }

@@ -22,6 +22,7 @@ mod job;
 mod key_order;
 mod limits;
 mod model;
+mod numerics;
 mod own_model;
 mod parse;
 pub mod placement;

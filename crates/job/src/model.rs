@@ -18,8 +18,18 @@ impl Job {
     pub fn native(&self) -> NativeJob<'_> {
         let (spec, vocab) = (&self.spec, self.vocab);
         let (model, optimizer, precision) = (&spec.model, &spec.optimizer, spec.factors());
+        let backward_factors = spec.numerics.backward_factors.unwrap_or_default();
         let head_samples = spec.numerics.head_samples.unwrap_or(0);
-        NativeJob { model, vocab, precision, head_samples, optimizer, steps: spec.steps, seed: spec.seed }
+        NativeJob {
+            model,
+            vocab,
+            precision,
+            backward_factors,
+            head_samples,
+            optimizer,
+            steps: spec.steps,
+            seed: spec.seed,
+        }
     }
 
     /// Whether each step moves a share of the controllers' bias into the routers. A rate of 0 leaves every weight as it is.

@@ -8,7 +8,7 @@ use trimtab_data::{DataConfig, Packing};
 use trimtab_model::torch::TorchConfig;
 use trimtab_model::weights::BaseModel;
 use trimtab_model::{Family, ModelConfig, OptimizerConfig};
-use trimtab_numerics::{Precision, RowPrecision};
+use trimtab_numerics::{IntegerFactors, Precision, RowPrecision};
 
 use crate::parse::apply_override;
 use crate::{ForkPoint, InitConfig};
@@ -116,8 +116,8 @@ impl JobSpec {
         spec.data.packing.take_if(|packing| *packing == Packing::Wrapped);
         (spec.data.truncated_share, spec.data.stop_tokens) = (None, None);
         spec.model.family.take_if(|family| *family == Family::usual_for(self.model.gate));
+        spec.numerics = spec.numerics.without_plain_values();
         spec.numerics.tiny_gradients.take_if(|is_set| !*is_set);
-        spec.numerics.head_samples.take_if(|samples| *samples == 0);
         let ParallelismConfig { microbatch_tokens, partition_tokens, .. } = self.parallelism;
         spec.parallelism = ParallelismConfig { microbatch_tokens, partition_tokens, ..Default::default() };
         spec.paths_mut().for_each(|(_, path)| path.clear());
@@ -218,6 +218,10 @@ pub struct NumericsConfig {
     // 1.36 times as fast as bfloat16 on a Zen 3, and are more exact than that. Choose `bf16` on ARM or without AVX2,
     // and `f32` to compare with another trainer. See journal/integer-products.md.
     pub factors: Option<Precision>,
+    /// The factors of both backward products of attention's projections, the MLPs and the experts.
+    // `int7` makes those products about 1.7 times as fast. It is off until the study of its loss has ended. Turn it on for
+    // a `model.hidden` of 256 or more. See journal/products-of-bytes.md.
+    pub backward_factors: Option<IntegerFactors>,
     /// Whether gradients far below the usual ones get finer integers. [`Job::bind`](crate::Job::bind) sets it for a new job
     /// whose weights may be small. A job that was saved without it keeps its bits.
     // Without it, Muon's second update of attention's queries was 20 to 60% off from weights of 0.002 or less. It is off

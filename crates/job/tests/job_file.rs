@@ -94,6 +94,38 @@ fn a_job_that_was_saved_without_finer_integers_is_not_taken_for_one_with_them() 
 }
 
 #[test]
+fn a_saved_job_and_its_forks_keep_their_backward_factors() {
+    use trimtab_numerics::IntegerFactors::{Int7, Int8, Int16};
+    let folder = tempfile::TempDir::new().unwrap();
+    let data = trimtab_data::write_synthetic(folder.path(), 300, &[("prose", 100_000)]).unwrap();
+    let file = |key: &str| parse(LEAST, &["model.hidden=512", key]).unwrap();
+    let factors = |job: Job| job.native().backward_factors;
+    let fork = |parent: &Job, change: &str| {
+        let point = trimtab_job::ForkPoint { job: "parent".into(), step: 1 };
+        let open = |path: &std::path::Path| trimtab_data::Dataset::open(path).map_err(JobError::from);
+        parent.fork(point, &[change.into()], open).unwrap()
+    };
+    let mut fingerprints = Vec::new();
+    for (key, expected) in [(None, Int16), (Some(Int16), Int16), (Some(Int8), Int8)] {
+        let mut saved = Job::bind(file("seed=1"), &data).unwrap();
+        saved.spec.numerics.backward_factors = key;
+        fingerprints.push(saved.fingerprint());
+        assert_eq!(Job::bind_again(file("seed=1"), &data, Some(&saved)).unwrap(), saved);
+        assert_eq!(Job::bind_again(saved.spec_to_submit(), &data, Some(&saved)).unwrap(), saved);
+        assert_eq!(Job::bind(saved.spec_to_submit(), &data).unwrap().fingerprint(), saved.fingerprint());
+        assert_eq!(factors(fork(&saved, "steps=20")), expected);
+        assert_eq!(factors(fork(&saved, "numerics.backward_factors=int7")), Int7);
+        for plain in ["numerics.factors=int16", "numerics.factors=bf16"] {
+            assert_eq!(factors(fork(&saved, plain)), Int16);
+            assert_eq!(factors(Job::bind(file(plain), &data).unwrap()), Int16);
+        }
+    }
+    assert!(fingerprints[0] == fingerprints[1] && fingerprints[1] != fingerprints[2]);
+    let refusal = parse(LEAST, &["numerics.factors=f32", "numerics.backward_factors=int7"]).unwrap_err();
+    assert!(refusal.to_string().contains("numerics.backward_factors"));
+}
+
+#[test]
 fn a_saved_job_and_its_forks_go_on_without_finer_integers() {
     let folder = tempfile::TempDir::new().unwrap();
     let data = trimtab_data::write_synthetic(folder.path(), 300, &[("prose", 100_000)]).unwrap();

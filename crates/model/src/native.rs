@@ -2,7 +2,7 @@
 //!
 //! Invariant: the sizes follow what `trimtab-engine-native` allocates, so change the two together.
 
-use trimtab_numerics::{LANES, Path, Precision, Products, Right, SavedMatrix, SparseMatrix};
+use trimtab_numerics::{IntegerFactors, LANES, Path, Precision, Products, Right, SavedMatrix, SparseMatrix};
 
 use crate::{
     ChunkSize, ModelConfig, ModelDescription, ModelLayout, OptimizerConfig, OptimizerKind, Role, Stage,
@@ -34,6 +34,8 @@ pub struct NativeJob<'a> {
     pub precision: Precision,
     /// `numerics.head_samples`, or 0.
     pub head_samples: usize,
+    /// `numerics.backward_factors`.
+    pub backward_factors: IntegerFactors,
     /// The optimizer's settings.
     pub optimizer: &'a OptimizerConfig,
     /// The length of the learning rate's schedule.
@@ -63,14 +65,15 @@ impl NativeJob<'_> {
         // No path packs weights less tightly than the portable one.
         let products = Products { path: Path::PORTABLE, rounding: self.precision.rounding() };
         // A matrix is packed once for each direction.
-        let linear_bytes = |outputs, inputs| {
-            Right::bytes(products, inputs, outputs) + Right::bytes(products, outputs, inputs)
+        let linear_bytes = |backward, outputs, inputs| {
+            Right::bytes(products, inputs, outputs) + Right::bytes(backward, outputs, inputs)
         };
+        let backward = Products { rounding: self.backward_factors.rounding(self.precision), ..products };
         let row_bytes = hidden * F32_BYTES;
         let tensor_bytes = |Tensor { shape, range, role, .. }: &Tensor| match role {
             _ if range.is_empty() => 0,
-            Role::Projection | Role::ExpertOutput => linear_bytes(shape[0], shape[1]),
-            Role::Router => linear_bytes(experts, hidden) + experts * row_bytes,
+            Role::Projection | Role::ExpertOutput => linear_bytes(backward, shape[0], shape[1]),
+            Role::Router => linear_bytes(products, experts, hidden) + experts * row_bytes,
             Role::Norm | Role::Bias => range.len() * F32_BYTES,
             Role::Vocabulary | Role::RouterInput => 0,
         };
@@ -90,7 +93,7 @@ impl NativeJob<'_> {
             let macs = matrices.map(|it| it.range.len()).sum::<usize>() + other_macs;
             let weights_bytes = layout.stages[stage].tensors().iter().map(tensor_bytes).sum::<usize>()
                 + if stage == 0 { vocab * row_bytes } else { 0 }
-                + if stage == layout.head.0 { linear_bytes(vocab, hidden) } else { 0 };
+                + if stage == layout.head.0 { linear_bytes(products, vocab, hidden) } else { 0 };
             Stage {
                 chunks: layout.chunks_of(stage).iter().map(|chunk| chunk_size(chunk.len())).collect(),
                 weights_bytes: weights_bytes as u64,

@@ -31,7 +31,7 @@ pub use checksum::Checksum;
 pub use exact_sum::ExactSum;
 pub use matrix::{Matrix, Strided, View, ViewMut, tiles};
 pub use path::{Path, UnknownPath};
-pub use precision::Precision;
+pub use precision::{IntegerFactors, Precision};
 pub use prefetch::prefetch;
 pub use product::{Left, LeftView, Products, Right, RightView, Rounding, SPAN, WrongProduct};
 pub use random::Random;

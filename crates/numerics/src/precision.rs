@@ -19,6 +19,30 @@ pub enum Precision {
     F32,
 }
 
+/// `numerics.backward_factors` in the job file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum IntegerFactors {
+    /// [`Rounding::Int16`].
+    #[default]
+    Int16,
+    /// [`Rounding::Int8`].
+    Int8,
+    /// [`Rounding::Int7`].
+    Int7,
+}
+
+impl IntegerFactors {
+    /// How factors are rounded in a job of this `precision`, which may use no integers at all.
+    pub fn rounding(self, precision: Precision) -> Rounding {
+        match (precision, self) {
+            (Precision::Int16, Self::Int8) => Rounding::Int8,
+            (Precision::Int16, Self::Int7) => Rounding::Int7,
+            _ => precision.rounding(),
+        }
+    }
+}
+
 impl Precision {
     /// How factors are rounded in products with weights, and in the weights' gradients.
     pub fn rounding(self) -> Rounding {

@@ -31,7 +31,7 @@ impl Columns {
 
     /// Sets the shape, for the gradient of its outputs.
     pub fn for_gradients(&mut self, model: &Model, [sequences, height]: [usize; 2], width: usize) {
-        self.resized(sequences).for_each(|it| it.reshape(model.backward, height, width));
+        self.resized(sequences).for_each(|it| it.reshape_as_left(model.backward, height, width));
     }
 
     fn resized(&mut self, sequences: usize) -> impl Iterator<Item = &mut Right> {

@@ -25,11 +25,14 @@ pub(super) struct Shape {
     pub depth: usize,
     pub rounding: Rounding,
     pub values_per_word: usize,
+    /// Bytes are packed for one side of a product.
+    pub is_left: bool,
     pub outer_step: usize,
     pub word_step: usize,
-    panel_step: usize,
+    pub panel_step: usize,
     pub block_step: usize,
-    /// Each span has rows of this length: scales, offsets, and two of the sums over each panel.
+    /// Each span has rows of this length: scales, offsets, and two of the sums over each panel. Bytes have two of
+    /// offsets and one of sums.
     pub scales_to_offsets: usize,
     /// The outer size that those sums were made for, from the first index of this view. 0 if that is within a panel.
     pub summed_outer: usize,
@@ -59,7 +62,7 @@ impl Shape {
 
     #[inline(always)]
     pub fn scale_of(&self, span: usize, outer: usize) -> usize {
-        let rows = if self.rounding == Rounding::Int16 { 4 } else { 2 };
+        let rows = if self.rounding.is_to_integers() { 4 } else { 2 };
         span * rows * self.scales_to_offsets + outer
     }
 
@@ -81,6 +84,11 @@ impl Shape {
     #[inline(always)]
     pub fn start_of(&self, outer: usize) -> usize {
         outer / PANEL * self.panel_step + outer % PANEL * self.outer_step
+    }
+
+    #[inline(always)]
+    pub fn block_depth(&self) -> usize {
+        if self.rounding.is_to_bytes() { SPAN } else { BLOCK }
     }
 
     /// Words that hold `depth` values, padded to a whole pair.
@@ -117,7 +125,7 @@ impl Factor<'_> {
 
     #[inline(always)]
     fn depth(self, range: Range<usize>) -> Self {
-        let unit = if self.shape.rounding == Rounding::Int16 { SPAN } else { 2 };
+        let unit = if self.shape.rounding.is_to_integers() { SPAN } else { 2 };
         let ends_a_unit =
             range.end == self.shape.depth || range.end < self.shape.depth && range.end.is_multiple_of(unit);
         assert!(range.start.is_multiple_of(unit) && ends_a_unit);
@@ -175,11 +183,11 @@ impl Left {
 
     #[inline(always)]
     fn reshape(&mut self, products: Products, matrix: View) -> Place<'_> {
-        let shape = Shape::new(products, matrix.height(), matrix.width());
+        let shape = Shape { is_left: true, ..Shape::new(products, matrix.height(), matrix.width()) };
         // Floats lie row after row, and integers block after block.
-        let (outer_step, blocks) = match products.rounding {
-            Rounding::Int16 => (BLOCK_WORDS, shape.depth.div_ceil(BLOCK)),
-            _ => (shape.words(shape.depth.next_multiple_of(RUN)), 1),
+        let (outer_step, blocks) = match products.rounding.is_to_integers() {
+            true => (BLOCK_WORDS, shape.depth.div_ceil(shape.block_depth())),
+            false => (shape.words(shape.depth.next_multiple_of(RUN)), 1),
         };
         let block_step = (shape.outer + OUTER_PADDING) * outer_step;
         self.shape = Shape { outer_step, word_step: 1, panel_step: PANEL * outer_step, block_step, ..shape };
@@ -244,10 +252,17 @@ impl Right {
         self.words.grow_to(width.div_ceil(PANEL) * self.shape.panel_step);
     }
 
+    /// As [`Self::reshape`], for a matrix that is only to be used [transposed](Self::transposed).
+    #[inline]
+    pub fn reshape_as_left(&mut self, products: Products, height: usize, width: usize) {
+        self.reshape(products, height, width);
+        self.shape.is_left = true;
+    }
+
     #[inline(always)]
     fn shape(products: Products, height: usize, width: usize) -> Shape {
         let shape = Shape::new(products, width, height);
-        let panel_step = shape.words(height.next_multiple_of(BLOCK)) * PANEL;
+        let panel_step = shape.words(height.next_multiple_of(shape.block_depth())) * PANEL;
         Shape { outer_step: 1, word_step: PANEL, panel_step, block_step: BLOCK_WORDS * PANEL, ..shape }
     }
 

@@ -30,6 +30,23 @@ pub enum Rounding {
     Bf16,
     /// Values share a scale with their neighbours along the depth, and so touch each other's bits.
     Int16,
+    /// Likewise, but rotated and then rounded to bytes. A product is about 1.2% off.
+    Int8,
+    /// Likewise with 7 bits, whose sums need fewer instructions. A product is about 1.9% off.
+    Int7,
+}
+
+impl Rounding {
+    /// Whether values become bytes.
+    #[inline(always)]
+    pub fn is_to_bytes(self) -> bool {
+        matches!(self, Self::Int8 | Self::Int7)
+    }
+
+    #[inline(always)]
+    fn is_to_integers(self) -> bool {
+        self == Self::Int16 || self.is_to_bytes()
+    }
 }
 
 /// How products are computed: on which instructions, from factors of which precision.
@@ -64,9 +81,9 @@ impl Products {
         let (a, b) = (&left.0.shape, &right.0.shape);
         assert!(a.depth == b.depth && a.depth > 0 && (a.outer, b.outer) == (out.height(), out.width()));
         assert!(a.is_for(self) && b.is_for(self));
-        match self.rounding {
-            Rounding::Int16 => integers::multiply(self.path, left.0, right.0, out, resume),
-            _ => format::with_format!(self, kernel::multiply(left.0, right.0, out, resume)),
+        match self.rounding.is_to_integers() {
+            true => integers::multiply(self.path, left.0, right.0, out, resume),
+            false => format::with_format!(self, kernel::multiply(left.0, right.0, out, resume)),
         }
     }
 
@@ -74,6 +91,7 @@ impl Products {
     fn values_per_word(self) -> usize {
         match (self.rounding, self.path.instructions()) {
             (Rounding::Int16, _) | (Rounding::Bf16, Instructions::Avx512Bf16) => 2,
+            (Rounding::Int8 | Rounding::Int7, _) => 4,
             _ => 1,
         }
     }

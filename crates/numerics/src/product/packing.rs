@@ -1,10 +1,11 @@
 //! The loops that round a matrix and lay it out as a factor.
 
+use super::Products;
 use super::factors::{PANEL, Shape};
 use super::format::{Format, RUN, with_format};
-use super::{Products, Rounding, integers};
+use super::integers::{self, Layout};
 use crate::path::inlined;
-use crate::{LANES, Vector, View, dispatch};
+use crate::{LANES, Vector, View};
 
 /// Where a factor's words go.
 pub(super) struct Place<'a> {
@@ -14,33 +15,33 @@ pub(super) struct Place<'a> {
 }
 
 pub(super) fn left(products: Products, matrix: View, left: Place) {
-    match products.rounding {
-        Rounding::Int16 => dispatch!(products.path, integers::pack_left(matrix, left)),
-        _ => with_format!(products, by_row_pairs(matrix, Some(left), None)),
+    match products.rounding.is_to_integers() {
+        true => integers::pack(products.path, Layout::Left, matrix, left),
+        false => with_format!(products, by_row_pairs(matrix, Some(left), None)),
     }
 }
 
 pub(super) fn right(products: Products, matrix: View, right: Place) {
-    match products.rounding {
-        Rounding::Int16 => dispatch!(products.path, integers::pack_right(matrix, right)),
-        _ => with_format!(products, by_row_pairs(matrix, None, Some(right))),
+    match products.rounding.is_to_integers() {
+        true => integers::pack(products.path, Layout::Right, matrix, right),
+        false => with_format!(products, by_row_pairs(matrix, None, Some(right))),
     }
 }
 
 pub(super) fn both(products: Products, matrix: View, left: Place, right: Place) {
-    match products.rounding {
-        Rounding::Int16 => {
+    match products.rounding.is_to_integers() {
+        true => {
             self::left(products, matrix, left);
             self::right(products, matrix, right);
         }
-        _ => with_format!(products, by_row_pairs(matrix, Some(left), Some(right))),
+        false => with_format!(products, by_row_pairs(matrix, Some(left), Some(right))),
     }
 }
 
 pub(super) fn transposed(products: Products, matrix: View, right: Place) {
-    match products.rounding {
-        Rounding::Int16 => dispatch!(products.path, integers::pack_transposed(matrix, right)),
-        _ => with_format!(products, by_squares(matrix, right)),
+    match products.rounding.is_to_integers() {
+        true => integers::pack(products.path, Layout::Transposed, matrix, right),
+        false => with_format!(products, by_squares(matrix, right)),
     }
 }
 

@@ -1,5 +1,8 @@
 //! Every path and every way of packing, against the definitions written out one value at a time.
 
+use std::array::from_fn;
+use std::ops::Range;
+
 use proptest::prelude::*;
 
 use super::*;
@@ -24,25 +27,69 @@ fn float_product(rounding: Rounding, a: &[f32], b: &[f32]) -> f32 {
     })
 }
 
-fn scale_and_integers(span: &[f32], depth: Depth) -> (f32, impl Iterator<Item = i64>) {
+fn scale_and_integers(span: &[f32], depth: Depth) -> (f32, Vec<i64>) {
     let chain = |first, step| {
         span.iter().skip(first).step_by(step).fold(2f32.powi(-96), |sum, value| value.mul_add(*value, sum))
     };
     let squares = match depth {
-        Depth::Along => Portable::load(&std::array::from_fn(|lane| chain(lane, LANES))).sum(),
+        Depth::Along => Portable::load(&from_fn(|lane| chain(lane, LANES))).sum(),
         Depth::Across => chain(0, 2) + chain(1, 2),
     };
     let scale = squares.sqrt() * (1.0 / 16_380.0);
-    (
-        scale,
-        span.iter().map(move |value| (f64::from(*value) * f64::from(1.0 / scale)).round_ties_even() as i64),
-    )
+    (scale, nearest(span, scale))
 }
 
-fn integer_product(a: &[f32], b: &[f32], [a_depth, b_depth]: [Depth; 2]) -> f32 {
-    a.chunks(SPAN).zip(b.chunks(SPAN)).fold(-0.0, |result, (a, b)| {
-        let ((a_scale, a), (b_scale, b)) = (scale_and_integers(a, a_depth), scale_and_integers(b, b_depth));
-        (a.zip(b).map(|(a, b)| a * b).sum::<i64>() as f32 * a_scale).mul_add(b_scale, result)
+fn sign(k: usize) -> f32 {
+    if 0x56fc_9a30_u32 >> (k / 8 * 2 + k % 2) & 1 == 1 { -1.0 } else { 1.0 }
+}
+
+fn scale_and_bytes(rounding: Rounding, span: &[f32], depth: Depth, is_left: bool) -> (f32, Vec<i64>) {
+    let mut values: [f32; SPAN] = from_fn(|k| span.get(k).unwrap_or(&0.0) * sign(k));
+    for apart in [1, 8, 64, 16, 32] {
+        values = from_fn(|k| values[k ^ apart] + if k & apart == 0 { values[k] } else { -values[k] });
+    }
+    let size = |k: usize| match rounding == Rounding::Int8 && k / 64 == usize::from(is_left) {
+        true => values[k].abs() + values[k ^ 16].abs(),
+        false => values[k].abs(),
+    };
+    let squares = |half: usize| {
+        let chain = |words: Range<usize>| {
+            let firsts =
+                [0, 64].into_iter().flat_map(|run| words.clone().map(move |word| run + 32 * half + word));
+            firsts
+                .flat_map(|k| [values[k], values[k + 16]])
+                .fold(2f32.powi(-96), |sum, it| it.mul_add(it, sum))
+        };
+        match depth {
+            Depth::Along => Portable::load(&from_fn(|lane| chain(lane..lane + 1))).sum(),
+            Depth::Across => chain(0..LANES),
+        }
+    };
+    let largest = (0..SPAN).map(size).fold(2f32.powi(-48), f32::max);
+    let scale = match rounding {
+        Rounding::Int8 => largest * (1.0 / 126.99),
+        _ => (largest * (1.0 / 63.49)).max(squares(0).max(squares(1)).sqrt() * (1.0 / 177.0)),
+    };
+    (if is_left { scale / 32.0 } else { scale }, nearest(&values, scale))
+}
+
+fn nearest(values: &[f32], scale: f32) -> Vec<i64> {
+    values.iter().map(|value| (f64::from(*value) * f64::from(1.0 / scale)).round_ties_even() as i64).collect()
+}
+
+type Spans = Vec<(f32, Vec<i64>)>;
+
+fn spans(rounding: Rounding, values: &[f32], depth: Depth, is_left: bool) -> Spans {
+    let of_span = |span: &[f32]| match rounding.is_to_bytes() && span.len() > SPAN / 2 {
+        true => scale_and_bytes(rounding, span, depth, is_left),
+        false => scale_and_integers(span, depth),
+    };
+    values.chunks(SPAN).map(of_span).collect()
+}
+
+fn integer_product(a: &Spans, b: &Spans) -> f32 {
+    a.iter().zip(b).fold(-0.0, |result, ((a_scale, a), (b_scale, b))| {
+        (a.iter().zip(b).map(|(a, b)| a * b).sum::<i64>() as f32 * a_scale).mul_add(*b_scale, result)
     })
 }
 
@@ -56,7 +103,8 @@ fn both_ways(products: Products, rows: &[f32], columns: &[f32], depth: usize) ->
     let (mut left, mut right, mut a_t, mut b_t) = <(Left, Right, Right, Right)>::default();
     left.pack_both(products, View::new(&transposed(columns, depth), n), &mut right);
     left.pack(products, View::new(rows, depth));
-    a_t.pack(products, View::new(&transposed(rows, depth), m));
+    a_t.reshape_as_left(products, depth, m);
+    a_t.pack_rows(products, 0, View::new(&transposed(rows, depth), m));
     b_t.pack_transposed(products, View::new(columns, depth));
     [(left.all(), right.all()), (a_t.transposed(), b_t.all())].map(|(left, right)| {
         let mut out = vec![f32::NAN; m * n];
@@ -66,12 +114,17 @@ fn both_ways(products: Products, rows: &[f32], columns: &[f32], depth: usize) ->
 }
 
 fn check_definition(rows: &[f32], columns: &[f32], depth: usize) {
-    for rounding in [Rounding::Int16, Rounding::Bf16, Rounding::F32] {
+    for rounding in [Rounding::Int7, Rounding::Int8, Rounding::Int16, Rounding::Bf16, Rounding::F32] {
         let expected = [[Depth::Along, Depth::Across], [Depth::Across, Depth::Along]].map(|depths| {
-            let pairs = rows.chunks(depth).flat_map(|a| columns.chunks(depth).map(move |b| (a, b)));
-            let results = pairs.map(|(a, b)| match rounding {
-                Rounding::Int16 => integer_product(a, b, depths),
-                _ => float_product(rounding, a, b),
+            let [rows, columns] = [(rows, 0), (columns, 1)].map(|(values, side)| {
+                Vec::from_iter(
+                    values.chunks(depth).map(|it| (it, spans(rounding, it, depths[side], side == 0))),
+                )
+            });
+            let pairs = rows.iter().flat_map(|a| columns.iter().map(move |b| (a, b)));
+            let results = pairs.map(|(a, b)| match rounding.is_to_integers() {
+                true => integer_product(&a.1, &b.1),
+                false => float_product(rounding, a.0, b.0),
             });
             results.map(f32::to_bits).collect::<Vec<_>>()
         });
@@ -104,7 +157,11 @@ proptest! {
 #[test]
 fn no_integer_overflows_at_the_extremes() {
     let lone = (0..SPAN * SPAN).map(|at| if at / SPAN == at % SPAN { 3.0 } else { 0.0 });
-    let spans: Vec<f32> = lone.chain([0.7; SPAN]).chain([0.0; SPAN]).collect();
+    // The rotation turns the last span into lone values.
+    let gathered = (0..SPAN).map(sign);
+    let others =
+        [0.7; SPAN].into_iter().chain([0.0; SPAN]).chain(normals(1, "a", 16 * SPAN, 0)).chain(gathered);
+    let spans: Vec<f32> = lone.chain(others).collect();
     let both_signs: Vec<f32> = spans.iter().copied().chain(spans.iter().map(|value| -value)).collect();
     check_definition(&both_signs, &both_signs, SPAN);
 }
@@ -120,13 +177,39 @@ fn integers_are_closer_than_bfloat16() {
 }
 
 #[test]
+fn bytes_are_within_one_or_two_percent_also_with_outliers_or_a_common_mean() {
+    let changes: [fn(usize, f32) -> f32; 3] = [
+        |_, value| value,
+        |at, value| if at % 64 == 7 { 30.0 * value } else { value },
+        |_, value| value + 5.0,
+    ];
+    for change in changes {
+        let rows = Vec::from_iter(
+            normals(1, "a", 64 * 256, 0).into_iter().enumerate().map(|(at, it)| change(at, it)),
+        );
+        let columns = normals(1, "b", 64 * 256, 7);
+        let by =
+            |rounding| both_ways(Products { path: Path::chosen(), rounding }, &rows, &columns, 256).concat();
+        let exact = by(Rounding::F32);
+        for (rounding, bound) in [(Rounding::Int8, 0.015), (Rounding::Int7, 0.021)] {
+            let squares: f32 = by(rounding).iter().zip(&exact).map(|(a, b)| (a - b).powi(2)).sum();
+            let error = (squares / exact.iter().map(|it| it * it).sum::<f32>()).sqrt();
+            assert!(error < bound, "{rounding:?}: {error}");
+        }
+    }
+}
+
+#[test]
 fn integers_turn_what_is_not_finite_into_nan_in_its_own_row_and_column() {
     for (path, bad) in
         Path::available().into_iter().flat_map(|path| [f32::NAN, f32::INFINITY, -1e20].map(|bad| (path, bad)))
     {
         let mut values = normals(1, "a", 70 * 100, 0);
         values[5 * 100 + 17] = bad;
-        for out in both_ways(Products { path, rounding: Rounding::Int16 }, &values, &values, 100) {
+        let roundings = [Rounding::Int16, Rounding::Int8, Rounding::Int7].into_iter();
+        for out in
+            roundings.flat_map(|rounding| both_ways(Products { path, rounding }, &values, &values, 100))
+        {
             let spoilt = |at: usize| at / 70 == 5 || at % 70 == 5;
             assert!(out.iter().enumerate().all(|(at, value)| value.is_nan() == spoilt(at)), "{path} {bad}");
         }

@@ -273,6 +273,17 @@ impl Vector for Avx2 {
     }
 
     #[inline(always)]
+    fn sum_and_difference_of_halves(self) -> Self {
+        unsafe { Self(_mm256_add_ps(self.0, self.1), _mm256_sub_ps(self.0, self.1)) }
+    }
+
+    #[inline(always)]
+    fn byte_products(self, signed: Self) -> Self {
+        let (a, b) = (self.bits(), signed.bits());
+        unsafe { Self::of_bits(_mm256_maddubs_epi16(a[0], b[0]), _mm256_maddubs_epi16(a[1], b[1])) }
+    }
+
+    #[inline(always)]
     fn sqrt(self) -> Self {
         unsafe { Self(_mm256_sqrt_ps(self.0), _mm256_sqrt_ps(self.1)) }
     }

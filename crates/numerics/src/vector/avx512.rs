@@ -158,6 +158,17 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
+    fn sum_and_difference_of_halves(self) -> Self {
+        let swapped = unsafe { Self(_mm512_shuffle_f32x4::<0x4e>(self.0, self.0)) };
+        self.mul_add(Self::splat(1.0).first_or(LANES / 2, Self::splat(-1.0)), swapped)
+    }
+
+    #[inline(always)]
+    fn byte_products(self, signed: Self) -> Self {
+        unsafe { Self::of_bits(_mm512_maddubs_epi16(self.bits(), signed.bits())) }
+    }
+
+    #[inline(always)]
     fn sqrt(self) -> Self {
         unsafe { Self(_mm512_sqrt_ps(self.0)) }
     }

@@ -79,6 +79,8 @@ pub trait Vector:
     fn zip(self, other: Self) -> [Self; 2];
     /// Swaps lanes 0 and 1, 2 and 3, and so on.
     fn swap_neighbours(self) -> Self;
+    /// The sums of lanes that are 8 apart, and then their differences.
+    fn sum_and_difference_of_halves(self) -> Self;
     /// Correctly rounded.
     fn sqrt(self) -> Self;
 
@@ -94,6 +96,9 @@ pub trait Vector:
     fn split_high_halves(self) -> [Self; 2];
     /// Adds to each `i32` the product of the low halves and that of the high halves of the words `a` and `b`.
     fn add_word_products(self, a: Self, b: Self) -> Self;
+    /// For each half of a word, the sum of its two unsigned bytes times the signed ones of `signed`. Paths differ if
+    /// that does not fit an `i16`.
+    fn byte_products(self, signed: Self) -> Self;
     /// Wraps.
     fn add_integers(self, other: Self) -> Self;
     /// Wraps.

@@ -21,6 +21,16 @@ impl Portable {
         Self(values)
     }
 
+    /// Shifts each lane's bits left by `LEFT` and then right by `RIGHT` with their sign, and keeps those of `mask`.
+    #[inline(always)]
+    pub(crate) fn shifted<const LEFT: u32, const RIGHT: u32>(self, mask: u32) -> Self {
+        let mut lanes: [i32; LANES] = must_cast(self.0);
+        for lane in &mut lanes {
+            *lane = *lane << LEFT >> RIGHT & mask as i32;
+        }
+        Self(must_cast(lanes))
+    }
+
     #[inline(always)]
     fn reduce(mut self, join: impl Fn(f32, f32) -> f32) -> f32 {
         for distance in [8, 4, 2, 1] {
@@ -166,6 +176,23 @@ impl Vector for Portable {
     #[inline(always)]
     fn swap_neighbours(self) -> Self {
         Self::each(|lane| self.0[lane ^ 1])
+    }
+
+    #[inline(always)]
+    fn sum_and_difference_of_halves(self) -> Self {
+        Self::each(
+            |lane| if lane < 8 { self.0[lane] + self.0[lane + 8] } else { self.0[lane - 8] - self.0[lane] },
+        )
+    }
+
+    // Inlined, it is no longer vectorised, and takes minutes to compile.
+    #[inline(never)]
+    fn byte_products(self, signed: Self) -> Self {
+        let [mut pairs, signed]: [[i16; 2 * LANES]; 2] = must_cast([self.0, signed.0]);
+        for (pair, signed) in pairs.iter_mut().zip(signed) {
+            *pair = ((*pair & 0xff) * (signed << 8 >> 8)).wrapping_add((*pair >> 8 & 0xff) * (signed >> 8));
+        }
+        Self(must_cast(pairs))
     }
 
     #[inline(always)]

@@ -78,6 +78,25 @@ async fn a_sampled_head_on_any_hosts() {
 }
 
 #[tokio::test]
+async fn backward_products_of_bytes() {
+    const DIGESTS: &[(u32, [&str; 2])] = &[(6, ["5f5f720b7c399003", "5cac11a587c3df9e"])];
+    let mut digests = Vec::new();
+    for factors in ["numerics.backward_factors='int7'", "numerics.backward_factors='int8'"] {
+        let fixture = Fixture::new(&[
+            "model.hidden=200",
+            "model.expert_width=150",
+            "model.seq_len=80",
+            "tokens_per_step=960",
+            factors,
+        ]);
+        let digest = fixture.last_step(3).await.state_digest();
+        assert_eq!(fixture.last_step(1).await.state_digest(), digest);
+        digests.push(digest);
+    }
+    assert_eq!((NUMERICS_VERSION, [&*digests[0], &*digests[1]]), DIGESTS[DIGESTS.len() - 1]);
+}
+
+#[tokio::test]
 async fn late_counts_and_tiny_gradients() {
     let from_small_weights = ["optimizer.kind='muon'", "model.init_std=0.001"];
     let fixtures = [

@@ -31,12 +31,17 @@ pub(super) struct TileCheck<V> {
 }
 
 impl Check {
-    /// Expects all sums of some rows times some columns. The arguments are their own sums, for each place in the depth.
+    /// Expects all sums of some rows times some columns. The arguments are their own sums, for each place in the depth:
+    /// one in a word, or two if `in_halves`.
     #[inline(always)]
-    pub fn expect<V: Vector>(&mut self, rows_k: &[f32], columns_k: &[f32]) {
+    pub fn expect<V: Vector>(&mut self, rows_k: &[f32], columns_k: &[f32], in_halves: bool) {
         let mut expected = V::splat(0.0);
         for_lanes!(rows_k.len(), |at| {
-            expected = expected.add_integers(V::read(rows_k, at).multiply_integers(V::read(columns_k, at)));
+            let (rows, columns) = (V::read(rows_k, at), V::read(columns_k, at));
+            expected = match in_halves {
+                true => expected.add_word_products(rows, columns),
+                false => expected.add_integers(rows.multiply_integers(columns)),
+            };
         });
         V::load(&self.excess).add_integers(expected.negate_integers()).store(&mut self.excess);
     }
@@ -80,7 +85,7 @@ mod tests {
     use std::cell::Cell;
     use std::panic::{AssertUnwindSafe, catch_unwind};
 
-    use super::super::multipliers::Multiplier;
+    use super::super::multipliers::{Multiplier, PortableBytes};
     use super::super::{kernel, multiply};
     use super::*;
     use crate::path::Portable;
@@ -96,9 +101,15 @@ mod tests {
         (0..(OUTER * DEPTH) as u64).map(|index| random.normal(index)).collect()
     }
 
-    fn factors(path: Path, values: &[f32]) -> (Left, Right) {
-        let (products, mut factors) =
-            (Products { path, rounding: Rounding::Int16 }, <(Left, Right)>::default());
+    fn every_kind() -> impl Iterator<Item = Products> {
+        let roundings = [Rounding::Int16, Rounding::Int8, Rounding::Int7];
+        Path::available()
+            .into_iter()
+            .flat_map(move |path| roundings.map(|rounding| Products { path, rounding }))
+    }
+
+    fn factors(products: Products, values: &[f32]) -> (Left, Right) {
+        let mut factors = <(Left, Right)>::default();
         factors.0.pack(products, View::new(values, DEPTH));
         factors.1.pack(products, View::new(values, OUTER));
         factors
@@ -121,7 +132,7 @@ mod tests {
     fn bits_that_flip_in_a_packed_factor_are_caught_on_every_path() {
         let random = Random::new(2, "flips");
         for path in Path::available() {
-            let (left, right) = factors(path, &values());
+            let (left, right) = factors(Products { path, rounding: Rounding::Int16 }, &values());
             for sound in [[left.all().0, right.all().0], [right.transposed().0, right.all().0]] {
                 let (expected, mut caught, mut missed) = (product(path, sound[0], sound[1]).unwrap(), 0, 0);
                 for (flip, side) in (0..400).zip([0, 1].into_iter().cycle()) {
@@ -144,14 +155,37 @@ mod tests {
         }
     }
 
+    /// A flipped byte changes the checksum by a multiple of the other factor's sum at its depth, which is seldom zero.
+    #[test]
+    fn bits_that_flip_in_packed_bytes_are_caught_99_times_in_100() {
+        let random = Random::new(2, "flips");
+        for products in every_kind().filter(|it| it.rounding.is_to_bytes()) {
+            let (left, right) = factors(products, &values());
+            let sound = [left.all().0, right.all().0];
+            let (expected, mut caught, mut missed) =
+                (product(products.path, sound[0], sound[1]).unwrap(), 0, 0);
+            for (flip, side) in (0..1000).zip([0, 1].into_iter().cycle()) {
+                let (mut words, mut flipped) = (sound[side].words.to_vec(), sound);
+                let at = random.bits(flip) as usize % words.len();
+                words[at] = f32::from_bits(words[at].to_bits() ^ 1 << (flip / 2 % 32));
+                flipped[side].words = &words;
+                match product(products.path, flipped[0], flipped[1]) {
+                    Some(found) => missed += usize::from(found != expected),
+                    None => caught += 1,
+                }
+            }
+            assert!(caught > 300 && missed * 100 <= caught, "{products:?}: {caught} and {missed}");
+        }
+    }
+
     thread_local! {
         /// The multiplications and the scalings that are still to be right.
         static RIGHT_BEFORE: Cell<[i64; 2]> = const { Cell::new([-1; 2]) };
     }
 
-    struct Faulty;
+    struct Faulty<M>(M);
 
-    impl Faulty {
+    impl<M> Faulty<M> {
         fn err_in_time(kind: usize, value: Portable) -> Portable {
             let (mut counts, mut lanes) = (RIGHT_BEFORE.get(), [0.0; LANES]);
             value.store(&mut lanes);
@@ -162,11 +196,20 @@ mod tests {
         }
     }
 
-    impl Multiplier for Faulty {
+    impl<M: Multiplier<V = Portable>> Multiplier for Faulty<M> {
         type V = Portable;
+        const BYTES: bool = M::BYTES;
+
+        fn add_offsets(a: Portable, b: Portable) -> Portable {
+            M::add_offsets(a, b)
+        }
+
+        fn whole(sum: Portable) -> Portable {
+            M::whole(sum)
+        }
 
         fn add(sum: Portable, a: Portable, b: Portable) -> Portable {
-            Self::err_in_time(0, sum.add_word_products(a, b))
+            Self::err_in_time(0, M::add(sum, a, b))
         }
 
         fn times_scale(sum: Portable, scale: Portable) -> Portable {
@@ -176,11 +219,17 @@ mod tests {
 
     #[test]
     fn one_wrong_multiplication_or_scaling_gives_no_wrong_product() {
-        let (left, right) = factors(Path::PORTABLE, &values());
-        let (left, right) = (left.all().0, right.all().0);
+        check_wrong_steps::<Portable>(Rounding::Int16, DEPTH);
+        check_wrong_steps::<PortableBytes>(Rounding::Int7, crate::SPAN);
+    }
+
+    fn check_wrong_steps<M: Multiplier<V = Portable>>(rounding: Rounding, depth: usize) {
+        let (left, right) = factors(Products { path: Path::PORTABLE, rounding }, &values());
+        let (mut left, mut right) = (left.all().0, right.all().0);
+        (left.shape.depth, right.shape.depth) = (depth, depth);
         let erring_after = |counts| {
             RIGHT_BEFORE.set(counts);
-            checked(left, right, |out| kernel::multiply::<Faulty>(left, right, out, false))
+            checked(left, right, |out| kernel::multiply::<Faulty<M>>(left, right, out, false))
         };
         let expected = erring_after([-1; 2]).unwrap();
         for (kind, all) in RIGHT_BEFORE.get().map(|count| -1 - count).into_iter().enumerate() {
@@ -201,14 +250,12 @@ mod tests {
     fn sound_products_pass_with_any_part_of_their_factors_and_with_any_nan() {
         let mut with_nan = values();
         with_nan[..8 * DEPTH].fill(f32::from_bits(0x7fc0_7fff));
-        for (path, values) in
-            Path::available().into_iter().flat_map(|it| [(it, values()), (it, with_nan.clone())])
-        {
-            let (left, right) = factors(path, &values);
+        for (products, values) in every_kind().flat_map(|it| [(it, values()), (it, with_nan.clone())]) {
+            let (path, (left, right)) = (products.path, factors(products, &values));
             for rows in [0..OUTER, 0..33, 16..OUTER, 64..67, 64..OUTER] {
                 for columns in [0..OUTER, 0..17, 0..64, 0..65, 64..OUTER] {
                     let found = product(path, left.rows(rows.clone()).0, right.columns(columns.clone()).0);
-                    assert!(found.is_some(), "{path} {rows:?} {columns:?}");
+                    assert!(found.is_some(), "{products:?} {rows:?} {columns:?}");
                 }
             }
         }

@@ -1,17 +1,19 @@
-//! The sums over each panel of a factor of 16-bit integers, from which a product's checksum follows.
+//! The sums over each panel of a factor of integers, from which a product's checksum follows.
 //!
 //! They are made once, when the factor is packed, and lie beside its scales. So a bit that flips in a packed factor
 //! fails the checksum too. Only a view that cuts a panel needs that panel's sums made again.
 #![allow(unsafe_code, clippy::needless_range_loop)]
 
+use super::bytes::{bias_of, flip_signs, halves};
 use super::kernel::{load, start_of};
+use super::multipliers::Multiplier;
 use super::{BLOCK_WORDS, HALF, SPAN, SPAN_WORDS};
 use crate::product::factors::{Factor, PANEL, Shape};
 use crate::product::packing::Place;
 use crate::{LANES, Vector};
 
 /// For one span of a panel, the sums of the low halves of each word and those of the high halves, as `i32`. They are zero
-/// past the factor's depth.
+/// past the factor's depth. Those of bytes are `i16`, and take only the second row.
 pub(super) type Sums = [[f32; SPAN_WORDS]; 2];
 
 // Each half of a panel's sums takes the place of its columns in a row like that of the scales.
@@ -24,25 +26,29 @@ fn place_of(shape: &Shape, span: usize, first: usize, half: usize) -> usize {
 
 /// Completes a factor whose words have been written.
 #[inline(always)]
-pub(super) fn write_sums<V: Vector>(Place { words, scales, shape }: Place) {
+pub(super) fn write_sums<V: Vector, const BYTES: bool>(Place { words, scales, shape }: Place) {
     for first in (0..shape.outer).step_by(PANEL) {
         for span in 0..shape.depth.div_ceil(SPAN) {
-            write_panel_sums::<V>(Place { words, scales, shape }, span, first);
+            write_panel_sums::<V, BYTES>(Place { words, scales, shape }, span, first);
         }
     }
 }
 
 /// Likewise for one span of the panel that begins at `first`.
 #[inline(always)]
-pub(super) fn write_panel_sums<V: Vector>(Place { words, scales, shape }: Place, span: usize, first: usize) {
+pub(super) fn write_panel_sums<V: Vector, const BYTES: bool>(
+    Place { words, scales, shape }: Place,
+    span: usize,
+    first: usize,
+) {
     let (low, high) = scales[place_of(&shape, span, first, 0)..].split_at_mut(shape.scales_to_offsets);
     let factor = Factor { words, scales: &[], shape };
-    add_up::<V>(&factor, span, first, [&mut low[..SPAN_WORDS], &mut high[..SPAN_WORDS]]);
+    add_up::<V, BYTES>(&factor, span, first, [&mut low[..SPAN_WORDS], &mut high[..SPAN_WORDS]]);
 }
 
 /// The sums over the panel of a view that begins at `first`.
 #[inline(always)]
-pub(super) fn sums_of<'a, V: Vector>(
+pub(super) fn sums_of<'a, M: Multiplier>(
     factor: &Factor<'a>,
     span: usize,
     first: usize,
@@ -54,13 +60,24 @@ pub(super) fn sums_of<'a, V: Vector>(
         return [&factor.scales[low..][..SPAN_WORDS], &factor.scales[high..][..SPAN_WORDS]];
     }
     let [low, high] = room;
-    add_up::<V>(factor, span, first, [low, high]);
+    match M::BYTES {
+        true => add_up::<M::V, true>(factor, span, first, [low, high]),
+        false => add_up::<M::V, false>(factor, span, first, [low, high]),
+    }
     [low, high]
 }
 
 #[inline(always)]
-fn add_up<V: Vector>(factor: &Factor, span: usize, first: usize, [low, high]: [&mut [f32]; 2]) {
+fn add_up<V: Vector, const BYTES: bool>(
+    factor: &Factor,
+    span: usize,
+    first: usize,
+    [low, high]: [&mut [f32]; 2],
+) {
     let (shape, start) = (&factor.shape, start_of(factor, span, first));
+    if BYTES {
+        return add_up_bytes::<V>(shape, &factor.words[start..], PANEL.min(shape.outer - first), high);
+    }
     let (outer, words) = (PANEL.min(shape.outer - first), shape.words(shape.depth) - span * SPAN_WORDS);
     for word in (0..SPAN_WORDS).step_by(HALF) {
         let (zero, lanes) = (V::splat(0.0), words.saturating_sub(word));
@@ -74,6 +91,56 @@ fn add_up<V: Vector>(factor: &Factor, span: usize, first: usize, [low, high]: [&
         sums[0].first_or(lanes, zero).write(low, word);
         sums[1].first_or(lanes, zero).write(high, word);
     }
+}
+
+/// For each run, the sums of the even bytes and then those of the odd ones. They are added up unsigned, so that no half
+/// of a word borrows from the other.
+#[inline(always)]
+fn add_up_bytes<V: Vector>(shape: &Shape, words: &[f32], outer: usize, sums: &mut [f32]) {
+    let zero = V::splat(0.0);
+    for run in 0..2 {
+        let (flips, bias) = match run == usize::from(shape.is_left) {
+            true => (flip_signs(zero), 128),
+            false => (zero, bias_of(shape)),
+        };
+        let (words, mut totals) = (&words[run * HALF * shape.word_step..], [zero; 2]);
+        if shape.word_step == 1 {
+            let words = words[..(outer - 1) * BLOCK_WORDS + HALF].as_ptr();
+            for row in 0..outer {
+                // SAFETY: `words` was just cut after the last row's run.
+                totals =
+                    add_bytes(totals, zero.or_difference(unsafe { load(words, row * BLOCK_WORDS) }, flips));
+            }
+        } else if outer == PANEL {
+            totals = bytes_over_columns(words, PANEL, flips);
+        } else {
+            totals = bytes_over_columns(words, outer, flips);
+        }
+        let excess = bias * outer as i16;
+        for odd in 0..2 {
+            totals[odd].add_words(halves(-excess, -excess)).write(sums, (2 * run + odd) * HALF);
+        }
+    }
+}
+
+#[inline(always)]
+fn add_bytes<V: Vector>([even, odd]: [V; 2], bytes: V) -> [V; 2] {
+    [even.add_words(bytes.byte_products(halves(1, 1))), odd.add_words(bytes.byte_products(halves(256, 256)))]
+}
+
+#[inline(always)]
+fn bytes_over_columns<V: Vector>(words: &[f32], columns: usize, flips: V) -> [V; 2] {
+    let (words, zero) = (&words[..HALF * PANEL], V::splat(0.0));
+    let [mut even, mut odd] = [[zero; HALF]; 2];
+    for word in 0..HALF {
+        let mut totals = [zero; 2];
+        for at in (0..PANEL).step_by(LANES) {
+            let bytes = zero.or_difference(V::read(words, word * PANEL + at), flips);
+            totals = add_bytes(totals, bytes.first_or(columns.saturating_sub(at), zero));
+        }
+        [even[word], odd[word]] = totals;
+    }
+    [V::sums::<true>(&even), V::sums::<true>(&odd)]
 }
 
 /// Adds the halves of two vectors of words to `sums`. The sum of two integers is still an `i16`.

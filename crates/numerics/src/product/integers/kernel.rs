@@ -8,7 +8,7 @@
 use super::check::{Check, TileCheck};
 use super::factor_sums::{Sums, sums_of};
 use super::multipliers::Multiplier;
-use super::{BLOCK, BLOCK_WORDS, HALF, SPAN, SPAN_WORDS, blocks_and_rest};
+use super::{BLOCK, BLOCK_WORDS, HALF, PLAIN_OFFSETS, SPAN, SPAN_WORDS, blocks_and_rest};
 use crate::prefetch::prefetch_line;
 use crate::product::factors::{Factor, PANEL};
 use crate::{LANES, Vector, ViewMut, for_lanes, tiles};
@@ -25,7 +25,7 @@ pub(super) fn multiply<M: Multiplier>(left: Factor, right: Factor, mut out: View
     // It must stay in memory, since the sums need the registers.
     let check = std::hint::black_box(&mut check);
     let [mut left_room, mut right_room]: [Sums; 2] = [[[0.0; SPAN_WORDS]; 2]; 2];
-    for spans in tiles(a.depth.div_ceil(SPAN), CACHED_SPANS) {
+    for spans in tiles(a.depth.div_ceil(SPAN), if M::BYTES { 2 * CACHED_SPANS } else { CACHED_SPANS }) {
         for band in tiles(a.outer, CACHED_ROWS) {
             for columns in tiles(b.outer, PANEL) {
                 for row in band.clone().step_by(PANEL) {
@@ -44,16 +44,20 @@ pub(super) fn multiply<M: Multiplier>(left: Factor, right: Factor, mut out: View
                         let piece = Piece {
                             left: Side::of(&left, span, row),
                             right: Side::of(&right, span, columns.start),
-                            words: SPAN_WORDS.min(a.words(a.depth) - span * SPAN_WORDS),
+                            words: if M::BYTES {
+                                BLOCK_WORDS
+                            } else {
+                                SPAN_WORDS.min(a.words(a.depth) - span * SPAN_WORDS)
+                            },
                             resume: resume || span > 0,
                             fetches_out: span == spans.start && (resume || span > 0),
                             next: fetches.then(|| {
                                 right.words.as_ptr().wrapping_add(start_of(&right, next_span, next_column))
                             }),
                         };
-                        let left_sums = sums_of::<M::V>(&left, span, row, &mut left_room);
-                        let right_sums = sums_of::<M::V>(&right, span, columns.start, &mut right_room);
-                        for sums in [left_sums, right_sums].as_flattened() {
+                        let left_sums = sums_of::<M>(&left, span, row, &mut left_room);
+                        let right_sums = sums_of::<M>(&right, span, columns.start, &mut right_room);
+                        for sums in [left_sums[0], left_sums[1], right_sums[0], right_sums[1]] {
                             for at in (0..SPAN_WORDS).step_by(LANES) {
                                 prefetch_line(sums.as_ptr().wrapping_add(at));
                             }
@@ -66,8 +70,8 @@ pub(super) fn multiply<M: Multiplier>(left: Factor, right: Factor, mut out: View
                             1 => piece.run::<M, BLOCK_WORDS, 1>(out, check),
                             _ => piece.run::<M, 1, PANEL>(out, check),
                         }
-                        for half in 0..2 {
-                            check.expect::<M::V>(left_sums[half], right_sums[half]);
+                        for half in usize::from(M::BYTES)..2 {
+                            check.expect::<M::V>(left_sums[half], right_sums[half], M::BYTES);
                         }
                     }
                 }
@@ -95,7 +99,8 @@ fn has_nan(factor: &Factor) -> bool {
 
 #[inline(always)]
 pub(super) fn start_of(factor: &Factor, span: usize, first: usize) -> usize {
-    factor.shape.start_of(first) + span * (SPAN / BLOCK) * factor.shape.block_step
+    let blocks = if factor.shape.rounding.is_to_bytes() { 1 } else { SPAN / BLOCK };
+    factor.shape.start_of(first) + span * blocks * factor.shape.block_step
 }
 
 /// One span of up to a panel of rows or columns.
@@ -104,6 +109,7 @@ struct Side<'a> {
     block_step: usize,
     scales: &'a [f32],
     offsets: &'a [f32],
+    plain_offsets: &'a [f32],
 }
 
 impl<'a> Side<'a> {
@@ -112,15 +118,15 @@ impl<'a> Side<'a> {
         let (shape, scales) = (&factor.shape, &factor.scales[factor.shape.scale_of(span, first)..]);
         let (words, offsets) =
             (&factor.words[start_of(factor, span, first)..], &scales[shape.scales_to_offsets..]);
-        Self { words, block_step: shape.block_step, scales, offsets }
+        let plain_offsets = &scales[PLAIN_OFFSETS * shape.scales_to_offsets..];
+        Self { words, block_step: shape.block_step, scales, offsets, plain_offsets }
     }
 
     /// Whether it holds all of each block that `words` reach.
     #[inline(always)]
     fn holds(&self, outer: usize, outer_step: usize, words: usize, word_step: usize) -> bool {
         let last_word = (words - 1) / BLOCK_WORDS * self.block_step + (BLOCK_WORDS - 1) * word_step;
-        (outer - 1) * outer_step + last_word < self.words.len()
-            && outer <= self.scales.len().min(self.offsets.len())
+        (outer - 1) * outer_step + last_word < self.words.len() && outer <= self.plain_offsets.len()
     }
 }
 
@@ -175,7 +181,8 @@ impl Piece<'_> {
                     }
                 }
                 if let Some(next) = self.next {
-                    for _ in 0..SPAN_WORDS * VECTORS / (PANEL / ROWS) {
+                    let words = if M::BYTES { BLOCK_WORDS } else { SPAN_WORDS };
+                    for _ in 0..words * VECTORS / (PANEL / ROWS) {
                         prefetch_line(next.wrapping_add(fetched));
                         fetched += LANES;
                     }
@@ -239,7 +246,8 @@ impl Piece<'_> {
         row: usize,
         column: usize,
     ) -> [[M::V; VECTORS]; ROWS] {
-        let (mut sums, (blocks, rest)) = ([[M::V::splat(0.0); VECTORS]; ROWS], blocks_and_rest(self.words));
+        let mut sums = [[M::V::splat(0.0); VECTORS]; ROWS];
+        let (blocks, rest) = if M::BYTES { (1, 0) } else { blocks_and_rest(self.words) };
         // SAFETY: the caller's promise.
         unsafe {
             let (mut left, mut right) =
@@ -248,6 +256,12 @@ impl Piece<'_> {
                 for j in 0..VECTORS {
                     let offsets: M::V = load(self.right.offsets.as_ptr(), column + j * LANES);
                     sums[i][j] = offsets.add_integers(splat(self.left.offsets.as_ptr(), row + i));
+                }
+            }
+            for i in M::CROSSED_ROWS..if M::BYTES { ROWS } else { 0 } {
+                for j in 0..VECTORS {
+                    let offsets = load(self.right.plain_offsets.as_ptr(), column + j * LANES);
+                    sums[i][j] = M::add_offsets(offsets, splat(self.left.plain_offsets.as_ptr(), row + i));
                 }
             }
             for _ in 0..blocks {
@@ -267,6 +281,11 @@ impl Piece<'_> {
                     }
                 }
                 std::hint::black_box(());
+            }
+        }
+        for i in 0..ROWS {
+            for j in 0..VECTORS {
+                sums[i][j] = M::whole(sums[i][j]);
             }
         }
         sums
@@ -372,15 +391,17 @@ unsafe fn add_block<M: Multiplier, const VECTORS: usize, const ROW_STEP: usize, 
     sums: &mut [[M::V; VECTORS]; ROWS],
     [left, right]: [*const f32; 2],
 ) {
-    for word in (0..HALF).step_by(4) {
+    for word in (0..HALF).step_by(if M::IS_UNROLLED { 4 } else { 1 }) {
         // SAFETY: the caller's promise.
         unsafe {
             let words = [left.add(word * WORD_STEP), right.add(word * PANEL)];
             // Unrolled by hand, since the loop's own instructions would take a tenth of the processor's issue slots.
             add_words::<M, VECTORS, ROW_STEP, WORD_STEP>(sums, words, 0);
-            add_words::<M, VECTORS, ROW_STEP, WORD_STEP>(sums, words, 1);
-            add_words::<M, VECTORS, ROW_STEP, WORD_STEP>(sums, words, 2);
-            add_words::<M, VECTORS, ROW_STEP, WORD_STEP>(sums, words, 3);
+            if M::IS_UNROLLED {
+                add_words::<M, VECTORS, ROW_STEP, WORD_STEP>(sums, words, 1);
+                add_words::<M, VECTORS, ROW_STEP, WORD_STEP>(sums, words, 2);
+                add_words::<M, VECTORS, ROW_STEP, WORD_STEP>(sums, words, 3);
+            }
         }
     }
 }
@@ -428,7 +449,7 @@ unsafe fn add_row<M: Multiplier, const VECTORS: usize, const WORD_STEP: usize, c
     for j in 0..VECTORS {
         sums[ROW][j] = match ROW < M::CROSSED_ROWS {
             true => M::add_crossed(sums[ROW][j], a, b[j]),
-            false => M::add(M::add(sums[ROW][j], a[0], b[j][0]), a[1], b[j][1]),
+            false => M::add(M::add(sums[ROW][j], a[0], b[j][0]), b[j][1], a[1]),
         };
     }
 }

@@ -6,19 +6,35 @@
 #![allow(unsafe_code, clippy::undocumented_unsafe_blocks)]
 
 use super::kernel;
-use crate::path::{self, Portable};
+use crate::path::{self, Instructions, Portable};
 use crate::product::factors::Factor;
-use crate::{Path, Vector, ViewMut};
+use crate::{Path, Rounding, Vector, ViewMut};
 
 pub(super) trait Multiplier {
     type V: Vector;
+    /// Unrolled, a portable kernel takes a minute to compile.
+    const IS_UNROLLED: bool = true;
+    /// Whether a word holds four bytes.
+    const BYTES: bool = false;
     /// How many of a tile's four rows go by Winograd's form. The best share keeps every port busy.
     const CROSSED_ROWS: usize = 0;
 
-    /// As [`Vector::add_word_products`].
+    /// As [`Vector::add_word_products`]. Of bytes, those of `a` are unsigned.
     #[inline(always)]
     fn add(sum: Self::V, a: Self::V, b: Self::V) -> Self::V {
         sum.add_word_products(a, b)
+    }
+
+    /// What a sum of bytes starts from.
+    #[inline(always)]
+    fn add_offsets(a: Self::V, b: Self::V) -> Self::V {
+        a.add_integers(b)
+    }
+
+    /// A finished sum as an `i32`.
+    #[inline(always)]
+    fn whole(sum: Self::V) -> Self::V {
+        sum
     }
 
     /// An integer sum times its row's scale.
@@ -35,6 +51,51 @@ pub(super) trait Multiplier {
 
 impl Multiplier for Portable {
     type V = Self;
+    const IS_UNROLLED: bool = false;
+}
+
+/// How [`multiply`] keeps a sum of bytes, and so what form its offsets must have.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ByteSums {
+    /// As two `i16`.
+    Halves,
+    /// As an `i32`.
+    Whole,
+}
+
+impl ByteSums {
+    pub fn on(path: Path, rounding: Rounding) -> Self {
+        match (path.instructions(), rounding) {
+            (Instructions::Avx2 | Instructions::Avx512, Rounding::Int7) => Self::Halves,
+            _ => Self::Whole,
+        }
+    }
+}
+
+/// Multiplies bytes as `i16`. A signed byte stays the high one, so a sum is 256 times too large until it is finished.
+pub(super) struct PortableBytes;
+
+impl Multiplier for PortableBytes {
+    type V = Portable;
+    const IS_UNROLLED: bool = false;
+    const BYTES: bool = true;
+
+    #[inline(always)]
+    fn add(sum: Portable, a: Portable, b: Portable) -> Portable {
+        const LOW: u32 = 0x00ff_00ff;
+        sum.add_word_products(a.shifted::<0, 0>(LOW), b.shifted::<8, 0>(!LOW))
+            .add_word_products(a.shifted::<0, 8>(LOW), b.shifted::<0, 0>(!LOW))
+    }
+
+    #[inline(always)]
+    fn add_offsets(a: Portable, b: Portable) -> Portable {
+        a.add_integers(b).shifted::<8, 0>(!0)
+    }
+
+    #[inline(always)]
+    fn whole(sum: Portable) -> Portable {
+        sum.shifted::<0, 8>(!0)
+    }
 }
 
 pub fn multiply(path: Path, left: Factor, right: Factor, out: ViewMut, resume: bool) {
@@ -46,15 +107,29 @@ pub fn multiply(path: Path, left: Factor, right: Factor, out: ViewMut, resume: b
             )
         };
     }
-    match path.instructions() {
+    use Rounding::{Int7, Int8};
+    match (path.instructions(), left.shape.rounding) {
         #[cfg(target_arch = "x86_64")]
-        path::Instructions::Avx2 => unsafe { path::x86::with_avx2(by!(path::x86::Avx2)) },
+        (Instructions::Avx2 | Instructions::Avx512, Int8) => unsafe { path::x86::with_avx2(by!(x86::Eight)) },
         #[cfg(target_arch = "x86_64")]
-        path::Instructions::Avx512 => unsafe { path::x86::with_avx512(by!(path::x86::Avx512)) },
+        (Instructions::Avx2, Int7) => unsafe { path::x86::with_avx2(by!(x86::Seven<path::x86::Avx2>)) },
         #[cfg(target_arch = "x86_64")]
-        path::Instructions::Avx512Vnni => unsafe { path::x86::with_avx512_vnni(by!(x86::Vnni)) },
+        (Instructions::Avx2, _) => unsafe { path::x86::with_avx2(by!(path::x86::Avx2)) },
         #[cfg(target_arch = "x86_64")]
-        path::Instructions::Avx512Bf16 => unsafe { path::x86::with_avx512_vnni(by!(x86::CrossedVnni)) },
+        (Instructions::Avx512, Int7) => unsafe { path::x86::with_avx512(by!(x86::Seven<path::x86::Avx512>)) },
+        #[cfg(target_arch = "x86_64")]
+        (Instructions::Avx512, _) => unsafe { path::x86::with_avx512(by!(path::x86::Avx512)) },
+        #[cfg(target_arch = "x86_64")]
+        (Instructions::Avx512Bf16, Int7) => unsafe { path::x86::with_avx512_vnni(by!(x86::VnniBytes<2>)) },
+        #[cfg(target_arch = "x86_64")]
+        (Instructions::Avx512Vnni | Instructions::Avx512Bf16, Int7 | Int8) => unsafe {
+            path::x86::with_avx512_vnni(by!(x86::VnniBytes<0>))
+        },
+        #[cfg(target_arch = "x86_64")]
+        (Instructions::Avx512Vnni, _) => unsafe { path::x86::with_avx512_vnni(by!(x86::Vnni)) },
+        #[cfg(target_arch = "x86_64")]
+        (Instructions::Avx512Bf16, _) => unsafe { path::x86::with_avx512_vnni(by!(x86::CrossedVnni)) },
+        (_, Int7 | Int8) => path::run_portable(by!(PortableBytes)),
         _ => path::run_portable(by!(Portable)),
     }
 }
@@ -64,12 +139,14 @@ mod x86 {
     use std::arch::asm;
     use std::arch::x86_64::{__m256, __m512};
 
+    use super::super::bytes::halves;
     use super::Multiplier;
+    use crate::Vector;
     use crate::path::x86::{Avx2, Avx512};
 
     /// Defines `sum + (a[0] + b[1]) * (a[1] + b[0])`, given the instructions that multiply `x` by `y` and add.
     macro_rules! crossed {
-        ($name:ident, $features:literal, $vector:ty, $class:ident, $($multiply_add:literal),*) => {
+        ($name:ident, $features:literal, $vector:ty, $class:ident, $add:literal, $($multiply_add:literal),*) => {
             #[inline]
             #[target_feature(enable = $features)]
             fn $name(mut sum: $vector, a: [$vector; 2], b: [$vector; 2]) -> $vector {
@@ -77,7 +154,7 @@ mod x86 {
                 let (_x, _y): ($vector, $vector);
                 unsafe {
                     asm!(
-                        "vpaddw {x}, {a0}, {b1}", "vpaddw {y}, {a1}, {b0}", $($multiply_add),*,
+                        concat!($add, " {x}, {a0}, {b1}"), concat!($add, " {y}, {a1}, {b0}"), $($multiply_add),*,
                         sum = inout($class) sum, x = out($class) _x, y = out($class) _y,
                         a0 = in($class) a[0], a1 = in($class) a[1], b0 = in($class) b[0], b1 = in($class) b[1],
                         options(nomem, nostack, preserves_flags),
@@ -87,28 +164,44 @@ mod x86 {
             }
         };
     }
-    crossed!(crossed_avx2, "avx2", __m256, ymm_reg, "vpmaddwd {x}, {x}, {y}", "vpaddd {sum}, {sum}, {x}");
+    crossed!(
+        crossed_avx2,
+        "avx2",
+        __m256,
+        ymm_reg,
+        "vpaddw",
+        "vpmaddwd {x}, {x}, {y}",
+        "vpaddd {sum}, {sum}, {x}"
+    );
     crossed!(
         crossed_avx512,
         "avx512bw",
         __m512,
         zmm_reg,
+        "vpaddw",
         "vpmaddwd {x}, {x}, {y}",
         "vpaddd {sum}, {sum}, {x}"
     );
-    crossed!(crossed_vnni, "avx512bw,avx512vnni", __m512, zmm_reg, "vpdpwssd {sum}, {x}, {y}");
+    crossed!(crossed_vnni, "avx512bw,avx512vnni", __m512, zmm_reg, "vpaddw", "vpdpwssd {sum}, {x}, {y}");
+    crossed!(crossed_bytes, "avx512bw,avx512vnni", __m512, zmm_reg, "vpaddb", "vpdpbusd {sum}, {x}, {y}");
 
-    #[inline]
-    #[target_feature(enable = "avx512vnni")]
-    fn vpdpwssd(mut sum: __m512, a: __m512, b: __m512) -> __m512 {
-        unsafe {
-            asm!(
-                "vpdpwssd {}, {}, {}", inout(zmm_reg) sum, in(zmm_reg) a, in(zmm_reg) b,
-                options(nomem, nostack, preserves_flags),
-            );
-        }
-        sum
+    macro_rules! dot_product {
+        ($name:ident) => {
+            #[inline]
+            #[target_feature(enable = "avx512vnni")]
+            fn $name(mut sum: __m512, a: __m512, b: __m512) -> __m512 {
+                unsafe {
+                    asm!(
+                        concat!(stringify!($name), " {}, {}, {}"), inout(zmm_reg) sum, in(zmm_reg) a, in(zmm_reg) b,
+                        options(nomem, nostack, preserves_flags),
+                    );
+                }
+                sum
+            }
+        };
     }
+    dot_product!(vpdpwssd);
+    dot_product!(vpdpbusd);
 
     impl Multiplier for Avx2 {
         type V = Self;
@@ -162,6 +255,88 @@ mod x86 {
         #[inline(always)]
         fn add_crossed(sum: Avx512, [a0, a1]: [Avx512; 2], [b0, b1]: [Avx512; 2]) -> Avx512 {
             unsafe { Avx512(crossed_vnni(sum.0, [a0.0, a1.0], [b0.0, b1.0])) }
+        }
+    }
+
+    /// Defines `sum` plus the products of the unsigned bytes `a` and the signed ones `b`.
+    macro_rules! bytes {
+        ($name:ident, $features:literal, $vector:ty, $class:ident) => {
+            #[inline]
+            #[target_feature(enable = $features)]
+            fn $name(mut sum: $vector, a: $vector, b: $vector) -> $vector {
+                let _x: $vector;
+                unsafe {
+                    asm!(
+                        "vpmaddubsw {x}, {a}, {b}", "vpaddw {sum}, {sum}, {x}",
+                        sum = inout($class) sum, x = out($class) _x, a = in($class) a, b = in($class) b,
+                        options(nomem, nostack, preserves_flags),
+                    );
+                }
+                sum
+            }
+        };
+    }
+    bytes!(bytes_avx2, "avx2", __m256, ymm_reg);
+    bytes!(bytes_avx512, "avx512bw", __m512, zmm_reg);
+
+    /// Adds 7 bits in the halves of a word.
+    pub struct Seven<V>(V);
+
+    macro_rules! seven {
+        ($vector:ident, $add:ident, $($register:tt),*) => {
+            impl Multiplier for Seven<$vector> {
+                type V = $vector;
+                const BYTES: bool = true;
+
+                #[inline(always)]
+                fn add(sum: $vector, a: $vector, b: $vector) -> $vector {
+                    unsafe { $vector($($add(sum.$register, a.$register, b.$register)),*) }
+                }
+
+                #[inline(always)]
+                fn add_offsets(a: $vector, b: $vector) -> $vector {
+                    a.add_words(b)
+                }
+
+                #[inline(always)]
+                fn whole(sum: $vector) -> $vector {
+                    $vector::splat(0.0).add_word_products(sum, halves(1, 1))
+                }
+            }
+        };
+    }
+    seven!(Avx2, bytes_avx2, 0, 1);
+    seven!(Avx512, bytes_avx512, 0);
+
+    /// Widens each product of 8 bits.
+    pub struct Eight;
+
+    impl Multiplier for Eight {
+        type V = Avx2;
+        const BYTES: bool = true;
+
+        #[inline(always)]
+        fn add(sum: Avx2, a: Avx2, b: Avx2) -> Avx2 {
+            sum.add_word_products(a.byte_products(b), halves(1, 1)).opaque()
+        }
+    }
+
+    /// Only 7 bits allow any `CROSSED` rows.
+    pub struct VnniBytes<const CROSSED: usize>;
+
+    impl<const CROSSED: usize> Multiplier for VnniBytes<CROSSED> {
+        type V = Avx512;
+        const BYTES: bool = true;
+        const CROSSED_ROWS: usize = CROSSED;
+
+        #[inline(always)]
+        fn add(sum: Avx512, a: Avx512, b: Avx512) -> Avx512 {
+            unsafe { Avx512(vpdpbusd(sum.0, a.0, b.0)) }
+        }
+
+        #[inline(always)]
+        fn add_crossed(sum: Avx512, [a0, a1]: [Avx512; 2], [b0, b1]: [Avx512; 2]) -> Avx512 {
+            unsafe { Avx512(crossed_bytes(sum.0, [a0.0, a1.0], [b0.0, b1.0])) }
         }
     }
 }

@@ -13,7 +13,7 @@ const LENGTH: f32 = 16_380.0;
 /// Squares are added to 2^-96. A span of zeros then has a scale, and no product of two scales is subnormal.
 const LEAST_SQUARES: f32 = f32::from_bits((127 - 96) << 23);
 /// Adding 1.5 * 2^23 leaves the nearest integer in the low bits.
-const SHIFTER: f32 = 12_582_912.0;
+pub(super) const SHIFTER: f32 = 12_582_912.0;
 
 /// Writes what an integer of 1 stands for in each lane's span, and returns the inverse.
 #[inline(always)]
@@ -112,7 +112,7 @@ fn pack_rows<V: Vector, const RUNS: usize>(
 
 /// `part` itself if it is `height` by `width`, or else a copy in `room`, padded with zeros.
 #[inline(always)]
-fn padded_to<'a, V: Vector, const MOST_ROWS: usize, const MOST_COLUMNS: usize>(
+pub(super) fn padded_to<'a, V: Vector, const MOST_ROWS: usize, const MOST_COLUMNS: usize>(
     part: View<'a>,
     height: usize,
     width: usize,
@@ -142,7 +142,7 @@ pub fn pack_left<V: Vector>(matrix: View, Place { words, scales, shape }: Place)
             strips.pack(matrix.part(rows.clone(), depth), words, shape.block_step, scales);
         }
     }
-    write_sums::<V>(Place { words, scales, shape });
+    write_sums::<V, false>(Place { words, scales, shape });
 }
 
 #[inline(always)]
@@ -163,7 +163,7 @@ pub fn pack_transposed<V: Vector>(matrix: View, Place { words, scales, shape }: 
             }
         }
     }
-    write_sums::<V>(Place { words, scales, shape });
+    write_sums::<V, false>(Place { words, scales, shape });
 }
 
 #[inline(always)]
@@ -180,7 +180,11 @@ pub fn pack_right<V: Vector>(matrix: View, Place { words, scales, shape }: Place
             pack_columns::<V>(part, blocks, &mut words[start..], run_scales, offsets);
             // The panel is still in the first-level cache.
             if columns.end == matrix.width() || columns.end.is_multiple_of(PANEL) {
-                write_panel_sums::<V>(Place { words, scales, shape }, span, columns.start / PANEL * PANEL);
+                write_panel_sums::<V, false>(
+                    Place { words, scales, shape },
+                    span,
+                    columns.start / PANEL * PANEL,
+                );
             }
         }
     }

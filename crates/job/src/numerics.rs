@@ -1,0 +1,100 @@
+//! Which cheaper arithmetic a job gets.
+//!
+//! Invariant: in a job that has been bound, a key that is absent means the arithmetic from before there was such a key.
+//! Binding writes the defaults into a new job. So they can change, and a saved job and its forks still keep their bits.
+
+use trimtab_numerics::{IntegerFactors, Precision};
+
+use crate::{JobError, JobSpec, NumericsConfig};
+
+impl NumericsConfig {
+    /// The values that mean what an absent key does.
+    fn plain() -> Self {
+        Self { backward_factors: Some(IntegerFactors::Int16), head_samples: Some(0), ..Self::default() }
+    }
+
+    pub(crate) fn without_plain_values(&self) -> Self {
+        let (mut keys, plain) = (self.clone(), Self::plain());
+        keys.backward_factors.take_if(|_| self.backward_factors == plain.backward_factors);
+        keys.head_samples.take_if(|_| self.head_samples == plain.head_samples);
+        keys
+    }
+
+    /// Takes from `other` each key of cheaper arithmetic that is left out.
+    fn fill_in(&mut self, other: &Self) {
+        self.backward_factors = self.backward_factors.or(other.backward_factors);
+        self.head_samples = self.head_samples.or(other.head_samples);
+    }
+
+    /// These keys, and what earlier versions would have made of the same job file.
+    pub(crate) fn earlier_forms(&self) -> Vec<Self> {
+        let mut forms = vec![self.clone(), self.without_cheaper_arithmetic()];
+        forms.dedup();
+        forms
+            .into_iter()
+            .flat_map(|form| [form.clone(), Self { tiny_gradients: Some(false), ..form }])
+            .collect()
+    }
+
+    fn without_cheaper_arithmetic(&self) -> Self {
+        Self { factors: self.factors, tiny_gradients: self.tiny_gradients, ..Self::default() }
+    }
+}
+
+impl JobSpec {
+    /// What a new job with the built-in model and integer factors gets, unless it names `numerics.factors`.
+    fn default_arithmetic(&self) -> NumericsConfig {
+        NumericsConfig::default()
+    }
+
+    /// Settles the keys that were left out, for a job that goes on with `earlier` if there is one.
+    pub(crate) fn settle_arithmetic(&mut self, earlier: Option<&Self>) {
+        if !self.takes_default_arithmetic() {
+            return;
+        }
+        let usual = earlier.map_or_else(|| self.default_arithmetic(), |it| it.numerics.clone());
+        self.numerics.fill_in(&usual);
+        // Keys that mean what the usual ones do are also written like them.
+        let mut alike = self.numerics.without_cheaper_arithmetic();
+        alike.fill_in(&usual);
+        if alike.without_plain_values() == self.numerics.without_plain_values() {
+            self.numerics = alike;
+        }
+    }
+
+    /// Keeps the defaults from changing a job that has been bound, if it is bound again as a new one.
+    pub(crate) fn pin_arithmetic(&mut self) {
+        if self.takes_default_arithmetic() {
+            self.numerics.fill_in(&NumericsConfig::plain());
+        }
+    }
+
+    /// A fork's keys are those of a job that was bound already.
+    fn takes_default_arithmetic(&self) -> bool {
+        self.fork.is_none() && self.numerics.factors.is_none() && self.has_integer_products()
+    }
+
+    /// A fork has its parent's cheaper arithmetic, unless the keys that it has `named` would give a new job none.
+    pub(crate) fn settle_arithmetic_of_fork(&mut self, named: &toml::Table) {
+        let named: NumericsConfig =
+            named.get("numerics").and_then(|keys| keys.clone().try_into().ok()).unwrap_or_default();
+        if named.factors.is_some() || self.rounds_nothing() {
+            self.numerics = self.numerics.without_cheaper_arithmetic();
+            self.numerics.fill_in(&named);
+        }
+    }
+
+    pub(crate) fn check_backward_factors(&self) -> Result<(), JobError> {
+        if self.has_integer_products()
+            || self.numerics.backward_factors.unwrap_or_default() == IntegerFactors::Int16
+        {
+            return Ok(());
+        }
+        let problem = "needs the built-in model, and `numerics.factors = \"int16\"`; leave it out";
+        Err(JobError::key("numerics.backward_factors", problem))
+    }
+
+    fn has_integer_products(&self) -> bool {
+        self.model.code.is_none() && self.factors() == Precision::Int16
+    }
+}
