@@ -17,6 +17,10 @@ pub enum Bug {
     ControllerNotRestored,
     /// An expert processes one row twice.
     RepeatedRow,
+    /// The sums of a lot that is carried over are added twice.
+    LotCountedTwice,
+    /// Those of its first experts are left out.
+    LotPartlyAdded,
     /// Revisions of the register that are newer than the store's are ignored.
     TrustsAnOldStore,
     /// Hosts expect every job to need no disk. The disk limit must make up for that.

@@ -127,7 +127,7 @@ impl<'a> Saver<'a> {
     ) -> Result<Option<CommitAck>, Fault> {
         let members = &self.assignment.members;
         let link_fault = |error| link_fault(members, &error);
-        let StepOutput { step, chunks, gradients, summary, report } = output;
+        let StepOutput { step, chunks, gradients, summary, report, .. } = output;
         let machine = &self.host.config.machine;
         if let Some(meter) = &machine.memory_meter {
             (machine.tune_allocator)(step, meter);

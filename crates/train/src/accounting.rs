@@ -11,7 +11,7 @@ use trimtab_numerics::ExactSum;
 
 use crate::TrainError;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Accounts {
     pub layers: Vec<LayerAccounts>,
     pub drop_log: Vec<LogRecord>,
@@ -20,8 +20,8 @@ pub(crate) struct Accounts {
     pub heldout: Vec<SourceLoss>,
     /// The sum over this host's tokens, in training.
     pub loss: ExactSum,
-    /// The multiply-adds of this host's token chunks.
-    pub dense_macs: f64,
+    /// The multiply-adds of this host's units.
+    pub macs: f64,
     /// This host's share of what the model reports. Rank 0 adds the shares, since their names may differ.
     pub metrics: MetricSums,
     /// The experts of each token chunk and their encoded inputs, by layer and first token.
@@ -29,6 +29,7 @@ pub(crate) struct Accounts {
     pub routes: std::collections::BTreeMap<(usize, u32), (Vec<u32>, Vec<u8>)>,
 }
 
+#[derive(Clone)]
 pub(crate) struct LayerAccounts {
     /// What this host routed and processed. Its drops are counted from the published records.
     pub assignments: LayerAssignments,
@@ -36,7 +37,7 @@ pub(crate) struct LayerAccounts {
     pub spilled: u64,
     /// Of the tokens that this host holds.
     pub rerouted: i64,
-    /// Of the partitions that this host leads.
+    /// Of the partitions whose last microbatch this host has led.
     pub demand_e: Vec<i64>,
     pub dropped: i64,
     /// What the controller is told at the end of the step.
@@ -74,6 +75,33 @@ impl Accounts {
         self.heldout[source].targets += targets as i64;
     }
 
+    pub fn merge(&mut self, other: &Self) {
+        let Self { layers, drop_log, sources, heldout, loss, macs, metrics, .. } = other;
+        for (sum, layer) in self.layers.iter_mut().zip(layers) {
+            let LayerAccounts { assignments, spilled, rerouted, demand_e, dropped, statistics } = layer;
+            sum.assignments.merge(assignments);
+            sum.spilled += spilled;
+            sum.rerouted += rerouted;
+            sum.dropped += dropped;
+            add_words(&mut sum.demand_e, demand_e);
+            add_words(&mut sum.statistics, statistics);
+        }
+        self.drop_log.extend(drop_log);
+        for (sum, source) in self.sources.iter_mut().zip(sources) {
+            sum.tokens += source.tokens;
+            sum.dropped += source.dropped;
+        }
+        for (sum, source) in self.heldout.iter_mut().zip(heldout) {
+            add_words(&mut sum.loss.0, &source.loss.0);
+            sum.targets += source.targets;
+        }
+        add_words(&mut self.loss.0, &loss.0);
+        self.macs += macs;
+        self.metrics.merge(metrics);
+        #[cfg(test)]
+        self.routes.extend(other.routes.clone());
+    }
+
     /// Replaces the losses, the targets, and each layer's demand, counts and statistics by their sums over all
     /// hosts. `extras` are summed with them.
     pub async fn all_reduce(
@@ -109,4 +137,8 @@ impl Accounts {
     pub fn targets(&self) -> f64 {
         self.heldout.iter().map(|source| source.targets).sum::<i64>().max(1) as f64
     }
+}
+
+pub(crate) fn add_words(sums: &mut [i64], part: &[i64]) {
+    sums.iter_mut().zip(part).for_each(|(sum, word)| *sum = sum.wrapping_add(*word));
 }

@@ -10,6 +10,7 @@ use trimtab_numerics::wire::RowFormat;
 
 use crate::Checks;
 use crate::exec::ComputePool;
+use crate::lots::Keeper;
 use crate::serving::Serving;
 
 pub(crate) struct Context {
@@ -25,6 +26,7 @@ pub(crate) struct Context {
     pub checks: Checks,
     pub pool: ComputePool,
     pub serving: Serving,
+    pub keeper: Option<Keeper>,
 }
 
 impl Context {
@@ -47,6 +49,19 @@ impl Context {
     /// The hosts of a layer in this host's group, by `ep_rank`.
     pub fn hosts_of(&self, layer: usize) -> &[u32] {
         self.holders.hosts_of(self.group(), layer)
+    }
+
+    /// The ranks of this host's group, without its own.
+    pub fn others_in_group(&self) -> impl Iterator<Item = usize> {
+        self.placement.parallelism.groups[self.group()]
+            .iter()
+            .map(|&rank| rank as usize)
+            .filter(|&rank| rank != self.rank)
+    }
+
+    /// Call it at any sign of wrong arithmetic or damaged memory.
+    pub fn doubt_lots(&self) {
+        self.keeper.iter().for_each(|keeper| keeper.lots.doubt());
     }
 
     /// Whether hosts have only some of the layers.

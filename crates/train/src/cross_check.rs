@@ -91,6 +91,7 @@ async fn run_ring(
     };
     let note_one_settled = move |(number, size)| async move {
         peers.receive(next, Address::SampleSettled { span, number }).await?;
+        batch.context.keeper.iter().for_each(|keeper| keeper.lots.note_checked());
         batch.samplings[span].unsettled_bytes.send_modify(|bytes| *bytes -= size);
         Ok::<_, TrainError>(())
     };
@@ -204,6 +205,7 @@ impl Ring<'_> {
         if results.all_equal(result) {
             return Ok(None);
         }
+        context.doubt_lots();
         // With only two hosts there is no third, but one that errs now and then contradicts itself.
         let input = Bytes::from(pieces.concat());
         results.add(context.rank, [result, self.compute(input.clone(), expert.clone()).await?]);

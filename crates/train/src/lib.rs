@@ -9,6 +9,7 @@
 //! | `routing/` | steering, capacity and the dispatch plan |
 //! | `dispatch/` | tokens on their way to the experts and back |
 //! | `replicas/` | weights on their way from their owners, and gradients on their way back |
+//! | `lots/` | finished work that outlives the loss of a host in another group |
 //! | `state/` | the owners' weights and optimizer state |
 //! | `sampling/` | a sample of the units, which `cross_check.rs` computes again on other hosts |
 //! | `exec/` | compute threads, messages and timing |
@@ -27,7 +28,9 @@ mod dispatch;
 mod error;
 mod exec;
 mod hidden;
+mod lots;
 mod microbatch;
+mod pass;
 mod replicas;
 mod report;
 mod routing;
@@ -45,6 +48,7 @@ mod trainer;
 pub use boundary::Boundary;
 pub use error::TrainError;
 pub use exec::{COMPUTE_NICE, Clocks, Compute, TIMELINE_TARGET, TaskRunner};
+pub use lots::{Lots, OpenLot};
 pub use report::{HostReport, StepSummary, check_step, read_drop_log};
 pub use sampling::Checks;
 pub use state::{Checkpoint, Inheritance, LateChunks, Origin, Parcel, Replayer, Replaying, Resident};

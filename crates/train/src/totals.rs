@@ -109,10 +109,7 @@ impl Trainer {
 
     /// With all of this host's threads at work.
     fn macs_per_second(&self, accounts: &Accounts, busy_s: f64) -> i64 {
-        let model = self.context.model();
-        let rows: i64 = accounts.layers.iter().map(|layer| layer.assignments.forward.count).sum();
-        let macs = accounts.dense_macs + rows as f64 * model.expert_macs_per_row as f64;
-        (macs / busy_s * self.context.pool.threads() as f64) as i64
+        (accounts.macs / busy_s * self.context.pool.threads() as f64) as i64
     }
 
     /// All hosts call it together.

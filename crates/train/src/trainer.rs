@@ -15,6 +15,7 @@ use trimtab_numerics::wire::RowFormat;
 
 use crate::context::Context;
 use crate::exec::{Compute, ComputePool, Peers};
+use crate::lots::{Keeper, Lots, Offers, OpenLot};
 use crate::replicas::Replicas;
 use crate::routing::Speculation;
 use crate::serving::Serving;
@@ -37,6 +38,9 @@ pub struct Trainer {
     pub(crate) state: State,
     pub(crate) replicas: Replicas,
     pub(crate) peers: Peers,
+    pub(crate) offers: Offers,
+    /// In the last training pass.
+    pub(crate) carried_microbatches: usize,
     pub(crate) speeds: Speeds,
     pub(crate) speculation: Speculation,
     pub(crate) lull: Arc<Notify>,
@@ -67,6 +71,7 @@ impl Trainer {
             rank: communicator.rank(),
             pool: ComputePool::new(compute).map_err(TrainError::Threads)?,
             checks: Checks::default(),
+            keeper: None,
             job: job.clone(),
             opener: data.opener().clone(),
             chunks,
@@ -87,6 +92,8 @@ impl Trainer {
             heldout: job.heldout(data)?,
             state,
             replicas,
+            offers: Offers::default(),
+            carried_microbatches: 0,
             peers: Peers::new(communicator),
             speeds: speeds.with_measured(&measured, common.expert_time_share),
             speculation: common.speculation,
@@ -129,6 +136,19 @@ impl Trainer {
     /// Call it before the first step.
     pub fn set_checks(&mut self, checks: Checks) {
         self.context.checks = checks;
+    }
+
+    /// Has its steps count the `lots` of earlier generations, and leave theirs there. All ranks call it together, before the
+    /// first step, with a `generation` that no other trainers have had.
+    pub async fn keep_lots(&mut self, lots: Lots, open: OpenLot, generation: u128) -> Result<(), TrainError> {
+        let communicator = self.peers.communicator();
+        self.offers = Offers::agree(&lots, communicator).await?;
+        self.speculation = self.offers.speculation_at(self.state.step + 1).unwrap_or(self.speculation);
+        if self.context.placement.parallelism.groups.len() > 1 {
+            communicator.set_circle(self.context.others_in_group());
+        }
+        self.context.keeper = Some(Keeper { lots, open, generation });
+        Ok(())
     }
 
     /// Has every further step hand out its gradients, for a [`Replayer`](crate::Replayer).

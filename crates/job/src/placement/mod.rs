@@ -29,7 +29,7 @@ pub use owners::OwnerHint;
 pub use pipeline::{Part, Pipeline};
 pub use resident::resident_bytes;
 pub use saving::{SavePlan, stable_disk_bytes};
-pub use schedule::{Schedule, TokenHolder, TokenHolders};
+pub use schedule::{Done, Schedule, TokenHolder, TokenHolders};
 pub use step_time::{MachineSpeeds, StepWork};
 pub use stragglers::Speeds;
 

@@ -7,7 +7,7 @@
 //! - No group gets more expert work for each host than the load promise allows, unless the job is too small.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::Range;
 
 use crate::BatchLayout;
@@ -24,6 +24,15 @@ pub struct TokenHolder {
     pub rank: usize,
     /// Indices among the microbatch's token chunks. Never empty.
     pub chunks: Range<usize>,
+}
+
+/// The part of a batch that an earlier generation has computed.
+#[derive(Default)]
+pub struct Done {
+    /// They get no group.
+    pub microbatches: BTreeSet<usize>,
+    /// Each host's share of them, which counts toward its load.
+    pub by_rank: Vec<f64>,
 }
 
 /// The group of each microbatch of one batch.
@@ -55,8 +64,38 @@ impl Schedule {
         let sizes: Vec<usize> = groups.iter().map(Vec::len).collect();
         let group_speeds: Vec<f64> = groups.iter().map(|ranks| speeds.of_group(ranks)).collect();
         let counts = microbatch_counts(layout, load, &sizes, &group_speeds);
-        let microbatches_of = deal_microbatches(layout.microbatches, &counts, step);
+        Self::with(layout, deal_microbatches(layout.microbatches, &counts, step))
+    }
 
+    /// Shares out what is not `done`, by the hosts' speeds and as far as the load promise allows.
+    pub fn of_rest(
+        layout: &BatchLayout,
+        load: LoadModel,
+        groups: &[Vec<u32>],
+        speeds: &Speeds,
+        done: &Done,
+    ) -> Self {
+        let sizes: Vec<usize> = groups.iter().map(Vec::len).collect();
+        let limits = count_limits(layout, load, &sizes);
+        let of_busiest =
+            |ranks: &Vec<u32>| ranks.iter().map(|&rank| done.by_rank[rank as usize]).fold(0.0, f64::max);
+        let earlier = Vec::from_iter(groups.iter().map(|ranks| of_busiest(ranks) * ranks.len() as f64));
+        let speeds = Vec::from_iter(groups.iter().map(|ranks| speeds.of_group(ranks)));
+        let next = |group: usize, count: usize| {
+            let overload = ((earlier[group] + count as f64) / limits[group] as f64).max(1.0);
+            Reverse((overload.to_bits(), (count as f64 / speeds[group]).to_bits(), group))
+        };
+        let mut takers = BinaryHeap::from_iter((0..groups.len()).map(|group| next(group, 1)));
+        let mut microbatches_of = vec![Vec::new(); groups.len()];
+        for microbatch in (0..layout.microbatches).filter(|it| !done.microbatches.contains(it)) {
+            let Reverse((.., group)) = takers.pop().expect("a job has a group");
+            microbatches_of[group].push(microbatch);
+            takers.push(next(group, microbatches_of[group].len() + 1));
+        }
+        Self::with(layout, microbatches_of)
+    }
+
+    fn with(layout: &BatchLayout, microbatches_of: Vec<Vec<usize>>) -> Self {
         let mut group_of = vec![0; layout.microbatches];
         for (group, microbatches) in microbatches_of.iter().enumerate() {
             microbatches.iter().for_each(|&microbatch| group_of[microbatch] = group);
@@ -114,11 +153,6 @@ impl TokenHolders {
         let holders = self.of(microbatch, layer);
         holders[(microbatch % self.partitions + layer) % holders.len()].rank
     }
-
-    /// The rank that counts a layer's demand over the whole batch, where capacity has that scope.
-    pub fn capacity_leader(&self, layer: usize) -> usize {
-        self.routing_leader(layer % self.partitions, layer)
-    }
 }
 
 /// How many microbatches each group takes, so that the last finishes as early as the load promise allows.
@@ -128,6 +162,14 @@ pub(super) fn microbatch_counts(
     sizes: &[usize],
     speeds: &[f64],
 ) -> Vec<usize> {
+    let limits = count_limits(layout, model, sizes);
+    let (mut by_speed, mut counts) = (Dealer::new(speeds), vec![0; sizes.len()]);
+    (0..layout.microbatches).for_each(|_| counts[by_speed.deal(|group, count| count < limits[group])] += 1);
+    counts
+}
+
+/// The most microbatches that the load promise allows each group.
+fn count_limits(layout: &BatchLayout, model: LoadModel, sizes: &[usize]) -> Vec<usize> {
     let hosts = sizes.iter().sum();
     let loads: Vec<f64> = sizes.iter().map(|&size| model.per_microbatch(layout, size, hosts)).collect();
     // If the promise cannot be kept, the limit is the least load at which all microbatches find a group.
@@ -137,9 +179,7 @@ pub(super) fn microbatch_counts(
     for (limit, load) in limits.iter_mut().zip(loads) {
         *limit = usize::max(*limit, model.count_within(LOAD_MAX / load));
     }
-    let (mut by_speed, mut counts) = (Dealer::new(speeds), vec![0; sizes.len()]);
-    (0..layout.microbatches).for_each(|_| counts[by_speed.deal(|group, count| count < limits[group])] += 1);
-    counts
+    limits
 }
 
 /// Deals microbatches round the groups, and moves the last ones of groups that take fewer. Where the groups divide

@@ -89,6 +89,31 @@ impl Communicator {
         outcome.map_err(|kind| self.member.fail(MeshError { peer, kind }))
     }
 
+    /// Names the peers whose links are to stay open if the mesh fails because of any other.
+    pub fn set_circle(&self, peers: impl IntoIterator<Item = usize>) {
+        self.member.set_circle(peers);
+    }
+
+    /// Fails the mesh, but for the links within this member's circle.
+    pub fn cut_off(&self) {
+        self.member.cut_off();
+    }
+
+    /// Whether the mesh has failed, and left this member with its circle.
+    pub fn is_cut_off(&self) -> bool {
+        self.member.failure.initialized() && self.member.spares(self.rank())
+    }
+
+    /// Waits for the mesh to fail.
+    pub async fn failure(&self) -> MeshError {
+        *self.member.failure.wait().await
+    }
+
+    /// [`Mesh::close`], which ends every channel.
+    pub async fn close(&self) {
+        self.member.close().await;
+    }
+
     /// Fails the mesh because `peer` broke the protocol.
     pub(crate) fn blame(&self, peer: usize) -> MeshError {
         self.member.fail(MeshError { peer, kind: MeshErrorKind::Protocol })

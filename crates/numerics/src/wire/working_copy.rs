@@ -77,6 +77,11 @@ impl WorkingCopy {
         words
     }
 
+    /// The checksum that its owner made.
+    pub fn checksum(&self) -> u32 {
+        self.checksum
+    }
+
     /// Weights in the chunk.
     pub fn parameters(&self) -> usize {
         self.shape.parameters

@@ -162,7 +162,7 @@ impl Dispatcher {
 
     fn account(&self, batch: &Batch, chunks: &[TokenChunk], routed: AssignmentSum) {
         let (Routes { permutation, top_k, chunk_tokens, .. }, layer) = (&*self.routes, self.at.layer);
-        let mut accounts = batch.accounts.lock();
+        let mut accounts = batch.lot.accounts(self.at.microbatch);
         accounts.layers[layer].assignments.routed.merge(routed);
         for &(assignment, expert) in &permutation.dropped {
             let (chunk, offset) = (

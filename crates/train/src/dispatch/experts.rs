@@ -124,7 +124,9 @@ impl Experts {
         let processed = experts.run(batch, Direction::Forward, move |segment| work.forward(&segment)).await?;
         let lent = experts.shadows.iter().map(|shadow| shadow.expert);
         context.serving.note(layer, experts.segments.iter().map(|segment| segment.number).chain(lent));
-        let accounts = &mut batch.accounts.lock().layers[layer];
+        let mut accounts = batch.lot.accounts(microbatch.number);
+        accounts.macs += processed.count as f64 * context.model().expert_macs_per_row as f64;
+        let accounts = &mut accounts.layers[layer];
         accounts.assignments.forward.merge(processed);
         accounts.spilled +=
             experts.segments.iter().filter(|it| it.lender.is_some()).map(|it| it.rows() as u64).sum::<u64>();
@@ -156,7 +158,7 @@ impl Experts {
         let gradients = try_join_all(receiving).await?;
         let processed =
             self.run(batch, Direction::Backward, move |segment| work.backward(&segment, &gradients)).await?;
-        batch.accounts.lock().layers[self.layer].assignments.backward.merge(processed);
+        batch.lot.accounts(at.microbatch).layers[self.layer].assignments.backward.merge(processed);
         self.return_shadow_gradients(batch).await
     }
 

@@ -5,7 +5,7 @@
 use trimtab_net::collectives::Tag;
 
 /// One microbatch at one MoE layer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Place {
     pub microbatch: usize,
     pub layer: usize,
@@ -72,6 +72,14 @@ pub(crate) enum Address {
         at: Place,
         expert: u32,
     },
+    /// Sums that the sender has kept from an earlier generation.
+    CarriedSums {
+        bucket: usize,
+    },
+    /// Within a group that is cut off from the others.
+    Notice {
+        number: usize,
+    },
     Sample(SamplePiece),
     /// The hidden states that enter a layer.
     Hidden(Place),
@@ -107,6 +115,8 @@ impl Address {
             Self::Hidden(at) => (16, within(at, 0)),
             Self::HiddenGradients(at) => (17, within(at, 0)),
             Self::Progress(at) => (18, within(at, 0)),
+            Self::CarriedSums { bucket } => (19, [bucket, 0, 0]),
+            Self::Notice { number } => (20, [number, 0, 0]),
         };
         Tag { sequence: pass, kind, indices: indices.map(|index| index as u32) }
     }

@@ -8,19 +8,20 @@
 
 mod loaded;
 mod packed;
+mod sums;
 mod tree;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
-use trimtab_model::ChunkGradient;
 use trimtab_numerics::wire::{CopyShape, WorkingCopy};
 
 pub(crate) use loaded::{LoadedExpert, LoadedModel, Stages};
+pub(crate) use sums::{PackedSum, Sums};
 
 use self::loaded::LoadedStage;
 use self::tree::{Edge, LEVELS, Routes};
@@ -199,60 +200,6 @@ impl Replicas {
         assert!(is_first, "a loaded model serves one pass");
         self.copies.lock().extend(held.iter().copied().zip(copies));
         Ok(())
-    }
-
-    /// Call it once this host will compute nothing more with the bucket. Returns the complete gradient of each of the
-    /// bucket's chunks that this host owns.
-    pub async fn reduce(
-        &self,
-        context: &Context,
-        peers: &Peers,
-        model: &LoadedModel,
-        bucket: Bucket,
-    ) -> Result<Vec<(u32, ChunkGradient)>, TrainError> {
-        let (routes, first) = (&self.routes[bucket.index()], context.chunks.of_bucket(bucket).start);
-        let task = |name| Task { phase: Phase::Exchange, priority: URGENT, name, index: bucket.index() };
-        let mut all_sums =
-            BTreeMap::from_iter(routes.only_owned.iter().map(|&chunk| (chunk, Arc::default())));
-        for &chunk in &routes.held {
-            all_sums.insert(chunk, Arc::new(Mutex::new(model.take_sums(bucket, chunk - first).await)));
-        }
-        let sums_of = |edge: &Edge| -> Vec<(Arc<Mutex<ChunkGradient>>, usize)> {
-            edge.chunks
-                .iter()
-                .map(|&chunk| (all_sums[&chunk].clone(), context.chunks.parameters(chunk)))
-                .collect()
-        };
-        let send = async |level, edge: &Edge| {
-            let sums = sums_of(edge);
-            let pack =
-                move || sums.iter().map(|(sum, _)| pack_gradient(&std::mem::take(&mut sum.lock()))).collect();
-            let parts = context.pool.run(task("pack gradients"), pack).await;
-            peers.send(edge.peer, Address::Gradients(on_tree(bucket, level, edge)), parts)
-        };
-        let receive = async |level, edge: &Edge| {
-            let parts = peers.receive(edge.peer, Address::Gradients(on_tree(bucket, level, edge))).await?;
-            let sums = sums_of(edge);
-            let add = move || {
-                parts.len() == sums.len()
-                    && sums.iter().zip(&parts).all(|((sum, parameters), part)| {
-                        add_packed_gradient(&mut sum.lock(), *parameters, part).is_some()
-                    })
-            };
-            if context.pool.run(task("add gradients"), add).await { Ok(()) } else { Err(garbled(edge.peer)) }
-        };
-        let all_levels = async {
-            for level in 0..LEVELS {
-                let sent = try_join_all(routes.parents[level].iter().map(|edge| send(level, edge)));
-                try_join(sent, try_join_all(routes.children[level].iter().map(|edge| receive(level, edge))))
-                    .await?;
-            }
-            Ok(())
-        };
-        try_join(all_levels, self.check(context, model, bucket)).await?;
-
-        all_sums.retain(|&chunk, _| context.placement.owners[chunk as usize] as usize == context.rank);
-        Ok(all_sums.into_iter().map(|(chunk, sum)| (chunk, std::mem::take(&mut *sum.lock()))).collect())
     }
 
     /// Prepares [`Self::check`] while a thread is idle, so that the end of the step does not have to.

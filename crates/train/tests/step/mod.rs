@@ -8,6 +8,7 @@ mod flipped_weight;
 mod golden;
 mod hand_over;
 mod heldout;
+mod lots;
 mod lull;
 mod pipelines;
 mod range;
@@ -176,7 +177,12 @@ impl Cluster {
                 change(index, &mut sequence.tokens[..trainer.layout.seq_len]);
                 Ok(sequence)
             };
-            trainer.pass(peers, step, trainer.layout, true, trainer.expert_capacity(), &read).await.unwrap().0
+            let training = Some(trainer.pass_key(0, trainer.expert_capacity()));
+            trainer
+                .pass(peers, trainer.layout, &read, pass::Purpose { training, ..Default::default() })
+                .await
+                .unwrap()
+                .0
         };
         join_all(self.trainers.iter_mut().map(rehearse)).await
     }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 
-use super::{Link, MeshError, MeshOptions};
+use super::{Link, MeshError, MeshErrorKind, MeshOptions};
 
 pub(crate) struct Member {
     pub rank: usize,
@@ -15,6 +15,8 @@ pub(crate) struct Member {
     /// Holds the messages that the member sends to itself. It has no connection.
     loopback: Arc<Link>,
     state: Mutex<State>,
+    /// The first thing that went wrong. It is set while `state` is locked.
+    pub failure: SetOnce<MeshError>,
     /// Wakes the supervisor when a link is added or the mesh fails.
     pub(super) changed: Notify,
 }
@@ -24,7 +26,8 @@ struct State {
     links: BTreeMap<usize, Arc<Link>>,
     unstarted: Vec<Arc<Link>>,
     claimed_channels: BTreeSet<u8>,
-    failure: Option<MeshError>,
+    /// The ranks whose links outlast a failure that began elsewhere. It has this member's, or is empty.
+    circle: BTreeSet<usize>,
 }
 
 impl Member {
@@ -35,6 +38,7 @@ impl Member {
             options,
             loopback: Arc::new(Link::new(rank, u64::MAX)),
             state: Mutex::default(),
+            failure: SetOnce::new(),
             changed: Notify::new(),
         }
     }
@@ -42,8 +46,8 @@ impl Member {
     /// The link to `peer`, which starts to open if this is the first need of it.
     pub fn link(&self, peer: usize) -> Result<Arc<Link>, MeshError> {
         assert!(peer < self.size, "rank {} has no peer {peer}", self.rank);
-        let State { links, unstarted, failure, .. } = &mut *self.state.lock();
-        if let Some(failure) = failure {
+        let State { links, unstarted, circle, .. } = &mut *self.state.lock();
+        if let Some(failure) = self.failure.get().filter(|_| !circle.contains(&peer)) {
             return Err(*failure);
         }
         if peer == self.rank {
@@ -66,15 +70,47 @@ impl Member {
 
     /// Fails the mesh, and returns its first failure, which may be an earlier one.
     pub fn fail(&self, error: MeshError) -> MeshError {
-        let mut state = self.state.lock();
-        let first = *state.failure.get_or_insert(error);
-        state.links.values().chain([&self.loopback]).for_each(|link| link.end());
-        self.changed.notify_one();
-        first
+        let state = &mut *self.state.lock();
+        if error.peer == self.rank || !self.failure.initialized() && state.circle.contains(&error.peer) {
+            state.circle.clear();
+        }
+        self.end_links(state, error)
     }
 
-    pub(super) fn has_failed(&self) -> bool {
-        self.state.lock().failure.is_some()
+    /// Fails the mesh as the loss of a member outside the circle would.
+    pub fn cut_off(&self) {
+        self.end_links(&self.state.lock(), MeshError { peer: self.rank, kind: MeshErrorKind::Closed });
+    }
+
+    fn end_links(&self, state: &State, error: MeshError) -> MeshError {
+        let _ = self.failure.set(error);
+        let outside =
+            state.links.values().chain([&self.loopback]).filter(|link| !state.circle.contains(&link.peer));
+        outside.chain(state.links.get(&error.peer)).for_each(|link| link.end());
+        self.changed.notify_one();
+        *self.failure.get().unwrap_or(&error)
+    }
+
+    pub fn set_circle(&self, others: impl IntoIterator<Item = usize>) {
+        let state = &mut *self.state.lock();
+        state.circle.extend(others.into_iter().chain([self.rank]).filter(|_| !self.failure.initialized()));
+    }
+
+    /// Whether the mesh's failure, if it has had one, has spared the link to `peer`.
+    pub fn spares(&self, peer: usize) -> bool {
+        self.state.lock().circle.contains(&peer) || !self.failure.initialized()
+    }
+
+    pub async fn close(&self) {
+        let links = self.links();
+        links.iter().for_each(|link| link.finish());
+        let all_ended = async {
+            for link in &links {
+                link.ended().await;
+            }
+        };
+        // A peer that does not answer has failed, and needs nothing from us.
+        let _ = tokio::time::timeout(self.options.heartbeat_timeout, all_ended).await;
     }
 
     pub(super) fn links(&self) -> Vec<Arc<Link>> {

@@ -4,6 +4,7 @@
 //!   of queues, so they may be awaited from any thread, and a host that computes still answers pings.
 //! - A mesh fails once and for good. Every call then returns the first error, and every link closes, which in turn
 //!   fails the members that wait for this one.
+//! - A member may name a *circle* of peers. If the failure begins outside it, the links to those stay open.
 //! - A peer that closes its link is an error only when something more is needed from it.
 
 mod acquaintances;
@@ -162,14 +163,6 @@ impl Mesh {
     /// Leaves once the peers have read all that was sent, or after `heartbeat_timeout`. Merely dropping a mesh lets
     /// the operating system discard what it has not delivered yet.
     pub async fn close(self) {
-        let links = self.member.links();
-        links.iter().for_each(|link| link.finish());
-        let all_ended = async {
-            for link in &links {
-                link.ended().await;
-            }
-        };
-        // A peer that does not answer has failed, and needs nothing from us.
-        let _ = tokio::time::timeout(self.member.options.heartbeat_timeout, all_ended).await;
+        self.member.close().await;
     }
 }

@@ -35,7 +35,10 @@ pub(super) fn run(member: Arc<Member>, caller: Caller, mut calls: Registration) 
     async move {
         let mut ticks = interval(member.options.heartbeat_timeout / TIMEOUT_TICKS);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        while !member.has_failed() {
+        while member.spares(member.rank) {
+            if member.failure.initialized() {
+                supervisor.links.retain(|&peer, _| member.spares(peer));
+            }
             tokio::select! {
                 biased;
                 () = member.changed.notified() => supervisor.start_new_links(),

@@ -1,0 +1,329 @@
+//! The lot that a group is computing, and how the group winds it up when it is cut off from the other hosts.
+//!
+//! The group goes on for as long as it can. It gives up the microbatches whose routing waits for another group, and begins
+//! no more once the next generation is ready for the rest.
+//!
+//! Invariant: a microbatch that waits for routing has added to no gradient, so giving it up leaves the sums clean. If one
+//! that is given up has added all the same, its host keeps no part, and the lot is void.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use futures::future::{join_all, pending};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
+use tokio::sync::SetOnce;
+use trimtab_checkpoint::sabotage::{Bug, planted};
+use trimtab_job::placement::Bucket;
+use trimtab_net::collectives::MeshError;
+
+use super::{Keeper, Label, Part, PassKey};
+use crate::TrainError;
+use crate::accounting::Accounts;
+use crate::batch::{Batch, Microbatch};
+use crate::context::Context;
+use crate::exec::{Address, Place, decode, encode};
+use crate::replicas::PackedSum;
+use crate::routing::{Speculation, Told, waits_for};
+
+/// A host's hold on the lot that its trainer is computing.
+#[derive(Clone, Default)]
+pub struct OpenLot(Arc<Signals>);
+
+#[derive(Default)]
+struct Signals {
+    is_open: AtomicBool,
+    cut_off: SetOnce<MeshError>,
+    called_in: SetOnce<()>,
+}
+
+impl OpenLot {
+    /// Whether the trainer has work that is worth going on with after its generation has ended.
+    pub fn is_open(&self) -> bool {
+        self.0.is_open.load(Relaxed)
+    }
+
+    /// Completes with the error that the step will end with, once it has wound up its lot.
+    pub async fn cut_off(&self) -> MeshError {
+        *self.0.cut_off.wait().await
+    }
+
+    /// Has a group that is cut off begin no further microbatches.
+    pub fn call_in(&self) {
+        let _ = self.0.called_in.set(());
+    }
+}
+
+/// What the hosts of a group that is cut off tell each other.
+#[derive(Serialize, Deserialize)]
+enum Notice {
+    /// This microbatch will never be routed.
+    Blocked { microbatch: usize },
+    /// The sender has begun so many microbatches. The group begins as many as any of its hosts has.
+    Begun { turns: usize },
+}
+
+/// One host's side of its group's lot in one pass.
+pub(crate) struct Lot<'a> {
+    /// `None` if nothing of this pass is to outlive its generation.
+    kept: Option<(&'a Keeper, PassKey, Speculation)>,
+    /// By turn.
+    given_up: Vec<SetOnce<()>>,
+    /// How many microbatches the group begins, once it has been called in.
+    turns_max: SetOnce<usize>,
+    is_closed: SetOnce<()>,
+    empty: Accounts,
+    work: Mutex<Work>,
+}
+
+#[derive(Default)]
+struct Work {
+    turns_begun: usize,
+    is_called_in: bool,
+    notices_sent: usize,
+    /// By microbatch. One that this host has no work in has no entry.
+    in_flight: BTreeMap<usize, Accounts>,
+    /// The microbatches that have reached the head here.
+    turned_back: BTreeSet<usize>,
+    finished: Vec<usize>,
+    unfinished: Vec<usize>,
+    has_ended: bool,
+    /// Of the finished microbatches.
+    accounts: Accounts,
+    /// By bucket.
+    sealed: BTreeMap<usize, Vec<PackedSum>>,
+    told: BTreeMap<Place, Told>,
+}
+
+impl<'a> Lot<'a> {
+    /// For a group with so many `turns`. It is kept only if it has a `key`.
+    pub fn new(
+        context: &'a Context,
+        key: Option<PassKey>,
+        speculation: Speculation,
+        turns: usize,
+        empty: Accounts,
+    ) -> Self {
+        let keeper = context.keeper.as_ref().filter(|_| context.placement.parallelism.groups.len() > 1);
+        let kept = keeper.zip(key).map(|(keeper, key)| (keeper, key, speculation));
+        kept.iter().for_each(|(keeper, ..)| keeper.open.0.is_open.store(true, Relaxed));
+        Self {
+            kept,
+            given_up: (0..turns).map(|_| SetOnce::new()).collect(),
+            turns_max: SetOnce::new(),
+            is_closed: SetOnce::new(),
+            work: Mutex::new(Work { accounts: empty.clone(), ..Work::default() }),
+            empty,
+        }
+    }
+
+    pub fn is_kept(&self) -> bool {
+        self.kept.is_some()
+    }
+
+    /// What this host has counted of a microbatch. It counts only once that has finished.
+    pub fn accounts(&self, microbatch: usize) -> MappedMutexGuard<'_, Accounts> {
+        MutexGuard::map(self.work.lock(), |work| {
+            work.in_flight.entry(microbatch).or_insert_with(|| self.empty.clone())
+        })
+    }
+
+    /// Call it before a microbatch adds to any gradient.
+    pub fn note_turning_back(&self, microbatch: usize) {
+        self.work.lock().turned_back.insert(microbatch);
+    }
+
+    pub fn note_told(&self, at: Place, told: Told) {
+        if self.is_kept() {
+            self.work.lock().told.insert(at, told);
+        }
+    }
+
+    /// Does this host's `share` of a microbatch, unless the group leaves that out. Call it in the order of the turns.
+    pub async fn run(
+        &self,
+        batch: &Batch<'_>,
+        Microbatch { number, turn }: Microbatch,
+        share: impl Future<Output = Result<(), TrainError>>,
+    ) -> Result<(), TrainError> {
+        let is_finished = self.admits(turn).await
+            && tokio::select! {
+                biased;
+                _ = self.given_up[turn].wait() => false,
+                outcome = self.unless_blocked(batch, number, share) => outcome.map(|()| true)?,
+            };
+        let work = &mut *self.work.lock();
+        match work.in_flight.remove(&number) {
+            _ if !is_finished => work.unfinished.push(number),
+            Some(accounts) => {
+                work.accounts.merge(&accounts);
+                work.finished.push(number);
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    async fn admits(&self, turn: usize) -> bool {
+        let is_begun = {
+            let work = &mut *self.work.lock();
+            work.turns_begun += usize::from(!work.is_called_in);
+            !work.is_called_in
+        };
+        is_begun || turn < *self.turns_max.wait().await
+    }
+
+    /// Runs `work`, which needs other groups. If they are out of reach it never ends, and the lot goes on without it.
+    pub async fn unless_cut_off<T>(
+        &self,
+        batch: &Batch<'_>,
+        work: impl Future<Output = Result<T, TrainError>>,
+    ) -> Result<T, TrainError> {
+        match work.await {
+            Err(TrainError::Mesh(_)) if self.goes_on_alone(batch) => pending().await,
+            outcome => outcome,
+        }
+    }
+
+    /// The same for `work` without which `microbatch`, of any group, cannot be routed.
+    pub async fn unless_blocked(
+        &self,
+        batch: &Batch<'_>,
+        microbatch: usize,
+        work: impl Future<Output = Result<(), TrainError>>,
+    ) -> Result<(), TrainError> {
+        let outcome = work.await;
+        if matches!(outcome, Err(TrainError::Mesh(_))) && self.goes_on_alone(batch) {
+            self.give_up(batch, microbatch);
+            self.announce(batch, &Notice::Blocked { microbatch });
+            return pending().await;
+        }
+        outcome
+    }
+
+    fn goes_on_alone(&self, batch: &Batch) -> bool {
+        self.is_kept() && batch.peers.communicator().is_cut_off()
+    }
+
+    /// Gives up a microbatch, and all that wait for its routing.
+    fn give_up(&self, batch: &Batch, blocked: usize) {
+        for (given_up, &microbatch) in self.given_up.iter().zip(batch.own_microbatches()) {
+            if microbatch == blocked || waits_for(batch, microbatch, blocked) {
+                let _ = given_up.set(());
+            }
+        }
+    }
+
+    fn announce(&self, batch: &Batch, notice: &Notice) {
+        let (work, notice) = (&mut *self.work.lock(), encode(notice));
+        for peer in batch.context.others_in_group() {
+            // A host that has left needs no notice.
+            let _ =
+                batch.peers.send(peer, Address::Notice { number: work.notices_sent }, vec![notice.clone()]);
+        }
+        work.notices_sent += 1;
+    }
+
+    /// Call it when every microbatch has been through [`Self::run`].
+    pub fn end(&self, batch: &Batch) {
+        self.work.lock().has_ended = true;
+        self.close_if_complete(batch);
+    }
+
+    /// Takes this host's final sums of a bucket whose weights have passed their check.
+    pub fn seal(&self, batch: &Batch, bucket: Bucket, sums: Vec<PackedSum>) {
+        self.work.lock().sealed.insert(bucket.index(), sums);
+        self.close_if_complete(batch);
+    }
+
+    fn close_if_complete(&self, Batch { context, peers, .. }: &Batch) {
+        let work = &mut *self.work.lock();
+        let is_complete = work.has_ended && work.sealed.len() == context.chunks.buckets().count();
+        let Some((keeper, key, speculation)) = self.kept.filter(|_| is_complete) else { return };
+        let unfinished = BTreeSet::from_iter(work.unfinished.iter().copied());
+        if work.turned_back.is_disjoint(&unfinished) {
+            let mut told = std::mem::take(&mut work.told);
+            told.retain(|at, _| !unfinished.contains(&at.microbatch));
+            let label = Label {
+                lot: (keeper.generation, peers.pass(), context.group()),
+                key,
+                parts: context.others_in_group().count() + 1,
+                finished: work.finished.clone(),
+                unfinished: work.unfinished.clone(),
+                led: told.keys().map(|at| (at.microbatch, at.layer)).collect(),
+                speculation,
+            };
+            let mut sums = Vec::from_iter(std::mem::take(&mut work.sealed).into_values());
+            if planted(Bug::LotPartlyAdded) {
+                sums[1].clear();
+            }
+            keeper.lots.keep(Part { label, accounts: work.accounts.clone(), sums, told });
+        }
+        let _ = self.is_closed.set(());
+    }
+
+    /// Waits for the mesh to fail, lets the group finish what it can, and returns the failure.
+    pub async fn wind_up(&self, batch: &Batch<'_>) -> TrainError {
+        let failure = batch.peers.communicator().failure().await;
+        if let Some((keeper, ..)) = self.kept.filter(|_| self.goes_on_alone(batch)) {
+            let _ = keeper.open.0.cut_off.set(failure);
+            let agree = async {
+                self.agree_on_the_end(batch, &keeper.open).await;
+                pending().await
+            };
+            tokio::select! {
+                biased;
+                _ = self.is_closed.wait() => batch.peers.communicator().close().await,
+                () = agree => {}
+            }
+        }
+        failure.into()
+    }
+
+    async fn agree_on_the_end(&self, batch: &Batch<'_>, open: &OpenLot) {
+        let peers = Vec::from_iter(batch.context.others_in_group().map(|peer| (peer, SetOnce::new())));
+        let listen = async |(peer, begun): &(usize, SetOnce<usize>)| {
+            for number in 0.. {
+                let Ok(parts) = batch.peers.receive(*peer, Address::Notice { number }).await else { break };
+                match decode(*peer, &parts.concat()) {
+                    Ok(Notice::Blocked { microbatch }) => self.give_up(batch, microbatch),
+                    Ok(Notice::Begun { turns }) => {
+                        let _ = begun.set(turns);
+                        open.call_in();
+                    }
+                    Err(_) => break,
+                }
+            }
+            // A host that has left has done all that it ever will.
+            let _ = begun.set(usize::MAX);
+        };
+        let settle = async {
+            open.0.called_in.wait().await;
+            let mut turns = {
+                let work = &mut *self.work.lock();
+                work.is_called_in = true;
+                work.turns_begun
+            };
+            self.announce(batch, &Notice::Begun { turns });
+            for (_, begun) in &peers {
+                turns = turns.max(*begun.wait().await);
+            }
+            let _ = self.turns_max.set(turns);
+        };
+        let mut listening = Vec::new();
+        peers.iter().for_each(|peer| listening.push(listen(peer)));
+        futures::join!(join_all(listening), settle);
+    }
+
+    /// The accounts of all finished microbatches.
+    pub fn take_accounts(&self) -> Accounts {
+        std::mem::take(&mut self.work.lock().accounts)
+    }
+}
+
+impl Drop for Lot<'_> {
+    fn drop(&mut self) {
+        self.kept.iter().for_each(|(keeper, ..)| keeper.open.0.is_open.store(false, Relaxed));
+    }
+}

@@ -1,0 +1,197 @@
+//! One pass over a batch on one host: weights come in, the group's microbatches stream through, and gradients go out.
+
+use futures::future::{try_join, try_join_all, try_join5};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
+use trimtab_job::BatchLayout;
+use trimtab_job::placement::{Bucket, LoadModel, SavePlan, Schedule, TokenHolders};
+use trimtab_model::ChunkGradient;
+
+use crate::accounting::Accounts;
+use crate::batch::{Batch, Microbatch, Reader};
+use crate::context::Context;
+use crate::exec::Peers;
+use crate::lots::{Carried, Lot, PassKey};
+use crate::replicas::LoadedModel;
+use crate::routing::lead_capacity;
+use crate::sampling::{Sampler, Sampling, TakenSamples};
+use crate::state::Gradients;
+use crate::{TrainError, Trainer, cross_check, microbatch};
+
+/// A plan's memory has room for the cross-check of one unit in this many.
+const PLANNED_ONE_IN_MIN: u64 = 32;
+
+/// With so many more bytes of tokens, a save that starts after the forward pass still ends within the step.
+const TOKEN_OVER_SAVED_BYTES_MIN: f64 = 4.0;
+
+/// What a pass is for.
+#[derive(Default)]
+pub(crate) struct Purpose {
+    /// `None` in an evaluation.
+    pub training: Option<PassKey>,
+    pub carried: Carried,
+}
+
+impl Trainer {
+    /// Returns this host's accounts, and the complete gradients of the chunks that it owns.
+    pub(crate) async fn pass(
+        &self,
+        peers: Peers,
+        layout: BatchLayout,
+        read: Reader<'_>,
+        Purpose { training, carried }: Purpose,
+    ) -> Result<(Accounts, Gradients), TrainError> {
+        let (context, parallelism) = (&self.context, &self.context.placement.parallelism);
+        let (step, capacity) = training.map_or((self.state.step, u64::MAX), |key| (key.step, key.capacity));
+        let one_in = context.checks_one_in(context.rank, step);
+        let sampler = || training.map(|_| Sampler::new(&context.checks, one_in, peers.pass()));
+        let sampling = |_| Sampling::new(sampler(), context.checks.tamper, context.rank);
+        let (samplings, samples) = context.holders.spans.iter().map(sampling).unzip();
+        let load = LoadModel::of(&context.job.spec)
+            .in_pipelines(parallelism.pipeline_stages, context.holders.busiest_load());
+        let schedule = match carried.done.microbatches.is_empty() {
+            true => Schedule::new(&layout, load, &parallelism.groups, &self.speeds, step),
+            false => Schedule::of_rest(&layout, load, &parallelism.groups, &self.speeds, &carried.done),
+        };
+        let turns = schedule.microbatches_of[context.group()].len();
+        let empty = Accounts::new(&self.state.controllers, self.source_names.len());
+        let batch = Batch {
+            context,
+            peers,
+            step,
+            is_training: training.is_some(),
+            capacity,
+            target_share: self.target_share(),
+            layout,
+            read,
+            token_holders: TokenHolders::new(&layout, &schedule, &context.holders, &self.speeds),
+            schedule,
+            speeds: &self.speeds,
+            controllers: &self.state.controllers,
+            model: LoadedModel::empty(context.model().moe_layers()),
+            lot: Lot::new(
+                context,
+                training.filter(|_| !self.checks_many(step)),
+                self.speculation,
+                turns,
+                empty,
+            ),
+            carried,
+            samplings,
+        };
+        let gradients = tokio::select! {
+            biased;
+            gradients = self.compute(&batch, samples) => gradients?,
+            error = batch.lot.wind_up(&batch) => return Err(error),
+        };
+        let mut accounts = batch.lot.take_accounts();
+        batch.carried.add_accounts(&mut accounts);
+        Ok((accounts, gradients))
+    }
+
+    /// Whether far more units are checked than usual. Lots are then of no use, since a group that is cut off takes no samples.
+    pub(crate) fn checks_many(&self, step: u64) -> bool {
+        (0..self.context.placement.hosts.len())
+            .any(|rank| self.context.checks_one_in(rank, step) < PLANNED_ONE_IN_MIN)
+    }
+
+    async fn compute(&self, batch: &Batch<'_>, samples: Vec<TakenSamples>) -> Result<Gradients, TrainError> {
+        let (Batch { context, peers, model, lot, carried, .. }, replicas) = (batch, &self.replicas);
+        let is_forward_busy = self.forward_pass_needs_the_link();
+        carried.told().try_for_each(|(&at, told)| told.repeat(batch, at))?;
+
+        // Weights go out from their owners, and microbatches start on each layer as soon as it has arrived.
+        let weights = async {
+            replicas.broadcast(context, peers, &self.state.working_copies(), model).await?;
+            if !is_forward_busy {
+                self.lull.notify_waiters();
+            }
+            lot.unless_cut_off(batch, async { carried.send_sums(batch) }).await
+        };
+
+        let passes: Vec<Semaphore> = context.chunks.buckets().map(|_| Semaphore::new(0)).collect();
+        let passed = |bucket: Bucket| {
+            passes[bucket.index()].add_permits(1);
+            // While the first microbatch turns back, the others are in the last stage, which sends nothing.
+            if is_forward_busy && matches!(bucket, Bucket::Experts(_)) {
+                self.lull.notify_waiters();
+            }
+        };
+        let microbatches = async {
+            self.stream_microbatches(batch, &passed).await?;
+            // Those that were given up have not passed every bucket.
+            passes.iter().for_each(Semaphore::close);
+            Ok(())
+        };
+
+        let buckets = context.chunks.buckets().rev().filter(|_| batch.is_training);
+        let reductions =
+            try_join_all(buckets.map(|bucket| self.reduce(batch, bucket, &passes[bucket.index()])));
+        // Meanwhile other hosts compute a sample of this host's units again.
+        let cross_checks = lot.unless_cut_off(batch, cross_check::run(batch, samples));
+        let ((), (), (), gradients, ()) =
+            try_join5(weights, lead_capacity(batch), microbatches, reductions, cross_checks).await?;
+        if !batch.is_training {
+            try_join_all(context.chunks.buckets().map(|bucket| replicas.check(context, model, bucket)))
+                .await?;
+        }
+        Ok(gradients.into_iter().flatten().collect())
+    }
+
+    async fn stream_microbatches(
+        &self,
+        batch: &Batch<'_>,
+        passed: &(dyn Fn(Bucket) + Sync),
+    ) -> Result<(), TrainError> {
+        let (mine, planned) =
+            (batch.own_microbatches(), self.context.placement.parallelism.memory.microbatches_in_flight);
+        // A token chunk that is checked also has a recording, on its own host and on the next.
+        let in_flight =
+            if batch.is_training && self.checks_many(batch.step) { planned.div_ceil(2) } else { planned };
+        let run = |turn| {
+            let microbatch = Microbatch { number: mine[turn], turn };
+            batch.lot.run(batch, microbatch, microbatch::run(batch, microbatch, passed))
+        };
+        stream::iter(0..mine.len()).map(run).buffer_unordered(in_flight).try_collect::<()>().await?;
+        batch.samplings.iter().for_each(|sampling| sampling.finish());
+        batch.lot.end(batch);
+        Ok(())
+    }
+
+    /// A bucket's gradients leave when the last microbatch has passed it backward.
+    async fn reduce(
+        &self,
+        batch: &Batch<'_>,
+        bucket: Bucket,
+        passes: &Semaphore,
+    ) -> Result<Vec<(u32, ChunkGradient)>, TrainError> {
+        let (Batch { context, peers, model, lot, carried, .. }, replicas) = (batch, &self.replicas);
+        let reduce = async {
+            if replicas.holds_any(bucket) {
+                drop(passes.acquire_many(batch.own_microbatches().len() as u32).await);
+            }
+            let sums = replicas.take_sums(context, model, bucket).await;
+            let packed = if lot.is_kept() { sums.pack(context).await } else { Vec::new() };
+            let to_owners = async {
+                carried.receive_sums(batch, bucket, &sums).await?;
+                replicas.reduce(context, peers, sums).await
+            };
+            let seal = async {
+                replicas.check(context, model, bucket).await.map(|()| lot.seal(batch, bucket, packed))
+            };
+            Ok(try_join(lot.unless_cut_off(batch, to_owners), seal).await?.0)
+        };
+        Ok(try_join(reduce, replicas.prepare_check(context, model, bucket)).await?.0)
+    }
+
+    /// Whether the last step's copies should wait until after the forward pass, and not only for the weights. A save
+    /// that is large beside the tokens needs the whole step, and a generation's first is not put off.
+    fn forward_pass_needs_the_link(&self) -> bool {
+        let Context { job, placement, .. } = &self.context;
+        let (plan, token_bytes) =
+            (SavePlan::new(job, placement.hosts.len()), placement.parallelism.work.link_token_bytes);
+        plan.has_log()
+            && token_bytes >= TOKEN_OVER_SAVED_BYTES_MIN * plan.logged_bytes as f64
+            && self.peers.pass() > 2
+    }
+}

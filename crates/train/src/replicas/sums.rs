@@ -1,0 +1,153 @@
+//! One host's gradient sums of one bucket, from when it has computed its last unit until they are at their owners.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{try_join, try_join_all};
+use parking_lot::Mutex;
+use trimtab_job::placement::Bucket;
+use trimtab_model::ChunkGradient;
+
+use super::tree::{Edge, LEVELS};
+use super::{LoadedModel, Replicas, add_packed_gradient, on_tree, pack_gradient};
+use crate::TrainError;
+use crate::context::Context;
+use crate::error::garbled;
+use crate::exec::{Address, Peers, Phase, Task, URGENT};
+
+pub(crate) struct Sums {
+    bucket: Bucket,
+    /// By chunk. It has those that the host holds or owns.
+    chunks: BTreeMap<u32, Arc<Sum>>,
+}
+
+struct Sum {
+    parameters: usize,
+    weights_checksum: u32,
+    /// With its packed form, for as long as that is current.
+    gradient: Mutex<(ChunkGradient, Option<Bytes>)>,
+}
+
+/// What one host's units have added to one chunk's gradient.
+pub(crate) struct PackedSum {
+    pub chunk: u32,
+    /// Of the working copy that they computed with, which covers the gradient's scales too.
+    pub weights_checksum: u32,
+    pub bytes: Bytes,
+}
+
+impl Replicas {
+    /// Call it once this host will compute nothing more with the bucket.
+    pub async fn take_sums(&self, context: &Context, model: &LoadedModel, bucket: Bucket) -> Sums {
+        let (routes, first) = (&self.routes[bucket.index()], context.chunks.of_bucket(bucket).start);
+        let sum = |chunk, weights_checksum, gradient| {
+            let parameters = context.chunks.parameters(chunk);
+            (chunk, Arc::new(Sum { parameters, weights_checksum, gradient: Mutex::new((gradient, None)) }))
+        };
+        let mut chunks =
+            BTreeMap::from_iter(routes.only_owned.iter().map(|&it| sum(it, 0, ChunkGradient::default())));
+        for &chunk in &routes.held {
+            let gradient = model.take_sums(bucket, chunk - first).await;
+            chunks.extend([sum(chunk, self.copies.lock()[&chunk].checksum(), gradient)]);
+        }
+        Sums { bucket, chunks }
+    }
+
+    /// Returns the complete gradient of each of the bucket's chunks that this host owns.
+    pub async fn reduce(
+        &self,
+        context: &Context,
+        peers: &Peers,
+        sums: Sums,
+    ) -> Result<Vec<(u32, ChunkGradient)>, TrainError> {
+        let (routes, address) = (&self.routes[sums.bucket.index()], |level, edge: &Edge| {
+            Address::Gradients(on_tree(sums.bucket, level, edge))
+        });
+        let send = async |level, edge: &Edge| {
+            let (of_edge, pack) = (sums.of(&edge.chunks), |sum: Arc<Sum>| {
+                let (gradient, packed) = std::mem::take(&mut *sum.gradient.lock());
+                packed.unwrap_or_else(|| pack_gradient(&gradient))
+            });
+            let parts = context
+                .pool
+                .run(sums.task("pack gradients"), move || of_edge.into_iter().map(pack).collect())
+                .await;
+            peers.send(edge.peer, address(level, edge), parts)
+        };
+        let receive = async |level, edge: &Edge| {
+            let parts = peers.receive(edge.peer, address(level, edge)).await?;
+            sums.add(context, edge.peer, &edge.chunks, parts).await
+        };
+        for level in 0..LEVELS {
+            let sent = try_join_all(routes.parents[level].iter().map(|edge| send(level, edge)));
+            try_join(sent, try_join_all(routes.children[level].iter().map(|edge| receive(level, edge))))
+                .await?;
+        }
+        let owned = sums
+            .chunks
+            .iter()
+            .filter(|(chunk, _)| context.placement.owners[**chunk as usize] as usize == context.rank);
+        Ok(owned.map(|(&chunk, sum)| (chunk, std::mem::take(&mut sum.gradient.lock().0))).collect())
+    }
+}
+
+impl Sums {
+    /// Those that nothing is added to afterwards are not packed again to be sent.
+    pub async fn pack(&self, context: &Context) -> Vec<PackedSum> {
+        let is_used = |sum: &Sum| sum.gradient.lock().0 != ChunkGradient::default();
+        let used =
+            self.chunks.iter().filter(|(_, sum)| is_used(sum)).map(|(&chunk, sum)| (chunk, sum.clone()));
+        let pack = |(chunk, sum): (u32, Arc<Sum>)| {
+            let (gradient, packed) = &mut *sum.gradient.lock();
+            PackedSum {
+                chunk,
+                weights_checksum: sum.weights_checksum,
+                bytes: packed.insert(pack_gradient(gradient)).clone(),
+            }
+        };
+        context.pool.map(self.task("pack gradients"), used.collect(), pack).await
+    }
+
+    /// Adds what `rank` has kept of an earlier generation's work.
+    pub async fn add_carried(
+        &self,
+        context: &Context,
+        rank: usize,
+        sums: Vec<PackedSum>,
+    ) -> Result<(), TrainError> {
+        let fits = |sum: &PackedSum| {
+            self.chunks.get(&sum.chunk).is_some_and(|it| it.weights_checksum == sum.weights_checksum)
+        };
+        if !sums.iter().all(fits) {
+            return Err(TrainError::Refused("work that was carried over had other weights".to_owned()));
+        }
+        let add = async |sum: PackedSum| self.add(context, rank, &[sum.chunk], vec![sum.bytes]).await;
+        try_join_all(sums.into_iter().map(add)).await.map(drop)
+    }
+
+    async fn add(
+        &self,
+        context: &Context,
+        rank: usize,
+        chunks: &[u32],
+        parts: Vec<Bytes>,
+    ) -> Result<(), TrainError> {
+        let sums = self.of(chunks);
+        let add_one = |(sum, part): (&Arc<Sum>, &Bytes)| {
+            let (gradient, packed) = &mut *sum.gradient.lock();
+            *packed = None;
+            add_packed_gradient(gradient, sum.parameters, part).is_some()
+        };
+        let add = move || parts.len() == sums.len() && sums.iter().zip(&parts).all(add_one);
+        if context.pool.run(self.task("add gradients"), add).await { Ok(()) } else { Err(garbled(rank)) }
+    }
+
+    fn of(&self, chunks: &[u32]) -> Vec<Arc<Sum>> {
+        chunks.iter().map(|chunk| self.chunks[chunk].clone()).collect()
+    }
+
+    fn task(&self, name: &'static str) -> Task {
+        Task { phase: Phase::Exchange, priority: URGENT, name, index: self.bucket.index() }
+    }
+}

@@ -1,0 +1,51 @@
+//! What the routing of other microbatches needs to know of one microbatch in one layer.
+//!
+//! Its routing leader keeps it, and sends it again if a later generation counts the microbatch without computing it.
+
+use bytes::Bytes;
+
+use crate::TrainError;
+use crate::batch::Batch;
+use crate::exec::{Address, Place};
+
+/// The messages, as they were encoded.
+#[derive(Default)]
+pub(crate) struct Told {
+    /// For the capacity leader: before rerouting, and after it if there was any.
+    pub(super) demands: Vec<Bytes>,
+    /// For the leader of the partition's next microbatch, if there is one.
+    pub(super) progress: Option<Bytes>,
+}
+
+impl Told {
+    pub fn bytes(&self) -> usize {
+        self.demands.iter().chain(&self.progress).map(Bytes::len).sum()
+    }
+
+    pub fn repeat(&self, batch: &Batch, at: Place) -> Result<(), TrainError> {
+        (0..self.demands.len()).try_for_each(|index| self.send_demand(batch, at, index))?;
+        self.send_progress(batch, at)
+    }
+
+    pub(super) fn add_demand(&mut self, batch: &Batch, at: Place, demand: Bytes) -> Result<(), TrainError> {
+        self.demands.push(demand);
+        self.send_demand(batch, at, self.demands.len() - 1)
+    }
+
+    fn send_demand(&self, batch: &Batch, at: Place, index: usize) -> Result<(), TrainError> {
+        let address = Address::Demand { at, is_rerouted: index > 0 };
+        batch.peers.send(batch.capacity_leader(at.layer), address, vec![self.demands[index].clone()])
+    }
+
+    pub(super) fn send_progress(&self, batch: &Batch, at: Place) -> Result<(), TrainError> {
+        let next = Place { microbatch: at.microbatch + batch.layout.partitions, ..at };
+        match self.progress.clone().filter(|_| !batch.carried.done.microbatches.contains(&next.microbatch)) {
+            Some(progress) => batch.peers.send(
+                batch.routing_leader(next.microbatch, at.layer),
+                Address::Progress(next),
+                vec![progress],
+            ),
+            None => Ok(()),
+        }
+    }
+}
