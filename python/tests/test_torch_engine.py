@@ -17,7 +17,8 @@ from same_digests import check, family_job, total, training
 import trimtab
 from trimtab._job_file import settings
 from trimtab._program import run
-from trimtab.torch._model import import_code
+from trimtab.torch._model import Model, import_code
+from trimtab.torch._worker import swiglu
 
 VOCAB = 256
 # Any unevenness then overflows. With a hundredth to spare, some texts fill no expert.
@@ -49,6 +50,17 @@ def loss(model, inputs, targets):
 ONE_LENGTH_ONLY = """
 def loss(model, inputs, targets):
     return F.cross_entropy(model(inputs.view(len(inputs), 128)).mT, targets, reduction="none")
+"""
+# Hooks that change nothing. Because of them, the experts go through autograd, and each update makes an optimizer.
+IDLE_HOOKS = """
+from torch.optim.optimizer import register_optimizer_step_pre_hook
+register_optimizer_step_pre_hook(lambda *_: None)
+
+plain_model = model
+def model(vocab, **args):
+    module = plain_model(vocab, **args)
+    module.model.layers[0].mlp.experts.down_proj.register_hook(lambda gradient: None)
+    return module
 """
 # Its state has a Python number, a list and a tensor that is not float32. It leaves the embedding frozen.
 OWN_OPTIMIZER = """
@@ -110,6 +122,34 @@ def test_rerouting_within_groups_saves_the_same_steps_while_a_host_is_killed(dat
     keys = family_job("DeepseekV3") | NO_SPARE_CAPACITY | {"balance.overflow": "reroute"}
     reference, _ = check(keys, data, [(3, 2)], ["host"])
     assert total(reference, "rerouted") > 0
+
+
+@pytest.mark.parametrize("width", [64, 20])
+def test_the_short_ways_for_stock_experts_and_adamw_change_no_bit(width, data, tmp_path):
+    keys = family_job("Olmoe")
+    keys["model.args"] = keys["model.args"] | {"hidden_size": 128, "intermediate_size": width}
+    (tmp_path / "model.py").write_text((keys["model.code"] / "model.py").read_text() + IDLE_HOOKS)
+    short, long = first_steps(keys, data), first_steps(keys | {"model.code": tmp_path}, data)
+    assert of(short, "digest") == of(long, "digest")
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda experts: setattr(experts, "act_fn", torch.nn.GELU()),
+        lambda experts: setattr(experts.act_fn, "forward", F.relu),
+        lambda experts: setattr(experts, "_apply_gate", F.glu),
+        lambda experts: experts.act_fn.register_forward_hook(print),
+        lambda experts: experts.down_proj.register_hook(print),
+        lambda experts: experts.gate_up_proj.requires_grad_(False),
+    ],
+)
+def test_an_expert_that_the_user_has_changed_goes_through_autograd(change):
+    code, args = FAMILIES["Olmoe"]
+    model = Model(code, VOCAB, args, seed=1)
+    assert swiglu.width_of(model) == args["intermediate_size"]
+    change(model.layers[1].module)
+    assert swiglu.width_of(model) == 0
 
 
 def test_checkpointing_changes_no_bit_with_dropout_autocast_muon_and_a_balance_loss(data, tmp_path):

@@ -3,13 +3,14 @@
 //! Invariant: no worker computes anything unless the model that it has built is the one in the job's probe.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use crate::sandbox::Sandbox;
 use trimtab_model::torch::{Report, TorchJob};
 use trimtab_model::{
-    ChunkId, Engine, EngineError, Examples, ModelConfig, ModelDescription, OptimizerConfig, Pass,
-    PassOptions, SCALE_BLOCK, UnitGradient, Weights,
+    ChunkId, EVALUATION_UNIT, Engine, EngineError, Examples, ModelConfig, ModelDescription, OptimizerConfig,
+    Pass, PassOptions, SCALE_BLOCK, UnitGradient, Weights,
 };
 
 use crate::connection::Failure;
@@ -78,6 +79,8 @@ pub(crate) struct Shared {
     threads: usize,
     weights: Arc<WeightsMemory>,
     workers: OnceLock<Result<Arc<Workers>, Ended>>,
+    /// Whether the memory plan of the latest training pass has no room for what experts could keep.
+    recomputes: AtomicBool,
 }
 
 impl TorchEngine {
@@ -93,7 +96,15 @@ impl TorchEngine {
         let values = (COPIES_OF_WEIGHTS_MAX * (model_values + threads * description.expert.parameters))
             .min(limit_values);
         let weights = WeightsMemory::new(values).map_err(cannot_start)?;
-        Ok(Self(Arc::new(Shared { job, description, sandbox, threads, weights, workers: OnceLock::new() })))
+        Ok(Self(Arc::new(Shared {
+            job,
+            description,
+            sandbox,
+            threads,
+            weights,
+            workers: OnceLock::new(),
+            recomputes: false.into(),
+        })))
     }
 
     /// Whether its processes have ended. It is then of no further use.
@@ -158,7 +169,7 @@ impl Shared {
         let chunks = model.stages[0].chunks.iter().chain([&model.expert]);
         let of_update = chunks.map(|chunk| chunk.state_values + chunk.parameters).max().unwrap_or(0);
         let of_pass = job.chunk_sequences * job.model.seq_len * (hidden + experts + top_k) + experts;
-        let of_expert = job.expert_chunk_rows * (2 * hidden + 1);
+        let of_expert = job.expert_chunk_rows * (2 * hidden + 1 + job.probed().kept_values_per_row());
         Ok(Workers::new(parent, of_update.max(of_pass).max(of_expert), self.threads))
     }
 }
@@ -229,6 +240,9 @@ impl Engine for TorchEngine {
     }
 
     fn begin_pass(&self, examples: Examples, options: PassOptions) -> Box<dyn Pass> {
+        if options.training {
+            self.0.recomputes.store(options.recompute, Relaxed);
+        }
         Box::new(TorchPass::new(self.0.clone(), examples.inputs_t, examples.targets_t, options))
     }
 
@@ -239,12 +253,15 @@ impl Engine for TorchEngine {
         inputs_rd: &[f32],
         outputs_rd: &mut [f32],
     ) -> Result<(), EngineError> {
-        let (&SharedWeights { layer, expert, offset, .. }, mut lease) =
-            (SharedWeights::of(weights), self.0.workers()?.lease(Wanted::Any)?);
+        let (weights, mut lease) = (SharedWeights::of(weights), self.0.workers()?.lease(Wanted::Any)?);
         let rows = inputs_rd.len() / self.0.description.hidden;
-        let request = Request::ExpertForward { layer, expert, weights: offset, unit, rows };
+        let keeps = unit != EVALUATION_UNIT && !self.0.recomputes.load(Relaxed);
+        let kept = if keeps { self.0.job.probed().kept_values_per_row() } else { 0 };
+        let request = Request::ExpertForward(weights.chunk(unit, rows, kept));
         lease.call(Call { request, inputs: &[inputs_rd], expected: Stop::Done, gradient: None })?;
-        lease.read(&mut [outputs_rd]);
+        let mut values = vec![0.0; rows * kept];
+        lease.read(&mut [outputs_rd, &mut values]);
+        weights.kept.put(unit, inputs_rd, values);
         Ok(())
     }
 
@@ -257,13 +274,13 @@ impl Engine for TorchEngine {
         gates_r: &mut [f32],
         gradient: &mut UnitGradient,
     ) -> Result<(), EngineError> {
-        let (&SharedWeights { layer, expert, offset, len, .. }, mut lease) =
-            (SharedWeights::of(weights), self.0.workers()?.lease(Wanted::Any)?);
+        let (weights, mut lease) = (SharedWeights::of(weights), self.0.workers()?.lease(Wanted::Any)?);
+        let (rows, kept) = (gates_r.len(), weights.kept.take(unit, inputs_rd));
         lease.call(Call {
-            request: Request::ExpertBackward { layer, expert, weights: offset, unit, rows: gates_r.len() },
-            inputs: &[d_rows_rd, gates_r, inputs_rd],
+            request: Request::ExpertBackward(weights.chunk(unit, rows, kept.len() / rows.max(1))),
+            inputs: &[d_rows_rd, gates_r, inputs_rd, &kept],
             expected: Stop::Done,
-            gradient: Some((gradient, &mut Runs::new(len))),
+            gradient: Some((gradient, &mut Runs::new(weights.len))),
         })?;
         lease.read(&mut [d_rows_rd, gates_r]);
         Ok(())

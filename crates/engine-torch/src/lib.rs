@@ -9,6 +9,7 @@
 
 mod connection;
 mod engine;
+mod kept;
 mod memory;
 mod output;
 mod pass;

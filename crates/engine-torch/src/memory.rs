@@ -19,7 +19,8 @@ use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create
 use trimtab_model::Weights;
 use trimtab_numerics::Checksum;
 
-use crate::protocol::ALIGNMENT_VALUES;
+use crate::kept::Kept;
+use crate::protocol::{ALIGNMENT_VALUES, ExpertChunk};
 
 /// Its pages take memory only once they are used.
 struct Mapping {
@@ -97,7 +98,7 @@ impl WeightsMemory {
         drop(free);
         // SAFETY: `pointer` has checked the range, and the free list has given it to this call alone.
         unsafe { self.mapping.pointer(offset, len).copy_from_nonoverlapping(values.as_ptr(), len) };
-        Some(SharedWeights { memory: self.clone(), offset, len, layer, expert })
+        Some(SharedWeights { memory: self.clone(), offset, len, layer, expert, kept: Kept::default() })
     }
 }
 
@@ -108,11 +109,16 @@ pub struct SharedWeights {
     pub len: usize,
     pub layer: usize,
     pub expert: usize,
+    pub kept: Kept,
 }
 
 impl SharedWeights {
     pub fn of(weights: &dyn Weights) -> &Self {
         (weights as &dyn std::any::Any).downcast_ref().expect("this engine has loaded them")
+    }
+
+    pub fn chunk(&self, unit: u64, rows: usize, kept: usize) -> ExpertChunk {
+        ExpertChunk { layer: self.layer, expert: self.expert, weights: self.offset, unit, rows, kept }
     }
 }
 

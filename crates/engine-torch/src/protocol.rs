@@ -72,15 +72,27 @@ pub enum Request {
     Resume { id: u64 },
     /// Frees passes that will not be finished.
     Abandon { ids: Vec<u64> },
-    /// Takes the inputs, and returns the outputs.
-    ExpertForward { layer: usize, expert: usize, weights: usize, unit: u64, rows: usize },
-    /// Takes the outputs' gradient, the gates and the inputs. Returns the gradients of the inputs and of the gates.
-    ExpertBackward { layer: usize, expert: usize, weights: usize, unit: u64, rows: usize },
+    /// Takes the inputs, and returns the outputs and the values to keep.
+    ExpertForward(ExpertChunk),
+    /// Takes the outputs' gradient, the gates, the inputs and the values that were kept. Returns the gradients of the
+    /// inputs and of the gates.
+    ExpertBackward(ExpertChunk),
     /// Takes the state and the gradient, and returns the state. `rate_share` is the rate over the schedule's peak.
     /// It skips the tensors that are not `trained`, unless the chunk is an expert that has none.
     Update { layer: Option<usize>, index: usize, step: u64, rate: f64, rate_share: f64, trained: Vec<u16> },
     /// The answer to [`Stop::WindowFull`].
     WindowEmptied,
+}
+
+#[derive(Serialize)]
+pub struct ExpertChunk {
+    pub layer: usize,
+    pub expert: usize,
+    pub weights: usize,
+    pub unit: u64,
+    pub rows: usize,
+    /// How many values of each row are [kept](crate::kept).
+    pub kept: usize,
 }
 
 #[derive(Deserialize)]

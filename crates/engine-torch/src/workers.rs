@@ -29,6 +29,8 @@ const WORKERS_PER_THREAD_MAX: usize = 3;
 /// A process closes its socket a moment before its end is known. On a busy machine, a killed worker must still be
 /// recognised as such, or it would count against the job.
 const ENDING_TIMEOUT: Duration = Duration::from_secs(8);
+/// Gradients are copied from the window in pieces that stay in the cache until they have been rounded.
+const PIECE_VALUES: usize = 1 << 12;
 const SIGKILL: i32 = 9;
 const SIGHUP: i32 = 1;
 
@@ -344,7 +346,7 @@ impl Worker {
         gradient: &mut UnitGradient,
         runs: &mut Runs,
     ) -> Result<usize, Failure> {
-        thread_local!(static RUN: RefCell<Vec<f32>> = RefCell::new(vec![0.0; WINDOW_VALUES]));
+        thread_local!(static RUN: RefCell<Vec<f32>> = RefCell::new(vec![0.0; PIECE_VALUES]));
         let mut taken = 0;
         for &[offset, len] in sent {
             if len > WINDOW_VALUES - taken {
@@ -352,8 +354,11 @@ impl Worker {
             }
             runs.insert(offset, len)?;
             RUN.with_borrow_mut(|run| {
-                self.buffer.read(taken, &mut run[..len]);
-                gradient.add(0, offset, len, View::new(&run[..len], len));
+                for start in (0..len).step_by(PIECE_VALUES) {
+                    let piece = &mut run[..PIECE_VALUES.min(len - start)];
+                    self.buffer.read(taken + start, piece);
+                    gradient.add(0, offset + start, piece.len(), View::new(piece, piece.len()));
+                }
             });
             taken += len;
         }

@@ -70,16 +70,19 @@ pub struct TensorShape {
     pub shape: Vec<usize>,
 }
 
-/// What the model costs outside the routed experts. It never changes the result.
+/// What the model costs. It never changes the result.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Costs {
-    /// Multiply-adds in the forward pass.
+    /// Multiply-adds in the forward pass, outside the routed experts.
     pub dense_macs_per_token: u64,
     /// What autograd keeps for the backward pass.
     pub activation_bytes_per_token: u64,
     /// A short length of sequence that the model accepts. Hosts check and test the model with it, to start sooner.
     pub trial_seq_len: usize,
+    /// What an expert's forward pass can leave for its backward pass, which then has less to repeat.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_values_per_row: Option<usize>,
 }
 
 impl TensorShape {
@@ -175,6 +178,8 @@ impl Probe {
         if self.chunks.iter().map(|[parameters, _]| parameters).sum::<usize>() != dense
             || self.notes.as_deref().is_some_and(|notes| !are_short_lines(notes))
             || dense_macs_per_token.max(activation_bytes_per_token) > COST_MAX
+            || self.kept_values_per_row()
+                > self.expert.iter().flat_map(|it| &it.shape).copied().max().unwrap_or(0).min(expert)
         {
             let remedy = "does not describe a model; submit the job with `trimtab submit`".into();
             return Err(ConfigError { key: "torch.probe", remedy });
@@ -185,6 +190,11 @@ impl Probe {
     /// The parameters of one routed expert.
     pub fn expert_parameters(&self) -> usize {
         values_in(&self.expert)
+    }
+
+    /// See [`Costs::kept_values_per_row`].
+    pub fn kept_values_per_row(&self) -> usize {
+        self.costs.kept_values_per_row.unwrap_or(0)
     }
 
     /// The model's shape and costs. `model` holds the sizes that the probe found.
@@ -210,8 +220,9 @@ impl Probe {
             dense_macs_per_token,
             // An expert's forward pass is repeated before its backward pass.
             expert_macs_per_row: (PRODUCTS_BOTH_WAYS + 1) * expert as u64,
-            activation_bytes_per_token,
-            // Activation checkpointing is the model's own choice.
+            activation_bytes_per_token: activation_bytes_per_token
+                + F32_BYTES * (model.layers * model.top_k * self.kept_values_per_row()) as u64,
+            // Outside the experts, activation checkpointing is the model's own choice.
             recomputed_activation_bytes_per_token: activation_bytes_per_token,
             // The logits, and their gradient.
             scratch_bytes_per_token: 2 * F32_BYTES * self.vocab as u64,

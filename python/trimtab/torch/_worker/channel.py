@@ -105,10 +105,8 @@ class GradientWindow:
     def add(self, offset: int, gradient: Tensor) -> None:
         """`offset` is the parameter's place in its flat vector."""
         if gradient.is_sparse and gradient.sparse_dim() == 1 and gradient._nnz() <= _SPARSE_ROWS_MAX:
-            rows = gradient.detach().coalesce()
-            for row, values in zip(rows.indices()[0].tolist(), rows.values()):
-                self.add(offset + row * values.numel(), values)
-            return
+            rows, width = gradient.detach().coalesce(), math.prod(gradient.shape[1:])
+            return self._add_rows((offset + rows.indices()[0] * width).tolist(), rows.values().reshape(-1), width)
         rest = (gradient.to_dense() if gradient.is_sparse else gradient).detach().reshape(-1)
         while len(rest):
             if self._used == _WINDOW_VALUES:
@@ -118,6 +116,17 @@ class GradientWindow:
             self._window[self._used : self._used + count] = rest[:count]
             self._runs.append((offset, count))
             rest, offset, self._used = rest[count:], offset + count, self._used + count
+
+    def _add_rows(self, offsets: list[int], values: Tensor, width: int) -> None:
+        while len(values):
+            if count := min(len(offsets), (_WINDOW_VALUES - self._used) // width):
+                self._window[self._used : self._used + count * width] = values[: count * width]
+                self._runs += [(offset, width) for offset in offsets[:count]]
+                self._used += count * width
+            else:
+                self.add(offsets[0], values[:width])
+                count = 1
+            offsets, values = offsets[count:], values[count * width :]
 
     def reply(self, stop: str | dict[str, int]) -> None:
         """Answers the host's request, with whatever the window holds."""

@@ -20,6 +20,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
+from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimizer_pre_hooks
 from torch.utils import _pytree as pytree
 
 from .._experts import UnsupportedModel
@@ -311,6 +312,39 @@ class Chunk:
         return trained
 
 
+class AdamWChunk(Chunk):
+    """One that has only the job's AdamW. Once all its parts have their state, it calls the kernel without an optimizer."""
+
+    def __init__(self, keys: dict[str, Any], *args: Any) -> None:
+        super().__init__(*args)
+        self._keys = keys
+
+    def update(
+        self,
+        weights: Tensor,
+        saved: Tensor,
+        gradient: Tensor,
+        rate: Rate,
+        is_first: bool,
+        skipped: Container[Part] = (),
+    ) -> None:
+        places = self._places(saved)
+        by_part = zip(self.parts, weights.split_with_sizes(self._sizes), gradient.split_with_sizes(self._sizes))
+        trained = [it for it in by_part if it[0].is_trained]
+        # Each part has its two moments and its count of steps. Whether it has been updated comes after all of those.
+        have_states = all(it.any() for it in places[3 * len(trained) :])
+        if is_first or not have_states or _global_optimizer_pre_hooks or _global_optimizer_post_hooks:
+            return super().update(weights, saved, gradient, rate, is_first, skipped)
+        keys, (beta1, beta2) = self._keys, self._keys["betas"]
+        settings = dict(lr=rate.value, beta1=beta1, beta2=beta2, eps=keys["eps"], amsgrad=False, maximize=False)
+        for (part, weight, d_weight), first, second, steps in zip(trained, places[::3], places[1::3], places[2::3]):
+            if part not in skipped:
+                decay = keys["weight_decay"] * part.is_decayed
+                torch._fused_adamw_(
+                    [weight], [d_weight], [first], [second], [], [steps.add_(1)], weight_decay=decay, **settings
+                )
+
+
 def _step(
     optimizers: list[Optimizer], trained: list[tuple[Part, nn.Parameter]], skipped: Container[Part] = ()
 ) -> None:
@@ -535,18 +569,25 @@ class Chunks:
             return own.narrowed([StandIn(part.source, part.row, weight) for part, weight in trained], rate)
 
         make = narrow if own else functools.partial(_job_optimizers, keys)
+
+        def chunk_of(parts: list[Part], like: Chunk | None = None) -> Chunk:
+            is_stock = torch.optim.AdamW.__module__.startswith("torch.")
+            if own or not (self._peak and is_stock) or any(it.takes_muon for it in parts):
+                return Chunk(parts, make, guard, self._peak, like)
+            return AdamWChunk(keys, parts, make, guard, self._peak, like)
+
         dense = [part(name, it, is_dense=True) for name, it in model.dense.items()]
         runs = _runs(dense, may_split=own is None)
         if job.get("dense_chunks", 0) > len(runs):
             runs = [it for run in runs for it in _aligned(run)]
-        self.dense = [Chunk(run, make, guard, self._peak) for run in runs]
+        self.dense = [chunk_of(run) for run in runs]
         self.aligned: list[Chunk] = []
         small_gradients_count = own or keys["kind"] == "muon" or keys["eps"] < _USUAL_EPSILON
         if job["is_trial"] and small_gradients_count and any(len(_aligned(it)) > 1 for it in runs):
             # An optimizer may refuse so few tensors. A job that was saved with the others must still pass its trial.
             with contextlib.suppress(Exception):
                 self.aligned = [
-                    chunk if run == chunk.parts else Chunk(run, make, guard, self._peak)
+                    chunk if run == chunk.parts else chunk_of(run)
                     for chunk in self.dense
                     for run in _aligned(chunk.parts)
                 ]
@@ -556,7 +597,7 @@ class Chunks:
             for number in range(layer.count):
                 parts = [part(it.name, it.source, it.row) for it in layer.weights(number)]
                 kind = tuple((it.shape, it.is_trained, own and own.settings_of(it.source)) for it in parts)
-                chunks.append(Chunk(parts, make, guard, self._peak, alike.get(kind)))
+                chunks.append(chunk_of(parts, alike.get(kind)))
                 alike.setdefault(kind, chunks[-1])
         self.expert_optimizer_values = max(it.optimizer_values for it in alike.values())
 

@@ -74,6 +74,7 @@ def _measure_and_check(worker: Worker, costs: dict[str, int]) -> list[str]:
     costs["activation_bytes_per_token"] = (
         _rehearse(worker, job["seq_len"]) // job["seq_len"] + 4 * layers * model.hidden
     )
+    costs["kept_values_per_row"] = 2 * worker.swiglu_width
     if job["seq_len"] > _TRIAL_SEQ_LEN:
         # A model need only accept the job's own length.
         with contextlib.suppress(Exception):

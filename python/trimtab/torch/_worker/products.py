@@ -43,6 +43,11 @@ def padded(rows: Tensor) -> Tensor:
     return F.pad(rows, (0, 0) * (rows.ndim - 1) + (0, missing)) if missing else rows
 
 
+def multiply(left: Tensor, right: Tensor) -> Tensor:
+    """`left @ right` outside autograd, which spares an override its way through the dispatcher."""
+    return _multiply(left, right) if _prefers_onednn else torch.mm(left, right)
+
+
 def _multiply(left: Tensor, right: Tensor) -> Tensor:
     is_plain = left.dtype == right.dtype == torch.float32 and left.ndim == right.ndim == 2
     sizes = *left.shape, right.shape[-1]

@@ -4,7 +4,8 @@
   where.
 - Between requests it keeps only its suspended passes, so any worker gives the same answer.
 
-Shapes: B sequences, S positions, T = B * S tokens, D hidden size, E experts, K choices, R rows of one expert.
+Shapes: B sequences, S positions, T = B * S tokens, D hidden size, E experts, K choices, R rows of one expert,
+W its inner width, P = 2 * W.
 """
 
 from __future__ import annotations
@@ -29,7 +30,7 @@ from .._model import IGNORED_TARGET, Model
 from .._reporting import Report, reporting_to
 from .._seeds import seed
 from .._trace import Attributes, AttributesAndClasses
-from . import experts
+from . import experts, swiglu
 from .channel import Channel, GradientWindow, SharedMemory
 from .guard import TRIAL_STEPS, Beginning, Guard, TrialGuard, name_writes
 from .optimizers import Chunks
@@ -101,6 +102,7 @@ class Worker:
         shared_as_built: Those, as a new worker has them.
         calls_tried: Hashes of the latest arguments that `refuse_other_calls` has found harmless.
         may_differ_by_chance: Whether `refuse_mixing` has seen the model as it is written differ from itself.
+        swiglu_width: That of all experts, if `swiglu` runs them. Otherwise it is 0.
         viewed: The memory that trained weights were built in, for those of which something may hold a view.
     """
 
@@ -146,6 +148,7 @@ class Worker:
         self._experts_are_training, self._modes_set = True, 0
         self._switches_tried: object = None
         self._passes: dict[int, Suspended] = {}
+        self.swiglu_width = swiglu.width_of(model)
 
     def start_pass(
         self,
@@ -401,23 +404,55 @@ class Worker:
         seed(unit)
         return flat
 
-    def _expert_forward(self, layer: int, expert: int, weights: int, unit: int, rows: int) -> None:
+    def _swiglu_weights(self, start: int) -> tuple[Tensor, Tensor]:
+        width, hidden = self.swiglu_width, self.model.hidden
+        up_PD = self._weights.tensor(start, (2 * width, hidden))
+        return up_PD, self._weights.tensor(start + up_PD.numel(), (hidden, width))
+
+    def _swiglu_forward(self, weights: int, rows: int, kept: int) -> None:
+        up_PD, down_DW = self._swiglu_weights(weights)
+        rows_RD, kept_RP = self._buffer.arrays((rows, self.model.hidden), (rows, kept))
+        projected_RP = swiglu.project(up_PD, rows_RD)
+        if kept == len(up_PD):
+            kept_RP.copy_(projected_RP[:rows])
+        rows_RD.copy_(swiglu.forward(down_DW, projected_RP)[:rows])
+
+    def _swiglu_backward(self, weights: int, rows: int, kept: int) -> None:
+        (up_PD, down_DW), shape = self._swiglu_weights(weights), (rows, self.model.hidden)
+        d_rows_RD, gates_R, inputs_RD, kept_RP = self._buffer.arrays(shape, (rows,), shape, (rows, kept))
+        projected_RP = kept_RP if kept == len(up_PD) else swiglu.project(up_PD, inputs_RD)
+        d_inputs_RD, d_gates_R, d_up_PD, d_down_DW = swiglu.backward(
+            up_PD, down_DW, d_rows_RD, gates_R, inputs_RD, projected_RP
+        )
+        d_rows_RD.copy_(d_inputs_RD[:rows])
+        gates_R.copy_(d_gates_R[:rows])
+        self._hand_over_expert([(0, d_up_PD), (up_PD.numel(), d_down_DW)])
+
+    def _hand_over_expert(self, gradients: list[tuple[int, Tensor | None]]) -> None:
+        """Takes the offset and the gradient of each of its tensors."""
+        # The number after its last tensor's says that the expert is not idle, even if it has used none of them.
+        self._window.trained.add((0, len(gradients)))
+        for number, (offset, gradient) in enumerate(gradients):
+            if gradient is not None:
+                self._window.trained.add((0, number))
+                self._window.add(offset, gradient)
+
+    def _expert_forward(self, layer: int, expert: int, weights: int, unit: int, rows: int, kept: int) -> None:
+        if self.swiglu_width:
+            return self._swiglu_forward(weights, rows, kept)
         self._load_expert(layer, expert, weights, unit)
         (rows_RD,) = self._buffer.arrays((rows, self.model.hidden))
         rows_RD.copy_(experts.forward(self.model.layers[layer], expert, rows_RD))
 
-    def _expert_backward(self, layer: int, expert: int, weights: int, unit: int, rows: int) -> None:
+    def _expert_backward(self, layer: int, expert: int, weights: int, unit: int, rows: int, kept: int) -> None:
+        if self.swiglu_width:
+            return self._swiglu_backward(weights, rows, kept)
         flat, shape = self._load_expert(layer, expert, weights, unit), (rows, self.model.hidden)
         d_rows_RD, gates_R, inputs_RD = self._buffer.arrays(shape, (rows,), shape)
         d_inputs_RD, d_gates_R, gradients = experts.backward(
             self.model.layers[layer], expert, inputs_RD, gates_R, d_rows_RD
         )
-        # The number after its last tensor's says that the expert is not idle, even if it has used none of them.
-        self._window.trained.add((0, len(flat.tensors)))
-        for number, (weight, offset) in enumerate(zip(flat.tensors, flat.offsets)):
-            if weight in gradients:
-                self._window.trained.add((0, number))
-                self._window.add(offset, gradients[weight])
+        self._hand_over_expert(list(zip(flat.offsets, map(gradients.get, flat.tensors))))
         d_rows_RD.copy_(d_inputs_RD)
         gates_R.copy_(d_gates_R)
 
