@@ -36,7 +36,6 @@ def save_base(engine, folder):
     return {"model.code": code, "model.args": args}
 
 
-@pytest.mark.filterwarnings("ignore:.*no place for the router's bias")
 @pytest.mark.parametrize("engine", ["built-in", "pytorch"])
 def test_a_fork_that_is_restored_from_the_archive_keeps_the_settings_of_a_folder_that_is_gone(
     tmp_path, engine

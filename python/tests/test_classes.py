@@ -9,7 +9,9 @@ from trimtab.torch import UnsupportedModel
 from trimtab.torch._model import Model
 
 
-@pytest.mark.parametrize("family, loader", [("Ergo", STOCK), ("Ernie4_5_Moe", STOCK), ("Jamba", STEERED)])
+@pytest.mark.parametrize(
+    "family, loader", [("Ergo", STOCK), ("Ernie4_5_Moe", STOCK), ("Jamba", STOCK), ("Gemma4", STEERED)]
+)
 def test_a_class_matches_plain_pytorch_on_any_hosts_and_exports(family, loader, tmp_path):
     assert try_family(family, tmp_path)[1] == loader
 

@@ -294,8 +294,7 @@ def test_an_export_tokenizes_as_its_data_whatever_its_family_does(cluster, root,
     model = {"code": Path(__file__).parents[2] / "examples/models/stock", "args": tiny("Qwen3_5Moe")}
     keys = {"steps": 1, "tokens_per_step": 256, "eval.tokens": 256, "data.path": root / "data"}
     job = cluster.submit(keys | {"model": model | {"seq_len": 32}}).wait(timeout=600)
-    with pytest.warns(trimtab.TrimtabWarning, match="no place for the router's bias"):
-        job.export(tmp_path)
+    job.export(tmp_path)
     text = (LIBRARY / "json" / "__init__.py").read_text() + "e\u0301"
     wanted = transformers.PreTrainedTokenizerFast(tokenizer_file=str(root / "data/tokenizer.json"))(text)
     assert job.load()[1](text).input_ids == wanted.input_ids

@@ -18,6 +18,14 @@ import trimtab
 from trimtab.torch import from_pretrained, steer
 
 TOKENS = torch.arange(128).view(4, 32) * 7 % 128
+# It cannot absorb the bias, so the export has that as an added tensor.
+FROZEN_ROUTER = """
+plain_model = model
+def model(vocab, **args):
+    module = plain_model(vocab, **args)
+    module.model.layers[0].mlp.gate.requires_grad_(False)
+    return module
+"""
 # Its n-gram embedding computes with `eos_token_id`.
 QWEN4 = """
 import transformers
@@ -55,7 +63,9 @@ def export(root, name, model, then=lambda job: None):
 @pytest.fixture(scope="module")
 def mixtral(root):
     code, args = FAMILIES["Mixtral"]
-    return export(root, "mixtral", {"code": code, "args": args | {"eos_token_id": 2}})
+    (root / "frozen").mkdir()
+    (root / "frozen" / "model.py").write_text((code / "model.py").read_text() + FROZEN_ROUTER)
+    return export(root, "mixtral", {"code": root / "frozen", "args": args | {"eos_token_id": 2}})
 
 
 def stock(folder):

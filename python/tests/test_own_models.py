@@ -128,12 +128,12 @@ def test_an_export_keeps_the_bias_and_has_the_jobs_heldout_loss(name, root, pool
     expected, heldout = pytest.approx(job.steps().heldout_loss[6], rel=1e-5), trimtab.Batches(keys).heldout()
     model = from_pretrained(folder)
     assert mean_loss(model, heldout).item() == expected
-    assert ("no place for the router's bias" in said.stderr) == (name in ("Mixtral", "GptOss"))
+    assert "no place for the router's bias" not in said.stderr
     if name != "handwritten":
         stock, report = transformers.AutoModelForCausalLM.from_pretrained(folder, output_loading_info=True)
-        assert not report["missing_keys"] and bool(report["unexpected_keys"]) == (name != "DeepseekV3")
+        assert not report["missing_keys"] and not report["unexpected_keys"]
         tokens = torch.from_numpy(heldout.tokens)
-        assert torch.allclose(stock(tokens).logits, model(tokens).logits, atol=1e-4) == (name == "DeepseekV3")
+        assert torch.allclose(stock(tokens).logits, model(tokens).logits, atol=1e-4)
 
 
 @pytest.fixture(scope="module")

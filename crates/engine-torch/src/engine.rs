@@ -17,6 +17,7 @@ use crate::connection::Failure;
 use crate::memory::{SharedWeights, WeightsMemory};
 use crate::pass::TorchPass;
 use crate::protocol::{ALIGNMENT_VALUES, Build, Request, Stop};
+use crate::routers::Routers;
 use crate::workers::{Call, Ended, Parent, Runs, Wanted, Workers, cannot_start};
 
 /// The step's weights, a second load that checks them, those of a generation that is still stopping, and borrowed experts.
@@ -75,6 +76,7 @@ pub struct TorchEngine(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub job: TorchJob,
     pub description: ModelDescription,
+    pub routers: Routers,
     sandbox: Arc<Sandbox>,
     threads: usize,
     weights: Arc<WeightsMemory>,
@@ -97,6 +99,7 @@ impl TorchEngine {
             .min(limit_values);
         let weights = WeightsMemory::new(values).map_err(cannot_start)?;
         Ok(Self(Arc::new(Shared {
+            routers: Routers::new(job.probed()),
             job,
             description,
             sandbox,
@@ -136,9 +139,9 @@ impl TorchEngine {
         }
     }
 
-    fn load(&self, layer: usize, expert: usize, parameters: &[f32]) -> Result<Arc<dyn Weights>, EngineError> {
+    fn load(&self, layer: usize, expert: usize, runs: &[&[f32]]) -> Result<Arc<dyn Weights>, EngineError> {
         let full = || EngineError("the model's weights do not fit this host's memory; use more hosts".into());
-        Ok(Arc::new(self.0.weights.load(layer, expert, parameters).ok_or_else(full)?))
+        Ok(Arc::new(self.0.weights.load(layer, expert, runs).ok_or_else(full)?))
     }
 
     /// Where a chunk's state has the mean squares, which are the host's own.
@@ -194,6 +197,9 @@ impl Engine for TorchEngine {
                 (&probe.dense, probe.chunks[..index].iter().map(|it| it[0]).sum(), String::new())
             }
         };
+        if offset >= self.trained_values(chunk) {
+            return "a router's input".into();
+        }
         let mut end = 0;
         let found = tensors.iter().find(|tensor| {
             end += tensor.values();
@@ -206,7 +212,7 @@ impl Engine for TorchEngine {
         let ((layer, index), mut lease) = (place_of(chunk), self.0.workers()?.lease(Wanted::Any)?);
         let request = Request::InitialWeights { layer, index };
         lease.call(Call { request, inputs: &[], expected: Stop::Done, gradient: None })?;
-        lease.read(&mut [weights]);
+        lease.read(&mut [&mut weights[..self.trained_values(chunk)]]);
         Ok(())
     }
 
@@ -227,7 +233,8 @@ impl Engine for TorchEngine {
     }
 
     fn load_stage(&self, stage: usize, parameters: Vec<f32>) -> Result<Arc<dyn Weights>, EngineError> {
-        self.load(stage, 0, &parameters)
+        let runs = self.0.routers.weights.iter().filter(|_| stage == 0).map(|run| &parameters[run.clone()]);
+        self.load(stage, 0, &Vec::from_iter(runs))
     }
 
     fn load_expert(
@@ -236,7 +243,7 @@ impl Engine for TorchEngine {
         expert: usize,
         parameters: &[f32],
     ) -> Result<Arc<dyn Weights>, EngineError> {
-        self.load(layer, expert, parameters)
+        self.load(layer, expert, &[parameters])
     }
 
     fn begin_pass(&self, examples: Examples, options: PassOptions) -> Box<dyn Pass> {
@@ -298,6 +305,13 @@ impl Engine for TorchEngine {
         self.0.job.optimizer.clip_factor(gradient_norm)
     }
 
+    fn trained_values(&self, chunk: ChunkId) -> usize {
+        match chunk {
+            ChunkId::Dense { index, .. } => self.0.job.probed().chunks[index][0],
+            ChunkId::Expert { .. } => self.0.description.expert.parameters,
+        }
+    }
+
     fn update(
         &self,
         chunk: ChunkId,
@@ -331,9 +345,20 @@ impl Engine for TorchEngine {
         let rate_share = OptimizerConfig { lr: 1.0, ..job.optimizer.clone() }.learning_rate(step, job.steps);
         let trained = trained.iter().copied().collect();
         let request = Request::Update { layer, index, step, rate, rate_share, trained };
-        lease.call(Call { request, inputs: &[state, gradient], expected: Stop::Done, gradient: None })?;
-        lease.read(&mut [state]);
-        Ok(())
+        let apply = |state: &mut [f32], gradient: &[f32]| {
+            lease.call(Call { request, inputs: &[state, gradient], expected: Stop::Done, gradient: None })?;
+            lease.read(&mut [state]);
+            Ok(())
+        };
+        let (weights, sums) = gradient.split_at(self.trained_values(chunk));
+        if sums.is_empty() {
+            return apply(state, gradient);
+        }
+        // A worker has the optimizer's values right behind the weights.
+        state[..gradient.len()].rotate_right(sums.len());
+        let outcome = apply(&mut state[sums.len()..], weights);
+        state[..gradient.len()].rotate_left(sums.len());
+        outcome.map(|()| self.0.routers.absorb(index, self.0.description.experts, gradient, state))
     }
 
     fn gradient_rms(&self, chunk: ChunkId, _: u64, state: &[f32]) -> Vec<f32> {

@@ -14,6 +14,7 @@ mod memory;
 mod output;
 mod pass;
 mod protocol;
+mod routers;
 pub mod sandbox;
 mod self_test;
 mod workers;

@@ -88,16 +88,19 @@ impl WeightsMemory {
         Ok(Arc::new(Self { mapping, file, free: Mutex::default() }))
     }
 
-    /// `None` if there is no room.
-    pub fn load(self: &Arc<Self>, layer: usize, expert: usize, values: &[f32]) -> Option<SharedWeights> {
-        let (len, mut free) = (values.len(), self.free.lock());
+    /// Puts `runs` end to end. It is `None` if there is no room.
+    pub fn load(self: &Arc<Self>, layer: usize, expert: usize, runs: &[&[f32]]) -> Option<SharedWeights> {
+        let (len, mut free) = (runs.iter().map(|run| run.len()).sum::<usize>(), self.free.lock());
         let offset = free.offsets_by_len.get_mut(&len).and_then(Vec::pop).or_else(|| {
             let end = Some(free.end + len.next_multiple_of(ALIGNMENT_VALUES));
             Some(std::mem::replace(&mut free.end, end.filter(|&end| end <= self.mapping.values)?))
         })?;
         drop(free);
-        // SAFETY: `pointer` has checked the range, and the free list has given it to this call alone.
-        unsafe { self.mapping.pointer(offset, len).copy_from_nonoverlapping(values.as_ptr(), len) };
+        runs.iter().fold(offset, |at, run| {
+            // SAFETY: `pointer` has checked the range, and the free list has given it to this call alone.
+            unsafe { self.mapping.pointer(at, run.len()).copy_from_nonoverlapping(run.as_ptr(), run.len()) };
+            at + run.len()
+        });
         Some(SharedWeights { memory: self.clone(), offset, len, layer, expert, kept: Kept::default() })
     }
 }
@@ -145,13 +148,13 @@ mod tests {
     #[test]
     fn a_holder_of_the_descriptor_can_neither_change_nor_shrink_the_weights() {
         let memory = WeightsMemory::new(2 * ALIGNMENT_VALUES).unwrap();
-        let [first, second] = [1.0, 2.0].map(|value| memory.load(0, 0, &[value; 3]).unwrap());
+        let [first, second] = [1.0, 2.0].map(|value| memory.load(0, 0, &[&[value; 3]]).unwrap());
         assert!(MmapRaw::map_raw(&memory.file).is_err());
         assert!(rustix::io::pwrite(&memory.file, &[9], 0).is_err());
         assert!(ftruncate(&memory.file, 0).is_err());
 
-        assert!(memory.load(0, 0, &[1.0; 3]).is_none());
+        assert!(memory.load(0, 0, &[&[1.0; 3]]).is_none());
         drop(second);
-        assert_eq!(memory.load(0, 0, &[1.0; 3]).unwrap().checksum(), first.checksum());
+        assert_eq!(memory.load(0, 0, &[&[1.0; 2], &[1.0]]).unwrap().checksum(), first.checksum());
     }
 }

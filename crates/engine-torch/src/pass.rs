@@ -12,6 +12,7 @@ use crate::connection::Failure;
 use crate::engine::Shared;
 use crate::memory::SharedWeights;
 use crate::protocol::{Request, Stop};
+use crate::routers::RouterInput;
 use crate::workers::{Call, Runs, Wanted};
 
 pub struct TorchPass {
@@ -28,6 +29,8 @@ pub struct TorchPass {
     gates_tk: Vec<f32>,
     /// In turn a layer's inputs and its output, and then the gradient of its output.
     rows_td: Vec<f32>,
+    /// Of the layers that the backward pass has yet to reach, if their routers absorb the bias.
+    router_inputs: Vec<RouterInput>,
     sequence_losses: Vec<f32>,
     metrics: MetricSums,
 }
@@ -42,11 +45,12 @@ impl TorchPass {
             inputs_t,
             targets_t,
             worker: None,
-            runs: Runs::new(model.stages[0].parameters()),
+            runs: Runs::within(engine.routers.weights.clone()),
             layer: 0,
             scores_te: vec![0.0; tokens * model.experts],
             gates_tk: vec![0.0; tokens * model.top_k],
             rows_td: Vec::new(),
+            router_inputs: Vec::new(),
             sequence_losses: vec![0.0; tokens.div_ceil(engine.job.model.seq_len)],
             metrics: MetricSums::default(),
             engine,
@@ -133,8 +137,16 @@ impl Pass for TorchPass {
         }
     }
 
-    fn set_choices(&mut self, experts_tk: &[u32], _: &[f32]) -> Result<(), EngineError> {
-        self.resume(Some(&[cast_slice(experts_tk)]), Stop::Rows(self.layer), None)
+    fn set_choices(&mut self, experts_tk: &[u32], scores_tk: &[f32]) -> Result<(), EngineError> {
+        self.resume(Some(&[cast_slice(experts_tk)]), Stop::Rows(self.layer), None)?;
+        if self.options.training && !self.engine.job.probed().absorbing_routers.is_empty() {
+            self.router_inputs.push(RouterInput::new(
+                scores_tk,
+                &self.rows_td,
+                self.engine.description.hidden,
+            ));
+        }
+        Ok(())
     }
 
     fn expert_inputs(&self) -> &[f32] {
@@ -179,6 +191,9 @@ impl Pass for TorchPass {
         moe: MoeGradient,
         gradient: &mut UnitGradient,
     ) -> Result<(), EngineError> {
+        if let Some((input, bias_e)) = self.router_inputs.pop().zip(moe.bias_e) {
+            self.engine.routers.add_sums(layer, input, bias_e, self.engine.description.top_k, gradient);
+        }
         let no_aux_e = vec![0.0; self.engine.description.experts];
         let answer = [moe.d_inputs_td, moe.d_gates_tk, moe.aux_e.unwrap_or(&no_aux_e)];
         self.resume(

@@ -9,6 +9,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -166,6 +167,8 @@ pub struct Call<'a, 'g> {
 
 /// The parts of a flat vector that one unit has added to. The bound on the sums holds only if none is added to twice.
 pub struct Runs {
+    /// Where the worker's vector lies in the step's.
+    places: Arc<[Range<usize>]>,
     vector_len: usize,
     ends_by_start: BTreeMap<usize, usize>,
 }
@@ -354,10 +357,13 @@ impl Worker {
             }
             runs.insert(offset, len)?;
             RUN.with_borrow_mut(|run| {
-                for start in (0..len).step_by(PIECE_VALUES) {
-                    let piece = &mut run[..PIECE_VALUES.min(len - start)];
+                let mut start = 0;
+                while start < len {
+                    let place = runs.places_from(offset + start);
+                    let piece = &mut run[..PIECE_VALUES.min(len - start).min(place.len())];
                     self.buffer.read(taken + start, piece);
-                    gradient.add(0, offset + start, piece.len(), View::new(piece, piece.len()));
+                    gradient.add(0, place.start, piece.len(), View::new(piece, piece.len()));
+                    start += piece.len();
                 }
             });
             taken += len;
@@ -371,7 +377,22 @@ impl Runs {
     const COUNT_MAX: usize = 1 << 16;
 
     pub fn new(vector_len: usize) -> Self {
-        Self { vector_len, ends_by_start: BTreeMap::new() }
+        Self::within(Arc::from_iter(std::iter::once(0..vector_len)))
+    }
+
+    pub fn within(places: Arc<[Range<usize>]>) -> Self {
+        Self { vector_len: places.iter().map(Range::len).sum(), places, ends_by_start: BTreeMap::new() }
+    }
+
+    /// The places of the worker's values from `offset` on, as far as they are consecutive.
+    fn places_from(&self, mut offset: usize) -> Range<usize> {
+        for place in self.places.iter() {
+            if offset < place.len() {
+                return place.start + offset..place.end;
+            }
+            offset -= place.len();
+        }
+        unreachable!("`insert` has checked the offset")
     }
 
     fn insert(&mut self, start: usize, len: usize) -> Result<(), Failure> {

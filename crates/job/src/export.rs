@@ -32,7 +32,7 @@ pub fn weights_file(
     dtype: ExportDtype,
 ) -> Result<(Vec<u8>, u64, Runs), JobError> {
     let (mut tensors, mut runs) = exported_tensors(job, chunks)?;
-    let has_finer_biases = dtype != ExportDtype::F32 && !job.spec.model.absorbs_bias();
+    let has_finer_biases = dtype != ExportDtype::F32 && !job.spec.absorbs_bias();
     let biases = if has_finer_biases { chunks.controllers().len() } else { 0 };
     if has_finer_biases {
         // They move from the end to the start, where they are aligned whatever the other tensors' sizes are.
@@ -49,7 +49,9 @@ pub fn weights_file(
 
 /// The tensors of an export in f32, and their values.
 fn exported_tensors(job: &Job, chunks: &Chunks) -> Result<(TensorList, Runs), JobError> {
-    let (tensors, runs) = (job.spec.tensors(job.vocab)?, runs_of_tensors(job, chunks)?);
+    let (mut tensors, runs) = (job.spec.tensors(job.vocab)?, runs_of_tensors(job, chunks)?);
+    // An own model's biases come last. It can start from them even if it absorbs them.
+    tensors.truncate(tensors.len() - job.spec.probe().map_or(0, |probe| probe.absorbing_routers.len()));
     if job.spec.own_model()?.is_some() || with_twin_experts(&job.spec.model).is_none() {
         return Ok((tensors, runs));
     }
@@ -93,14 +95,16 @@ fn runs_of_tensors(job: &Job, chunks: &Chunks) -> Result<Runs, JobError> {
         }
         return Ok(runs);
     };
-    let mut dense = chunks.of_bucket(Bucket::Stage(0));
+    let mut dense =
+        chunks.of_bucket(Bucket::Stage(0)).zip(job.spec.probe().into_iter().flat_map(|it| &it.chunks));
     for (vector, part) in model.parts() {
         match vector {
             Vector::Expert(layer, expert) => {
                 add(chunks.of_bucket(Bucket::Experts(layer)).start + expert as u32, bytes(part.in_vector));
             }
             // The dense vector is exported whole, in its own order.
-            Vector::Dense => dense.by_ref().for_each(|chunk| add(chunk, bytes(0..values(chunk)))),
+            Vector::Dense => dense.by_ref().for_each(|(chunk, &[weights, _])| add(chunk, bytes(0..weights))),
+            Vector::Bias(_) if job.spec.absorbs_bias() => {}
             Vector::Bias(layer) => add(controllers.start + layer as u32, bytes(part.in_vector)),
         }
     }

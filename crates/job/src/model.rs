@@ -34,7 +34,7 @@ impl Job {
 
     /// Whether each step moves a share of the controllers' bias into the routers. A rate of 0 leaves every weight as it is.
     pub fn moves_bias_into_routers(&self) -> bool {
-        self.spec.model.absorbs_bias() && self.spec.balance.moves_bias() && self.spec.optimizer.lr > 0.0
+        self.spec.absorbs_bias() && self.spec.balance.moves_bias() && self.spec.optimizer.lr > 0.0
     }
 
     /// What the balance controller of an MoE layer needs to know of this job.

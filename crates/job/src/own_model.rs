@@ -18,6 +18,18 @@ impl JobSpec {
         self.torch.as_ref()?.probe.as_ref()
     }
 
+    /// Whether the routers take over the controller's bias as they train. Evaluations and exports then have no bias.
+    pub fn absorbs_bias(&self) -> bool {
+        self.probe().map_or_else(|| self.model.absorbs_bias(), |probe| !probe.absorbing_routers.is_empty())
+    }
+
+    /// The values in the model's flat vectors that are no weights.
+    pub(crate) fn unexported_values(&self) -> u64 {
+        let sums =
+            |probe: &Probe| probe.chunks_with_sums().0.iter().sum::<usize>() - probe.dense_parameters();
+        self.probe().map_or_else(|| self.model.unexported_values(), |probe| sums(probe) as u64)
+    }
+
     /// Set if the model lets a token use only some groups of experts.
     pub fn group_limit(&self) -> Option<GroupLimit> {
         let (groups, top_groups, ranks_by_best) = match self.probe() {
@@ -143,6 +155,10 @@ impl JobSpec {
         }
         if self.group_limit().is_some_and(|limit| !limit.suits(model.experts, model.top_k)) {
             let problem = "has groups that do not suit the experts; submit the job with `trimtab submit`";
+            return Err(JobError::key("torch.probe", problem));
+        }
+        if self.probe().is_some_and(|probe| !probe.routers_suit(model.layers, model.experts, model.hidden)) {
+            let problem = "names other routers than its layers have; submit the job with `trimtab submit`";
             return Err(JobError::key("torch.probe", problem));
         }
         Ok(torch.validate()?)

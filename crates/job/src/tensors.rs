@@ -2,7 +2,7 @@
 
 use trimtab_data::Opener;
 use trimtab_model::weights::{ModelFolder, OwnModel, TensorList, TensorSum, Vector, with_twin_experts};
-use trimtab_model::{ChunkId, ModelConfig, ModelDescription, ModelLayout, Role, hugging_face};
+use trimtab_model::{ChunkId, ModelConfig, ModelLayout, Role, hugging_face};
 
 use crate::{InitConfig, Job, JobError, JobSpec};
 
@@ -46,8 +46,8 @@ impl Job {
     pub fn import(&self, opener: &Opener) -> Result<Option<Import>, JobError> {
         let Some(init) = self.spec.init.clone() else { return Ok(None) };
         let folder = init.open(&self.spec, self.vocab, opener)?;
-        let layout = match self.spec.own_model()? {
-            Some(model) => Layout::Own(model, self.description()),
+        let layout = match self.spec.own_model()?.zip(self.spec.probe()) {
+            Some((model, probe)) => Layout::Own(model, probe.chunks.iter().map(|it| it[0]).collect()),
             None => Layout::Native(self.native().layout()),
         };
         Ok(Some(Import { init, folder, model: self.spec.model.clone(), layout }))
@@ -66,7 +66,8 @@ pub struct Import {
 #[derive(Debug)]
 enum Layout {
     Native(ModelLayout),
-    Own(OwnModel, ModelDescription),
+    /// With the number of weights in each dense chunk.
+    Own(OwnModel, Vec<usize>),
 }
 
 impl Import {
@@ -84,9 +85,8 @@ impl Import {
             (Layout::Own(model, _), ChunkId::Expert { layer, expert }) => {
                 self.read(model, Vector::Expert(layer, expert), 0, weights)
             }
-            (Layout::Own(model, description), ChunkId::Dense { stage, index }) => {
-                let start = description.stages[stage].chunks[..index].iter().map(|it| it.parameters).sum();
-                self.read(model, Vector::Dense, start, weights)
+            (Layout::Own(model, chunks), ChunkId::Dense { index, .. }) => {
+                self.read(model, Vector::Dense, chunks[..index].iter().sum(), &mut weights[..chunks[index]])
             }
         }
     }

@@ -13,6 +13,7 @@
 //! Tensors are row-major `f32`, and their names end in their dimensions, as in torchtitan: `t` tokens, `d` hidden
 //! size, `e` experts, `k` choices of a token, `r` rows of one expert.
 
+pub mod absorption;
 mod config;
 mod description;
 mod engine;

@@ -61,11 +61,12 @@ def from_pretrained(folder: str | Path) -> nn.Module:
     with safe_open(folder / "model.safetensors", "pt") as file:
         _fill(model.dense.values(), (file.get_tensor(it["name"]) for it in checkpoint["dense"]))
         for layer, described in zip(model.layers, checkpoint["layers"]):
-            bias = file.get_tensor(described["bias"]["name"])
-            if isinstance(layer, StackedLayer) and layer.bias is None:
-                layer.choose_with_bias(bias)
-            elif layer.bias is not None:
-                _fill([layer.bias], [bias])
+            bias_name = described["bias"]["name"]
+            if layer.bias is not None:
+                _fill([layer.bias], [file.get_tensor(bias_name)])
+            # There is none if the routers have absorbed it.
+            elif isinstance(layer, StackedLayer) and bias_name in file.keys():
+                layer.choose_with_bias(file.get_tensor(bias_name))
             names = [it["name"] for it in described["expert"]]
             for number in range(layer.count):
                 tensors = [

@@ -44,6 +44,7 @@ class Model:
             `state_dict` has in float32.
         unsaved: Fingerprints of the tensors that it holds besides, which `model()` must build the same each time.
         head: Its `lm_head`, if the model returns that module's output as it is.
+        router_matrices: For each layer, the weight that maps its experts' rows to its router's logits, if there is one.
         recipes: How to get the initial values of the experts that have no memory.
     """
 
@@ -94,6 +95,7 @@ class Model:
             inputs_BS, targets_BS = torch.randint(vocab, (2, 1, seq_len))
             trace = Trace(self.module, seq_len, lambda: self.loss(inputs_BS, targets_BS))
         self.layers, self.hidden, first = trace.layers, trace.hidden, trace.layers[0]
+        self.router_matrices = [trace.router_matrices.get(it.path) for it in self.layers]
         self.experts, self.top_k = first.count, first.top_k
         self.groups, self.top_groups = first.groups, first.top_groups
         self._check_experts()

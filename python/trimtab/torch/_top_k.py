@@ -13,7 +13,7 @@ import contextlib
 import dataclasses
 import functools
 from collections.abc import Callable, Iterator
-from typing import Any
+from typing import Any, cast
 
 import torch
 import torch.nn.functional as F
@@ -117,6 +117,7 @@ class Observer(TorchFunctionMode):
         super().__init__()
         self._calls: collections.deque[_Call] = collections.deque(maxlen=_CALLS_KEPT)
         self._squashed: collections.deque[Tensor] = collections.deque(maxlen=_CALLS_KEPT)
+        self._linear: collections.deque[list[Any]] = collections.deque(maxlen=_CALLS_KEPT)
         self._forms: list[_Form] = []
         # The modules that are running, each with the number of calls before it began.
         self._running: list[tuple[str, int]] = []
@@ -140,6 +141,8 @@ class Observer(TorchFunctionMode):
         result = function(*args, **(kwargs or {}))
         if function in _SQUASHES:
             self._squashed.append(result.detach().clone())
+        elif function is F.linear and len(args) > 1 and type(args[1]) is nn.Parameter:
+            self._linear.append([args[0].detach().clone(), *args[1:]])
         elif function in _SELECTIONS and self._running:
             indices = (
                 result if function in _ARGMAX + _ARGSORT else result[1] if isinstance(result, tuple) else None
@@ -192,6 +195,16 @@ class Observer(TorchFunctionMode):
             ranks_logits,
             adds_own_bias,
         )
+
+    def matrix_of(self, top_k: TopK, experts: int, rows_TD: Tensor, chosen_TK: Tensor) -> nn.Parameter | None:
+        """The router's weight, if it chose the best logits of one linear layer whose input was `rows_TD`."""
+        for inputs, weight_ED, *bias in list(self._linear):
+            if weight_ED.shape == (experts, rows_TD.shape[1]) and torch.equal(inputs.flatten(), rows_TD.flatten()):
+                scores_TE = F.linear(rows_TD, weight_ED.detach(), *bias).detach().float().softmax(-1)
+                allowed_TE = within_groups(scores_TE, top_k.groups, top_k.top_groups, top_k.ranks_groups_by_best)
+                if torch.allclose(allowed_TE.gather(1, chosen_TK).sum(1), allowed_TE.topk(top_k.k).values.sum(1)):
+                    return cast(nn.Parameter, weight_ED)
+        return None
 
     def _is_squashed(self, ranked_TE: Tensor, bias_E: Tensor, k: int) -> bool:
         """Whether the values are a softmax or a sigmoid plus the bias, but for those that are masked."""

@@ -78,12 +78,14 @@ class Trace:
         layers: In the order of their calls.
         hidden: The width of their rows.
         rows_TD: What each of them was given.
+        router_matrices: By a stacked layer's path, what `Observer.matrix_of` found.
     """
 
     def __init__(self, model: nn.Module, tokens: int, loss: Callable[[], Tensor]) -> None:
         self.layers: list[Layer] = []
         self.hidden = 0
         self.rows_TD: list[Tensor] = []
+        self.router_matrices: dict[str, nn.Parameter | None] = {}
         self._model, self._tokens, self._observer = model, tokens, Observer()
         self._listed = [(path, it) for path, it in model.named_modules() if isinstance(it, Experts)]
         self._waiting: tuple[int, Tensor] | None = None
@@ -153,6 +155,7 @@ class Trace:
                 "own, and tie their weights if you like"
             )
         self._routers.add((top_k.router, top_k.call))
+        self.router_matrices[path] = self._observer.matrix_of(top_k, experts, rows_TD, chosen_TK)
         call = torch.utils._pytree.tree_map_only(Tensor, Tensor.detach, (args, kwargs))
         self._called[path] = functools.partial(StackedLayer, self._model, path, _autocast(), top_k, call)
         return self._zeros(path, rows_TD, chosen_TK, gates.reshape(self._tokens, -1)).view(rows.shape)

@@ -10,13 +10,10 @@
 //! - The mean is that of the step's whole batch. It is added up as a part of the gradient, so it is the same on any
 //!   hosts, and no state outlives the step.
 
+use trimtab_model::absorption::INPUT_SCALE;
 use trimtab_numerics::{Path, View, add_scaled, dispatch, dot};
 
 use crate::model::Model;
-
-/// Only the mean's direction matters. At this size it fits the scales that suit a gradient, and the finest step of the
-/// integer sums still resolves the mean of thousands of token chunks to 1%.
-pub(super) const INPUT_SCALE: f32 = 1.0 / (1 << 15) as f32;
 
 impl Model {
     /// What some columns of a token chunk add to the gradient at [`Role::RouterInput`](trimtab_model::Role::RouterInput).

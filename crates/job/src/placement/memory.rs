@@ -96,7 +96,7 @@ pub fn footprint(job: &Job, hosts: usize) -> Footprint {
     let [usual, fullest, disk_after_loss_bytes] =
         state_disk_bytes.map(|bytes| bytes.saturating_add(spec.history_disk_bytes(hosts)));
     Footprint {
-        parameters: model.dense_parameters() + model.expert_parameters() - spec.model.unexported_values(),
+        parameters: model.dense_parameters() + model.expert_parameters() - spec.unexported_values(),
         memory: MemoryNeed { shared_bytes, thread_bytes: with_one_thread - shared_bytes },
         disk_used_bytes: state_disk_bytes[1]
             .saturating_add(spec.forced_drops_disk_bytes(hosts) / hosts as u64),

@@ -3,6 +3,7 @@
 mod code;
 mod config;
 mod probe;
+mod routers;
 mod stock;
 
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,7 @@ use trimtab_numerics::RowPrecision;
 pub use code::{Code, CodeError, Files, write_files};
 pub use config::{Kernels, TorchConfig};
 pub use probe::{Costs, Probe, TensorShape};
+pub use routers::RouterPart;
 pub use stock::{STOCK_CODE, stock_config};
 
 use crate::{ModelConfig, OptimizerConfig};

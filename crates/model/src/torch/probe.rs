@@ -46,6 +46,10 @@ pub struct Probe {
     /// Whether the model's code has an `optimizer`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_own_optimizer: bool,
+    /// For each MoE layer, the index in `dense` of the matrix that [absorbs its bias](crate::absorption). It is empty
+    /// unless the job steers a class of transformers that has no place for a bias.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub absorbing_routers: Vec<usize>,
     /// JSON that tells import and export the model's tensors.
     pub checkpoint: String,
     /// Estimates for planning.
@@ -148,6 +152,7 @@ impl Probe {
             chunks,
             expert_optimizer_values,
             has_own_optimizer: false,
+            absorbing_routers: Vec::new(),
             checkpoint: format!("{start}{end}"),
             observed: None,
             ..self.clone()
@@ -187,6 +192,11 @@ impl Probe {
         Ok(())
     }
 
+    /// The parameters outside the routed experts.
+    pub fn dense_parameters(&self) -> usize {
+        values_in(&self.dense)
+    }
+
     /// The parameters of one routed expert.
     pub fn expert_parameters(&self) -> usize {
         values_in(&self.expert)
@@ -204,7 +214,13 @@ impl Probe {
             vec![Stage { chunks: Vec::new(), weights_bytes: 0, macs_per_token: 0 }; model.layers + 1];
         let dense_macs_per_token = PRODUCTS_BOTH_WAYS * self.costs.dense_macs_per_token.max(1);
         stages[0] = Stage {
-            chunks: self.chunks.iter().copied().map(chunk_size).collect(),
+            chunks: self
+                .chunks_with_sums()
+                .0
+                .into_iter()
+                .zip(&self.chunks)
+                .map(|(length, it)| chunk_size([length, it[1]]))
+                .collect(),
             weights_bytes: F32_BYTES * dense,
             macs_per_token: dense_macs_per_token,
         };

@@ -156,7 +156,7 @@ impl GradientScales {
             return None;
         };
         let first: usize = probe.chunks[..index].iter().map(|[parameters, _]| parameters).sum();
-        let mut end = 0;
+        let (sums, mut end) = (sums.get(..probe.chunks[index][0])?, 0);
         let shifts = Vec::from_iter(probe.dense.iter().filter_map(|tensor| {
             end += tensor.values();
             // A vector's gradient may be zero but for rounding in every step, and a tensor that is cut has AdamW.

@@ -13,10 +13,12 @@ from torch.utils import _pytree as pytree
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from .._checkpoint import describe_checkpoint
+from .._model import Model
 from .._reporting import Report, reporting_to
 from .check import check
 from .guard import TrialGuard
 from .optimizers import Chunk, Chunks
+from .own_optimizer import OwnOptimizer
 from .short_passes import refuse_mixing
 from .worker import Worker
 
@@ -92,6 +94,19 @@ def _sizes(chunks: list[Chunk]) -> list[list[int]]:
     return [[it.parameters, it.optimizer_values] for it in chunks]
 
 
+def absorbing_routers(model: Model, optimizer: OwnOptimizer | None = None) -> list[int]:
+    """See `Probe::absorbing_routers` in crates/model/src/torch/probe.rs. A weight that nothing trains must stay as it is."""
+    places = {weight: at for at, weight in enumerate(model.dense.values()) if weight.requires_grad}
+    found = [
+        places[matrix]
+        for layer, matrix in zip(model.layers, model.router_matrices)
+        if layer.bias is None and matrix is not None and matrix in places
+        if optimizer is None or optimizer.owners_of(matrix)
+    ]
+    is_stock = type(getattr(model.module, "_orig_mod", model.module)).__module__.startswith("transformers.")
+    return found if is_stock and len(set(found)) == len(model.layers) else []
+
+
 def describe(worker: Worker) -> dict[str, Any]:
     """`Report` of crates/engine-torch/src/protocol.rs."""
     model, job, layers = worker.model, worker.job, len(worker.model.layers)
@@ -129,6 +144,7 @@ def describe(worker: Worker) -> dict[str, Any]:
         "costs": costs,
         "notes": notes,
         "observed": observed,
+        "absorbing_routers": absorbing_routers(model, worker.chunks.own) if job.get("moves_bias") else [],
         "has_own_optimizer": worker.chunks.own is not None,
     }
     sizes = {"layers": layers, "hidden": model.hidden, "experts": model.experts, "top_k": model.top_k}

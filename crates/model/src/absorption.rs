@@ -1,0 +1,41 @@
+//! Moves the controller's bias into a router's weights, for a class that has no selection bias.
+//!
+//! Nearly every token's input has the same component along the batch's mean, so a router's weights in that direction act
+//! as a bias on its logits. Each update adds a share of `bias / p` to them, where `p` is the mean score of a token's
+//! weakest choice, and the controller gives up the same share. `journal/absorbing-the-bias.md` has the measurements.
+//!
+//! Invariant: all that an update needs is added up as a part of the gradient. So it is the same on any hosts, and the
+//! gradient log replays it.
+
+use crate::ABSORBED_BIAS_SHARE;
+
+/// What the sums of a router's input are multiplied by. At this size they fit the scales that suit a gradient, and the
+/// finest step of the integer sums still resolves the mean of thousands of token chunks to 1%.
+pub const INPUT_SCALE: f32 = 1.0 / (1 << 15) as f32;
+/// A bias and an offset of the logit are alike only while both are small.
+const OFFSET_MAX: f32 = 2.0;
+/// Along a shorter mean, the weights would add more noise than offset to a token's logit.
+const SQUARED_MEAN_MIN: f64 = 1.0;
+
+/// What a token chunk adds before the sums of the router's input: each expert's offset and then 1, for each token.
+pub fn offset_sums(bias_e: &[f32], scores_tk: &[f32], top_k: usize) -> Vec<f32> {
+    let by_token = scores_tk.chunks_exact(top_k);
+    let tokens = by_token.len() as f32;
+    let weakest = by_token.map(|scores| scores.iter().copied().fold(1.0, f32::min)).sum::<f32>() / tokens;
+    let offset = |bias: &f32| (bias / weakest.max(f32::MIN_POSITIVE)).clamp(-OFFSET_MAX, OFFSET_MAX);
+    bias_e.iter().map(offset).chain([1.0]).map(|value| value * tokens * INPUT_SCALE).collect()
+}
+
+/// A step's offset of each expert's logit, and what raises a logit by 1 when it is added to that expert's weights.
+///
+/// `sums` are the step's [`offset_sums`], and then those of the router's input. Without any, it is `None`.
+pub fn offsets_and_direction(sums: &[f32], experts: usize) -> Option<(Vec<f32>, Vec<f32>)> {
+    let (offsets_e, unit, sum_d) = (&sums[..experts], f64::from(sums[experts]), &sums[experts + 1..]);
+    if unit <= 0.0 {
+        return None;
+    }
+    let mean_d = || sum_d.iter().map(|&sum| f64::from(sum) / unit);
+    let squared_mean = mean_d().map(|mean| mean * mean).sum::<f64>().max(SQUARED_MEAN_MIN);
+    let offsets_e = offsets_e.iter().map(|&sum| ABSORBED_BIAS_SHARE * (f64::from(sum) / unit) as f32);
+    Some((offsets_e.collect(), mean_d().map(|mean| (mean / squared_mean) as f32).collect()))
+}

@@ -1,0 +1,85 @@
+"""The PyTorch engine steers a class without a selection bias, and stock transformers has the job's held-out loss."""
+
+import json
+import re
+import tomllib
+
+import pytest
+import torch
+import transformers
+from families import FAMILIES, MODELS
+from safetensors.torch import load_file
+from test_lost_own_models import call, lose_and_submit_again
+from test_own_models import EXACT, job_of, mean_loss, pool, root  # noqa: F401
+from test_plain_pytorch import prepare_data
+from tiny_classes import tiny
+
+import trimtab
+
+
+def heldout_loss_in_transformers(keys, folder):
+    model = transformers.AutoModelForCausalLM.from_pretrained(folder)
+    return mean_loss(model, trimtab.Batches(keys).heldout()).item()
+
+
+def test_routers_that_are_cut_into_chunks_take_over_the_bias_on_any_hosts(root, pool, tmp_path):  # noqa: F811
+    # A chunk has 65,536 weights, and a router 67,840. At this rate, nothing but the bias moves a weight.
+    sizes = {"hidden_size": 424, "num_experts": 160, "intermediate_size": 4, "initializer_range": 0.02}
+    args = FAMILIES["Olmoe"][1] | sizes
+    torch.manual_seed(0)
+    start = transformers.OlmoeForCausalLM(transformers.OlmoeConfig(vocab_size=256, **args))
+    start.model.embed_tokens.weight.data += 0.03
+    start.save_pretrained(root / "start")
+    keys = {"model.args": args, "init.path": root / "start", "optimizer.lr": 1e-30, "steps": 20}
+    keys = job_of(root, "Olmoe", EXACT | keys | {"balance.controller": "steer", "save.keep_every": 18})
+    job = pool.submit(keys).wait()
+    assert job.fork(18, hosts=3, set={"min_hosts": 3}).wait().status().digest == job.status().digest
+    job.export(tmp_path)
+
+    before, after = (load_file(it / "model.safetensors") for it in (root / "start", tmp_path))
+    moved = [name for name, it in after.items() if not torch.allclose(it, before[name], rtol=0, atol=1e-20)]
+    assert sorted(moved) == [f"model.layers.{layer}.mlp.gate.weight" for layer in (0, 1)]
+    assert heldout_loss_in_transformers(keys, tmp_path) == pytest.approx(
+        job.steps().heldout_loss[20], rel=1e-5
+    )
+
+    def busiest(model):
+        tokens = torch.from_numpy(trimtab.Batches(keys).train(20).tokens)
+        logits = model(tokens, output_router_logits=True).router_logits
+        return torch.stack([it.topk(2).indices.flatten().bincount().max() for it in logits])
+
+    assert (busiest(transformers.AutoModelForCausalLM.from_pretrained(tmp_path)) < busiest(start) / 2).all()
+
+
+def test_a_job_that_began_without_absorbing_keeps_its_bias_even_if_it_is_lost(tmp_path):
+    prepare_data(tmp_path)
+    keys = job_of(tmp_path, "Mixtral", {"steps": 2})
+    with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as cluster:
+        new = cluster.submit(keys).wait()
+        bound = json.loads(call(cluster, f"jobs/{new.id}/report"))["job_file"]
+        probe = tomllib.loads(bound)["torch"]["probe"]
+        del probe["absorbing_routers"], probe["costs"]["kept_values_per_row"]
+        text = re.sub(r"(?m)^digest = .*|^\[+torch\.probe.*(\n(?!\[).*)*", "", bound)
+        body = {
+            "id": "old",
+            "job_file": text,
+            "probe": probe,
+            "code": call(cluster, f"jobs/{new.id}/export/code"),
+        }
+        call(cluster, "jobs", json.dumps(body).encode())
+        old = cluster.submit(keys, id="old").wait()
+        with pytest.warns(trimtab.TrimtabWarning, match="no place for the router's bias"):
+            old.export(tmp_path / "export")
+        digests = list(old.steps().digest)
+    lose_and_submit_again(tmp_path, keys, digests)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K14 in the README's known issues")
+@pytest.mark.filterwarnings("ignore:.*no place for the router's bias")
+def test_a_router_with_an_input_of_its_own_has_the_jobs_loss_in_transformers(root, pool, tmp_path):  # noqa: F811
+    keys = job_of(root, "Olmoe", EXACT | {"model.code": MODELS / "stock", "model.args": tiny("Gemma4")})
+    job = pool.submit(keys).wait()
+    job.export(tmp_path)
+    assert heldout_loss_in_transformers(keys, tmp_path) == pytest.approx(
+        job.steps().heldout_loss[6], rel=1e-5
+    )
