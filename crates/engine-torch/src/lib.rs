@@ -26,7 +26,8 @@ pub fn support_files() -> Vec<(String, Vec<u8>)> {
     const FILES: &[(&str, &str)] = include!(concat!(env!("OUT_DIR"), "/python_files.rs"));
     // The real packages import the extension module, which a worker has no use for.
     let packages = [
-        ("trimtab/__init__.py", ""),
+        // Collecting garbage takes a fifth of the time of importing PyTorch. `_worker/__main__.py` undoes this.
+        ("trimtab/__init__.py", "import gc\nTHRESHOLDS = gc.get_threshold()\ngc.set_threshold(100_000)\n"),
         (
             "trimtab/torch/__init__.py",
             "from ._experts import Experts, UnsupportedModel\n\

@@ -43,7 +43,12 @@ def main() -> None:
             prefer_onednn_on_amd(hides_from_compiler=runs_as_written and job["compile"])
         if runs_as_written:
             _run_code_as_written()
-        worker = Worker(build(job), job)
+        gc.freeze()
+        model = build(job)
+        # See `support_files` in crates/engine-torch/src/lib.rs.
+        gc.set_threshold(*getattr(sys.modules["trimtab"], "THRESHOLDS", gc.get_threshold()))
+        gc.collect()
+        worker = Worker(model, job)
         if torch.get_num_threads() != 1:
             raise UnsupportedModel(
                 "model.py changes PyTorch's number of threads; leave that to the job's hosts"

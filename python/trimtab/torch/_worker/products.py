@@ -10,7 +10,6 @@ import warnings
 from pathlib import Path
 
 import torch
-import torch.nn.functional as F
 from torch import Tensor
 
 # Below this many multiply-adds, oneDNN's preparation costs more than it saves.
@@ -40,7 +39,7 @@ def prefer_onednn_on_amd(hides_from_compiler: bool = False) -> None:
 def padded(rows: Tensor) -> Tensor:
     """With rows of zeros added, if its products are then faster."""
     missing = -len(rows) % _SIZE_STEP if _prefers_onednn else 0
-    return F.pad(rows, (0, 0) * (rows.ndim - 1) + (0, missing)) if missing else rows
+    return torch.cat([rows, rows.new_zeros(missing, *rows.shape[1:])]) if missing else rows
 
 
 def multiply(left: Tensor, right: Tensor) -> Tensor:
