@@ -61,11 +61,16 @@ build_python() {
 }
 
 run_python() {
-    python -m mypy
+    local status=0
+    { python -m mypy && TRIMTAB_BIN=$venv/bin/trimtab fuzz/api.sh --max-examples 10; } >"$work/beside.log" 2>&1 &
     # The models are tiny, and on a busy machine torch's threads spend minutes waiting for each other.
     # The tests of one file share a pool of several processes, so files run side by side, one for every three cores.
-    OMP_NUM_THREADS=1 python -m pytest --numprocesses $(($(nproc) / 3)) --dist loadfile --durations 5 python/tests
-    TRIMTAB_BIN=$venv/bin/trimtab fuzz/api.sh --max-examples 10
+    # python/tests/conftest.py orders them, and divides the longest.
+    OMP_NUM_THREADS=1 python -m pytest --numprocesses $(($(nproc) / 3)) --dist loadgroup --no-loadscope-reorder \
+        --durations 5 python/tests || status=1
+    wait $! || status=1
+    cat "$work/beside.log"
+    return $status
 }
 
 # The cases of the README's known issues, which are expected to fail.

@@ -1,6 +1,7 @@
 """Tests find the program by `TRIMTAB_BIN`, or where `pip install .` put it."""
 
 import os
+import shutil
 import sys
 from pathlib import Path
 
@@ -12,6 +13,59 @@ from trimtab._program import find_program
 # Without a GPU, Triton's interpreter runs the kernels. Triton reads this when it is first imported.
 if not torch.cuda.is_available():
     os.environ["TRITON_INTERPRET"] = "1"
+
+# These files have few tests for their time, so pytest-xdist would begin them last.
+SLOW = (
+    "torch_engine",
+    "docs",
+    "sandbox",
+    "default_precision",
+    "own_models_at_length",
+    "own_models",
+    "oracle",
+    "classes",
+    "lost_own_models",
+    "compiled_passes",
+)
+# The many tests of these files share only an idle pool. They come last, in small groups, so that all processes end together.
+DIVISIBLE = (
+    "plain_pytorch",
+    "research_late",
+    "research_models",
+    "research_optimizers",
+    "research_schedules",
+    "scripted_modules",
+    "sound_models",
+    "what_a_job_gives",
+)
+GROUP_TESTS = 4
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(config, items):
+    """Under `--dist loadgroup`, the tests of any other file stay together and in their order."""
+    if not config.getoption("loadgroup", False):
+        return
+
+    def name(item):
+        return item.path.stem.removeprefix("test_")
+
+    items.sort(key=lambda item: (name(item) in DIVISIBLE) - (name(item) in SLOW))
+    for number, item in enumerate(items):
+        part = number // GROUP_TESTS if name(item) in DIVISIBLE else ""
+        item.add_marker(pytest.mark.xdist_group(f"{name(item)}{part}"))
+
+
+@pytest.fixture(scope="module", autouse=True)
+def folders_of_passed_tests_are_emptied(request, tmp_path_factory):
+    """The folders stay, because pytest would give their names to later tests, and imports remember paths."""
+    base, failed = tmp_path_factory.getbasetemp(), request.session.testsfailed
+    earlier = set(base.iterdir())
+    yield
+    for folder in set(base.iterdir()) - earlier:
+        if request.session.testsfailed == failed and not folder.is_symlink():
+            shutil.rmtree(folder, ignore_errors=True)
+            folder.mkdir(exist_ok=True)
 
 
 @pytest.fixture
