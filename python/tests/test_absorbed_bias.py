@@ -58,7 +58,7 @@ def test_a_job_that_began_without_absorbing_keeps_its_bias_even_if_it_is_lost(tm
         new = cluster.submit(keys).wait()
         bound = json.loads(call(cluster, f"jobs/{new.id}/report"))["job_file"]
         probe = tomllib.loads(bound)["torch"]["probe"]
-        del probe["absorbing_routers"], probe["costs"]["kept_values_per_row"]
+        del probe["absorbing_routers"], probe["has_long_expert_chunks"], probe["costs"]["kept_values_per_row"]
         text = re.sub(r"(?m)^digest = .*|^\[+torch\.probe.*(\n(?!\[).*)*", "", bound)
         body = {
             "id": "old",

@@ -59,6 +59,7 @@ def test_a_lost_job_of_an_earlier_version_goes_on_once_it_is_submitted_again(ver
         unaligned = pool.submit(keys | {"numerics.tiny_gradients": False}).wait()
         bound = json.loads(call(pool, f"jobs/{unaligned.id}/report"))["job_file"]
         probe = tomllib.loads(bound)["torch"]["probe"]
+        del probe["has_long_expert_chunks"]
         if version == "4fcd48e":
             monkeypatch.setenv("TRIMTAB_CODE", str(tmp_path / "code"))
             job = JOB | {"is_trial": False, "optimizer": JOB["optimizer"] | dict(kind="muon", muon_momentum=0.95)}

@@ -81,9 +81,8 @@ impl Job {
     /// `probe` is what the client has sent, before its chunks were aligned.
     pub fn as_earlier_versions_bound_it(&self, probe: Option<&Probe>) -> Vec<Self> {
         let mut jobs = Vec::new();
-        let absorbing = [self.spec.probe(), probe].into_iter().flatten().filter(|_| self.spec.absorbs_bias());
-        let with_bias = absorbing.map(|it| Some(Probe { absorbing_routers: Vec::new(), ..it.clone() }));
-        for probe in with_bias.chain([probe.cloned(), probe.and_then(Probe::before_the_guard)]) {
+        let earlier = [self.spec.probe(), probe].into_iter().flatten().map(Probe::as_of_earlier_releases);
+        for probe in earlier.map(Some).chain([probe.cloned(), probe.and_then(Probe::before_the_guard)]) {
             for numerics in self.spec.numerics.earlier_forms() {
                 let mut job = self.clone();
                 job.spec.numerics = numerics;

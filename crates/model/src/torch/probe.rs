@@ -50,6 +50,9 @@ pub struct Probe {
     /// unless the job steers a class of transformers that has no place for a bias.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub absorbing_routers: Vec<usize>,
+    /// Whether a small batch gets the expert chunks of a large one. Only a job of an earlier release lacks this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_long_expert_chunks: bool,
     /// JSON that tells import and export the model's tensors.
     pub checkpoint: String,
     /// Estimates for planning.
@@ -152,11 +155,15 @@ impl Probe {
             chunks,
             expert_optimizer_values,
             has_own_optimizer: false,
-            absorbing_routers: Vec::new(),
             checkpoint: format!("{start}{end}"),
             observed: None,
-            ..self.clone()
+            ..self.as_of_earlier_releases()
         })
+    }
+
+    /// The same model without the choices that earlier releases did not make.
+    pub fn as_of_earlier_releases(&self) -> Self {
+        Self { absorbing_routers: Vec::new(), has_long_expert_chunks: false, ..self.clone() }
     }
 
     pub(crate) fn validate(&self) -> Result<(), ConfigError> {

@@ -145,6 +145,7 @@ def describe(worker: Worker) -> dict[str, Any]:
         "notes": notes,
         "observed": observed,
         "absorbing_routers": absorbing_routers(model, worker.chunks.own) if job.get("moves_bias") else [],
+        "has_long_expert_chunks": True,
         "has_own_optimizer": worker.chunks.own is not None,
     }
     sizes = {"layers": layers, "hidden": model.hidden, "experts": model.experts, "top_k": model.top_k}
