@@ -1,6 +1,6 @@
 //! Nanoseconds a token in each call to the engine, on one core, with no routing decisions and no exchange.
 //!
-//! `cargo bench -p trimtab-engine-native -- [tide|tide-128|tide-1000|reef|large|vocab-150k] [bf16|f32|int8|int7] [sampled] [recompute]`.
+//! `cargo bench -p trimtab-engine-native -- [tide|tide-128|tide-1000|reef|large|vocab-150k] [bf16|f32|int8|int7] [sampled] [muon] [recompute]`.
 //! `TRIMTAB_SIMD` picks the path. The calls come in the order of a real step and every expert has its own weights and
 //! sums, so the caches are as cold as they would be there, and a profile of this program has a real step's proportions.
 
@@ -50,13 +50,14 @@ fn main() {
         .find_map(|(name, factors)| given(name).then_some(factors))
         .unwrap_or_default();
     println!("{name}, {precision:?}, backward {backward_factors:?}, {}", Path::chosen());
+    let kind = if given("muon") { OptimizerKind::Muon } else { OptimizerConfig::default().kind };
     let job = NativeJob {
         model: &model,
         vocab,
         precision,
         backward_factors,
         head_samples: if given("sampled") { 256 } else { 0 },
-        optimizer: &Default::default(),
+        optimizer: &OptimizerConfig { kind, ..Default::default() },
         steps: 9,
         seed: 1,
     };
@@ -125,7 +126,8 @@ impl Held {
             weights
         };
         let sums = |chunks: &[ChunkSize]| {
-            let exponents = vec![-12; chunks[0].parameters.div_ceil(SCALE_BLOCK)];
+            let largest = chunks.iter().map(|it| it.parameters).max().unwrap_or(0);
+            let exponents = vec![-12; largest.div_ceil(SCALE_BLOCK)];
             GradientSums::new(
                 chunks.iter().map(|it| (it.parameters, &exponents[..it.parameters.div_ceil(SCALE_BLOCK)])),
             )
