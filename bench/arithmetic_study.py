@@ -23,10 +23,10 @@ from statistics import mean, stdev
 from typing import Any, NamedTuple
 
 import torch
-import workspace
 from transformers import AutoModelForCausalLM
 
 import trimtab
+import workspace
 from trimtab._program import find_program
 
 Keys = dict[str, Any]

@@ -5,6 +5,7 @@ import subprocess
 import sys
 import tempfile
 from pathlib import Path
+from typing import Any
 
 BENCH = Path(__file__).resolve().parent
 ROOT = BENCH.parent
@@ -13,7 +14,7 @@ SOURCES = ["code", "docs", "dictionary", "german", "japanese", "russian"]
 VOCAB = 1024
 
 
-def call(*command, **options):
+def call(*command: object, **options: Any) -> None:
     """Runs a set-up command, with its output kept off stdout."""
     subprocess.run([str(word) for word in command], check=True, **{"stdout": sys.stderr, "cwd": ROOT, **options})
 
