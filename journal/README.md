@@ -91,6 +91,7 @@ when the code moves on, so their figures belong to the commits that they name, a
 | [silent-data-corruption](silent-data-corruption.md) | State in memory has checksums, and a sample of the arithmetic is done twice. |
 | [checked-products](checked-products.md) | Every integer product has an exact checksum, and a host that fails one marks its jobs. |
 | [sampled-head](sampled-head.md) | The head's backward pass takes an unbiased sample of each token's words. |
+| [loss-of-cheaper-arithmetic](loss-of-cheaper-arithmetic.md) | Paired runs from scratch, at length and in tuning decide which arithmetic is the default. |
 | [cost-of-muon](cost-of-muon.md) | Muon goes by tiles that threads share, and is now bound by its products. |
 | [memory-of-threads](memory-of-threads.md) | Admission counts every thread, and hosts learn their limits from cgroups, Slurm and Ray. |
 | [order-of-tables](order-of-tables.md) | A job stores the order of the tables in `model.args` beside them. |

@@ -1,7 +1,7 @@
 # What the optimizers cost
 
 **The problem.** With small batches the update is a large part of a step. `cargo bench -p trimtab-engine-native -- reef muon` times it for the experts that one core holds, spread over 4,096 tokens.
-AdamW took 1.5 µs a token for reef's experts and 9.5 µs for experts of 1,024 × 704, which is under 1% of the passes. Muon took about 30 and 70 times as long.
+AdamW took 1.5 µs a token for reef's experts and 9.5 µs for experts of 1,024 × 704, which is at most 1% of the passes. Muon took about 30 and 70 times as long.
 
 **AdamW is left alone.** It is one vectorised pass over four arrays.
 

@@ -33,6 +33,18 @@ We considered sampling within the forward pass, against the running total, and t
 The forward product keeps its [checksum](checked-products.md). The sparse ones add floats, which have no exact checksum. So each sum is computed twice, from two reads of the entry and of the dense row, and the two are compared after the store.
 A test makes each multiplication of a product wrong in turn, and all are caught. Drawing and sorting are covered only by [the cross-check](silent-data-corruption.md), like the softmax before them.
 
+## What it gains by itself
+
+`cargo bench -p trimtab-engine-native -- reef sampled` ran at once with the exact head on one thread of a busy Zen 5, three times. The weights are random, so every token draws a whole sample. These are the worst and the best ratios, with the checks on.
+
+| Hidden size and words | The head, AVX-512 | All passes | The head, AVX2 | All passes |
+|---|---|---|---|---|
+| `reef`: 512 and 32,768 | 2.10 to 2.17 | 1.20 to 1.22 | 2.33 to 2.70 | 1.23 to 1.27 |
+| `large`: 1,024 and 32,000, in two layers | 2.18 to 2.39 | 1.32 to 1.44 | 2.36 to 2.88 | 1.33 to 1.43 |
+| `vocab-150k`: 64 and 150,000 | 1.76 to 1.83 | 1.71 to 1.77 | 2.09 to 2.14 | 2.00 to 2.05 |
+
+The limit is about 3, since the forward product stays. In the narrowest model, storing and drawing from the exponentials take a third of the time. [The study of loss](loss-of-cheaper-arithmetic.md) decides whether sampling is the default.
+
 ## What went wrong
 
-The first build made the head only 1.8 times as fast. Without link-time optimisation, `zip` in the innermost loop had stayed a call, and all sums went through memory around it. An indexed loop took the sparse products from 10% of all passes to 4%.
+The first build made `large`'s head only 1.8 times as fast. Without link-time optimisation, `zip` in the innermost loop had stayed a call, and all sums went through memory around it. An indexed loop took the sparse products from 10% of all passes to 4%.
