@@ -122,7 +122,7 @@ impl Archive {
             if object.meta.size != id.bytes {
                 return Err(damaged());
             }
-            File::checked(id, object.bytes().await?).ok_or_else(damaged)
+            File::checked_in_pieces(id, object.bytes().await?).await.ok_or_else(damaged)
         };
         self.transfer(id, reading).await
     }

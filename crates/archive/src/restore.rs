@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_checkpoint::files::{File, FileId, Kind, files_at_once};
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_coordinator::{DesiredState, JobView, Leader, LeaderError, Submission};
 use trimtab_job::Job;
@@ -283,8 +283,9 @@ impl Importer<'_> {
 
     async fn copy_in(&self, mut files: Vec<&FileId>) -> Result<(), ArchiveError> {
         files.retain(|file| !self.imported.lock().contains(file));
+        let at_once = files_at_once(FILES_AT_ONCE, files.iter().map(|file| file.bytes));
         let copies: Vec<_> = files.into_iter().map(|file| self.copy_one(file)).collect();
-        stream::iter(copies).buffer_unordered(FILES_AT_ONCE).try_collect().await
+        stream::iter(copies).buffer_unordered(at_once).try_collect().await
     }
 
     async fn copy_one(&self, old: &FileId) -> Result<(), ArchiveError> {

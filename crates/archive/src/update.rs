@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::{FileId, Kind, Source};
+use trimtab_checkpoint::files::{FileId, Kind, Source, files_at_once};
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_coordinator::{DesiredState, Leader, Marks, SavedStep, Submission};
 use utoipa::ToSchema;
@@ -200,7 +200,8 @@ impl Archiver {
         for files in [&others, &manifests] {
             let copies =
                 Vec::from_iter(files.iter().map(|file| self.copy_out(saved, file, &named[*file]).boxed()));
-            let outcomes: Vec<_> = stream::iter(copies).buffer_unordered(FILES_AT_ONCE).try_collect().await?;
+            let at_once = files_at_once(FILES_AT_ONCE, files.iter().map(|file| file.bytes));
+            let outcomes: Vec<_> = stream::iter(copies).buffer_unordered(at_once).try_collect().await?;
             for (file, is_copied) in outcomes {
                 if is_copied {
                     copied.bytes += file.bytes;

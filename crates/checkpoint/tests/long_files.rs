@@ -10,7 +10,7 @@ async fn a_file_that_is_too_long_to_send_is_not_taken_for_a_cut_link() {
     let endpoint = Endpoint::new(Arc::new(InMemory::default()), Secret::from_bytes([0; 32]), false);
     let peer = Peer { id: "h1".parse().unwrap(), address: "nowhere".into() };
     // Zeros that are only read take no memory.
-    let file = File::new("j".parse().unwrap(), 1, 1, Kind::Records, vec![0; 2 << 30].into());
+    let file = File::new("j".parse().unwrap(), 1, 1, Kind::Records, vec![0; 5 << 30].into());
     let error = FileClient::new(endpoint, None).put(&peer, &file).await.unwrap_err().to_string();
     assert!(error.contains("too long"), "{error}");
 }

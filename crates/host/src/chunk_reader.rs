@@ -8,6 +8,7 @@ use bytes::Bytes;
 use trimtab_checkpoint::files::{Extent, FileClient, FileError, FileId, Source};
 use trimtab_engine_native::NativeEngine;
 use trimtab_job::Job;
+use trimtab_job::placement::{Chunks, Content};
 use trimtab_net::{Crashed, Platform};
 use trimtab_train::Replayer;
 
@@ -31,13 +32,21 @@ pub(crate) struct ChunkReader {
     files: FileClient,
     platform: Platform,
     job: Arc<Job>,
+    chunks: Arc<OnceLock<Chunks>>,
     /// Made on first use, since most jobs have no log.
     replayer: Arc<OnceLock<Option<Replayer>>>,
 }
 
 impl ChunkReader {
     pub fn new(files: FileClient, platform: Platform, job: Arc<Job>) -> Self {
-        Self { files, platform, job, replayer: Arc::default() }
+        Self { files, platform, job, chunks: Arc::default(), replayer: Arc::default() }
+    }
+
+    /// The length of a chunk of the model, and 0 for any other.
+    pub fn bytes_of(&self, chunk: u32) -> u64 {
+        let chunks = self.chunks.get_or_init(|| Chunks::of(&self.job));
+        let Some(Content::Model(id)) = chunks.get(chunk) else { return 0 };
+        (chunks.description().size_of(id).state_values * size_of::<f32>()) as u64
     }
 
     /// Reads a chunk from the disks, unless `in_memory` is that very chunk.

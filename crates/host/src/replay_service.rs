@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use trimtab_checkpoint::files::{BlobStoreError, FileClient, FileError, Replay, Source};
+use trimtab_checkpoint::files::{BlobStoreError, FileClient, FileError, Replay, Source, files_at_once};
 use trimtab_net::Platform;
 use trimtab_protocol::replay::decode_job;
 use trimtab_train::COMPUTE_NICE;
@@ -23,6 +23,7 @@ pub(super) struct ReplayService {
     files: FileClient,
     platform: Platform,
     turns: Semaphore,
+    turn_count: usize,
     /// The last job that was asked for, and its reader.
     last: Mutex<Option<(Bytes, ChunkReader)>>,
 }
@@ -30,10 +31,10 @@ pub(super) struct ReplayService {
 impl ReplayService {
     pub fn new(files: FileClient, platform: Platform, threads: usize) -> Self {
         // A host without threads trains nothing, and may keep the copies of many others.
-        let turns = if threads == 0 { REPLAYS_AT_ONCE_MAX } else { threads.min(REPLAYS_AT_ONCE_MAX) };
-        let turns = Semaphore::new(turns);
+        let turn_count = if threads == 0 { REPLAYS_AT_ONCE_MAX } else { threads.min(REPLAYS_AT_ONCE_MAX) };
+        let turns = Semaphore::new(turn_count);
         let platform = Platform { compute_nice: platform.compute_nice + NICE_BELOW_TRAINING, ..platform };
-        Self { files, platform, turns, last: Mutex::default() }
+        Self { files, platform, turns, turn_count, last: Mutex::default() }
     }
 
     fn reader_of(&self, job: Bytes) -> Option<ChunkReader> {
@@ -50,7 +51,14 @@ impl ReplayService {
 impl Replay for ReplayService {
     async fn replay(&self, job: Bytes, sources: Vec<Source>) -> Result<Bytes, BlobStoreError> {
         let reader = self.reader_of(job).ok_or(BlobStoreError::Diverges)?;
-        let _turn = self.turns.acquire().await.expect("the semaphore is never closed");
+        // A large expert takes the turns of several shards. It is in memory twice for a moment.
+        let at_once =
+            files_at_once(self.turn_count, sources.iter().map(|source| 2 * reader.bytes_of(source.index)));
+        let _turn = self
+            .turns
+            .acquire_many(self.turn_count.div_ceil(at_once) as u32)
+            .await
+            .expect("the semaphore is never closed");
         let mut chunks = Vec::new();
         for source in sources {
             chunks.push(reader.read(source, None).await.map_err(|error| match error {

@@ -27,10 +27,12 @@ const EXPERTS_IN_ALL_LAYERS_MAX: u64 = 1 << 20;
 const MICROBATCHES_MAX: u64 = 1 << 20;
 /// A host keeps a count for each expert in each routing round, and a bias for each in each balance group.
 const COUNTS_PER_LAYER_MAX: u64 = 1 << 22;
-/// An expert travels whole, with its optimizer state.
-const EXPERT_PARAMETERS_MAX: u64 = 1 << 26;
-/// Every host holds all dense weights.
-const DENSE_PARAMETERS_MAX: u64 = 1 << 31;
+/// An expert is saved whole, with its optimizer state, and that must fit in one object of S3, which has at most 5 GiB.
+const EXPERT_PARAMETERS_MAX: u64 = 440_000_000;
+/// It decides the default of `model.router_projection`, so saved jobs rely on it.
+const ROUTER_PARAMETERS_MAX: u64 = 1 << 26;
+/// With more, the dense weights' chunks would be as large as the largest experts.
+const DENSE_PARAMETERS_MAX: u64 = 1 << 40;
 
 /// The three limits of [`JobSpec::check_cost`]. Planning takes time in proportion to the microbatches.
 const NEW_JOB_MICROBATCHES_MAX: u64 = 1 << 16;
@@ -210,15 +212,14 @@ impl JobSpec {
             return Err(JobError::key("model.router_projection", problem));
         }
         if model.absorbs_bias() {
-            at_most("model.experts", "times model.hidden", experts * hidden, EXPERT_PARAMETERS_MAX)?;
+            at_most("model.experts", "times model.hidden", experts * hidden, ROUTER_PARAMETERS_MAX)?;
         }
         let dense: u64 = layout.stages.iter().map(|stage| stage.parameters() as u64).sum();
         if dense <= DENSE_PARAMETERS_MAX {
             return Ok(());
         }
         let problem = format!(
-            "has {dense} weights outside the routed experts. Every host holds all of those, so more hosts do not help, \
-             and the limit is {DENSE_PARAMETERS_MAX}"
+            "has {dense} weights outside the routed experts, and the limit is {DENSE_PARAMETERS_MAX}"
         );
         Err(match self.init {
             // The sizes are the folder's, and the job cannot choose others.
@@ -250,5 +251,5 @@ fn at_most(key: &str, what: &str, value: u64, most: u64) -> Result<(), JobError>
 }
 
 pub(crate) fn router_fits_one_chunk(model: &ModelConfig) -> bool {
-    (model.experts as u64).saturating_mul(model.hidden as u64) <= EXPERT_PARAMETERS_MAX
+    (model.experts as u64).saturating_mul(model.hidden as u64) <= ROUTER_PARAMETERS_MAX
 }

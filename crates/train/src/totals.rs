@@ -18,7 +18,7 @@ const RATES_MAX: usize = 1024;
 const RATE_BITS_DROPPED: u32 = 16;
 /// A gradient that is not finite is named in one word: its bucket, its chunk, and its offset there.
 const CHUNK_BITS: u32 = 24;
-const OFFSET_BITS: u32 = 27;
+const OFFSET_BITS: u32 = 29;
 const BUCKET_MAX: usize = (1 << (63 - CHUNK_BITS - OFFSET_BITS)) - 2;
 
 /// Sums over all hosts, beside those in [`Accounts`].

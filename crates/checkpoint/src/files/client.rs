@@ -15,6 +15,7 @@ use trimtab_net::{Endpoint, Purpose, Receiver, Sender};
 use super::{
     BlobStore, BlobStoreError, DiskLimit, DiskListing, Extent, File, FileId, KnownFiles, Source,
     hedging::Hedging,
+    large,
     messages::{Envelope, FILE_BYTES_MAX, Peer, Reply, Request},
 };
 use crate::{HostId, JobId};
@@ -40,7 +41,7 @@ pub enum FileError {
     #[error("no live host has a copy")]
     NoCopy,
     /// No host would accept the file.
-    #[error("file {0} is too long to send, since the limit is 2 GiB")]
+    #[error("file {0} is too long to send, since the limit is 5 GiB")]
     TooLong(FileId),
 }
 
@@ -85,7 +86,7 @@ impl FileClient {
 
     /// Reads a whole file from the first of `holders` that has it intact.
     pub async fn fetch(&self, id: &FileId, holders: &[Peer]) -> Result<File, FileError> {
-        self.read_first_good(id, 0..id.bytes, holders, |bytes| File::checked(id, bytes)).await
+        Ok(File::verified(id, self.fetch_part(id, 0..id.bytes, id.hash(), holders).await?))
     }
 
     /// Reads part of a file from the first of `holders` whose copy of that part has this hash.
@@ -96,8 +97,8 @@ impl FileClient {
         hash: Hash,
         holders: &[Peer],
     ) -> Result<Bytes, FileError> {
-        self.read_first_good(id, range, holders, |bytes| (blake3::hash(&bytes) == hash).then_some(bytes))
-            .await
+        let read = |peer| self.read_from(peer, id, range.clone(), hash);
+        self.hedging.first_good(holders, range.end.saturating_sub(range.start), read).await
     }
 
     /// Reads an extent from the first of its holders that has it intact.
@@ -124,7 +125,7 @@ impl FileClient {
         let replay = |peer| async move {
             let request = Request::ReadReplayed(source.clone().nearest_first(peer));
             let (_, bytes) = self.call(peer, request, job.clone()).await?;
-            let is_right = blake3::hash(&bytes) == source.hash;
+            let is_right = large::hash(&bytes).await == source.hash;
             is_right.then_some(bytes).ok_or_else(|| refused_by(peer)(BlobStoreError::Damaged))
         };
         let bytes = source.extents().map(|extent| extent.range.end.saturating_sub(extent.range.start)).sum();
@@ -219,30 +220,19 @@ impl FileClient {
         self.own.as_ref().filter(|blob_store| *blob_store.host() == peer.id)
     }
 
-    async fn read_first_good<T>(
-        &self,
-        id: &FileId,
-        range: Range<u64>,
-        holders: &[Peer],
-        accept: impl Fn(Bytes) -> Option<T>,
-    ) -> Result<T, FileError> {
-        let read = |peer| self.read_from(peer, id, range.clone(), &accept);
-        self.hedging.first_good(holders, range.end.saturating_sub(range.start), read).await
-    }
-
-    async fn read_from<T>(
+    async fn read_from(
         &self,
         peer: &Peer,
         id: &FileId,
         range: Range<u64>,
-        accept: impl Fn(Bytes) -> Option<T>,
-    ) -> Result<T, FileError> {
+        hash: Hash,
+    ) -> Result<Bytes, FileError> {
         let bytes = match self.own(peer) {
             Some(blob_store) => blob_store.read(id, range).await.map_err(refused_by(peer))?,
             None => self.call(peer, Request::Read(id.clone(), range), Bytes::new()).await?.1,
         };
-        if let Some(value) = accept(bytes) {
-            return Ok(value);
+        if large::hash(&bytes).await == hash {
+            return Ok(bytes);
         }
         // The check makes the holder mark its copy as damaged, so that the repairer replaces it.
         let _ = self.check(peer, id).await;

@@ -191,6 +191,17 @@ impl File {
         (file.id == *id).then_some(file)
     }
 
+    /// Like [`Self::checked`], for a file that may be a large shard. Other tasks run meanwhile.
+    pub async fn checked_in_pieces(id: &FileId, bytes: Bytes) -> Option<Self> {
+        let is_it = bytes.len() as u64 == id.bytes && super::large::hash(&bytes).await == id.hash();
+        is_it.then(|| Self { id: id.clone(), bytes })
+    }
+
+    /// For `bytes` that have been found to have the hash of `id`.
+    pub(super) fn verified(id: &FileId, bytes: Bytes) -> Self {
+        Self { id: id.clone(), bytes }
+    }
+
     /// Its name.
     pub fn id(&self) -> &FileId {
         &self.id

@@ -9,7 +9,7 @@ use super::{BlobStoreError, DiskLimit, DiskListing, FileId, Source};
 use crate::{HostId, JobId};
 
 /// The size limit of a file. Shards are much smaller, unless a single chunk is this large.
-pub(super) const FILE_BYTES_MAX: usize = 2 << 30;
+pub(super) const FILE_BYTES_MAX: usize = 5 << 30;
 
 /// A host, and where to reach it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -74,7 +74,9 @@ async fn answer(
         }
         Request::Name(job) => return Ok((Reply::Named(blob_store.names(job.as_ref()).await?), Bytes::new())),
         Request::Put(id) => {
-            blob_store.put(&File::checked(&id, payload).ok_or(BlobStoreError::Damaged)?, limit).await?
+            blob_store
+                .put(&File::checked_in_pieces(&id, payload).await.ok_or(BlobStoreError::Damaged)?, limit)
+                .await?
         }
         Request::Link(from, to) => blob_store.link(&from, &to).await?,
         Request::Check(id) => blob_store.check(&id).await?,
@@ -83,7 +85,10 @@ async fn answer(
             let content = replay.replay(payload, sources).await?;
             if let Some(name) = name {
                 blob_store
-                    .put(&File::checked(&name, content).ok_or(BlobStoreError::Diverges)?, limit)
+                    .put(
+                        &File::checked_in_pieces(&name, content).await.ok_or(BlobStoreError::Diverges)?,
+                        limit,
+                    )
                     .await?;
             }
         }

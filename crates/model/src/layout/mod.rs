@@ -19,6 +19,8 @@ const CHUNK_PARAMETERS: usize = 1 << 14;
 /// A model with this many dense parameters has enough chunks even if they are larger.
 const LARGE_MODEL_PARAMETERS: usize = 1 << 24;
 const LARGE_CHUNK_PARAMETERS: usize = 1 << 16;
+/// Every manifest lists every chunk, so a model that would have more than this many gets larger ones still.
+const DENSE_CHUNKS_WANTED: usize = 1 << 15;
 
 /// One named tensor of a flat vector.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -186,8 +188,10 @@ impl ModelLayout {
         } else {
             (last, stages[last].push("lm_head", Role::Vocabulary, &table))
         };
-        let large = stages.iter().map(Layout::parameters).sum::<usize>() >= LARGE_MODEL_PARAMETERS;
-        let chunk_parameters = if large { LARGE_CHUNK_PARAMETERS } else { CHUNK_PARAMETERS };
+        let chunk_parameters = match stages.iter().map(Layout::parameters).sum::<usize>() {
+            ..LARGE_MODEL_PARAMETERS => CHUNK_PARAMETERS,
+            dense => dense.div_ceil(DENSE_CHUNKS_WANTED).next_power_of_two().max(LARGE_CHUNK_PARAMETERS),
+        };
         let uneven_chunks = config
             .router_projection
             .then(|| stages.iter().map(|stage| stage.cut_around_router(chunk_parameters)).collect());

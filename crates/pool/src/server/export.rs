@@ -19,6 +19,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
+use trimtab_checkpoint::files::files_at_once;
 use trimtab_coordinator::SavedStep;
 use trimtab_data::{DataError, DataRoots, Dataset};
 use trimtab_job::Job;
@@ -199,6 +200,7 @@ async fn contents(
 }
 
 fn weights(saved: Arc<SavedStep>, chunks: Chunks, runs: Runs, dtype: ExportDtype) -> Contents {
+    let expert_bytes = (chunks.description().expert.state_values * size_of::<f32>()) as u64;
     let read = move |(number, range)| {
         let (saved, chunks) = (saved.clone(), chunks.clone());
         async move {
@@ -207,7 +209,7 @@ fn weights(saved: Arc<SavedStep>, chunks: Chunks, runs: Runs, dtype: ExportDtype
                 .map_err(ApiError::internal)
         }
     };
-    let weights = stream::iter(runs).map(read).buffered(CHUNKS_IN_FLIGHT);
+    let weights = stream::iter(runs).map(read).buffered(files_at_once(CHUNKS_IN_FLIGHT, [expert_bytes]));
     weights.inspect_err(|error| tracing::warn!(%error, "an export broke off")).boxed()
 }
 
