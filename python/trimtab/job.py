@@ -38,6 +38,13 @@ class Parent(TypedDict):
     step: int
 
 
+class Computing(TypedDict):
+    """The unsaved step that a job's hosts are at, and the share of it that they have computed."""
+
+    step: int
+    share_done: float
+
+
 @dataclasses.dataclass(frozen=True)
 class Status:
     """Where a job is, and why."""
@@ -51,6 +58,7 @@ class Status:
     digest: str | None
     parent: Parent | None = None
     generation: int = 0
+    computing: Computing | None = None
 
 
 class JobFailed(TrimtabError):
@@ -126,7 +134,7 @@ class Job:
         """The record of each saved step from `first` to `last`, indexed by step.
 
         Beside the record's own keys it has `dropped`, `dropped_share` and `rerouted_share` over all layers, and
-        `busiest_host`: the most that a host processed in any layer, over the mean.
+        `busiest_host`: the most that a host processed in all layers, over the mean.
 
         For a long job, name the `fields`, such as `["loss"]`. Those other than `layers`, `host_speed` and
         `sources` are read without the rest of the record. `hottest_expert` and `hosts` can be named too.
@@ -257,10 +265,10 @@ def _names(fields: Sequence[str]) -> list[str]:
 def _balance(layers: list[Any]) -> dict[str, float]:
     dropped = sum(layer["dropped"] for layer in layers)
     assignments = sum(sum(layer["demand"]) for layer in layers)
-    loads = [list(layer["host_load"].values()) for layer in layers]
+    loads = [sum(layer["host_load"][host] for layer in layers) for host in layers[0]["host_load"]]
     return {
         "dropped": dropped,
         "dropped_share": dropped / assignments,
         "rerouted_share": sum(layer["rerouted"] for layer in layers) / assignments,
-        "busiest_host": max(max(load) * len(load) / max(sum(load), 1) for load in loads),
+        "busiest_host": max(loads) * len(loads) / max(sum(loads), 1),
     }

@@ -59,6 +59,15 @@ class Pool:
                     return submit(earlier)
             raise
 
+    def estimate(
+        self, job: JobFile, *, hosts: int | None = None, set: Mapping[str, Any] | None = None
+    ) -> dict[str, Any]:
+        """What a job would need here, its `plan` and the `alternatives` that lost. Queues nothing."""
+        path, overrides = file_and_overrides(job, set)
+        flags = [*options(hosts=hosts), *["--other-keys"] * has_other_keys([job, set])]
+        sets = (f"--set={override}" for override in overrides)
+        return dict(self._run("submit", path, "--dry-run", *flags, *sets)[0])
+
     def _has_admitted(self, id: str) -> bool:
         """As `is_admitted` in crates/cli/src/commands/client/submit.rs."""
         try:

@@ -81,6 +81,18 @@ fn jobs_that_keep_a_gradient_log_pass() {
     assert_all_pass(0..SEEDS, with_gradient_log);
 }
 
+#[test]
+fn pipelines_pass() {
+    LazyLock::force(&SIMULATOR);
+    let run = |seed: u64| {
+        let scenario = if seed.is_multiple_of(2) { Scenario::of(seed) } else { with_gradient_log(seed) };
+        let outcome = SIMULATOR.run_scenario(seed, &scenario.in_a_pipeline(), &Targets::new());
+        assert_eq!(outcome.violations, [], "seed {seed}");
+        outcome.saw_a_pipeline
+    };
+    assert!((0..24u64).into_par_iter().filter(|&seed| run(seed)).count() >= 18);
+}
+
 fn with_equal_contents(seed: u64) -> Scenario {
     Scenario::of(seed).with_gradient_log(seed).with_equal_contents(seed)
 }

@@ -54,6 +54,7 @@ pub use scheduler::fair_share::{FairShare, hosts_wanted};
 pub use server::{Role, serve};
 pub use state::Copies;
 pub use state::health::Stall;
+pub use state::health::progress::Computing;
 pub use state::jobs::assign::host_shapes;
 pub use state::jobs::output::MODEL_OUTPUT;
 pub use state::register::Account;

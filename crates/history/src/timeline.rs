@@ -72,7 +72,7 @@ pub struct Point {
     pub dropped_share_peak: f32,
     /// The mean share of assignments rerouted.
     pub rerouted_share: f32,
-    /// The busiest host's load over the mean, in the worst step and layer.
+    /// The busiest host's load in all layers over the mean, in the worst step.
     pub busiest_host: f32,
     /// The hottest expert's demand over its share, in the worst step and layer.
     pub hottest_expert: f32,

@@ -112,7 +112,7 @@ pub async fn serve_until_notice(
     let config = JobConfig { info: info.clone(), endpoint: endpoint.clone(), disk, machine, python };
     let (starter, mesh_listener) =
         (Starter { config, program: job_program, leftovers: Default::default() }, MeshListener::default());
-    let lender = Arc::new(recompute::Lender::new(starter.clone()));
+    let lender = Arc::new(recompute::Lender::new(starter.clone(), mesh_listener.clone()));
     let mut supervisor =
         Supervisor::new(starter.clone(), blob_store.clone(), mesh_listener.clone(), lender.clone());
     let follow = async {

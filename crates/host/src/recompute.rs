@@ -3,8 +3,9 @@
 //! Invariants:
 //! - Training comes first. Beside a generation, or beside another request, this takes one thread of a lower priority.
 //! - It takes only memory that the generation and the other requests leave, and gives up when a generation needs it.
-//! - A job's own code runs only on an idle host.
+//! - A job's own code runs only on an idle host, and so does a team's work.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,8 +15,8 @@ use tokio::time::timeout;
 use trimtab_checkpoint::saved::state_digest;
 use trimtab_engine_native::NativeEngine;
 use trimtab_job::placement::footprint;
-use trimtab_job::{DataRoots, Job};
 use trimtab_model::Engine;
+use trimtab_net::collectives::{Communicator, Mesh, MeshListener};
 use trimtab_net::{Connection, ConnectionError};
 use trimtab_protocol::recompute::{Answer, Request};
 use trimtab_protocol::{Fault, MESSAGE_BYTES_MAX};
@@ -23,7 +24,7 @@ use trimtab_train::{Checkpoint, Compute, TrainError, Trainer};
 
 use crate::faults::train_fault;
 use crate::generation::load;
-use crate::job_process::{FromJob, Starter, ToJob};
+use crate::job_process::{FromJob, JobConfig, Starter, ToJob};
 use crate::{Host, data_probe};
 
 /// Nothing says how long the steps may take, but a few sequences of their data must not take this long.
@@ -35,6 +36,7 @@ const NICE_BESIDE_TRAINING: u8 = 3;
 /// Lends `verify` what a host can spare.
 pub(crate) struct Lender {
     starter: Starter,
+    mesh_listener: MeshListener,
     /// The memory that the current generation is estimated to need, if there is one.
     training_bytes: watch::Sender<Option<u64>>,
     /// A permit for each MiB of the host's memory that no request has.
@@ -44,10 +46,10 @@ pub(crate) struct Lender {
 }
 
 impl Lender {
-    pub fn new(starter: Starter) -> Self {
+    pub fn new(starter: Starter, mesh_listener: MeshListener) -> Self {
         let unlent_mib = Semaphore::new((starter.config.info.memory_bytes >> 20) as usize);
         let (training_bytes, all_threads, wants_memory) = Default::default();
-        Self { starter, training_bytes, unlent_mib, all_threads, wants_memory }
+        Self { starter, mesh_listener, training_bytes, unlent_mib, all_threads, wants_memory }
     }
 
     pub fn set_training(&self, memory_bytes: Option<u64>) {
@@ -87,16 +89,20 @@ impl Lender {
         {
             let alone = async {
                 self.wants_memory.notify_one();
-                let (mut starter, need) = (self.starter.clone(), footprint(&request.job, 1).memory);
+                let hosts = request.team.as_ref().map_or(1, |team| team.members.len());
+                let (mut starter, need) = (self.starter.clone(), footprint(&request.job, hosts).memory);
                 let info = &mut starter.config.info;
-                info.threads = need.threads_within(info.memory_bytes).clamp(1, info.threads);
-                in_a_process(&starter, request.clone()).await
+                info.threads = need.threads_within(info.threads, info.memory_bytes).max(1);
+                in_a_process(&starter, &self.mesh_listener, request.clone()).await
             };
             tokio::select! {
                 biased;
                 _ = training.wait_for(Option::is_some) => {}
                 answer = alone => return answer,
             }
+        }
+        if request.team.is_some() {
+            return Err("it is busy, and so large a model takes idle hosts".into());
         }
         if request.job.runs_code() {
             return Err("it is busy, and a job's own code takes an idle host".into());
@@ -108,13 +114,14 @@ impl Lender {
         tokio::select! {
             biased;
             _ = training.wait_for(|bytes| bytes.unwrap_or(0) >> 20 > unlent_mib()) => Err("a job needs its memory".into()),
-            answer = in_a_process(&starter, request) => answer,
+            answer = in_a_process(&starter, &self.mesh_listener, request) => answer,
         }
     }
 }
 
-async fn in_a_process(starter: &Starter, request: Request) -> Answer {
+async fn in_a_process(starter: &Starter, listener: &MeshListener, request: Request) -> Answer {
     let mut process = starter.start();
+    let _passing = request.team.as_ref().map(|team| process.pass_calls(listener, team.mesh_id, team.rank));
     process.send(ToJob::Recompute(Box::new(request)));
     loop {
         if let FromJob::Recomputed(answer) = process.receive().await.map_err(|death| death.to_string())? {
@@ -153,31 +160,52 @@ async fn compute_with(
     engine: Arc<dyn Engine>,
     request: &Request,
 ) -> Result<blake3::Hash, Fault> {
-    let Request { job, data_roots, saved_step, sources, last_step, .. } = request;
+    let Request { job, saved_step, sources, team, .. } = request;
+    let JobConfig { endpoint, info, .. } = &host.config;
+    let mesh = team.as_ref().map(|team| {
+        let addresses = team.members.iter().map(|member| member.address.to_string()).collect();
+        Mesh::join(endpoint, &host.mesh_listener, team.mesh_id, team.rank, addresses, info.mesh_options())
+    });
     let loaded = trimtab_train::Resident::default();
     load(host, job, sources, &loaded).await?;
     let chunks = loaded.take();
     let before = (*saved_step > 0).then(|| Checkpoint::unguarded(*saved_step, chunks));
-    let digest = host
-        .train(|compute| steps_alone(engine, job.clone(), data_roots.clone(), compute, before, *last_step))
-        .await?;
-    digest.map_err(|error| train_fault(std::slice::from_ref(&host.config.info.peer), error))
+    let communicator = |channel| mesh.as_ref().map_or_else(Communicator::solo, |it| it.communicator(channel));
+    let members = team.as_ref().map_or(std::slice::from_ref(&info.peer), |team| &team.members);
+    let fault = |error| train_fault(members, error);
+    let work = |compute| chunk_hashes(engine, request.clone(), communicator(0), compute, before);
+    let hashes = host.train(work).await?.map_err(fault)?;
+    let hashes = postcard::to_stdvec(&hashes).expect("numbers and hashes can be encoded");
+    let Some(parts) = communicator(1).gather(hashes.into()).await.map_err(|error| fault(error.into()))?
+    else {
+        // The mesh must stay until rank 0 has heard from everyone.
+        return std::future::pending().await;
+    };
+    let mut all = BTreeMap::new();
+    for part in parts {
+        let hashes = postcard::from_bytes::<Vec<(u32, blake3::Hash)>>(&part);
+        all.extend(hashes.map_err(|error| Fault::Unreadable(error.to_string()))?);
+    }
+    Ok(state_digest(request.last_step, all))
 }
 
-/// The digest of step `last`, computed from the saved step `before` it.
-async fn steps_alone(
+/// The hashes of this host's chunks after the request's last step, computed from the saved step `before` it.
+async fn chunk_hashes(
     engine: Arc<dyn Engine>,
-    job: Arc<Job>,
-    data_roots: DataRoots,
+    Request { job, data_roots, last_step, team, .. }: Request,
+    communicator: Communicator,
     compute: Compute,
     before: Option<Checkpoint>,
-    last: u64,
-) -> Result<blake3::Hash, TrainError> {
+) -> Result<Vec<(u32, blake3::Hash)>, TrainError> {
     let data = job.open_data(&data_roots)?;
-    let mut trainer = Trainer::alone(engine, job, data, compute, before).await?;
-    while trainer.last_step() + 1 < last {
+    let mut trainer = match team {
+        Some(team) => {
+            Trainer::start(engine, job, data, communicator, team.placement, compute, before.into()).await?
+        }
+        None => Trainer::alone(engine, job, data, compute, before).await?,
+    };
+    while trainer.last_step() + 1 < last_step {
         trainer.step().await?;
     }
-    let output = trainer.step().await?;
-    Ok(state_digest(output.step, output.chunks.iter().map(|(index, _, hash)| (*index, *hash))))
+    Ok(trainer.step().await?.chunks.iter().map(|(index, _, hash)| (*index, *hash)).collect())
 }

@@ -11,7 +11,7 @@ use trimtab_checkpoint::files::{Disk, DiskEntry};
 use trimtab_net::collectives::Mesh;
 use trimtab_protocol::vitals::{VITALS_EVERY, Vitals};
 use trimtab_protocol::{GenerationId, Report};
-use trimtab_train::Compute;
+use trimtab_train::{Compute, ProgressMeter};
 
 use crate::job_process::Host;
 use crate::meter::{Meter, Ticker};
@@ -41,6 +41,7 @@ pub(super) async fn report(
             disk: host.disk_meter.take(),
             is_poll_blocked,
             is_starting_python: host.engines.is_starting_python(),
+            progress: meter.progress.read(),
             round_trips: mesh.round_trips(round),
             outside_writes: host
                 .outside_meters
@@ -61,6 +62,7 @@ pub(super) struct ComputeMeter {
     /// The processor time of each thread when it was last read, by the kernel's id for it.
     threads: Arc<Mutex<BTreeMap<i32, Duration>>>,
     is_polling: Arc<AtomicBool>,
+    progress: ProgressMeter,
 }
 
 impl ComputeMeter {
@@ -73,7 +75,7 @@ impl ComputeMeter {
         // Without threads of its own, the processor time would be a whole simulation's.
         let (meter, run_task, has_threads) = (self.clone(), compute.run_task, compute.threads > 0);
         let run_task = Arc::new(move |task| meter.count(has_threads, || run_task(task)));
-        let mut training = pin!(training(Compute { run_task, ..compute }));
+        let mut training = pin!(training(Compute { run_task, progress: self.progress.clone(), ..compute }));
         std::future::poll_fn(|context| {
             self.is_polling.store(has_threads, Relaxed);
             let polled = self.count(has_threads, || training.as_mut().poll(context));

@@ -38,7 +38,7 @@ pub use error::JobError;
 pub use fork::{Change, ForkPoint};
 pub use init::InitConfig;
 pub use job::Job;
-pub use record::{Breakdown, LayerRecord, SourceRecord, StepRecord};
+pub use record::{Breakdown, LayerRecord, SourceRecord, StepProgress, StepRecord};
 pub use self_test::SelfTest;
 pub use spec::{
     ChecksConfig, EvalConfig, ExchangeConfig, JobSpec, NumericsConfig, ParallelismConfig, SaveConfig,

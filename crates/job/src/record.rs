@@ -72,8 +72,17 @@ impl StepRecord {
         self.layers.iter().map(|layer| layer.rerouted).sum::<u64>() as f64 / self.assignments().max(1) as f64
     }
 
-    /// The busiest host's load over the mean, in the worst layer.
+    /// The busiest host's load in all layers together, over the mean.
     pub fn busiest_host(&self) -> f64 {
+        let mut loads = BTreeMap::<&str, u64>::new();
+        for (host, load) in self.layers.iter().flat_map(|layer| &layer.host_load) {
+            *loads.entry(host).or_default() += load;
+        }
+        peak_over_mean(loads.values()).max(1.0)
+    }
+
+    /// The same in the worst single layer. It means nothing in a pipeline, whose hosts have only some layers.
+    pub fn busiest_host_in_a_layer(&self) -> f64 {
         self.layers.iter().map(|layer| peak_over_mean(layer.host_load.values())).fold(1.0, f64::max)
     }
 
@@ -87,6 +96,19 @@ fn peak_over_mean<'a>(loads: impl ExactSizeIterator<Item = &'a u64>) -> f64 {
     let count = loads.len() as f64;
     let (peak, total) = loads.fold((0, 0), |(peak, total), &load| (load.max(peak), total + load));
     peak as f64 * count / total.max(1) as f64
+}
+
+/// How far one host has come within a step.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepProgress {
+    /// 0 until it has begun one.
+    pub step: u64,
+    /// Its work in that step, in parts of about equal length. A host with only a pipeline's head counts none.
+    pub parts: u64,
+    /// Those that it has computed.
+    pub parts_done: u64,
+    /// Whether it has only some of the layers.
+    pub is_pipelined: bool,
 }
 
 /// One layer of a step: `sum(demand) = tokens * top_k = sum(host_load) + dropped`.

@@ -23,16 +23,12 @@ pub struct ModelDescription {
     pub dense_macs_per_token: u64,
     /// Multiply-adds for one row in one expert, forward and backward.
     pub expert_macs_per_row: u64,
-    /// What a [`Pass`](crate::Pass) keeps for each token until its backward pass.
-    pub activation_bytes_per_token: u64,
-    /// The same when it recomputes activations.
-    pub recomputed_activation_bytes_per_token: u64,
-    /// A compute thread's working memory, for each token of a token chunk.
-    pub scratch_bytes_per_token: u64,
+    /// What a [`Pass`](crate::Pass) holds for each token while it is at work, beside what its stages keep.
+    pub live_bytes_per_token: u64,
 }
 
 /// The dense parameters that are first used between two MoE layers. They form one flat vector.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Stage {
     /// How that vector is cut for the optimizer and for saving. A stage without parameters has no chunks.
     pub chunks: Vec<ChunkSize>,
@@ -40,6 +36,15 @@ pub struct Stage {
     pub weights_bytes: u64,
     /// Its part of [`ModelDescription::dense_macs_per_token`].
     pub macs_per_token: u64,
+    /// What a [`Pass`](crate::Pass) keeps of it for each token until the backward pass.
+    pub activation_bytes_per_token: u64,
+    /// The same when it recomputes activations.
+    pub recomputed_activation_bytes_per_token: u64,
+    /// The working memory for computing it on one token chunk: a part for each token, and a fixed one. All stages but the
+    /// last use the same memory.
+    pub scratch_bytes_per_token: u64,
+    /// See [`Self::scratch_bytes_per_token`].
+    pub scratch_bytes: u64,
 }
 
 /// The size of a checkpoint chunk, whose *state* is its weights followed by the optimizer's values for them.

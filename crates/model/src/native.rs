@@ -58,7 +58,7 @@ impl NativeJob<'_> {
 
     /// The model's shape and costs. It is the same on every processor.
     pub fn description(&self) -> ModelDescription {
-        let ModelConfig { layers, hidden, seq_len, experts, top_k, dense_layers, .. } = *self.model;
+        let ModelConfig { hidden, seq_len, experts, top_k, dense_layers, .. } = *self.model;
         let (layout, vocab, moe_layers) =
             (self.layout(), self.model.padded_vocab(self.vocab), self.model.moe_layers());
         let (query_width, result_width) = (self.model.qkv_widths()[0], self.model.result_width());
@@ -82,28 +82,7 @@ impl NativeJob<'_> {
         let backward_words =
             if self.samples_head() { WORDS_PER_SAMPLE_MIN * self.head_samples } else { vocab };
         let head_words = (vocab + (PRODUCTS_BOTH_WAYS - 1) * backward_words) / PRODUCTS_BOTH_WAYS;
-        let stage = |stage: usize| {
-            let tensors = layout.stages[stage].tensors().iter();
-            let matrices = tensors.filter(|tensor| matches!(tensor.role, Role::Projection | Role::Router));
-            let other_macs = match stage {
-                _ if stage == moe_layers => hidden * head_words,
-                0 => (dense_layers + 1) * attention_macs,
-                _ => attention_macs,
-            };
-            let macs = matrices.map(|it| it.range.len()).sum::<usize>() + other_macs;
-            let weights_bytes = layout.stages[stage].tensors().iter().map(tensor_bytes).sum::<usize>()
-                + if stage == 0 { vocab * row_bytes } else { 0 }
-                + if stage == layout.head.0 { linear_bytes(products, vocab, hidden) } else { 0 };
-            Stage {
-                chunks: layout.chunks_of(stage).iter().map(|chunk| chunk_size(chunk.len())).collect(),
-                weights_bytes: weights_bytes as u64,
-                macs_per_token: (PRODUCTS_BOTH_WAYS * macs) as u64,
-            }
-        };
-        let stages: Vec<Stage> = (0..=moe_layers).map(stage).collect();
-
         let choice_bytes = top_k * (size_of::<u32>() + F32_BYTES);
-        let live_bytes = 2 * row_bytes + moe_layers * choice_bytes;
         let saved_layer_bytes = 2 * SavedMatrix::row_bytes(self.precision, hidden)
             + saved_attention_bytes_per_token(self.model, self.precision);
         // The backward pass of a dense layer packs three activations of its whole width.
@@ -111,6 +90,34 @@ impl NativeJob<'_> {
         let latent_width: usize =
             [self.model.q_lora_rank, self.model.kv_lora_rank].into_iter().flatten().sum();
         let widest = hidden.max(query_width).max(result_width).max(latent_width);
+        let stage = |stage: usize| {
+            let tensors = layout.stages[stage].tensors().iter();
+            let matrices = tensors.filter(|tensor| matches!(tensor.role, Role::Projection | Role::Router));
+            let is_head = stage == moe_layers;
+            let layers = if stage == 0 { dense_layers + 1 } else { usize::from(!is_head) };
+            let other_macs = layers * attention_macs + if is_head { hidden * head_words } else { 0 };
+            let macs = matrices.map(|it| it.range.len()).sum::<usize>() + other_macs;
+            let weights_bytes = layout.stages[stage].tensors().iter().map(tensor_bytes).sum::<usize>()
+                + if stage == 0 { vocab * row_bytes } else { 0 }
+                + if stage == layout.head.0 { linear_bytes(products, vocab, hidden) } else { 0 };
+            let [scratch_bytes_per_token, scratch_bytes] = match stage {
+                _ if is_head => [0, head_scratch_bytes(self, vocab, hidden)],
+                0 => [SCRATCH_ROWS * widest * F32_BYTES + mlp_scratch_bytes, 0],
+                _ => [SCRATCH_ROWS * widest * F32_BYTES, 0],
+            };
+            let choice_bytes = if is_head { 0 } else { choice_bytes };
+            Stage {
+                chunks: layout.chunks_of(stage).iter().map(|chunk| chunk_size(chunk.len())).collect(),
+                weights_bytes: weights_bytes as u64,
+                macs_per_token: (PRODUCTS_BOTH_WAYS * macs) as u64,
+                activation_bytes_per_token: (choice_bytes + layers * saved_layer_bytes) as u64,
+                recomputed_activation_bytes_per_token: (choice_bytes + layers * row_bytes) as u64,
+                scratch_bytes_per_token: scratch_bytes_per_token as u64,
+                scratch_bytes: scratch_bytes as u64,
+            }
+        };
+        let stages: Vec<Stage> = (0..=moe_layers).map(stage).collect();
+
         ModelDescription {
             hidden,
             experts,
@@ -121,12 +128,7 @@ impl NativeJob<'_> {
             expert: chunk_size(layout.expert.parameters()),
             expert_weights_bytes: layout.expert.tensors().iter().map(tensor_bytes).sum::<usize>() as u64,
             expert_macs_per_row: (PRODUCTS_BOTH_WAYS * layout.expert.parameters()) as u64,
-            activation_bytes_per_token: (live_bytes + layers * saved_layer_bytes) as u64,
-            recomputed_activation_bytes_per_token: (live_bytes + layers * row_bytes) as u64,
-            scratch_bytes_per_token: (SCRATCH_ROWS * widest * F32_BYTES
-                + mlp_scratch_bytes
-                + head_scratch_bytes_per_token(self, vocab, hidden))
-                as u64,
+            live_bytes_per_token: 2 * row_bytes as u64,
         }
     }
 }
@@ -135,16 +137,16 @@ fn chunk_size(parameters: usize) -> ChunkSize {
     ChunkSize { parameters, state_values: parameters * STATE_VALUES_PER_PARAMETER }
 }
 
-/// The exponentials and, if they take several bands, the head's gradient, for a token chunk of about a thousand tokens.
-fn head_scratch_bytes_per_token(job: &NativeJob, vocab: usize, hidden: usize) -> usize {
-    const TOKENS: usize = 1024;
+/// The exponentials and, if they take several bands, the head's gradient, for a token chunk of a thousand tokens or one sequence.
+fn head_scratch_bytes(job: &NativeJob, vocab: usize, hidden: usize) -> usize {
+    let tokens = job.model.seq_len.max(1024);
     let backward_bytes = match job.samples_head() {
         // The sample by token, with room to grow, and by word.
-        true => 3 * (job.head_samples + LANES) * SparseMatrix::ENTRY_BYTES,
-        false if vocab * TOKENS > BAND_LOGITS_MAX => vocab * hidden * F32_BYTES / TOKENS,
+        true => tokens * 3 * (job.head_samples + LANES) * SparseMatrix::ENTRY_BYTES,
+        false if vocab * tokens > BAND_LOGITS_MAX => vocab * hidden * F32_BYTES,
         false => 0,
     };
-    SavedMatrix::row_bytes(job.precision, vocab.min(BAND_LOGITS_MAX / TOKENS)) + backward_bytes
+    SavedMatrix::row_bytes(job.precision, vocab) * tokens.min(BAND_LOGITS_MAX / vocab) + backward_bytes
 }
 
 /// Queries, keys, values and results, two numbers of each head's softmax, and the start of the token's document.

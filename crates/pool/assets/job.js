@@ -68,7 +68,7 @@ const LINE_PLOTS = [
     unit: format.times,
     floor: 1,
     limit: { value: BALANCE_PROMISE, label: "promised: 1.3×" },
-    series: [{ label: "worst step and layer", value: (point) => point.busiest_host, tint: 3 }],
+    series: [{ label: "worst step", value: (point) => point.busiest_host, tint: 3 }],
   },
   {
     title: "Hottest expert over its share",
@@ -264,7 +264,9 @@ function describeSpan({ from_step, to_step, steps_per_point }, hasMore) {
 }
 
 function figures(job, { recent, copies }) {
-  const progress = tile("Saved step", format.count(job.saved_step), `of ${format.count(job.steps)}`);
+  const { step, share_done } = job.computing ?? {};
+  const now = step ? `; ${Math.floor(100 * share_done)}% of step ${format.count(step)} computed` : "";
+  const progress = tile("Saved step", format.count(job.saved_step), `of ${format.count(job.steps)}${now}`);
   const kept = copies
     ? `${copies.fewest} of ${copies.wanted} copies, ${format.plural(copies.fewest_domains, "failure domain")}`
     : "";

@@ -9,7 +9,7 @@ use serde_json::value::RawValue;
 pub use trimtab_archive::{Archived, Pruned, PrunedJob};
 pub use trimtab_balance::{DropRecord, RerouteRecord};
 pub use trimtab_coordinator::{
-    Copies, HostState, JobState, Recovering, Recovery, SuspectSteps, Verification,
+    Computing, Copies, HostState, JobState, Recovering, Recovery, SuspectSteps, Verification,
 };
 use trimtab_job::JobSpec;
 pub use trimtab_job::StepRecord;
@@ -65,6 +65,9 @@ pub struct JobStatus {
     pub saved_step: u64,
     /// The digest of that step.
     pub digest: Option<String>,
+    /// How far its hosts have come within the step that they are at.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub computing: Option<Computing>,
     /// The step at which it is done.
     pub steps: u64,
     /// Orders the jobs of one user; higher goes first.
@@ -168,7 +171,7 @@ pub struct Recent {
     pub heldout_loss: Option<f64>,
     /// From the median time between saves.
     pub tokens_per_second: Option<f64>,
-    /// The busiest host's load over the mean, in the worst layer.
+    /// The busiest host's load in all layers together, over the mean.
     pub busiest_host: f64,
     /// The share of assignments that the router would not have made without the bias.
     pub overridden_share: f64,
@@ -248,6 +251,22 @@ pub struct Estimate {
     /// How long a step would take there, with its part of saving.
     #[serde(default)]
     pub step_seconds: f64,
+    /// The best plans with other numbers of pipeline stages, which lost to `plan`.
+    #[serde(default)]
+    pub alternatives: Vec<Alternative>,
+}
+
+/// A plan that was considered, and what spoke against it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Alternative {
+    /// If it does not fit, this is its leanest form.
+    pub plan: ParallelPlan,
+    /// How long a step would take.
+    pub step_seconds: f64,
+    /// Whether every host has the memory for it, even if that host turns out to be fast and gets more work.
+    pub fits_memory: bool,
+    /// Whether no host would get more than 1.3 times the mean host's expert work.
+    pub keeps_hosts_level: bool,
 }
 
 /// How fast a pool's machines are, for the estimate of a step's time. Each default is that of an ordinary virtual machine.
@@ -283,6 +302,9 @@ pub struct ParallelPlan {
     pub expert_parallel_groups: usize,
     /// The hosts of the largest such group.
     pub expert_parallel_size: usize,
+    /// The runs of layers into which each group is cut. With 1, all of its hosts compute all layers.
+    #[serde(default)]
+    pub pipeline_stages: usize,
     /// Microbatches that a group works on at once.
     pub microbatches_in_flight: usize,
     /// Whether activations are recomputed in the backward pass.

@@ -1,13 +1,15 @@
 //! Computing a saved step again, for `trimtab verify`.
 //!
 //! That always happens in a process of its own, which is killed as soon as nobody waits for its answer. The leader asks
-//! a host, which starts one with what it can spare.
+//! a host, which starts one with what it can spare. A large model takes a team of idle hosts, which compute the step
+//! together as a generation would, but save nothing.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trimtab_checkpoint::files::Source;
+use trimtab_checkpoint::files::{Peer, Source};
+use trimtab_job::placement::Placement;
 use trimtab_job::{DataRoots, Job, SelfTest};
 use trimtab_net::{ConnectionError, Endpoint, Purpose};
 
@@ -21,11 +23,21 @@ pub struct Request {
     pub reference: Option<SelfTest>,
     /// The saved step to start from, or 0 to initialize the weights.
     pub saved_step: u64,
-    /// Where to read all of its chunks.
+    /// Where to read those of its chunks that this host owns, which without a team are all.
     pub sources: Vec<Source>,
     pub last_step: u64,
-    /// The memory that the job is estimated to need on one host.
+    /// The memory that the job is estimated to need on this host.
     pub memory_bytes: u64,
+    pub team: Option<Team>,
+}
+
+/// One host's place among those that compute together. Only rank 0 answers with the digest.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Team {
+    pub mesh_id: u128,
+    pub rank: usize,
+    pub members: Arc<[Peer]>,
+    pub placement: Arc<Placement>,
 }
 
 /// The digest of the last step, or why it was not computed.

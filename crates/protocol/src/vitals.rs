@@ -55,6 +55,7 @@ pub struct Vitals {
     pub is_poll_blocked: bool,
     /// Whether it waits for its Python to say what is installed, which takes a fraction of a second on a healthy host.
     pub is_starting_python: bool,
+    pub progress: trimtab_job::StepProgress,
     /// Round trips to a few other ranks, over the links that the job uses.
     pub round_trips: Vec<(usize, Duration)>,
     /// Its writes to the few hosts that keep its copies without training the job, and so have no such links.

@@ -54,6 +54,11 @@ impl Trainer {
             false => Schedule::of_rest(&layout, load, &parallelism.groups, &self.speeds, &carried.done),
         };
         let turns = schedule.microbatches_of[context.group()].len();
+        if training.is_some() {
+            let layers =
+                (0..context.model().moe_layers()).filter_map(|it| context.holders.ep_rank(context.rank, it));
+            context.pool.progress.begin(step, turns * layers.count(), parallelism.pipeline_stages > 1);
+        }
         let empty = Accounts::new(&self.state.controllers, self.source_names.len());
         let batch = Batch {
             context,

@@ -77,7 +77,8 @@ impl Trainer {
             chunks,
             placement,
         };
-        context.pool.limit_token_chunks(context.pool.threads());
+        let chunks_at_once = context.placement.parallelism.memory.chunks_at_once;
+        context.pool.limit_token_chunks(chunks_at_once.min(context.pool.threads()));
         let replicas = connect(&context, &communicator);
 
         let (state, common, measured) =

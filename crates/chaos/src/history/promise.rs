@@ -55,6 +55,8 @@ impl fmt::Display for Violation {
 /// What the job file and a clean run say must happen.
 #[derive(Clone, Debug)]
 pub struct Expected {
+    /// Whether the job asks for pipeline stages.
+    pub may_be_pipelined: bool,
     /// The step that the job must reach.
     pub last_step: u64,
     /// Experts that each token chooses.
@@ -77,6 +79,7 @@ impl Expected {
     /// What follows from the job file alone.
     pub fn of(spec: &JobSpec) -> Self {
         Self {
+            may_be_pipelined: spec.parallelism.pipeline_stages > Some(1),
             last_step: spec.steps,
             top_k: spec.model.top_k as u64,
             capacity_factor: spec.balance.capacity_factor,

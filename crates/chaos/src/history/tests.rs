@@ -42,6 +42,7 @@ struct Run {
 fn broken(spoil: impl FnOnce(&mut Run)) -> Vec<Promise> {
     let mut run = Run { steps: (1..=STEPS).map(step).collect(), drop_log: drop_log(), more: Vec::new() };
     let expected = Expected {
+        may_be_pipelined: false,
         reroutes: false,
         limits_groups: false,
         last_step: STEPS,

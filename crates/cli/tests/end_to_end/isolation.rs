@@ -66,7 +66,7 @@ fn a_dry_run_writes_nothing() {
 }
 
 /// Starts a pool of four hosts, each with these further flags.
-fn pool_with(workspace: &Workspace, flags: &str) -> Vec<Background> {
+pub fn pool_with(workspace: &Workspace, flags: &str) -> Vec<Background> {
     workspace.run("cluster up --dir pool --hosts 4 --no-restart");
     let restart = |host| {
         let mut host = workspace.process("pool", host);

@@ -26,6 +26,7 @@ mod machines;
 mod majority;
 mod old_version;
 mod other_users;
+mod pipelines;
 mod pool;
 mod run;
 mod save_every;

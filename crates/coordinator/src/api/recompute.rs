@@ -1,32 +1,44 @@
-//! Finding a host on which `verify` can compute a saved step again.
+//! Finding a host, or a team of them, on which `verify` can compute a saved step again.
 //!
 //! Invariants:
 //! - The leader computes nothing itself, and no job's own code runs on its machine.
 //! - A recomputation waits only for others of the same user's jobs.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+use trimtab_checkpoint::files::Peer;
 use trimtab_checkpoint::saved::Manifest;
-use trimtab_job::placement::footprint;
+use trimtab_job::placement::{Placement, footprint};
 use trimtab_numerics::NUMERICS_VERSION;
-use trimtab_protocol::recompute::{Answer, Request, ask};
+use trimtab_protocol::recompute::{Answer, Request, Team, ask};
 
 use crate::api::reading::SavedStep;
 use crate::api::verify::is_inherited;
+use crate::state::jobs::assign::sources_by_rank;
 use crate::state::{Session, State};
 use crate::tasks::jobs::loadable::read_manifest;
 
 const HOSTS_ASKED_MAX: usize = 8;
+/// A job that would need more than this on one host gets a team, if enough hosts are idle.
+const ALONE_BYTES_MAX: u64 = 4 << 30;
 
 /// For each user, the lock that the recomputations of their jobs take in turn.
 #[derive(Default)]
-pub(crate) struct Turns(Mutex<BTreeMap<String, Weak<tokio::sync::Mutex<()>>>>);
+pub(crate) struct Turns {
+    by_user: Mutex<BTreeMap<String, Weak<tokio::sync::Mutex<()>>>>,
+    /// The teams so far, each of which needs a mesh of its own.
+    teams: AtomicU64,
+}
 
 impl Turns {
     fn of(&self, user: &str) -> Arc<tokio::sync::Mutex<()>> {
-        let mut turns = self.0.lock();
+        let mut turns = self.by_user.lock();
         turns.retain(|_, turn| turn.strong_count() > 0);
         let turn = turns.get(user).and_then(Weak::upgrade).unwrap_or_default();
         turns.insert(user.to_owned(), Arc::downgrade(&turn));
@@ -64,21 +76,78 @@ pub(super) async fn recompute(saved: &SavedStep) -> Answer {
         sources,
         last_step,
         memory_bytes,
+        team: None,
     };
 
     let hosts = Vec::from_iter(
-        candidates(&term.state(), &request, manifest).map(|it| (it.info.peer.clone(), it.gone.clone())),
+        candidates(&term.state(), &request, manifest)
+            .filter(|it| it.info.memory_bytes >= memory_bytes)
+            .take(HOSTS_ASKED_MAX)
+            .map(|it| (it.info.peer.clone(), it.gone.clone())),
     );
+    if hosts.is_empty() || memory_bytes > ALONE_BYTES_MAX {
+        match in_a_team(saved, &request).await {
+            Some(answer) if answer.is_ok() || hosts.is_empty() => return answer,
+            _ => {}
+        }
+    }
     let suitable = if request.job.runs_code() { "an idle host that can run its code" } else { "a host" };
-    let mut why = format!("that takes {suitable}, with {} MB of memory", memory_bytes >> 20);
+    let mut why = format!(
+        "that takes {suitable}, with {} MB of memory, or as many idle hosts as the job needs",
+        memory_bytes >> 20
+    );
     for (peer, gone) in hosts {
-        why = match gone.run_until_cancelled(ask(&term.config.endpoint, &peer.address, &request)).await {
-            Some(Ok(Ok(digest))) => return Ok(digest),
-            Some(Ok(Err(refusal))) => format!("host {} could not: {refusal}", peer.id),
-            Some(Err(_)) | None => format!("host {} was lost meanwhile", peer.id),
+        why = match ask_host(saved, &peer, &gone, &request).await {
+            Ok(digest) => return Ok(digest),
+            Err(why) => why,
         };
     }
     Err(why)
+}
+
+/// Shares the work of `whole` among idle hosts. `None` if those cannot hold the job.
+async fn in_a_team(saved: &SavedStep, whole: &Request) -> Option<Answer> {
+    let (term, job) = (&saved.leader.term, whole.job.clone());
+    let wanted = crate::hosts_wanted(&job);
+    let need = footprint(&job, wanted).memory;
+    let suits = |it: &&Session| is_idle(it) && it.info.memory_bytes >= need.bytes(it.info.threads);
+    let mut hosts = Vec::from_iter(
+        (candidates(&term.state(), whole, saved.manifest()).filter(suits).take(wanted))
+            .map(|it| (it.info.clone(), it.gone.clone())),
+    );
+    // A host that always errs in the same way should not get the same work again.
+    hosts.reverse();
+    let shapes = Some(crate::host_shapes(hosts.iter().map(|(info, _)| info))).filter(|it| it.len() > 1)?;
+    let plan = async move {
+        let need = footprint(&job, shapes.len()).memory;
+        let fits = shapes.iter().all(|host| host.memory_bytes >= need.bytes(host.threads as usize));
+        fits.then(|| (need, Arc::new(Placement::fresh(&job, shapes))))
+    };
+    let (need, placement) = term.config.platform.compute(plan).await.ok()??;
+
+    let number = saved.leader.recomputing.teams.fetch_add(1, Relaxed);
+    let mesh_id = term.mesh_id(format_args!("verify/{number}"));
+    let members: Arc<[_]> = hosts.iter().map(|(info, _)| info.peer.clone()).collect();
+    let sources = sources_by_rank(whole.sources.clone(), &placement, &members);
+    let shared = Request { sources: Vec::new(), memory_bytes: need.bytes(1), ..whole.clone() };
+    let answers = hosts.iter().zip(sources).enumerate().map(|(rank, ((info, gone), sources))| {
+        let team = Some(Team { mesh_id, rank, members: members.clone(), placement: placement.clone() });
+        let request = Request { sources, team, ..shared.clone() };
+        async move { ask_host(saved, &info.peer, gone, &request).await }
+    });
+    // The first answer is the digest or a failure, and hanging up ends the others' work.
+    FuturesUnordered::from_iter(answers).next().await
+}
+
+async fn ask_host(saved: &SavedStep, peer: &Peer, gone: &CancellationToken, request: &Request) -> Answer {
+    match gone.run_until_cancelled(ask(&saved.leader.term.config.endpoint, &peer.address, request)).await {
+        Some(Ok(answer)) => answer.map_err(|refusal| format!("host {} could not: {refusal}", peer.id)),
+        Some(Err(_)) | None => Err(format!("host {} was lost meanwhile", peer.id)),
+    }
+}
+
+fn is_idle(session: &Session) -> bool {
+    session.generation.is_none() && session.info.threads > 0
 }
 
 /// The hosts to ask, the best first. One that helped compute the step is a poorer judge of it than one that did not.
@@ -90,9 +159,8 @@ fn candidates<'a>(
     let trusted = state.hosts.iter().filter(|(id, _)| !state.register.quarantine().holds(id));
     let mut sessions =
         Vec::from_iter(trusted.filter_map(|(_, host)| host.session.as_ref()).filter(|session| {
-            let is_idle = session.generation.is_none() && session.info.threads > 0;
-            let may_run = is_idle && session.info.python.refusal(&request.job).is_none();
-            session.info.memory_bytes >= request.memory_bytes && (may_run || !request.job.runs_code())
+            let may_run = is_idle(session) && session.info.python.refusal(&request.job).is_none();
+            may_run || !request.job.runs_code()
         }));
     sessions.sort_by_key(|Session { info, generation, .. }| {
         let is_in_backoff = state.hosts[&info.peer.id].backoff.active(tokio::time::Instant::now()).is_some();
@@ -103,5 +171,5 @@ fn candidates<'a>(
             generation.is_some(),
         )
     });
-    sessions.into_iter().take(HOSTS_ASKED_MAX)
+    sessions.into_iter()
 }

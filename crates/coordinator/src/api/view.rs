@@ -13,6 +13,7 @@ use utoipa::ToSchema;
 
 use crate::record::{DesiredState, JobRecord, Recovery, Submission};
 use crate::state::health::Stall;
+use crate::state::health::progress::Computing;
 use crate::state::jobs::suitability::{lack_of_racks, stable_holders};
 use crate::state::{Copies, JobEntry, State};
 
@@ -71,6 +72,8 @@ pub struct JobView {
     pub public_reason: Option<String>,
     /// What it waits for, if it is stalled because its step is overdue.
     pub stall: Option<Stall>,
+    /// The unsaved step that its hosts are at.
+    pub computing: Option<Computing>,
     /// Its newest saved step; 0 if none.
     pub saved_step: u64,
     /// Whether no later step or change of state can have been confirmed. If not, a client must not be shown
@@ -208,6 +211,7 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
         state,
         reason,
         public_reason,
+        computing: live.health.computing().filter(|it| it.step > record.saved_step()),
         stall: live.health.stall.clone().filter(|_| state == JobState::Stalled),
         saved_step: record.saved_step().max(live.proven_step),
         is_current,

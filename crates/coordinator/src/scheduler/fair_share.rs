@@ -61,8 +61,7 @@ impl Size {
     }
 
     fn fits(&self, memories: &[Memory]) -> bool {
-        memories.iter().filter(|&&(bytes, threads)| bytes >= self.need.memory.bytes(threads)).count()
-            >= self.min_hosts
+        with_room(memories, self.need.memory) >= self.min_hosts
     }
 
     /// A job may not shrink so far that its share no longer fits in a host's memory. The memory that counts
@@ -71,23 +70,17 @@ impl Size {
     fn of(job: &Arc<Job>, memories: &[Memory]) -> Self {
         let hosts_wanted = hosts_wanted(job);
         let most = hosts_wanted.min(memories.len()).max(job.min_hosts());
-        let of_threads = MemoryNeed { shared_bytes: 0, ..footprint(job, most).memory };
-        let mut memories = Vec::from_iter(
-            memories.iter().map(|&(bytes, threads)| bytes.saturating_sub(of_threads.bytes(threads))),
-        );
-        memories.sort_unstable_by(|one, other| other.cmp(one));
+        let large_enough = |hosts: usize| with_room(memories, footprint(job, hosts).memory);
         // Fewer hosts seldom need less, so most numbers of hosts need not be tried.
-        let needed_bytes = |hosts: usize| footprint(job, hosts).memory.shared_bytes;
         let mut widest = most.min(memories.len());
         while widest >= job.min_hosts() {
-            let needed_bytes = needed_bytes(widest);
-            match memories.partition_point(|&memory| memory >= needed_bytes) {
+            match large_enough(widest) {
                 large_enough if large_enough < widest => widest = large_enough,
                 _ => break,
             }
         }
         let sizes = Vec::from_iter(job.min_hosts()..=widest);
-        let fits = |&hosts: &usize| needed_bytes(hosts) <= memories[widest - 1];
+        let fits = |&hosts: &usize| large_enough(hosts) >= widest;
         let too_few =
             if sizes.first().is_some_and(fits) { 0 } else { sizes.partition_point(|hosts| !fits(hosts)) };
         let min_hosts = sizes.get(too_few).copied().unwrap_or(most);
@@ -95,6 +88,10 @@ impl Size {
             Need { memory: footprint(job, min_hosts).memory, disk_bytes: footprint(job, most).disk_bytes };
         Self { job: job.clone(), hosts_wanted, min_hosts, need, is_stale: false }
     }
+}
+
+fn with_room(memories: &[Memory], need: MemoryNeed) -> usize {
+    memories.iter().filter(|&&(bytes, threads)| bytes >= need.bytes(threads)).count()
 }
 
 /// Whether `job` could run if it had hosts with these `memories` to itself.

@@ -135,6 +135,12 @@ impl Term {
         }
     }
 
+    /// An id for a mesh, which differs for each `name` and in each term.
+    pub fn mesh_id(&self, name: std::fmt::Arguments) -> u128 {
+        let hash = blake3::hash(format!("{} {name}", self.id).as_bytes());
+        u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
     /// The state, to read. Events wait for as long as it is borrowed.
     pub fn state(&self) -> impl Deref<Target = State> {
         self.state.lock()

@@ -102,3 +102,34 @@ fn a_host_whose_python_does_not_start_is_stuck() {
     };
     assert_eq!([is_stuck(11, 0), is_stuck(12, 0), is_stuck(23, 1)], [false, true, false]);
 }
+
+#[test]
+fn steps_of_ten_minutes_are_not_stalled_by_long_tasks_and_do_not_hide_hangs_for_long() {
+    let id = "h3".parse().unwrap();
+    let waits_for = |work: &Work, usual_s| {
+        let (hosts, suspects) = (vec![(&id, work)], Vec::new());
+        let waiting = Waiting {
+            step: 1,
+            waited_s: 400.0,
+            usual_s,
+            hosts,
+            is_advancing: false,
+            suspects,
+            interruption: None,
+        };
+        waiting.stall().map(|stall| stall.waits_for)
+    };
+    assert_eq!(waits_for(&in_one_task(9, true), None), None);
+    assert_eq!(waits_for(&in_one_task(61, true), None), Some("computation"));
+    assert_eq!(stuck_ranks(&[(179, true), (0, true)], Some(600.0), 0), [0; 0]);
+    assert_eq!(stuck_ranks(&[(180, true), (0, true)], Some(600.0), 0), [0]);
+
+    let idle = |seconds| {
+        let mut work = in_one_task(0, true);
+        (0..seconds).for_each(|_| work.note(Instant::now(), Vitals { elapsed: SECOND, ..Vitals::default() }));
+        work
+    };
+    assert_eq!([59, 60].map(|it| waits_for(&idle(it), Some(600.0))), [None, Some("messages")]);
+    let patience = Patience { sees_processor_time: true, usual_s: Some(600.0), times_stuck: 0 };
+    assert_eq!([179, 180].map(|it| deadlock(&[idle(it)], &patience, SECOND).is_some()), [false, true]);
+}

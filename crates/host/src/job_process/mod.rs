@@ -21,7 +21,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
+use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::files::Disk;
+use trimtab_net::collectives::MeshListener;
 use trimtab_net::{Connection, Endpoint};
 use trimtab_protocol::recompute::{Answer, Request};
 use trimtab_protocol::{Fault, GenerationId, HostInfo, OUTBOX_MESSAGES, Order, Report};
@@ -159,6 +161,17 @@ impl JobProcess {
     /// Says whether the message was queued. A process that lets its queue fill is not listening.
     pub fn send(&self, message: ToJob) -> bool {
         self.ends.orders.try_send(message).is_ok()
+    }
+
+    /// Passes it the calls to `rank` of a mesh, until the result is dropped.
+    pub fn pass_calls(&self, listener: &MeshListener, mesh_id: u128, rank: usize) -> AbortOnDropHandle<()> {
+        let (mut registration, calls) = (listener.register(mesh_id, rank), self.ends.calls.clone());
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            loop {
+                let (from, connection) = registration.next().await;
+                let _ = calls.send(MeshCall { mesh_id, from, to: rank, connection }).await;
+            }
+        }))
     }
 
     /// Kills it without the moment in which it could exit, which a frozen process would only wait out.

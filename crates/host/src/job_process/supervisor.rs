@@ -17,7 +17,7 @@ use trimtab_job::Job;
 use trimtab_net::collectives::MeshListener;
 use trimtab_protocol::{Assignment, BEATS_PER_TIMEOUT, Fault, GenerationId, Order, Report};
 
-use super::{FromJob, JobProcess, MeshCall, Starter, ToJob};
+use super::{FromJob, JobProcess, Starter, ToJob};
 use crate::recompute::Lender;
 
 /// A generation's threads end after their current task, which takes far less than a heartbeat's timeout.
@@ -207,17 +207,9 @@ impl Supervisor {
             state: State::Idle { ticks: 0 },
             patience_ticks: START_TICKS,
         });
-        let (mut registration, calls) =
-            (self.mesh_listener.register(mesh_id, rank), resident.process.ends.calls.clone());
-        let passing_calls = tokio::spawn(async move {
-            loop {
-                let (from, connection) = registration.next().await;
-                let _ = calls.send(MeshCall { mesh_id, from, to: rank, connection }).await;
-            }
-        });
         resident.state = State::Working(Working {
             hosts: assignment.members.len(),
-            _passing_calls: AbortOnDropHandle::new(passing_calls),
+            _passing_calls: resident.process.pass_calls(&self.mesh_listener, mesh_id, rank),
             _writes: self.blob_store.expect_job_writes(generation.job.clone(), generation.number),
             generation,
         });

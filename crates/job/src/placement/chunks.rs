@@ -148,10 +148,4 @@ impl Chunks {
         let first = self.stage_starts[self.stage_starts.len() - 1];
         first..first + self.description.moe_layers() as u32
     }
-
-    /// The runs of chunks that are each spread evenly over the owners: each layer's experts, and then all the rest.
-    pub(crate) fn classes(&self) -> impl Iterator<Item = Range<u32>> {
-        let layers = (0..self.description.moe_layers()).map(|layer| self.of_bucket(Bucket::Experts(layer)));
-        layers.chain(std::iter::once(self.stage_starts[0]..self.count()))
-    }
 }

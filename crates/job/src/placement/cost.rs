@@ -1,38 +1,27 @@
-//! Choosing the expert-parallel groups by their estimated step time.
+//! Choosing the replica groups, their stages and their use of memory by the estimated step time.
 //!
-//! Hosts are listed by rack and machine, and cut into runs. Every number of groups is tried, with equal runs and with
-//! runs of whole machines. Keeping the load promise comes first, then fitting the memory, then speed.
+//! Hosts are listed by rack and machine, and cut into runs. Each number of groups is tried, with equal runs and with
+//! runs of whole machines, and with each number of stages. Keeping the load promise comes first, then fitting the memory,
+//! then speed.
 //!
-//! The constants describe ordinary virtual machines (`journal/placement.md`).
+//! The constants describe ordinary virtual machines (`journal/placement.md`, `journal/planning-pipelines.md`).
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use crate::{BatchLayout, Job, JobSpec};
-use trimtab_model::ModelDescription;
+use crate::{Job, JobSpec};
 
-use super::memory::MemoryModel;
+use super::candidates::{Evenness, group_counts, stage_counts};
+use super::group_shape::GroupShape;
+use super::links::{Links, Traffic, slowdown};
+use super::memory::{MemoryModel, PLANNED_SHARE, Share};
 use super::saving::finer_gradient_bytes;
-use super::schedule::{LOAD_MAX, microbatch_counts};
-use super::{HostShape, LoadModel, MachineSpeeds, Parallelism, StepWork};
-use trimtab_numerics::wire::RowFormat;
+use super::schedule::microbatch_counts;
+use super::step_time::Passage;
+use super::{HostShape, LoadModel, MachineSpeeds, MemoryPlan, Parallelism, Speeds, StepWork};
 
-/// The most expert work that a host is planned to have, over the mean. It leaves room for drops that were not foreseen.
-pub(super) const PLANNED_LOAD_MAX: f64 = 1.2;
-/// The same over many steps, for a job that insists on more hosts than it could use. Each gets so few expert chunks that
-/// chance needs more room.
-const CROWDED_LOAD_MAX: f64 = 1.1;
-
-/// The slowest pair of machines, which an exchange waits for, gets only this part of a link.
-const PAIR_LINK_SHARE: f64 = 0.15;
-/// A rack's uplink carries this part of what its machines' links could.
-const RACK_UPLINK_SHARE: f64 = 0.25;
 /// What a thread copies through a socket, to another machine or not.
 const SOCKET_BYTES_PER_S: f64 = 1e9;
-/// The processor time that a machine's network stack takes, for each byte sent and one received.
-const NETWORK_S_PER_BYTE: f64 = 7e-9;
-/// A message to another machine costs as much as this many bytes.
-const MESSAGE_BYTES: f64 = 50e3;
 /// A replica's weights and gradient together, on the wire.
 const WIRE_BYTES_PER_PARAMETER: f64 = 1.8;
 /// What the weights of a user's own model add to that, since their low bits change in every step.
@@ -45,183 +34,164 @@ const TOKEN_S_PER_LAYER: f64 = 3e-6;
 const UPDATE_S_PER_PARAMETER: f64 = 20e-9;
 /// What recomputing activations adds to the dense work.
 const RECOMPUTE_COST: f64 = 1.3;
+/// Arranging an expert for one use, and checking it afterwards.
+const ARRANGE_S_PER_PARAMETER: f64 = 1e-9;
+/// A lent expert's whole weights and its gradient, on the wire.
+const LENT_BYTES_PER_PARAMETER: f64 = 3.3;
+/// What the loss of a host is taken to cost a job of one group, as a part of its time. It costs one group's work.
+const LOSS_COST: f64 = 0.04;
+/// A pipeline runs at the pace of its slowest stage, and its cuts follow the hosts' speeds only so closely.
+const PIPELINE_COST: f64 = 1.08;
 
 pub(super) fn wire_bytes_per_parameter(spec: &JobSpec) -> f64 {
     let unrounded = if spec.model.code.is_some() { UNROUNDED_BYTES_PER_PARAMETER } else { 0.0 };
     WIRE_BYTES_PER_PARAMETER + finer_gradient_bytes(spec) + unrounded
 }
 
-struct Candidate {
-    parallelism: Parallelism,
-    /// Whether its groups' shares could break the load promise over many steps. That never holds for a single group.
-    is_uneven: bool,
-    /// How far the busiest host is above the load promise, and the fullest above its memory.
+/// A way to run a job, and what speaks against it.
+#[derive(Clone, Debug)]
+pub struct Candidate {
+    /// The way itself.
+    pub parallelism: Parallelism,
+    /// Whether it could break the load promise.
+    pub is_uneven: bool,
+    /// The most by which a host's memory could fall short.
+    pub excess_bytes: u64,
     overload: f64,
-    excess_bytes: u64,
-    step_s: f64,
 }
 
 struct CostModel<'a> {
-    job: &'a Job,
     hosts: &'a [HostShape],
-    model: ModelDescription,
-    layout: BatchLayout,
-    memory: MemoryModel,
+    memory: MemoryModel<'a>,
+    /// The greatest of [`Speeds::limited_token_shares`].
+    limited_share: f64,
 }
 
-pub(super) fn cheapest(job: &Job, hosts: &[HostShape]) -> Parallelism {
-    let (model, layout) = (job.description(), job.batch_layout());
-    let costs = CostModel { job, hosts, memory: MemoryModel::new(job, &model), model, layout };
+/// The hosts in groups, before those have stages.
+struct Grouping<'a> {
+    groups: Vec<Vec<u32>>,
+    /// By group.
+    kinds: Vec<GroupKind>,
+    /// For each kind of group, the least memory among its hosts with each number of threads.
+    memories: BTreeMap<GroupKind, BTreeMap<usize, u64>>,
+    links: Links<'a>,
+}
+
+/// Groups that agree in this have one estimate.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct GroupKind {
+    spans_machines: bool,
+    /// Of all its hosts together.
+    threads: usize,
+    microbatches: usize,
+    size: usize,
+}
+
+/// The best candidate with each number of stages, and the best of those first.
+pub(super) fn ranked(job: &Job, hosts: &[HostShape]) -> Vec<Candidate> {
+    let threads = Vec::from_iter(hosts.iter().map(|host| host.threads));
+    let limited_share = Speeds::new(&threads).limited_token_shares().fold(1.0, f64::max);
+    let costs = CostModel { hosts, memory: MemoryModel::new(job), limited_share };
+    let (MemoryModel { model, layout, .. }, asked) = (&costs.memory, job.spec.parallelism);
     let mut ranks: Vec<u32> = (0..hosts.len() as u32).collect();
     ranks.sort_by_key(|&rank| (hosts[rank as usize].rack, hosts[rank as usize].machine));
     let machines: Vec<&[u32]> =
         ranks.chunk_by(|&a, &b| hosts[a as usize].machine == hosts[b as usize].machine).collect();
-
-    let most = hosts.len().min(layout.microbatches);
-    let counts = match job.spec.parallelism.expert_parallel_size {
-        // Without spill, all of an expert's work stays with its owner.
-        _ if !job.spec.balance.spill => vec![1],
-        Some(size) => (1..=(hosts.len() / size).clamp(1, most)).collect(),
-        None => counts_worth_trying(most, hosts.len(), machines.len(), layout.microbatches),
-    };
-    let cuts = counts.into_iter().flat_map(|count| {
-        let equal = runs(&ranks, count).map(<[u32]>::to_vec).collect();
-        let by_machine = (count <= machines.len() && job.spec.parallelism.expert_parallel_size.is_none())
+    let groupings = group_counts(job, hosts.len(), machines.len()).into_iter().flat_map(|count| {
+        let equal: Vec<_> = runs(&ranks, count).map(<[u32]>::to_vec).collect();
+        let by_machine = (count <= machines.len() && asked.expert_parallel_size.is_none())
             .then(|| runs(&machines, count).map(<[_]>::concat).collect());
-        by_machine.into_iter().chain([equal])
+        by_machine.filter(|groups| *groups != equal).into_iter().chain([equal])
     });
-    // A size that the job asks for comes before speed, but not before the load promise or the memory.
-    let is_asked = job.spec.parallelism.expert_parallel_size.is_some();
-    let order = |it: &Candidate| {
-        let most_groups = Reverse(if is_asked { it.parallelism.groups.len() } else { 0 });
-        (it.is_uneven, it.overload.to_bits(), it.excess_bytes, most_groups, it.step_s.to_bits())
+    // What the job asks for comes before speed, but not before the load promise or the memory.
+    let order = |Candidate { parallelism: it, is_uneven, excess_bytes, overload }: &Candidate| {
+        let most_stages = Reverse(asked.pipeline_stages.map(|_| it.pipeline_stages));
+        let most_groups = Reverse(asked.expert_parallel_size.map(|_| it.groups.len()));
+        let cost = it.work.seconds(MachineSpeeds::ORDINARY) * (1.0 + LOSS_COST / it.groups.len() as f64);
+        (*is_uneven, *excess_bytes, most_stages, overload.to_bits(), most_groups, cost.to_bits())
     };
-    cuts.map(|groups| costs.of(groups)).min_by_key(order).expect("one group is always tried").parallelism
-}
-
-/// All small counts, and those that come close to dividing the hosts, the machines or the microbatches.
-fn counts_worth_trying(most: usize, hosts: usize, machines: usize, microbatches: usize) -> Vec<usize> {
-    const ALWAYS_TRIED: usize = 32;
-    let quotients =
-        (1..=ALWAYS_TRIED).flat_map(|size| [size, hosts / size, machines / size, microbatches / size]);
-    let mut counts: Vec<usize> = quotients.filter(|count| (1..=most).contains(count)).collect();
-    counts.sort_unstable();
-    counts.dedup();
-    counts
+    let mut best = BTreeMap::<usize, Candidate>::new();
+    for grouping in groupings.map(|groups| costs.grouping(groups)) {
+        let size = grouping.groups.iter().map(Vec::len).max().expect("a job has hosts");
+        for stages in stage_counts(job, model, size, layout.microbatches / grouping.groups.len()) {
+            let candidate = costs.of(&grouping, stages);
+            if best.get(&stages).is_none_or(|best| order(&candidate) < order(best)) {
+                best.insert(stages, candidate);
+            }
+        }
+    }
+    let mut ranked = Vec::from_iter(best.into_values());
+    ranked.sort_by_key(order);
+    ranked
 }
 
 fn runs<T>(items: &[T], count: usize) -> impl Iterator<Item = &[T]> {
     (0..count).map(move |run| &items[run * items.len() / count..(run + 1) * items.len() / count])
 }
 
-/// What one host sends in a step.
-#[derive(Clone, Copy, Default)]
-struct Traffic {
-    bytes: f64,
-    messages: f64,
-}
-
-/// What leaves one machine or one rack in a step.
-#[derive(Clone, Copy, Default)]
-struct Outflow {
-    token_bytes: f64,
-    weight_bytes: f64,
-}
-
-impl Outflow {
-    fn add(&mut self, token_bytes: f64, weight_bytes: f64) {
-        self.token_bytes += token_bytes;
-        self.weight_bytes += weight_bytes;
-    }
-
-    fn total(&self) -> f64 {
-        self.token_bytes + self.weight_bytes
-    }
-}
-
-/// How many times longer bytes take if they go to only so many other machines.
-fn slowdown(peers: usize) -> f64 {
-    1.0 / (PAIR_LINK_SHARE * peers.max(1) as f64).min(1.0)
-}
-
-impl CostModel<'_> {
-    fn of(&self, groups: Vec<Vec<u32>>) -> Candidate {
-        let Self { hosts, layout, .. } = self;
-        let sizes: Vec<usize> = groups.iter().map(Vec::len).collect();
+impl<'a> CostModel<'a> {
+    fn grouping(&self, groups: Vec<Vec<u32>>) -> Grouping<'a> {
+        let (MemoryModel { job, layout, .. }, host) = (&self.memory, |rank: &u32| self.hosts[*rank as usize]);
         let threads =
-            |ranks: &Vec<u32>| ranks.iter().map(|&rank| f64::from(hosts[rank as usize].threads.max(1))).sum();
-        let threads: Vec<f64> = groups.iter().map(threads).collect();
-        let loads = LoadModel::of(&self.job.spec);
-        let counts = microbatch_counts(layout, loads, &sizes, &threads);
-        let (mut memory, memory_bytes, excess_bytes) = self.memory.plan(hosts, &groups, &counts);
-        let asked = self.job.spec.parallelism;
-        let pipeline_stages =
-            asked.pipeline_stages.unwrap_or(1).min(sizes.iter().copied().max().unwrap_or(1));
-        if pipeline_stages > 1 && asked.microbatches_in_flight.is_none() {
-            memory.microbatches_in_flight = memory.microbatches_in_flight.max(2 * pipeline_stages);
+            |ranks: &[u32]| ranks.iter().map(|rank| host(rank).threads.max(1) as usize).sum::<usize>();
+        let sizes = Vec::from_iter(groups.iter().map(Vec::len));
+        let speeds = Vec::from_iter(groups.iter().map(|ranks| threads(ranks) as f64));
+        let counts = microbatch_counts(layout, LoadModel::of(&job.spec), &sizes, &speeds);
+        let kind = |(ranks, microbatches): (&Vec<u32>, usize)| GroupKind {
+            spans_machines: ranks.iter().any(|rank| host(rank).machine != host(&ranks[0]).machine),
+            threads: threads(ranks),
+            microbatches,
+            size: ranks.len(),
+        };
+        let kinds = Vec::from_iter(groups.iter().zip(counts).map(kind));
+        let mut memories = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (ranks, &kind) in groups.iter().zip(&kinds) {
+            let by_threads = memories.entry(kind).or_default();
+            for host in ranks.iter().map(host) {
+                let least = by_threads.entry(host.threads.max(1) as usize).or_insert(u64::MAX);
+                *least = host.memory_bytes.min(*least);
+            }
         }
+        Grouping { links: Links::new(self.hosts, &groups), groups, kinds, memories }
+    }
 
-        let (mut load, mut work, mut token_bytes, mut weight_bytes) = (0f64, StepWork::default(), 0.0, 0.0);
-        let [mut by_machine, mut by_rack] = [(); 2].map(|()| BTreeMap::<u32, Outflow>::new());
-        let (mut machine_threads, mut token_slowdown) = (BTreeMap::<u32, f64>::new(), 1f64);
-        let mut mean_load = 0f64;
-        let (machines, racks) = (self.census(0..hosts.len() as u32), self.machines_by_rack());
-        for ((ranks, &count), threads) in groups.iter().zip(&counts).zip(threads) {
-            // Where microbatches differ in size, a group may get one token chunk more than its share.
-            let extra = (layout.sequences_in(0) * layout.microbatches) as f64 / layout.sequences as f64 - 1.0;
-            let weight = if groups.len() > 1 { loads.with_drops(count as f64 + extra) } else { count as f64 };
-            load = load.max(weight * loads.per_microbatch(layout, ranks.len(), hosts.len()));
-            mean_load =
-                mean_load.max((count * hosts.len()) as f64 / (ranks.len() * layout.microbatches) as f64);
-            let (tokens, weights) =
-                (self.tokens(ranks.len(), count), self.weights(ranks.len(), groups.len()));
-            let (group_machines, group_racks) = self.census(ranks.iter().copied());
-            for host in ranks.iter().map(|&rank| hosts[rank as usize]) {
-                let crossing = |traffic: Traffic, near: usize, all: usize| {
-                    (traffic.bytes + traffic.messages * MESSAGE_BYTES) * (all - near) as f64
-                        / (all - 1).max(1) as f64
-                };
-                // Replicas on one machine add up their gradients, and share their weights, before they use its link.
-                let replicas_here =
-                    (machines.0[&host.machine] as f64 / group_machines[&host.machine] as f64).max(1.0);
-                let weights_away = crossing(weights, machines.0[&host.machine], hosts.len()) / replicas_here;
-                let tokens_away = crossing(tokens, group_machines[&host.machine], ranks.len());
-                by_machine.entry(host.machine).or_default().add(tokens_away, weights_away);
-                by_rack.entry(host.rack).or_default().add(
-                    crossing(tokens, group_racks[&host.rack], ranks.len()),
-                    crossing(weights, machines.1[&host.rack], hosts.len()) / replicas_here,
-                );
-                *machine_threads.entry(host.machine).or_default() += f64::from(host.threads.max(1));
-            }
-            if group_machines.len() > 1 {
-                token_slowdown = token_slowdown.max(slowdown(group_machines.len() - 1));
-            }
-            let mut of_group = self.compute(ranks.len(), count, threads, memory.recompute);
-            of_group.thread_other_s +=
-                (tokens.bytes + weights.bytes) * ranks.len() as f64 / SOCKET_BYTES_PER_S / threads;
-            if of_group.seconds(MachineSpeeds::ORDINARY) > work.seconds(MachineSpeeds::ORDINARY) {
-                work = of_group;
-            }
-            token_bytes += tokens.bytes * ranks.len() as f64 / hosts.len() as f64;
-            weight_bytes += weights.bytes * ranks.len() as f64 / hosts.len() as f64;
+    fn of(&self, grouping: &Grouping, pipeline_stages: usize) -> Candidate {
+        let (MemoryModel { job, model, layout, .. }, groups) = (&self.memory, grouping.groups.len());
+        let mut shapes = BTreeMap::new();
+        for &GroupKind { size, .. } in grouping.memories.keys() {
+            shapes
+                .entry(size)
+                .or_insert_with(|| GroupShape::new(model, layout, groups, size, pipeline_stages));
         }
-        let network_s = by_machine
-            .iter()
-            .map(|(machine, out)| out.total() * NETWORK_S_PER_BYTE / machine_threads[machine]);
-        work.thread_other_s += network_s.fold(0.0, f64::max);
-        let weight_slowdown =
-            slowdown(if groups.len() > 1 { groups.len() } else { hosts.len() }.min(machines.0.len()) - 1);
-        let links = by_machine.into_values().map(|out| (out, [token_slowdown, weight_slowdown]));
-        let uplinks = by_rack
-            .into_iter()
-            .map(|(rack, out)| (out, [1.0 / (racks[&rack] as f64 * RACK_UPLINK_SHARE).max(1.0); 2]));
-        for (out, [of_tokens, of_weights]) in links.chain(uplinks) {
-            work.link_token_bytes = work.link_token_bytes.max(out.token_bytes * of_tokens);
-            work.link_weight_bytes = work.link_weight_bytes.max(out.weight_bytes * of_weights);
-        }
-        let [token_bytes, weight_bytes] = [token_bytes, weight_bytes].map(|bytes| bytes as u64);
-        let is_crowded = hosts.len() > super::hosts_max(self.job);
-        let mean_load_max = if is_crowded { CROWDED_LOAD_MAX } else { PLANNED_LOAD_MAX };
+        let kinds = || grouping.memories.keys().map(|&kind| (kind, &shapes[&kind.size]));
+        let traffic = |(kind, shape)| (kind, [self.tokens(kind, shape), self.weights(shape, groups)]);
+        let traffic = BTreeMap::from_iter(kinds().map(traffic));
+        let layer_hosts = shapes.values().map(|shape| shape.layer_hosts).fold(0.0, f64::max);
+        let sent = Vec::from_iter(grouping.kinds.iter().map(|kind| traffic[kind]));
+        let on_links = grouping.links.work(&sent, (pipeline_stages > 1).then_some(layer_hosts));
+        let work = |plan: MemoryPlan| {
+            let of_group = |(kind, shape): (GroupKind, _)| {
+                let mut work = self.compute(kind, shape, plan);
+                let bytes: f64 = traffic[&kind].iter().map(|it| it.bytes).sum();
+                work.thread_other_s += bytes * kind.size as f64 / SOCKET_BYTES_PER_S / kind.threads as f64;
+                work.thread_other_s += on_links.thread_other_s;
+                let StepWork { link_token_bytes, link_weight_bytes, .. } = on_links;
+                StepWork { link_token_bytes, link_weight_bytes, ..work }
+            };
+            let slowest =
+                kinds().map(of_group).max_by_key(|it| it.seconds(MachineSpeeds::ORDINARY).to_bits());
+            slowest.expect("a job has hosts")
+        };
+        let (memory, memory_bytes, excess_bytes) = self.fit(grouping, &shapes, &work);
+
+        let [token_bytes, weight_bytes] = [0, 1].map(|of| {
+            let bytes: f64 =
+                grouping.kinds.iter().zip(&sent).map(|(it, sent)| sent[of].bytes * it.size as f64).sum();
+            (bytes / self.hosts.len() as f64) as u64
+        });
+        let loaded = kinds().map(|(kind, shape)| (shape, kind.microbatches));
+        let Evenness { breaks_promise, overload } = Evenness::of(job, self.hosts.len(), groups, loaded);
+        let (groups, work) = (grouping.groups.clone(), work(memory));
         Candidate {
             parallelism: Parallelism {
                 groups,
@@ -232,76 +202,133 @@ impl CostModel<'_> {
                 weight_bytes,
                 work,
             },
-            is_uneven: load > LOAD_MAX && mean_load > mean_load_max,
-            overload: (load - PLANNED_LOAD_MAX).max(0.0),
+            is_uneven: breaks_promise,
             excess_bytes,
-            step_s: work.seconds(MachineSpeeds::ORDINARY),
+            overload,
         }
     }
 
-    /// The arithmetic of a group of `size` hosts with `threads` in all, for `count` microbatches.
-    fn compute(&self, size: usize, count: usize, threads: f64, recompute: bool) -> StepWork {
-        let Self { model, layout, .. } = self;
-        let chunks = (count * layout.token_chunks()).div_ceil(layout.microbatches) as f64;
+    /// The fastest plan that fits every host, or else the leanest. Also returns the most that any host is expected
+    /// to use, and the most by which any could fall short.
+    fn fit(
+        &self,
+        Grouping { memories, .. }: &Grouping,
+        shapes: &BTreeMap<usize, GroupShape>,
+        work: &dyn Fn(MemoryPlan) -> StepWork,
+    ) -> (MemoryPlan, u64, u64) {
+        let mut shares = Vec::new();
+        for (&GroupKind { size, microbatches, spans_machines, .. }, by_threads) in memories {
+            shares.extend(by_threads.iter().map(|(&threads, &bytes)| {
+                let (hosts, shape) = (self.hosts.len(), &shapes[&size]);
+                let share = Share { hosts, shape, microbatches, threads, spans_machines };
+                (share, (bytes as f64 * PLANNED_SHARE) as u64)
+            }));
+        }
+        let widest = shares.iter().map(|&(share, _)| share).max_by_key(|it| it.shape.is_pipeline());
+        let widest = widest.expect("a job has hosts");
+        let outcome = |plan: MemoryPlan| {
+            shares.iter().fold((plan, 0, 0), |(_, fullest, short), &(share, has)| {
+                let [expected, most] = self.memory.expected_and_most_bytes(share, plan, self.limited_share);
+                (plan, expected.max(fullest), most.saturating_sub(has).max(short))
+            })
+        };
+        let mut plans = self.memory.plans(widest);
+        let leanest = outcome(*plans.last().expect("there is always a plan"));
+        if leanest.2 > 0 {
+            return leanest;
+        }
+        if widest.shape.is_pipeline() {
+            // Of two that are equally fast, the leaner comes first.
+            plans.reverse();
+            plans.sort_by_cached_key(|&plan| work(plan).seconds(MachineSpeeds::ORDINARY).to_bits());
+        }
+        plans.into_iter().map(outcome).find(|&(_, _, short)| short == 0).unwrap_or(leanest)
+    }
+
+    /// The arithmetic of one group.
+    fn compute(&self, kind: GroupKind, shape: &GroupShape, plan: MemoryPlan) -> StepWork {
+        let MemoryModel { model, layout, stage_parameters, row_bytes, .. } = &self.memory;
+        let (size, threads, count) = (kind.size as f64, kind.threads as f64, kind.microbatches as f64);
+        let chunks = (kind.microbatches * layout.token_chunks()).div_ceil(layout.microbatches) as f64;
         let chunk_tokens = (layout.chunk_sequences * layout.seq_len) as f64;
-        // One thread computes a whole token chunk.
-        let dense_macs = (chunks / threads).ceil() * chunk_tokens * model.dense_macs_per_token as f64;
+        // In each layer a token chunk has one host, and in the PyTorch engine one thread.
+        let chunk_threads = if self.memory.shares_chunks() { threads / size } else { 1.0 };
+        let takers = threads / chunk_threads / shape.depth();
+        let dense_cost = if plan.recompute { RECOMPUTE_COST } else { 1.0 };
+        let dense_macs = (chunks / takers).ceil() * takers * chunk_tokens * model.dense_macs_per_token as f64;
         let rows = chunks * chunk_tokens * (model.top_k * model.moe_layers()) as f64;
-        let macs = dense_macs * if recompute { RECOMPUTE_COST } else { 1.0 }
-            + rows * model.expert_macs_per_row as f64 / threads;
-        let replicas = model.expert_parameters() as f64 + (size as u64 * model.dense_parameters()) as f64;
-        let owned = (model.expert_parameters() + model.dense_parameters()) as f64 * size as f64
-            / self.hosts.len() as f64;
-        let other_s = replicas * REPLICA_S_PER_PARAMETER
+        let macs = dense_macs * dense_cost + rows * model.expert_macs_per_row as f64;
+
+        let experts = model.expert_parameters() as f64;
+        let owned = (experts + stage_parameters.iter().sum::<u64>() as f64) * size / self.hosts.len() as f64;
+        let lent = count * shape.experts_lent * model.expert.parameters as f64;
+        let arranged = if plan.keep_experts_loaded { 0.0 } else { 2.0 * count * experts };
+        let other_s = (experts + self.dense_replicas(shape) + lent) * REPLICA_S_PER_PARAMETER
+            + arranged * ARRANGE_S_PER_PARAMETER
             + owned * UPDATE_S_PER_PARAMETER
             + rows / model.top_k as f64 * TOKEN_S_PER_LAYER;
-        StepWork { thread_flop: 2.0 * macs, thread_other_s: other_s / threads, ..StepWork::default() }
+
+        let lone_chunks = (layout.chunks_in(0) as f64 / shape.layer_hosts).ceil();
+        let dense_threads = (lone_chunks * chunk_threads).min(threads / size);
+        let hand_off_bytes = shape.hand_offs * lone_chunks * chunk_tokens * self.hand_off_bytes_per_token();
+        let link_bytes = shape.lone_rows_sent * *row_bytes as f64 * slowdown(shape.layer_hosts - 1.0)
+            + hand_off_bytes * slowdown(lone_chunks.min(shape.layer_hosts));
+        let passage = Passage {
+            thread_flop: 2.0
+                * (shape.lone_macs[0] * dense_cost / dense_threads + shape.lone_macs[1] * size / threads),
+            link_bytes: if kind.spans_machines { link_bytes } else { 0.0 },
+            depth: shape.depth(),
+            microbatches: kind.microbatches,
+            in_flight: plan.microbatches_in_flight.min(kind.microbatches),
+        };
+        let pace = if shape.is_pipeline() { PIPELINE_COST } else { 1.0 };
+        StepWork {
+            thread_flop: 2.0 * macs * pace / threads,
+            thread_other_s: other_s / threads,
+            passage,
+            ..StepWork::default()
+        }
     }
 
-    /// A token goes once to each host that has any of its experts, and comes back once for each expert.
-    fn tokens(&self, size: usize, count: usize) -> Traffic {
-        let Self { model, layout, .. } = self;
-        let (size, others, top_k) = (size as f64, size as f64 - 1.0, model.top_k as f64);
-        let hosts_visited = others * (1.0 - (others / size).powi(model.top_k as i32));
-        let rows_per_token = 2.0 * (hosts_visited + top_k * others / size);
-        let tokens = (count * layout.tokens()) as f64 / layout.microbatches as f64 / size;
-        let token_holders = size.min(layout.chunks_in(0) as f64);
-        let visits = (count * model.moe_layers()) as f64;
+    /// A hidden state on its way up, and its gradient on the way down.
+    fn hand_off_bytes_per_token(&self) -> f64 {
+        (2 * size_of::<f32>() * self.memory.model.hidden) as f64
+    }
+
+    /// The dense weights that all of a group's hosts hold together.
+    fn dense_replicas(&self, shape: &GroupShape) -> f64 {
+        let held = shape.holdings.iter().flat_map(|holding| {
+            holding
+                .stages
+                .iter()
+                .map(|&stage| holding.width as f64 * self.memory.stage_parameters[stage] as f64)
+        });
+        held.sum()
+    }
+
+    fn tokens(&self, kind: GroupKind, shape: &GroupShape) -> Traffic {
+        let MemoryModel { model, layout, row_bytes, .. } = &self.memory;
+        let token_bytes =
+            shape.rows_sent * *row_bytes as f64 + shape.hand_offs * self.hand_off_bytes_per_token();
+        let lent_bytes = shape.experts_lent * model.expert.parameters as f64 * LENT_BYTES_PER_PARAMETER;
+        let microbatches = kind.microbatches as f64 / kind.size as f64;
         Traffic {
-            bytes: tokens
-                * model.moe_layers() as f64
-                * rows_per_token
-                * RowFormat::new(self.job.spec.exchange.precision, model.hidden).bytes() as f64,
-            messages: visits * 4.0 * others * token_holders / size,
+            bytes: microbatches
+                * (token_bytes * layout.tokens() as f64 / layout.microbatches as f64 + lent_bytes),
+            messages: microbatches * shape.messages,
         }
     }
 
-    fn weights(&self, size: usize, groups: usize) -> Traffic {
-        let share_away = |replicas: usize| 1.0 - 1.0 / replicas as f64;
-        let parameters = self.model.expert_parameters() as f64 / size as f64 * share_away(groups)
-            + self.model.dense_parameters() as f64 * share_away(self.hosts.len());
-        let peers = (groups as f64 - 1.0).min(2.0 * (groups as f64).sqrt());
+    fn weights(&self, shape: &GroupShape, groups: usize) -> Traffic {
+        let MemoryModel { job, model, .. } = &self.memory;
+        // The owner of an expert holds one of its replicas only if it is among that layer's hosts.
+        let (owners, hosts) = (groups as f64 * shape.depth(), self.hosts.len() as f64);
+        let parameters = model.expert_parameters() as f64 * (1.0 - 1.0 / owners)
+            + self.dense_replicas(shape) * (1.0 - 1.0 / hosts);
         Traffic {
-            bytes: parameters * wire_bytes_per_parameter(&self.job.spec),
-            messages: 2.0 * self.model.moe_layers() as f64 * peers,
+            bytes: parameters / shape.size as f64 * wire_bytes_per_parameter(&job.spec),
+            messages: 2.0 * model.moe_layers() as f64 * (owners - 1.0).min(2.0 * owners.sqrt()),
         }
-    }
-
-    /// How many of `ranks` are on each machine, and in each rack.
-    fn census(&self, ranks: impl Iterator<Item = u32>) -> (BTreeMap<u32, usize>, BTreeMap<u32, usize>) {
-        let (mut machines, mut racks) = (BTreeMap::new(), BTreeMap::new());
-        for host in ranks.map(|rank| self.hosts[rank as usize]) {
-            *machines.entry(host.machine).or_default() += 1;
-            *racks.entry(host.rack).or_default() += 1;
-        }
-        (machines, racks)
-    }
-
-    fn machines_by_rack(&self) -> BTreeMap<u32, usize> {
-        let rack_of: BTreeMap<u32, u32> = self.hosts.iter().map(|host| (host.machine, host.rack)).collect();
-        let mut machines = BTreeMap::new();
-        rack_of.into_values().for_each(|rack| *machines.entry(rack).or_default() += 1);
-        machines
     }
 }
 

@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use super::{Chunks, Pipeline, Placement, Speeds};
 
-const DENSE_HOLDERS_MIN: usize = 3;
+pub(super) const DENSE_HOLDERS_MIN: usize = 3;
 /// New cuts send all weights once more, so they must promise a group at least this part of its time.
 const RECUT_GAIN_MIN: f64 = 0.04;
 

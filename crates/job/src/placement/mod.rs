@@ -5,9 +5,13 @@
 //! only weights and gradients do. Within a group, each layer has its own hosts: all of them, or a stage of a pipeline.
 //! Apart from that, each checkpoint chunk has one *owner*, which keeps its optimizer state, updates it and saves it.
 
+mod candidates;
 mod chunks;
 mod cost;
+mod footprint;
+mod group_shape;
 mod holders;
+mod links;
 mod load;
 mod memory;
 mod owners;
@@ -22,9 +26,11 @@ use crate::{Job, JobSpec};
 use serde::{Deserialize, Serialize};
 
 pub use chunks::{Bucket, Chunks, Content};
+pub use cost::Candidate;
+pub use footprint::{Footprint, MemoryNeed, footprint, guaranteed_disk_bytes};
 pub use holders::{Coordinates, Holders, Span};
 pub use load::LoadModel;
-pub use memory::{Footprint, MemoryNeed, UNSETTLED_BYTES_MAX, footprint, guaranteed_disk_bytes};
+pub use memory::UNSETTLED_BYTES_MAX;
 pub use owners::OwnerHint;
 pub use pipeline::{Part, Pipeline};
 pub use resident::resident_bytes;
@@ -83,6 +89,8 @@ pub struct MemoryPlan {
     pub recompute: bool,
     /// Whether experts stay arranged for the kernels throughout a step, or are arranged for each use.
     pub keep_experts_loaded: bool,
+    /// The most token chunks that a host computes at one moment. Each needs its own scratch, and other threads help them.
+    pub chunks_at_once: usize,
 }
 
 impl MemoryPlan {
@@ -106,7 +114,12 @@ pub struct Placement {
 impl Parallelism {
     /// The cheapest way to run `job` on `hosts` that fits their memory and keeps their loads even.
     pub fn choose(job: &Job, hosts: &[HostShape]) -> Self {
-        cost::cheapest(job, hosts)
+        Self::candidates(job, hosts).swap_remove(0).parallelism
+    }
+
+    /// The best way with each number of stages that was tried. The first is the chosen one.
+    pub fn candidates(job: &Job, hosts: &[HostShape]) -> Vec<Candidate> {
+        cost::ranked(job, hosts)
     }
 }
 
@@ -114,7 +127,8 @@ impl Placement {
     /// `hint` says where each chunk has been until now. Chunks stay there as far as an even share allows.
     pub fn new(job: &Job, hosts: Vec<HostShape>, hint: impl Fn(u32) -> OwnerHint) -> Self {
         let parallelism = Parallelism::choose(job, &hosts);
-        let owners = owners::assign(&Chunks::of(job), &parallelism.groups.concat(), hint);
+        let owners =
+            owners::StateSizes::new(&job.spec, &job.description()).assign(&parallelism.groups.concat(), hint);
         Self { hosts, parallelism, owners }
     }
 
@@ -166,5 +180,5 @@ pub fn spills(spec: &JobSpec, hosts: usize) -> bool {
     let layout = spec.batch_layout();
     let is_steered = spec.balance.steers_unhindered()
         && layout.tokens() / layout.partitions * spec.model.top_k >= STEERED_SHARE_MIN * experts;
-    spec.balance.spill || !is_steered || busiest > cost::PLANNED_LOAD_MAX
+    spec.balance.spill || !is_steered || busiest > candidates::PLANNED_LOAD_MAX
 }

@@ -1,10 +1,16 @@
 //! Which host owns each checkpoint chunk.
 //!
 //! Invariants:
-//! - No host owns more than an even share, rounded up, of any layer's experts or of the other chunks.
-//! - A chunk leaves its owner only if that host is gone or is above that share.
+//! - No host owns more than an even share, rounded up, of any layer's experts, or of all experts.
+//! - No host owns more of the other chunks' bytes than an even share and the largest of them.
+//! - A chunk leaves its owner only if that host is gone or is above one of those shares.
 
-use crate::placement::Chunks;
+use std::collections::{BTreeMap, BTreeSet};
+
+use trimtab_balance::Controller;
+use trimtab_model::ModelDescription;
+
+use crate::JobSpec;
 
 /// Where a chunk has been until now.
 #[derive(Clone, Debug, Default)]
@@ -15,31 +21,153 @@ pub struct OwnerHint {
     pub on_disk: Vec<u32>,
 }
 
-/// Proposes a chunk's owner, given its hint and what each rank owns so far: of the chunk's class, and in all.
-type Chooser<'a> = &'a dyn Fn(&OwnerHint, &[usize], &[usize]) -> Option<u32>;
+/// The sizes of the chunks that are to be owned.
+pub(super) struct StateSizes {
+    layers: usize,
+    experts: usize,
+    pub expert_bytes: u64,
+    /// The dense chunks and the controllers, in the order of their numbers.
+    other_bytes: Vec<u64>,
+    others_total_bytes: u64,
+    pub largest_other_bytes: u64,
+}
 
-/// `ranks` lists all hosts, group after group. Chunks without a hint are dealt round them in that order, which
-/// gives every position within the groups an equal part of each layer.
-pub(super) fn assign(chunks: &Chunks, ranks: &[u32], hint: impl Fn(u32) -> OwnerHint) -> Vec<u32> {
-    let mut owners = Vec::with_capacity(chunks.count() as usize);
-    let mut owned_in_all = vec![0; ranks.len()];
-    for class in chunks.classes() {
-        let (share, hints) = (class.len().div_ceil(ranks.len()), Vec::from_iter(class.clone().map(&hint)));
-        let (mut owned, mut found) = (vec![0; ranks.len()], vec![None; class.len()]);
-        let mut place = |choose: Chooser| {
-            for (found, hint) in found.iter_mut().zip(&hints).filter(|(found, _)| found.is_none()) {
-                *found = choose(hint, &owned, &owned_in_all).filter(|&rank| owned[rank as usize] < share);
-                found.iter().for_each(|&rank| owned[rank as usize] += 1);
-                found.iter().for_each(|&rank| owned_in_all[rank as usize] += 1);
-            }
-        };
-        let emptiest = |ranks: &[u32], owned: &[usize], in_all: &[usize]| {
-            ranks.iter().copied().min_by_key(|&rank| (owned[rank as usize], in_all[rank as usize]))
-        };
-        place(&|hint, _, _| hint.last_owner);
-        place(&|hint, owned, in_all| emptiest(&hint.on_disk, owned, in_all));
-        place(&|_, owned, in_all| emptiest(ranks, owned, in_all));
-        owners.extend(found.into_iter().map(|rank| rank.expect("the emptiest host is below the share")));
+impl StateSizes {
+    pub fn new(spec: &JobSpec, model: &ModelDescription) -> Self {
+        let bytes = |values: usize| (values * size_of::<f32>()) as u64;
+        let dense = model.stages.iter().flat_map(|stage| &stage.chunks).map(|it| bytes(it.state_values));
+        let controller_bytes = Controller::saved_bytes_max(&spec.balance, model.experts);
+        let other_bytes =
+            Vec::from_iter(dense.chain(std::iter::repeat_n(controller_bytes, model.moe_layers())));
+        Self {
+            layers: model.moe_layers(),
+            experts: model.experts,
+            expert_bytes: bytes(model.expert.state_values),
+            others_total_bytes: other_bytes.iter().sum(),
+            largest_other_bytes: other_bytes.iter().copied().max().unwrap_or(0),
+            other_bytes,
+        }
     }
-    owners
+
+    /// The most experts that `count` of so many hosts own together.
+    pub fn most_experts(&self, hosts: usize, count: usize) -> u64 {
+        let all = self.layers * self.experts;
+        all.min(count * all.div_ceil(hosts)) as u64
+    }
+
+    /// The most state that `count` of so many hosts own together.
+    pub fn most_bytes(&self, hosts: usize, count: usize) -> u64 {
+        self.most_experts(hosts, count) * self.expert_bytes
+            + self.others_total_bytes.min(count as u64 * self.others_bytes_max(hosts))
+    }
+
+    /// The state of a host with the most experts and an even share of the rest.
+    pub fn usual_bytes(&self, hosts: usize) -> u64 {
+        self.most_experts(hosts, 1) * self.expert_bytes + self.others_total_bytes.div_ceil(hosts as u64)
+    }
+
+    fn others_bytes_max(&self, hosts: usize) -> u64 {
+        self.others_total_bytes / hosts as u64 + self.largest_other_bytes
+    }
+
+    /// `ranks` lists all hosts, group after group. Experts without a hint are dealt round them in that order, which
+    /// gives every position within the groups an equal part of each layer.
+    pub fn assign(&self, ranks: &[u32], hint: impl Fn(u32) -> OwnerHint) -> Vec<u32> {
+        let experts = self.layers * self.experts;
+        let hints = Vec::from_iter((0..(experts + self.other_bytes.len()) as u32).map(hint));
+        let mut owners = self.deal_experts(ranks, &hints[..experts]);
+        self.level_experts(ranks.len(), &hints, &mut owners);
+        owners.extend(self.deal_others(ranks, &hints[experts..]));
+        owners
+    }
+
+    /// Levels each layer by itself.
+    fn deal_experts(&self, ranks: &[u32], hints: &[OwnerHint]) -> Vec<u32> {
+        let share = self.experts.div_ceil(ranks.len());
+        let (mut owners, mut in_all) = (vec![None; hints.len()], vec![0usize; ranks.len()]);
+        for (owners, hints) in owners.chunks_mut(self.experts).zip(hints.chunks(self.experts)) {
+            let mut in_layer = vec![0; ranks.len()];
+            for (owner, hint) in owners.iter_mut().zip(hints) {
+                if let Some(rank) = hint.last_owner.filter(|&rank| in_layer[rank as usize] < share) {
+                    *owner = Some(rank);
+                    in_layer[rank as usize] += 1;
+                    in_all[rank as usize] += 1;
+                }
+            }
+        }
+        for (owners, hints) in owners.chunks_mut(self.experts).zip(hints.chunks(self.experts)) {
+            let mut in_layer = vec![0; ranks.len()];
+            owners.iter().flatten().for_each(|&rank| in_layer[rank as usize] += 1);
+            for needs_copy in [true, false] {
+                for (owner, hint) in owners.iter_mut().zip(hints).filter(|(owner, _)| owner.is_none()) {
+                    let candidates = if needs_copy { &hint.on_disk } else { ranks };
+                    let with_room = candidates.iter().filter(|&&rank| in_layer[rank as usize] < share);
+                    let fullness = |&&rank: &&u32| (in_layer[rank as usize], in_all[rank as usize]);
+                    if let Some(&rank) = with_room.min_by_key(fullness) {
+                        *owner = Some(rank);
+                        in_layer[rank as usize] += 1;
+                        in_all[rank as usize] += 1;
+                    }
+                }
+            }
+        }
+        owners.into_iter().map(|rank| rank.expect("the emptiest host is below the share")).collect()
+    }
+
+    /// Gives the surplus of each host to the emptiest. That has fewer in some layer, so each layer can stay level.
+    fn level_experts(&self, hosts: usize, hints: &[OwnerHint], owners: &mut [u32]) {
+        let (layer_share, share) = (self.experts.div_ceil(hosts), owners.len().div_ceil(hosts));
+        let (mut owned, mut in_layer) = (vec![Vec::new(); hosts], BTreeMap::<_, usize>::new());
+        for (chunk, &rank) in owners.iter().enumerate() {
+            owned[rank as usize].push(chunk);
+            *in_layer.entry((rank, chunk / self.experts)).or_default() += 1;
+        }
+        let mut takers = BTreeSet::from_iter(owned.iter().map(Vec::len).zip(0..).filter(|it| it.0 < share));
+        for (giver, mut chunks) in (0..).zip(owned) {
+            // Those that have to be read from a disk anyway go first.
+            chunks.sort_by_key(|&chunk| hints[chunk].last_owner != Some(giver));
+            while chunks.len() > share {
+                let (count, taker) = takers.pop_first().expect("some host is below the mean");
+                let has_room = |chunk: &usize| {
+                    in_layer.get(&(taker, chunk / self.experts)).is_none_or(|&count| count < layer_share)
+                };
+                let chunk = chunks.remove(chunks.iter().rposition(has_room).expect("the giver has more"));
+                *in_layer.entry((taker, chunk / self.experts)).or_default() += 1;
+                owners[chunk] = taker;
+                takers.insert((count + 1, taker));
+            }
+        }
+    }
+
+    fn deal_others(&self, ranks: &[u32], hints: &[OwnerHint]) -> Vec<u32> {
+        let mut left = Vec::from_iter(0..hints.len());
+        left.sort_by_key(|&index| std::cmp::Reverse(self.other_bytes[index]));
+        let (mut owners, mut bytes) = (vec![0; hints.len()], vec![0; ranks.len()]);
+        let mean = self.others_total_bytes / ranks.len() as u64;
+        for stays in [true, false] {
+            left.retain(|&index| {
+                let (hint, size) = (&hints[index], self.other_bytes[index]);
+                let owned = |rank: &u32| bytes[*rank as usize];
+                let rank = match stays {
+                    true => {
+                        hint.last_owner.filter(|it| owned(it) + size <= self.others_bytes_max(ranks.len()))
+                    }
+                    false => hint.on_disk.iter().copied().min_by_key(owned).filter(|it| owned(it) < mean),
+                };
+                let Some(rank) = rank else { return true };
+                owners[index] = rank;
+                bytes[rank as usize] += size;
+                false
+            });
+        }
+        // The last ranks were dealt the fewest experts.
+        let takers = ranks.iter().rev().enumerate().map(|(order, &rank)| (bytes[rank as usize], order, rank));
+        let mut takers = BTreeSet::from_iter(takers);
+        for index in left {
+            let (bytes, order, rank) = takers.pop_first().expect("a job has hosts");
+            owners[index] = rank;
+            takers.insert((bytes + self.other_bytes[index], order, rank));
+        }
+        owners
+    }
 }

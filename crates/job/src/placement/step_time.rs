@@ -14,6 +14,9 @@ const BUSY_LINK_SHARE: f64 = 0.25;
 /// The standard deviation of a machine's busy time from step to step, over its mean (`journal/idle-time.md`).
 const BUSY_TIME_DEVIATION: f64 = 0.1;
 
+/// In a pipeline, a microbatch also waits behind others while some host is idle, and so takes this much longer than alone.
+const QUEUEING: f64 = 1.4;
+
 /// How fast a job's machines are.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct MachineSpeeds {
@@ -40,6 +43,31 @@ pub struct StepWork {
     pub link_token_bytes: f64,
     /// Weights and gradients, likewise.
     pub link_weight_bytes: f64,
+    pub(super) passage: Passage,
+}
+
+/// One microbatch's way up and down through its group, if it meets no other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Passage {
+    /// What follows one another on that way.
+    pub thread_flop: f64,
+    pub link_bytes: f64,
+    /// How many sets of hosts it passes through.
+    pub depth: f64,
+    /// The group's, in a step and at once.
+    pub microbatches: usize,
+    pub in_flight: usize,
+}
+
+impl Passage {
+    /// How long a host with work for `busy_s` has none: while a pipeline fills and drains, and if too few are in flight.
+    fn idle_s(&self, busy_s: f64, speeds: MachineSpeeds) -> f64 {
+        let alone_s = self.thread_flop / speeds.thread_flop_per_s + self.link_bytes / speeds.link_bytes_per_s;
+        let turns = self.microbatches.max(1) as f64 / self.in_flight.max(1) as f64;
+        let queued_s = if self.depth > 1.0 { QUEUEING * alone_s } else { alone_s };
+        let first_s = f64::max(alone_s * (1.0 - 1.0 / self.depth.max(1.0)), alone_s - busy_s / turns);
+        first_s + (turns - 1.0) * (queued_s - busy_s / turns).max(0.0)
+    }
 }
 
 impl StepWork {
@@ -66,6 +94,7 @@ impl StepWork {
         // The greatest of n normal draws lies about this far above their mean.
         let late_s = compute_s * BUSY_TIME_DEVIATION * (2.0 * (machines.max(1) as f64).ln()).sqrt();
         // A host that waits for its tokens waits for the slowest machine at the same time.
-        compute_s.max(tokens_s) + late_s.max(EXPOSED_TOKEN_SHARE * compute_s.min(tokens_s)) + weights_s
+        let busy_s = compute_s.max(tokens_s) + late_s.max(EXPOSED_TOKEN_SHARE * compute_s.min(tokens_s));
+        busy_s + self.passage.idle_s(busy_s, speeds) + weights_s
     }
 }

@@ -48,7 +48,8 @@ impl Speeds {
     /// The speeds with which a generation starts.
     pub fn of_placement(placement: &Placement) -> Self {
         let mut new = Self::new(&Vec::from_iter(placement.hosts.iter().map(|host| host.threads)));
-        if placement.parallelism.work.has_busy_links() || placement.parallelism.memory.is_short_of_memory() {
+        let plan = &placement.parallelism;
+        if plan.work.has_busy_links() || plan.memory.is_short_of_memory() || plan.pipeline_stages > 1 {
             new.token_shares_max = new.limited_token_shares().collect();
         }
         new

@@ -217,8 +217,7 @@ impl Probe {
     /// The model's shape and costs. `model` holds the sizes that the probe found.
     pub fn description(&self, model: &ModelConfig) -> ModelDescription {
         let (dense, expert) = (values_in(&self.dense) as u64, self.expert_parameters());
-        let mut stages =
-            vec![Stage { chunks: Vec::new(), weights_bytes: 0, macs_per_token: 0 }; model.layers + 1];
+        let mut stages = vec![Stage::default(); model.layers + 1];
         let dense_macs_per_token = PRODUCTS_BOTH_WAYS * self.costs.dense_macs_per_token.max(1);
         stages[0] = Stage {
             chunks: self
@@ -230,8 +229,14 @@ impl Probe {
                 .collect(),
             weights_bytes: F32_BYTES * dense,
             macs_per_token: dense_macs_per_token,
+            activation_bytes_per_token: self.costs.activation_bytes_per_token
+                + F32_BYTES * (model.layers * model.top_k * self.kept_values_per_row()) as u64,
+            // Outside the experts, activation checkpointing is the model's own choice.
+            recomputed_activation_bytes_per_token: self.costs.activation_bytes_per_token,
+            // The logits, and their gradient.
+            scratch_bytes_per_token: 2 * F32_BYTES * self.vocab as u64,
+            scratch_bytes: 0,
         };
-        let activation_bytes_per_token = self.costs.activation_bytes_per_token;
         ModelDescription {
             hidden: model.hidden,
             experts: model.experts,
@@ -243,12 +248,7 @@ impl Probe {
             dense_macs_per_token,
             // An expert's forward pass is repeated before its backward pass.
             expert_macs_per_row: (PRODUCTS_BOTH_WAYS + 1) * expert as u64,
-            activation_bytes_per_token: activation_bytes_per_token
-                + F32_BYTES * (model.layers * model.top_k * self.kept_values_per_row()) as u64,
-            // Outside the experts, activation checkpointing is the model's own choice.
-            recomputed_activation_bytes_per_token: activation_bytes_per_token,
-            // The logits, and their gradient.
-            scratch_bytes_per_token: 2 * F32_BYTES * self.vocab as u64,
+            live_bytes_per_token: 0,
         }
     }
 }

@@ -8,7 +8,7 @@ use trimtab_checkpoint::saved::history::SEAL_BYTES;
 use trimtab_coordinator::{HostState, HostView, JobView, Leader, host_shapes};
 use trimtab_data::{DataError, DataRoots, Dataset, is_private, is_s3};
 use trimtab_job::placement::{
-    HostShape, MachineSpeeds, Parallelism, footprint, resident_bytes, stable_disk_bytes,
+    Candidate, HostShape, MachineSpeeds, Parallelism, footprint, resident_bytes, stable_disk_bytes,
 };
 use trimtab_job::{Job, JobSpec, Upload};
 use trimtab_model::torch::Code;
@@ -18,7 +18,7 @@ use super::data_roots::{check_bound, resolve};
 use super::error::ApiError;
 use super::save_cost::save_cost;
 use super::stable_room::check_stable_room;
-use crate::api::{Estimate, HostNeeds, ParallelPlan, Role, Submission, User};
+use crate::api::{Alternative, Estimate, HostNeeds, ParallelPlan, Role, Submission, User};
 
 /// A job that does not say how many hosts it wants gets the pool, up to this many.
 const DEFAULT_HOSTS_MAX: usize = 8;
@@ -238,7 +238,8 @@ pub fn estimate(job: &Job, sources: &[&str], hosts: &[HostShape], speeds: Machin
     };
     let wanted = needs(hosts_wanted);
     let parameters = footprint(job, 1).parameters;
-    let parallelism = Parallelism::choose(job, &hosts);
+    let mut candidates = Parallelism::candidates(job, &hosts);
+    let parallelism = candidates.remove(0).parallelism;
     let machines = BTreeSet::from_iter(hosts.iter().map(|host| host.machine)).len();
     let unsaved_seconds = parallelism.work.seconds_on(machines, speeds);
     let limit_bytes = hosts.iter().map(|host| host.memory_bytes).max().unwrap_or(0);
@@ -249,7 +250,20 @@ pub fn estimate(job: &Job, sources: &[&str], hosts: &[HostShape], speeds: Machin
         .records_bytes(wanted.hosts, sources, SEAL_BYTES)
         .saturating_mul(copies(wanted.hosts))
         .saturating_add(job.spec.forced_drops_disk_bytes(wanted.hosts));
+    candidates.sort_by_key(|it| it.parallelism.pipeline_stages.ilog2());
+    // The best from each doubling shows the trend.
+    candidates.dedup_by_key(|it| it.parallelism.pipeline_stages.ilog2());
+    let alternative = |Candidate { parallelism, is_uneven, excess_bytes, .. }| {
+        let memory_bytes = resident_bytes(job, wanted.hosts, parallelism.memory_bytes, limit_bytes);
+        Alternative {
+            step_seconds: parallelism.work.seconds_on(machines, speeds) / (1.0 - saving.share),
+            plan: plan(job, parallelism, memory_bytes),
+            fits_memory: excess_bytes == 0,
+            keeps_hosts_level: !is_uneven,
+        }
+    };
     Estimate {
+        alternatives: candidates.into_iter().map(alternative).collect(),
         parameters,
         wanted,
         fewest: needs(job.min_hosts()),
@@ -261,13 +275,14 @@ pub fn estimate(job: &Job, sources: &[&str], hosts: &[HostShape], speeds: Machin
 }
 
 fn plan(job: &Job, parallelism: Parallelism, memory_bytes: u64) -> ParallelPlan {
-    let Parallelism { groups, memory, token_bytes, weight_bytes, .. } = parallelism;
+    let Parallelism { groups, pipeline_stages, memory, token_bytes, weight_bytes, .. } = parallelism;
     let layout = job.batch_layout();
     ParallelPlan {
         microbatches: layout.microbatches,
         partitions: layout.partitions,
         expert_parallel_groups: groups.len(),
         expert_parallel_size: groups.iter().map(Vec::len).max().unwrap_or(0),
+        pipeline_stages,
         microbatches_in_flight: memory.microbatches_in_flight.min(layout.microbatches.div_ceil(groups.len())),
         recompute: memory.recompute,
         forced_spill: !job.spec.balance.spill
@@ -307,7 +322,9 @@ pub fn check_room(
     let memory_on = |host: &HostShape| needs.memory.bytes(host.threads as usize);
     let nearest = hosts.iter().min_by_key(|host| memory_on(host).saturating_sub(host.memory_bytes));
     let mut memory_remedy = "lower `parallelism.microbatch_tokens`".to_owned();
-    if let Some(threads @ 1..) = nearest.map(|host| needs.memory.threads_within(host.memory_bytes)) {
+    if let Some(threads @ 1..) =
+        nearest.map(|host| needs.memory.threads_within(host.threads as usize, host.memory_bytes))
+    {
         memory_remedy += &format!(", give the hosts --threads {threads}");
     }
     let begun = earlier.filter(|view| view.saved_step > 0);

@@ -37,6 +37,7 @@ impl From<&JobView> for JobStatus {
             reason: view.reason.as_deref().map(|reason| crate::printable(reason).into_owned()),
             saved_step: view.saved_step,
             digest: view.digest.clone(),
+            computing: view.computing,
             steps: job.spec.steps,
             priority: job.spec.priority.into(),
             hosts_wanted: trimtab_coordinator::hosts_wanted(job),

@@ -68,10 +68,7 @@ pub(super) fn summarize(records: &[StepRecord], forked_at: u64) -> Option<Recent
         tokens_per_second: median_speed(
             &records[records.partition_point(|record| record.step <= forked_at)..],
         ),
-        busiest_host: layers
-            .clone()
-            .map(|layer| busiest_host(of_layer(layer).map(|layer| &layer.host_load)))
-            .fold(1.0, f64::max),
+        busiest_host: busiest_host(layers.clone().flat_map(of_layer).map(|layer| &layer.host_load)),
         overridden_share: share(overridden, assignments),
         rerouted_share: share(rerouted, assignments),
         dropped,

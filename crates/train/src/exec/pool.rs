@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 
 use super::queue::Queue;
 use super::{Clocks, Task, Timer};
+use crate::ProgressMeter;
 
 /// The order in which ready tasks run. Within a variant, lower numbers come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,6 +57,8 @@ pub struct Compute {
     pub clocks: Clocks,
     /// How the threads run a task.
     pub run_task: TaskRunner,
+    /// Where the trainer counts what they have done of a step.
+    pub progress: ProgressMeter,
 }
 
 impl Default for Compute {
@@ -65,6 +68,7 @@ impl Default for Compute {
             shared_macs_min: SHARED_MACS_MIN,
             clocks: Clocks::STOPPED,
             run_task: Arc::new(|task| task()),
+            progress: ProgressMeter::default(),
         }
     }
 }
@@ -74,6 +78,7 @@ pub(crate) struct ComputePool {
     queue: Option<Arc<Queue>>,
     threads: usize,
     pub timer: Arc<Timer>,
+    pub progress: ProgressMeter,
 }
 
 /// The results of one call to [`ComputePool::map`].
@@ -84,11 +89,13 @@ struct Results<Output> {
 }
 
 impl ComputePool {
-    pub fn new(Compute { threads, shared_macs_min, clocks, run_task }: Compute) -> std::io::Result<Self> {
+    pub fn new(
+        Compute { threads, shared_macs_min, clocks, run_task, progress }: Compute,
+    ) -> std::io::Result<Self> {
         let timer = Arc::new(Timer::new(clocks));
         let shared_macs_min = if threads > 1 { shared_macs_min } else { usize::MAX };
         let queue = (threads > 0).then(|| Arc::new(Queue::new(shared_macs_min, timer.clone())));
-        let pool = Self { queue, threads: threads.max(1), timer };
+        let pool = Self { queue, threads: threads.max(1), timer, progress };
         for (number, queue) in (0..threads).zip(pool.queue.iter().cycle().cloned()) {
             let run_task = run_task.clone();
             std::thread::Builder::new().name(format!("compute-{number}")).spawn(move || {

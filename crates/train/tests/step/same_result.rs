@@ -93,7 +93,7 @@ async fn in_any_groups_across_restarts_on_other_hosts() {
             for (hosts, expected) in [8, 25, 13, 24].into_iter().zip(&oracle) {
                 let step = fixture.start(hosts, 0, saved.as_ref()).await.step().await.unwrap();
                 assert_eq!(&step.digest(), expected, "{overrides:?}, {choice:?}, on {hosts} hosts");
-                let busiest = step.record.busiest_host();
+                let busiest = step.record.busiest_host_in_a_layer();
                 assert!(
                     busiest <= 1.25 || !is_planned_for_drops,
                     "{busiest}: {overrides:?}, {choice:?}, {hosts} hosts"
@@ -150,7 +150,7 @@ async fn groups_take_turns_at_the_microbatches_that_drop_most() {
     let (mut cluster, mut loads) = (Fixture::new(&keys).start(4, 0, None).await, [0; 4]);
     for _ in 0..21 {
         let record = cluster.step().await.unwrap().record;
-        assert!(record.busiest_host() > 1.5);
+        assert!(record.busiest_host_in_a_layer() > 1.5);
         loads.iter_mut().zip(record.layers[0].host_load.values()).for_each(|(sum, load)| *sum += load);
     }
     assert!(loads.iter().all(|&load| 4 * load * 10 < 11 * loads.iter().sum::<u64>()), "{loads:?}");
@@ -162,7 +162,15 @@ async fn with_too_little_memory_to_keep_anything() {
     let hosts = HostShape::uniform(5, 1, 2).into_iter().map(|host| HostShape { memory_bytes: 0, ..host });
     let cluster = fixture.start_on(hosts.collect(), 2, None).await;
     let plan = cluster.trainers[0].context.placement.parallelism.memory;
-    assert_eq!(plan, MemoryPlan { microbatches_in_flight: 1, recompute: true, keep_experts_loaded: false });
+    assert_eq!(
+        plan,
+        MemoryPlan {
+            microbatches_in_flight: 1,
+            recompute: true,
+            keep_experts_loaded: false,
+            chunks_at_once: 1
+        }
+    );
     assert_eq!(cluster.finish().await, fixture.digests(1).await);
 }
 
@@ -211,7 +219,7 @@ async fn when_a_slow_host_is_given_less() {
     let first = cluster.step().await.unwrap();
     assert!(3 * chunks[2] < 2 * chunks[0], "{chunks:?}");
     let loads = &first.record.layers[0].host_load;
-    assert!(3 * loads["h2"] < 2 * loads["h0"] && first.record.busiest_host() <= 1.25, "{loads:?}");
+    assert!(3 * loads["h2"] < 2 * loads["h0"] && first.record.busiest_host_in_a_layer() <= 1.25, "{loads:?}");
     assert_eq!([vec![first.digest()], cluster.finish().await].concat(), oracle);
 }
 
@@ -225,7 +233,7 @@ async fn when_a_host_at_half_speed_sheds_tokens() {
     let chunks: Vec<usize> = cluster.rehearse(|_, _| ()).await.iter().map(|it| it.routes.len()).collect();
     assert!(3 * chunks[2] < 2 * chunks[0], "{chunks:?}");
     let first = cluster.step().await.unwrap();
-    assert!(first.record.busiest_host() <= 1.25, "{:?}", first.record.layers[0].host_load);
+    assert!(first.record.busiest_host_in_a_layer() <= 1.25, "{:?}", first.record.layers[0].host_load);
     assert_eq!([vec![first.digest()], cluster.finish().await].concat(), fixture.digests(1).await);
 }
 

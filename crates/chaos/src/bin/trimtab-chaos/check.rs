@@ -57,14 +57,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let clean_steps = args.clean.as_deref().map(read_lines).transpose()?;
     let compared = if clean_steps.is_some() { "equal" } else { "were not compared with" };
-    let violations = check(&history, &Expected { last_step, clean_steps, ..Expected::of(&spec) });
+    let expected = Expected { last_step, clean_steps, ..Expected::of(&spec) };
+    let violations = check(&history, &expected);
     violations.iter().for_each(|violation| println!("{violation}"));
     ensure!(violations.is_empty(), "promises were broken");
 
     let longest =
         history.iter().map(|observation| observation.seen.records()).max_by_key(|steps| steps.len());
     let steps: Vec<&Step> = longest.into_iter().flatten().collect();
-    let ratio = worst_window(&steps).map_or(f64::NAN, |busiest| busiest.ratio);
+    let ratio = worst_window(&steps, expected.may_be_pipelined).map_or(f64::NAN, |busiest| busiest.ratio);
     println!(
         "{} answers about {} steps keep every promise and {compared} a clean run; the busiest host had {ratio:.3}x the mean",
         history.len(),

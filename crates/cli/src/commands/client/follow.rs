@@ -9,7 +9,9 @@ use indicatif::{HumanCount, HumanDuration, ProgressBar, ProgressStyle};
 use trimtab_balance::{DROP_SHARE_WARNED, REROUTE_SHARE_WARNED};
 use trimtab_launcher::failure::{Failure, Outcome};
 use trimtab_pool::Client;
-use trimtab_pool::api::{FieldsPage, JobState, JobStatus, StepRecord, StepsPage, StepsQuery, by_id};
+use trimtab_pool::api::{
+    Computing, FieldsPage, JobState, JobStatus, StepRecord, StepsPage, StepsQuery, by_id,
+};
 
 use super::table::percent;
 use crate::output::Output;
@@ -20,6 +22,9 @@ pub const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(3600);
 const POLL_WAIT_MS: u32 = 2000;
 /// Without a terminal there is no bar, but a line this often.
 const LINE_INTERVAL: Duration = Duration::from_secs(5);
+/// A step that has taken this long shows its own progress, without a terminal in a line this often.
+const LONG_STEP: Duration = Duration::from_secs(5);
+const LONG_STEP_LINE_INTERVAL: Duration = Duration::from_secs(60);
 /// The speed is measured over this many steps.
 const TIMED_STEPS: usize = 16;
 
@@ -119,6 +124,7 @@ pub async fn until_done(
             progress.step(record);
         }
         progress.state(&page.job);
+        progress.within_step(page.job.computing);
         if is_overflowing && !progress.has_warned && !page.job.state.has_ended() {
             progress.warn(client, &job.id).await;
         }
@@ -164,6 +170,10 @@ pub fn unfinished(job: &JobStatus) -> Failure {
     ))
 }
 
+pub(super) fn describe_computing(Computing { step, share_done }: Computing) -> String {
+    format!("{:.0}% of step {step}", (100.0 * share_done).floor())
+}
+
 struct Progress {
     bar: ProgressBar,
     output: Output,
@@ -173,13 +183,15 @@ struct Progress {
     /// Steps up to this one were saved before the command began, so they say nothing of the speed now.
     step_at_start: u64,
     printed_at: Option<Instant>,
+    /// When the last step arrived, or else the command began.
+    stepped_at: Instant,
     hold_up: Option<String>,
     has_warned: bool,
 }
 
 impl Progress {
     fn new(job: &JobStatus, output: Output) -> Self {
-        let style = ProgressStyle::with_template("{bar:16} step {pos}/{len}  {wide_msg}");
+        let style = ProgressStyle::with_template("{bar:16} step {pos}/{len}  {prefix}{wide_msg}");
         let bar = ProgressBar::new(job.steps).with_style(style.expect("the template is valid"));
         let bar = bar.with_position(job.saved_step).with_message("starting");
         let (steps, step_at_start) = (job.steps, job.saved_step);
@@ -190,6 +202,7 @@ impl Progress {
             finished_at: VecDeque::new(),
             step_at_start,
             printed_at: None,
+            stepped_at: Instant::now(),
             hold_up: None,
             has_warned: false,
         }
@@ -199,6 +212,7 @@ impl Progress {
         if record.step <= self.step_at_start {
             return;
         }
+        self.stepped_at = Instant::now();
         self.finished_at.push_back(record.finished_at());
         if self.finished_at.len() > TIMED_STEPS {
             self.finished_at.pop_front();
@@ -223,6 +237,16 @@ impl Progress {
         }
         self.bar.set_position(record.step);
         self.bar.set_message(message);
+    }
+
+    fn within_step(&mut self, computing: Option<Computing>) {
+        let words = computing.filter(|_| self.stepped_at.elapsed() >= LONG_STEP).map(describe_computing);
+        self.bar.set_prefix(words.as_ref().map(|words| format!("({words})  ")).unwrap_or_default());
+        let is_due = self.printed_at.unwrap_or(self.stepped_at).elapsed() >= LONG_STEP_LINE_INTERVAL;
+        if let Some(words) = words.filter(|_| is_due && self.bar.is_hidden() && !self.output.json) {
+            self.printed_at = Some(Instant::now());
+            self.output.note(format_args!("{words} is computed"));
+        }
     }
 
     /// Passes on the pool's warnings while there is still time to act on them.

@@ -8,6 +8,7 @@ use trimtab_launcher::failure::Outcome;
 use trimtab_pool::ClientError;
 use trimtab_pool::api::{Copies, JobReport, JobStatus, Recent};
 
+use super::follow::describe_computing;
 use super::table::percent;
 use super::{Target, note_if_stopped};
 use crate::output::Output;
@@ -47,6 +48,7 @@ fn lines(Status { job, report }: &Status) -> Vec<(&'static str, String)> {
         ("state", format!("{}{reason}", job.state)),
         ("saved", format!("step {} of {}{digest}", job.saved_step, job.steps)),
     ];
+    lines.extend(job.computing.map(|it| ("now", describe_computing(it))));
     lines.extend(
         job.parent.iter().map(|parent| ("fork of", format!("{}, at step {}", parent.id, parent.step))),
     );

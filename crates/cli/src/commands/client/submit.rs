@@ -10,7 +10,7 @@ use trimtab_job::JobSpec;
 use trimtab_launcher::cluster::NamedPython;
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 use trimtab_model::torch::{Asked, Code, STOCK_CODE, TorchJob};
-use trimtab_pool::api::{Estimate, JobStatus, SpeedsQuery, Submission};
+use trimtab_pool::api::{Estimate, JobStatus, ParallelPlan, SpeedsQuery, Submission};
 
 use super::follow::until_done;
 use super::{ClientError, ID_PREFIX, Pool, note_if_stopped};
@@ -273,7 +273,6 @@ pub(super) async fn show_queued(
 
 pub fn describe_estimate(estimate: &Estimate) -> String {
     let Estimate { wanted, plan, .. } = estimate;
-    let recomputing = if plan.recompute { ", recomputing activations" } else { "" };
     let mut lines = vec![
         format!("{} parameters on {} hosts", HumanCount(estimate.parameters), wanted.hosts),
         format!("step     about {:.2} s", estimate.step_seconds),
@@ -289,15 +288,20 @@ pub fn describe_estimate(estimate: &Estimate) -> String {
             HumanBytes(plan.token_bytes),
             HumanBytes(plan.weight_bytes)
         ),
-        format!(
-            "plan     {} microbatches a step, in {} expert-parallel groups of up to {} hosts, with {} in flight in \
-             each{recomputing}",
-            plan.microbatches,
-            plan.expert_parallel_groups,
-            plan.expert_parallel_size,
-            plan.microbatches_in_flight,
-        ),
+        format!("plan     {} microbatches a step, in {}", plan.microbatches, describe_plan(plan)),
     ];
+    lines.extend(estimate.alternatives.iter().map(|other| {
+        let verdict = match (other.keeps_hosts_level, other.fits_memory) {
+            (false, _) => "the hosts' loads would not be level".to_owned(),
+            (_, false) => format!("{} a host leaves too little room", HumanBytes(other.plan.memory_bytes)),
+            _ => format!(
+                "about {:.2} s, and {} a host",
+                other.step_seconds,
+                HumanBytes(other.plan.memory_bytes)
+            ),
+        };
+        format!("  not    {}: {verdict}", describe_plan(&other.plan))
+    }));
     lines.extend(plan.forced_spill.then(|| {
         "hosts would spill although `balance.spill` is false, since their loads could otherwise not be kept level".to_owned()
     }));
@@ -309,4 +313,17 @@ pub fn describe_estimate(estimate: &Estimate) -> String {
         )
     }));
     lines.join("\n")
+}
+
+fn describe_plan(plan: &ParallelPlan) -> String {
+    let ParallelPlan { expert_parallel_groups: groups, expert_parallel_size: size, .. } = plan;
+    let stages = match plan.pipeline_stages {
+        0 | 1 => String::new(),
+        stages => format!(" and {stages} pipeline stages"),
+    };
+    format!(
+        "{groups} expert-parallel groups of up to {size} hosts{stages}, with {} in flight in each{}",
+        plan.microbatches_in_flight,
+        if plan.recompute { ", recomputing activations" } else { "" }
+    )
 }

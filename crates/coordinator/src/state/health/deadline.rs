@@ -24,8 +24,13 @@ const BLOCKED_MAX: Duration = Duration::from_secs(12);
 /// A task is a small part of a step, so one that outlasts whole steps will not end.
 const UNFINISHED_STEPS_MAX: f64 = 1.5;
 const UNFINISHED_MIN_S: f64 = 20.0;
+/// A step of many minutes has hundreds of tasks. So none gets more than this part of it, or this long if that is more.
+const UNFINISHED_LONG_STEPS_MAX: f64 = 0.25;
+const UNFINISHED_IN_LONG_STEPS_S: f64 = 180.0;
 /// Longer than every timeout that would name the host at fault.
 const IDLE_MAX: Duration = Duration::from_secs(60);
+/// However long a job's steps are, its hosts never all idle for this long.
+const IDLE_IN_LONG_STEPS_MAX: Duration = Duration::from_secs(180);
 /// Hosts do not measure their reads from other hosts, so one that loads may look idle for this long.
 const LOADING_MAX: Duration = Duration::from_secs(300);
 /// A job's own model is built, and then tested twice.
@@ -65,14 +70,20 @@ impl Waiting<'_> {
         let those = |test: fn(&Work) -> bool| {
             Vec::from_iter(self.hosts.iter().filter(|(_, work)| test(work)).map(|(id, _)| *id))
         };
-        let (loading, computing) =
-            (those(|work| !work.has_begun), those(|work| work.unfinished_for > TOGETHER));
+        let loading = those(|work| !work.has_begun);
+        let computing = match self.usual_s {
+            Some(_) => those(|work| work.unfinished_for > TOGETHER),
+            // A large model's tasks take seconds, and its first step minutes.
+            None => those(|work| work.unfinished_for.as_secs_f64() > ALLOWED_AT_FIRST_S / 2.0),
+        };
+        let is_advancing = self.is_advancing
+            || self.usual_s.is_none() && !those(|work| !work.unfinished_for.is_zero()).is_empty();
         let learned_s = self.usual_s.map_or(ALLOWED_AT_FIRST_S, |usual_s| USUAL_STEPS_ALLOWED * usual_s);
         let allowed_s = learned_s.max(ALLOWED_MIN_S);
         let suspects = Vec::from_iter(self.suspects.iter().map(|(id, _)| *id));
         // Among many hosts one always has a mild symptom, which does not make a step of unknown length late.
         let is_telling = self.usual_s.is_some()
-            || !self.is_advancing
+            || !is_advancing
             || self.suspects.iter().any(|(_, symptom)| symptom.is_severe);
         let suspect = self.suspects.first().filter(|_| is_telling);
         let (allowed_s, waits_for, hosts, cause) = if let Some((_, symptom)) = suspect {
@@ -88,9 +99,10 @@ impl Waiting<'_> {
             )
         } else if self.hosts.is_empty() {
             (allowed_s, "inventory", Vec::new(), " to list their files".into())
-        } else if !self.is_advancing {
+        } else if !is_advancing {
+            let are_all_idle = self.hosts.iter().all(|(_, work)| work.idle_for >= IDLE_MAX);
             (
-                allowed_s,
+                if are_all_idle { 0.0 } else { allowed_s },
                 "messages",
                 Vec::new(),
                 "' links or disks, or the metadata store, since none is computing".into(),
@@ -143,8 +155,8 @@ impl Patience {
 /// Why the generation will never save its step, if all its hosts have been idle for long. `call_max` is the time that one
 /// call of the job's own code may take.
 pub(super) fn deadlock(hosts: &[Work], patience: &Patience, call_max: Duration) -> Option<String> {
-    let mut limit =
-        IDLE_MAX.max(Duration::from_secs_f64(USUAL_STEPS_ALLOWED * patience.usual_s.unwrap_or(0.0)));
+    let learned = Duration::from_secs_f64(USUAL_STEPS_ALLOWED * patience.usual_s.unwrap_or(0.0));
+    let mut limit = learned.clamp(IDLE_MAX, IDLE_IN_LONG_STEPS_MAX);
     if hosts.iter().any(|work| !work.has_begun) {
         limit = limit.max(LOADING_MAX + CALLS_TO_LOAD * call_max);
     }
@@ -173,7 +185,13 @@ pub(super) fn stuck(hosts: &[Work], patience: &Patience) -> Vec<(usize, String)>
     }
     let computing = hosts.iter().filter(|work| work.unfinished_for > TOGETHER).count();
     let Some(usual_s) = patience.usual_s.filter(|_| 2 * computing <= hosts.len()) else { return Vec::new() };
-    let limit = Duration::from_secs_f64(UNFINISHED_MIN_S.max(UNFINISHED_STEPS_MAX * usual_s)) * doubling;
+    // A job's own code may spend most of a step in one call.
+    let most_s = match patience.sees_processor_time {
+        true => UNFINISHED_IN_LONG_STEPS_S.max(UNFINISHED_LONG_STEPS_MAX * usual_s),
+        false => f64::INFINITY,
+    };
+    let limit =
+        Duration::from_secs_f64((UNFINISHED_STEPS_MAX * usual_s).clamp(UNFINISHED_MIN_S, most_s)) * doubling;
     past(
         limit,
         |work| work.unfinished_for,

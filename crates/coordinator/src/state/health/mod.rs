@@ -31,6 +31,7 @@ pub(crate) mod links;
 pub(crate) mod loading;
 pub(crate) mod outside_holders;
 mod pace;
+pub(crate) mod progress;
 pub(crate) mod set_aside;
 pub(crate) mod spare_disks;
 pub(crate) mod symptoms;

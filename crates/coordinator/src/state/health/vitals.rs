@@ -140,6 +140,9 @@ pub(super) struct Work {
     pub python_blocked_for: Duration,
     /// For how long it has neither computed, nor used its disk, nor written to a host outside the job.
     pub idle_for: Duration,
+    /// Whether it computed during its latest measurement, and did not only pass messages.
+    pub uses_processor: bool,
+    pub progress: trimtab_job::StepProgress,
     pub disk_spells: BusySpells,
 }
 
@@ -151,7 +154,8 @@ impl Work {
             self.worked_at = now.checked_sub(elapsed);
         }
         let is_unfinished = compute.finished_calls == 0 && !compute.busy.is_zero();
-        let is_blocked = is_unfinished && processor < elapsed.mul_f64(BLOCKED_BELOW);
+        (self.uses_processor, self.progress) = (processor >= elapsed.mul_f64(BLOCKED_BELOW), vitals.progress);
+        let is_blocked = is_unfinished && !self.uses_processor;
         // The time for which the whole process was frozen is not the computation's.
         let ran_for = elapsed.saturating_sub(stopped);
         self.unfinished_for = if is_unfinished { self.unfinished_for + ran_for } else { Duration::ZERO };

@@ -18,6 +18,7 @@ use crate::state::health::case::Case;
 use crate::state::health::cost::{self, Harmless, Look, Suspect};
 use crate::state::health::deadline::{self, Patience, Stall, Waiting};
 use crate::state::health::pace::{Pace, StepTime};
+use crate::state::health::progress::{self, Computing};
 use crate::state::health::symptoms::{self, Part, Reading, SlowAlike};
 use crate::state::health::vitals::Work;
 use crate::state::health::{loading, outside_holders, spare_disks};
@@ -27,6 +28,8 @@ use crate::state::{HostEntry, JobEntry, Order, State, Task};
 /// Regrouping costs this much, and the time to move a host's state at this rate, or else one step.
 const REGROUP_MIN_S: f64 = 4.0;
 const STATE_BYTES_PER_S: f64 = 200e6;
+/// A host that draws, reads or writes its state at less than this rate holds up its job.
+const STATE_BYTES_PER_S_MIN: f64 = 25e6;
 /// Weights and AdamW's two moments.
 const STATE_BYTES_PER_PARAMETER: u64 = 12;
 /// After a trial that gained nothing, a job must be this much slower again before it next suspects those hosts.
@@ -103,6 +106,10 @@ impl JobHealth {
     /// Whether none of its hosts has computed or written for so long. A host that has stopped reporting does not become idle.
     pub fn has_been_idle_for(&self, time: Duration) -> bool {
         !self.work.is_empty() && self.work.iter().all(|work| work.has_begun && work.idle_for >= time)
+    }
+
+    pub fn computing(&self) -> Option<Computing> {
+        progress::computing(&self.work)
     }
 
     pub fn end_generation(&mut self) {
@@ -283,10 +290,11 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
         symptoms.insert(symptoms.partition_point(|it| it.part < symptom.part), symptom);
     }
     let health = &state.jobs[job].live.health;
+    let is_in_bubble = progress::is_filling_or_draining(&health.work);
     found.retain(|&rank, symptoms| {
         let id = &health.members[rank].0;
         let sends_repairs = state.hosts.get(id).is_some_and(|host| Some(now) < host.sends_repairs_until);
-        symptoms.retain(|symptom| !sends_repairs || symptom.part != Part::Link);
+        symptoms.retain(|symptom| !(sends_repairs || is_in_bubble) || symptom.part != Part::Link);
         !symptoms.is_empty() && !health.tolerates(now, id)
     });
     let mut holders = outside_holders::symptoms(state, job, &readings, now);
@@ -302,7 +310,8 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
         commits: std::mem::take(commits_since_look),
         usual: usual_s.map(|step_s| StepTime { step_s, hosts: members.len() }),
         hosts_without: members.len() - found.len().saturating_sub(spares),
-        stands_still: work.iter().all(|work| work.has_begun)
+        stands_still: !is_in_bubble
+            && work.iter().all(|work| work.has_begun)
             && 2 * work.iter().filter(|work| work.is_waiting(now)).count() >= work.len(),
         usual_disk_spell_s,
         have_disks_slowed: pace.have_disks_slowed(),
@@ -435,14 +444,21 @@ fn end_if_stuck(state: &mut State, job: &JobId) -> bool {
 fn stall(JobEntry { record, live }: &JobEntry, now: Instant) -> Option<Stall> {
     let JobHealth { members, work, suspects, waited_s, .. } = &live.health;
     let spec = &record.submission.job.spec;
-    let waiting = Waiting {
+    let usual_s = live.health.pace.usual_s(live.grant.len());
+    let waiting = |waited_s| Waiting {
         step: spec.save.next_after(record.saved_step(), spec.steps),
-        waited_s: *waited_s,
-        usual_s: live.health.pace.usual_s(live.grant.len()),
+        waited_s,
+        usual_s,
         hosts: members.iter().map(|(id, _)| id).zip(work).collect(),
         is_advancing: work.iter().any(|work| work.has_finished_anything(now)),
         suspects: suspects.iter().map(|(id, suspect)| (id, &suspect.symptoms[0])).collect(),
         interruption: live.interruption.as_ref().map(|interruption| interruption.cause.as_str()),
     };
-    waiting.stall()
+    let stall = waiting(*waited_s).stall()?;
+    if usual_s.is_some() {
+        return Some(stall);
+    }
+    // A job that has not been timed also gets the time that its state needs.
+    let state_bytes = state_bytes_per_host(&record.submission.job, live.grant.len());
+    waiting(waited_s - (state_bytes as f64 / STATE_BYTES_PER_S_MIN).floor()).stall()
 }

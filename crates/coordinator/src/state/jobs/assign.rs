@@ -157,7 +157,11 @@ fn owner_hints(
 }
 
 /// Each owner reads its own chunks, from its own disk where it can.
-fn sources_by_rank(sources: Vec<Source>, placement: &Placement, members: &[Peer]) -> Vec<Vec<Source>> {
+pub(crate) fn sources_by_rank(
+    sources: Vec<Source>,
+    placement: &Placement,
+    members: &[Peer],
+) -> Vec<Vec<Source>> {
     let mut by_rank: Vec<Vec<Source>> = members.iter().map(|_| Vec::new()).collect();
     for mut source in sources {
         let Some(&owner) = placement.owners.get(source.index as usize) else { continue };

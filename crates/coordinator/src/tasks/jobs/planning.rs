@@ -95,8 +95,7 @@ impl Plan {
         if let Some(instant) = saved_at.and_then(age).and_then(|age| Instant::now().checked_sub(age)) {
             term.handle(Event::ResumesFrom(job, instant));
         }
-        let name = blake3::hash(format!("{} {job} {number}", term.id).as_bytes());
-        let mesh_id = u128::from_le_bytes(*name.as_bytes().first_chunk().expect("a hash has 32 bytes"));
+        let mesh_id = term.mesh_id(format_args!("{job} {number}"));
         let id = GenerationId { job: job.clone(), number };
         let plan = match Self::choose_hosts(&term.state(), &restored, id, saved_at) {
             Ok(plan) => plan,

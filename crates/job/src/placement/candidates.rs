@@ -1,0 +1,97 @@
+//! The numbers of groups and of stages that are worth trying, and whether they keep the load promise. Pure.
+
+use trimtab_model::ModelDescription;
+
+use super::LoadModel;
+use super::group_shape::GroupShape;
+use super::schedule::LOAD_MAX;
+use crate::Job;
+
+/// The most expert work that a host is planned to have, over the mean. It leaves room for drops that were not foreseen.
+pub(super) const PLANNED_LOAD_MAX: f64 = 1.2;
+/// The same over many steps, for a job that insists on more hosts than it could use. Each gets so few expert chunks that
+/// chance needs more room.
+const CROWDED_LOAD_MAX: f64 = 1.1;
+/// A smaller model gets a pipeline only if it asks for one. A whole replica of it costs a host little.
+const PIPELINE_PARAMETERS_MIN: u64 = 1 << 26;
+
+pub(super) fn groups_max(job: &Job, hosts: usize) -> usize {
+    // Without spill, an expert has only one replica.
+    let most = if job.spec.balance.spill { hosts.min(job.batch_layout().microbatches) } else { 1 };
+    job.spec.parallelism.expert_parallel_size.map_or(most, |size| (hosts / size).clamp(1, most))
+}
+
+/// All small counts, and those that come close to dividing the hosts, the machines or the microbatches.
+pub(super) fn group_counts(job: &Job, hosts: usize, machines: usize) -> Vec<usize> {
+    const ALWAYS_TRIED: usize = 32;
+    let (most, microbatches) = (groups_max(job, hosts), job.batch_layout().microbatches);
+    if job.spec.parallelism.expert_parallel_size.is_some() {
+        return (1..=most).collect();
+    }
+    let quotients =
+        (1..=ALWAYS_TRIED).flat_map(|size| [size, hosts / size, machines / size, microbatches / size]);
+    ascending(quotients.filter(|count| (1..=most).contains(count)))
+}
+
+/// For groups of up to `size` hosts with so many `microbatches` each: one stage, and stages of 1, 2, 4 hosts and so on.
+pub(super) fn stage_counts(
+    job: &Job,
+    model: &ModelDescription,
+    size: usize,
+    microbatches: usize,
+) -> Vec<usize> {
+    let halves = |most: usize| (0..=most.ilog2()).map(move |power| most >> power);
+    let is_small = || model.expert_parameters() + model.dense_parameters() < PIPELINE_PARAMETERS_MIN;
+    let mut counts = match job.spec.parallelism.pipeline_stages.map(|asked| asked.min(size)) {
+        _ if job.spec.torch.is_some() => vec![1],
+        Some(asked) => ascending(halves(asked).chain(asked.saturating_sub(3).max(1)..asked)),
+        None if model.expert_parameters() < PIPELINE_PARAMETERS_MIN && is_small() => vec![1],
+        // With fewer microbatches than it is deep, most of a pipeline would always be idle.
+        None => {
+            ascending(halves(size).filter(|&stages| stages.min(model.stages.len()) <= microbatches.max(1)))
+        }
+    };
+    // Only spill levels the hosts within a stage.
+    counts.retain(|&stages| job.spec.balance.spill || stages == 1 || stages == size);
+    counts
+}
+
+fn ascending(counts: impl Iterator<Item = usize>) -> Vec<usize> {
+    Vec::from_iter(std::collections::BTreeSet::from_iter(counts))
+}
+
+/// How level a plan keeps the hosts' expert work.
+#[derive(Clone, Copy)]
+pub(super) struct Evenness {
+    /// Whether it could break the load promise over many steps. That never holds for one group of one stage.
+    pub breaks_promise: bool,
+    /// How far the busiest host may be above its planned load in a single step.
+    pub overload: f64,
+}
+
+impl Evenness {
+    /// `loaded` has each kind of group among the plan's `groups`, with its microbatches.
+    pub fn of<'a>(
+        job: &Job,
+        hosts: usize,
+        groups: usize,
+        loaded: impl Iterator<Item = (&'a GroupShape, usize)>,
+    ) -> Self {
+        let (layout, loads) = (job.batch_layout(), LoadModel::of(&job.spec));
+        // Where microbatches differ in size, a group may get one token chunk more than its share.
+        let extra = (layout.sequences_in(0) * layout.microbatches) as f64 / layout.sequences as f64 - 1.0;
+        let (mut load, mut mean_load) = (0f64, 0f64);
+        for (shape, count) in loaded {
+            let loads = loads.in_pipelines(shape.holdings.len(), shape.stage_load);
+            let weight = if groups > 1 { loads.with_drops(count as f64 + extra) } else { count as f64 };
+            load = load.max(weight * loads.per_microbatch(&layout, shape.size, hosts));
+            let share = (count * hosts) as f64 / (shape.size * layout.microbatches) as f64;
+            mean_load = mean_load.max(share * shape.lasting_load);
+        }
+        let mean_load_max = if hosts > super::hosts_max(job) { CROWDED_LOAD_MAX } else { PLANNED_LOAD_MAX };
+        Self {
+            breaks_promise: load > LOAD_MAX && mean_load > mean_load_max,
+            overload: (load - PLANNED_LOAD_MAX).max(0.0),
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! What a job needs at least of a host's memory and disk. Admission and the scheduler go by this.
+
+use serde::{Deserialize, Serialize};
+
+use super::SavePlan;
+use super::candidates::{self, Evenness};
+use super::group_shape::GroupShape;
+use super::memory::{MemoryModel, Share};
+use super::owners::StateSizes;
+use crate::{Job, JobSpec};
+
+/// The saved steps that stay on the disks beside those of `save.keep_every`, while the next is written.
+const SAVED_STEPS_HELD: u64 = 2;
+/// More groups need more memory. They are tried only because a few large experts may not divide evenly in one.
+const GROUP_COUNTS: [usize; 6] = [1, 2, 3, 4, 6, 8];
+/// The leanest plan is chosen for hosts of so many threads.
+const USUAL_THREADS: usize = 8;
+
+/// A job's size. Memory and disk are for the fullest of equal hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Footprint {
+    /// Trained weights in the whole model.
+    pub parameters: u64,
+    /// The least memory with which a host can take part. With more it may run faster.
+    pub memory: MemoryNeed,
+    /// The free space that a host needs for its files, the copies that it keeps for others, the steps kept for export and
+    /// the history. It leaves a quarter over on the usual host, and is enough for the fullest.
+    pub disk_bytes: u64,
+    /// The most that its state and the drops that its capacity forces are expected to take on the fullest host.
+    pub disk_used_bytes: u64,
+    /// The most that the job's files take on one disk after the loss of any one host.
+    pub disk_after_loss_bytes: u64,
+}
+
+/// Memory that grows with a host's threads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoryNeed {
+    /// With 1, 2, 4 threads and so on.
+    bytes: [u64; 8],
+}
+
+impl MemoryNeed {
+    /// `bytes` gives the need of a host with so many threads.
+    pub fn new(bytes: impl Fn(usize) -> u64) -> Self {
+        Self { bytes: std::array::from_fn(|power| bytes(1 << power)) }
+    }
+
+    /// On a host with so many threads.
+    pub fn bytes(self, threads: usize) -> u64 {
+        let power = (threads.max(1).ilog2() as usize).min(self.bytes.len() - 2);
+        let each = self.bytes[power + 1].saturating_sub(self.bytes[power]) >> power;
+        self.bytes[power].saturating_add(each.saturating_mul(threads.saturating_sub(1 << power) as u64))
+    }
+
+    /// The most threads, up to `threads`, for which `memory_bytes` are enough.
+    pub fn threads_within(self, threads: usize, memory_bytes: u64) -> usize {
+        (1..=threads).take_while(|&threads| self.bytes(threads) <= memory_bytes).count()
+    }
+}
+
+/// Estimates the size of `job` on `hosts` hosts.
+pub fn footprint(job: &Job, hosts: usize) -> Footprint {
+    let (spec, memory, hosts) = (&job.spec, MemoryModel::new(job), hosts.max(1));
+    let MemoryModel { model, state, .. } = &memory;
+    let plan = SavePlan::new(job, hosts);
+    let state_disk_bytes = match plan.has_log() {
+        true => logged_disk_bytes(spec, state, plan, hosts),
+        false => state_disk_bytes(spec, state, hosts),
+    };
+    let [usual, fullest, disk_after_loss_bytes] =
+        state_disk_bytes.map(|bytes| bytes.saturating_add(spec.history_disk_bytes(hosts)));
+    Footprint {
+        parameters: model.dense_parameters() + model.expert_parameters() - spec.unexported_values(),
+        memory: least_memory(&memory, hosts),
+        disk_used_bytes: state_disk_bytes[1]
+            .saturating_add(spec.forced_drops_disk_bytes(hosts) / hosts as u64),
+        disk_bytes: usual.saturating_add(usual / 3).max(fullest),
+        disk_after_loss_bytes,
+    }
+}
+
+/// The memory of the leanest plan among those that keep the load promise.
+fn least_memory(memory: &MemoryModel, hosts: usize) -> MemoryNeed {
+    let MemoryModel { job, model, layout, .. } = memory;
+    let microbatches = |size: usize| (layout.microbatches * size).div_ceil(hosts);
+    let bytes = |shape: &GroupShape, threads| {
+        let microbatches = microbatches(shape.size);
+        memory.least_bytes(Share { hosts, shape, microbatches, threads, spans_machines: true })
+    };
+    let counts = GROUP_COUNTS.into_iter().filter(|&count| count <= candidates::groups_max(job, hosts));
+    let plans = counts.flat_map(|groups| {
+        let sizes = [hosts / groups, hosts.div_ceil(groups)];
+        let stages = candidates::stage_counts(job, model, sizes[1], layout.microbatches / groups);
+        let stages = stages.into_iter().filter(move |&stages| stages > 1 || groups == 1);
+        stages.filter_map(move |stages| {
+            let shapes = sizes.map(|size| GroupShape::new(model, layout, groups, size, stages));
+            let loaded = shapes.iter().map(|shape| (shape, microbatches(shape.size)));
+            (!Evenness::of(job, hosts, groups, loaded).breaks_promise).then_some(shapes)
+        })
+    });
+    let fullest = |[one, other]: &[GroupShape; 2], threads| bytes(one, threads).max(bytes(other, threads));
+    let leanest = plans.min_by_key(|shapes| fullest(shapes, USUAL_THREADS));
+    let leanest = leanest.expect("one group of one stage is always level");
+    MemoryNeed::new(|threads| fullest(&leanest, threads))
+}
+
+/// What `job` may hold of a disk even in its reserve, while it runs on `hosts` hosts.
+///
+/// That is only state, since the estimate of the history grows past any disk as a job loses hosts. So does that of the kept
+/// steps. If the job lacks more than one of the hosts that it asks for, those therefore count only as they were admitted.
+pub fn guaranteed_disk_bytes(job: &Job, hosts: usize) -> u64 {
+    let history_bytes = job.spec.history_disk_bytes(hosts);
+    let state_bytes = footprint(job, hosts).disk_after_loss_bytes - history_bytes;
+    let wanted =
+        job.spec.hosts.filter(|_| job.spec.save.keep_every > 0).map(|it| it.min(super::hosts_max(job)));
+    let Some(wanted) = wanted.filter(|&wanted| wanted > hosts + 1) else { return state_bytes };
+    let mut unkept = job.clone();
+    unkept.spec.save.keep_every = 0;
+    let kept_bytes = footprint(job, wanted).disk_bytes.saturating_sub(footprint(&unkept, wanted).disk_bytes);
+    let unkept_bytes = footprint(&unkept, hosts).disk_after_loss_bytes - history_bytes;
+    state_bytes.min(unkept_bytes.saturating_add(kept_bytes))
+}
+
+/// Like [`state_disk_bytes`], for a job that keeps a gradient log.
+fn logged_disk_bytes(spec: &JobSpec, state: &StateSizes, plan: SavePlan, hosts: usize) -> [u64; 3] {
+    let (copies, kept_steps) =
+        (spec.save.copies.min(hosts), spec.steps.checked_div(spec.save.keep_every).unwrap_or(0));
+    let copy_bytes = plan.held_bytes() as f64 + kept_steps as f64 * plan.state_bytes as f64;
+    // What a host holds for those that are left over, or that were lost, is spread over its copysets.
+    let copies_held = |extra: usize| (copies as f64 + extra as f64 / plan.copysets as f64).min(hosts as f64);
+    // After a loss the survivors own more. Their logs move to new partners, and the old files wait for the repairer.
+    let after_loss = copies_held(2 * copies) * hosts as f64 / (hosts - 1).max(1) as f64;
+    // Experts are whole, which matters where each host has only a few.
+    let unevenness =
+        |hosts: usize| state.usual_bytes(hosts) as f64 * hosts as f64 / state.usual_bytes(1) as f64;
+    let fullest = copies_held(hosts % copies) * unevenness(hosts);
+    // A job stores a step whole only as it ends or pauses, and may then use a disk's reserve.
+    let usual = copies_held(0) * (1.0 - plan.state_bytes as f64 / copy_bytes);
+    [usual, fullest, after_loss * unevenness((hosts - 1).max(1))].map(|copies| (copies * copy_bytes) as u64)
+}
+
+/// What shards take on the usual disk, on the fullest, and on the fullest after the loss of a host. The hosts are taken
+/// to be spread evenly over their failure domains.
+fn state_disk_bytes(spec: &JobSpec, state: &StateSizes, hosts: usize) -> [u64; 3] {
+    let (save, survivors) = (&spec.save, (hosts - 1).max(spec.min_hosts()).min(hosts));
+    // Hosts keep each other's shards in copysets, and those that are left over join one of them.
+    let shares = |hosts: usize| save.copies + hosts % save.copies;
+    // Repair gives one host all that a lost one held, so that copysets stay few.
+    let [held, repaired, next] = [(hosts, 0), (hosts, save.copies), (survivors, 0)]
+        .map(|(hosts, taken_over)| state.most_bytes(hosts, shares(hosts) + taken_over));
+    let saved_steps = SAVED_STEPS_HELD + spec.steps.checked_div(save.keep_every).unwrap_or(0);
+    let [usual, fullest, held] = [
+        save.copies.min(hosts) as u64 * state.usual_bytes(hosts),
+        (shares(hosts) as u64 * state.usual_bytes(hosts)).min(state.usual_bytes(1)),
+        held,
+    ]
+    .map(|bytes| bytes.saturating_mul(saved_steps.saturating_add(1)));
+    // The survivors may write all that they would hold anyway before the repairer's next pass. Beside that lie either the
+    // lost generation's files with its unfinished step, or the steps that were repaired once those had been removed.
+    let written_since = (SAVED_STEPS_HELD + 1) * next;
+    let earlier = held.max(fullest).max(repaired.max(next).saturating_mul(saved_steps));
+    [usual, fullest, earlier.saturating_add(written_since)]
+}

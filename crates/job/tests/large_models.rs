@@ -1,0 +1,95 @@
+//! Plans for the shapes of published models, on machines of 8 cores and 32 GB.
+
+use trimtab_job::placement::*;
+use trimtab_job::{Job, JobSpec};
+
+const MEMORY_BYTES: u64 = 25 << 30;
+const ERNIE_21B: &str = "layers = 28, dense_layers = 1, dense_width = 12288, hidden = 2560, heads = 20, kv_heads = 4, \
+    experts = 64, shared_experts = 2, top_k = 6, expert_width = 1536, vocab = 103424, tie_embeddings = true, seq_len = 4096";
+const QWEN3_30B: &str = "layers = 48, hidden = 2048, heads = 32, kv_heads = 4, head_dim = 128, experts = 128, top_k = 8, \
+    expert_width = 768, vocab = 151936, seq_len = 4096";
+const MIXTRAL: &str = "layers = 32, hidden = 4096, heads = 32, kv_heads = 8, experts = 8, top_k = 2, expert_width = 14336, \
+    vocab = 32000, seq_len = 4096";
+const LONG_OLMOE: &str = "layers = 16, hidden = 2048, heads = 16, experts = 64, top_k = 8, expert_width = 1024, vocab = 50304, seq_len = 32768";
+
+/// With 32,768 tokens for each of so many hosts.
+fn job(model: &str, hosts: usize, keys: &[&str]) -> Job {
+    let file =
+        format!("steps = 250\ndata.path = 'data'\ntokens_per_step = {}\nmodel = {{ {model} }}", hosts << 15);
+    let spec = JobSpec::parse(&file, &Vec::from_iter(keys.iter().map(ToString::to_string))).unwrap();
+    Job { spec, vocab: 32_000, data_digest: blake3::hash(b""), upload: None }
+}
+
+fn machines(count: usize) -> Vec<HostShape> {
+    let host = |host: HostShape| HostShape { rack: host.machine, memory_bytes: MEMORY_BYTES, ..host };
+    HostShape::uniform(count, 1, 8).into_iter().map(host).collect()
+}
+
+#[test]
+fn published_shapes_fit_also_after_the_loss_of_a_host() {
+    let sizes = [(ERNIE_21B, 64), (ERNIE_21B, 128), (QWEN3_30B, 128), (MIXTRAL, 256), (LONG_OLMOE, 32)];
+    for (model, wanted) in sizes {
+        for hosts in [wanted, wanted - 1] {
+            let job = job(model, wanted, &[]);
+            let chosen = Parallelism::candidates(&job, &machines(hosts)).remove(0);
+            assert!(!chosen.is_uneven && chosen.excess_bytes == 0, "{model} on {hosts}: {chosen:?}");
+            assert!(footprint(&job, hosts).memory.bytes(8) <= MEMORY_BYTES, "{model} on {hosts}");
+        }
+    }
+}
+
+#[test]
+fn whatever_is_admitted_has_a_plan_within_that_memory() {
+    for (model, hosts) in
+        [ERNIE_21B, MIXTRAL].into_iter().flat_map(|it| [3, 17, 40, 97].map(|hosts| (it, hosts)))
+    {
+        let job = job(model, hosts, &[]);
+        let memory_bytes = footprint(&job, hosts).memory.bytes(8);
+        let small =
+            Vec::from_iter(machines(hosts).into_iter().map(|host| HostShape { memory_bytes, ..host }));
+        let chosen = Parallelism::candidates(&job, &small).remove(0);
+        assert!(!chosen.is_uneven && chosen.parallelism.memory_bytes <= memory_bytes, "{hosts}: {chosen:?}");
+    }
+}
+
+/// The head is more than a third of this model's work, so hosts of its own would leave the others too many experts.
+#[test]
+fn no_pipeline_breaks_the_load_promise() {
+    for asked in [&[][..], &["parallelism.pipeline_stages=16"]] {
+        let job = job(ERNIE_21B, 16, &[&["model.layers=4"], asked].concat());
+        let placement = Placement::fresh(&job, machines(16));
+        let holders = Holders::new(&placement, &Chunks::of(&job), &Speeds::of_placement(&placement));
+        assert!(holders.busiest_load() <= 1.25, "{:?}", placement.parallelism);
+    }
+    let deep = job(ERNIE_21B, 64, &["parallelism.pipeline_stages=16"]);
+    assert_eq!(Parallelism::choose(&deep, &machines(64)).pipeline_stages, 16);
+}
+
+#[test]
+fn owners_stay_level_in_bytes_as_hosts_leave_and_join_and_few_chunks_move() {
+    for (model, first) in [(ERNIE_21B, 48), (MIXTRAL, 100)] {
+        let job = job(model, 16, &["parallelism.pipeline_stages=1"]);
+        let chunks = Chunks::of(&job);
+        let bytes = |chunk: usize| match chunks.get(chunk as u32) {
+            Some(Content::Model(id)) => 4 * chunks.description().size_of(id).state_values as u64,
+            _ => 0,
+        };
+        let total: u64 = (0..chunks.count() as usize).map(bytes).sum();
+        let mut before = Placement::fresh(&job, machines(first));
+        for hosts in (first - 8..first).rev().chain(first - 7..first + 4) {
+            // The last host is the one that leaves, and the first has a copy of everything.
+            let last_owner = |chunk: usize| Some(before.owners[chunk]).filter(|&it| (it as usize) < hosts);
+            let hint = |chunk| OwnerHint { last_owner: last_owner(chunk as usize), on_disk: vec![0] };
+            let after = Placement::new(&job, machines(hosts), hint);
+            let (mut owned, mut moved) = (vec![0; hosts], 0);
+            for (chunk, &owner) in after.owners.iter().enumerate() {
+                owned[owner as usize] += bytes(chunk);
+                moved += if last_owner(chunk) == Some(owner) { 0 } else { bytes(chunk) };
+            }
+            let share = total / hosts as u64 + bytes(0) * 101 / 100;
+            assert!(owned.iter().all(|&bytes| bytes <= share), "{owned:?}");
+            assert!(moved <= 2 * share, "{moved} of {total} moved for {hosts} hosts");
+            before = after;
+        }
+    }
+}
