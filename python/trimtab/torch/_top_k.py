@@ -196,11 +196,17 @@ class Observer(TorchFunctionMode):
             adds_own_bias,
         )
 
-    def matrix_of(self, top_k: TopK, experts: int, rows_TD: Tensor, chosen_TK: Tensor) -> nn.Parameter | None:
-        """The router's weight, if it chose the best logits of one linear layer whose input was `rows_TD`."""
+    def matrix_of(
+        self, top_k: TopK, experts: int, rows_TD: Tensor, chosen_TK: Tensor, bias_E: Tensor | None
+    ) -> nn.Parameter | None:
+        """The router's weight, if it chose the best logits of one linear layer whose input was `rows_TD`.
+
+        It may have added `bias_E` to them.
+        """
         for inputs, weight_ED, *bias in list(self._linear):
             if weight_ED.shape == (experts, rows_TD.shape[1]) and torch.equal(inputs.flatten(), rows_TD.flatten()):
-                scores_TE = F.linear(rows_TD, weight_ED.detach(), *bias).detach().float().softmax(-1)
+                logits_TE = F.linear(rows_TD, weight_ED, *bias).detach().float()
+                scores_TE = (logits_TE if bias_E is None else logits_TE + bias_E).softmax(-1)
                 allowed_TE = within_groups(scores_TE, top_k.groups, top_k.top_groups, top_k.ranks_groups_by_best)
                 if torch.allclose(allowed_TE.gather(1, chosen_TK).sum(1), allowed_TE.topk(top_k.k).values.sum(1)):
                     return cast(nn.Parameter, weight_ED)

@@ -155,7 +155,7 @@ class Trace:
                 "own, and tie their weights if you like"
             )
         self._routers.add((top_k.router, top_k.call))
-        self.router_matrices[path] = self._observer.matrix_of(top_k, experts, rows_TD, chosen_TK)
+        self.router_matrices[path] = self._observer.matrix_of(top_k, experts, rows_TD, chosen_TK, bias_E)
         call = torch.utils._pytree.tree_map_only(Tensor, Tensor.detach, (args, kwargs))
         self._called[path] = functools.partial(StackedLayer, self._model, path, _autocast(), top_k, call)
         return self._zeros(path, rows_TD, chosen_TK, gates.reshape(self._tokens, -1)).view(rows.shape)
