@@ -58,6 +58,7 @@ when the code moves on, so their figures belong to the commits that they name, a
 | [starting-from-a-name](starting-from-a-name.md) | `init.path` alone chooses the model, the engine and defaults for tuning, and may be on S3 or the hub. |
 | [hugging-face](hugging-face.md) | An export is one stream, and an import checks what it read. **Partly gone:** `init.job`. |
 | [pytorch-engine](pytorch-engine.md) | A user's unchanged model runs on a thread that sleeps at each MoE layer. |
+| [pytorch-engine-speed](pytorch-engine-speed.md) | Stock experts and AdamW skip most of their Python, and the host keeps the projection that was repeated. |
 | [adapting-pytorch-models](adapting-pytorch-models.md) | How a user's model is taken apart and steered, and checked against its untouched self. |
 | [sandbox](sandbox.md) | Users' code runs under bubblewrap with a seccomp filter. |
 
@@ -141,6 +142,7 @@ when the code moves on, so their figures belong to the commits that they name, a
 | [one-fault-rig](one-fault-rig.md) | All real faults go through the rig in `audit/`. |
 | [tests-replaced](tests-replaced.md) | Each fault test that was replaced or removed, and what covers its promise. |
 | [testing-against-the-old-version](testing-against-the-old-version.md) | The test of a fix must fail on the version before it. |
+| [ordering-the-python-tests](ordering-the-python-tests.md) | Slow files begin first, and the longest are divided to fill the end. |
 | [checking-the-tools](checking-the-tools.md) | The test script, the timeline and the benchmarks were themselves checked. |
 | [timing-the-peers](timing-the-peers.md) | The peers get bfloat16 where the processor has it, and their best layout of ranks. |
 

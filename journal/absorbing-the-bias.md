@@ -46,4 +46,19 @@ with its bias dropped after the export. At top-1 its gates are OLMoE's. "Over" i
 We expected absorption to cost some loss and some balance at top-1, as it had in the replica. These short runs show neither: no job rerouted more than 0.09% of its assignments.
 No long run has been made.
 
-The PyTorch engine does not absorb, since it does not know how an arbitrary router makes its logits. It still exports the bias as a tensor of its own, with a warning if that is not zero.
+## In the PyTorch engine
+
+That engine exported the bias as a tensor of its own, with a warning, since it does not know how an arbitrary router makes its logits. The trial now looks for an `F.linear` whose input is the experts' rows, and whose best logits are the choices.
+Of the classes without a bias, only Gemma 4 has none. It keeps the tensor and the warning, as a frozen router does (K14).
+
+The host has the rows and the scores anyway, so it adds up the sums and moves the weights, and the workers know nothing of it. A router could have had a chunk of its own, but that would have been a third way to cut a model's chunks.
+The sums lie behind each chunk that holds a part of a router instead. A field of the probe names the routers, so a saved job, which lacks it, keeps its layout and its bits.
+
+These are jobs of 150 steps of 2,048 tokens of Python source, with hidden 64 and two seeds.
+
+| Model | Bias | Reported loss | Stock transformers against that, % |
+|---|---|---|---|
+| Mixtral, 2 of 32 | Exported | 3.765, 3.710 | +0.41, +0.35 |
+| | Absorbed | 3.762, 3.711 | 0.00, 0.00 |
+| OLMoE, 1 of 32 | Exported | 3.964, 3.742 | +0.30, +0.30 |
+| | Absorbed | 3.940, 3.733 | 0.00, 0.00 |

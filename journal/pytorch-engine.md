@@ -83,7 +83,7 @@ We have no clean timing of `torch.compile` for this model. In one run on a busy 
 
 ## Against DDP
 
-The aim was 0.9x of the same class under DDP, in the worst of three rounds. We [reached 0.84x](../docs/performance.md#the-pytorch-engine), from 0.75x.
+The aim was 0.9x of the same class under DDP, in the worst of three rounds. We [reached 0.84x](../bench/records/pytorch-engine-against-ddp.jsonl), from 0.75x. [A later entry](pytorch-engine-speed.md) goes on from there.
 
 | Change | Effect on Zen 3 |
 |---|---|
