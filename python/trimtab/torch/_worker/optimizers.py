@@ -120,6 +120,8 @@ class Chunk:
         skipped: Container[Part] = (),
     ) -> None:
         """Changes `weights` and `saved`, the optimizer's state, in place."""
+        if isinstance(self, AdamWChunk) and not is_first and self._call_kernel(weights, saved, gradient, rate, skipped):
+            return
         layout, (trained, optimizers) = self._layout, self._build(weights, gradient, rate)
         holders, tables = list(with_inner(optimizers)), _tables_of_settings(optimizers)
         as_made, places = self._settings(tables), self._places(saved)
@@ -319,22 +321,15 @@ class AdamWChunk(Chunk):
         super().__init__(*args)
         self._keys = keys
 
-    def update(
-        self,
-        weights: Tensor,
-        saved: Tensor,
-        gradient: Tensor,
-        rate: Rate,
-        is_first: bool,
-        skipped: Container[Part] = (),
-    ) -> None:
+    def _call_kernel(self, weights: Tensor, saved: Tensor, gradient: Tensor, rate: Rate, skipped: Container[Part]) -> bool:
+        """Returns whether it could."""
         places = self._places(saved)
         by_part = zip(self.parts, weights.split_with_sizes(self._sizes), gradient.split_with_sizes(self._sizes))
         trained = [it for it in by_part if it[0].is_trained]
         # Each part has its two moments and its count of steps. Whether it has been updated comes after all of those.
         have_states = all(it.any() for it in places[3 * len(trained) :])
-        if is_first or not have_states or _global_optimizer_pre_hooks or _global_optimizer_post_hooks:
-            return super().update(weights, saved, gradient, rate, is_first, skipped)
+        if not have_states or _global_optimizer_pre_hooks or _global_optimizer_post_hooks:
+            return False
         keys, (beta1, beta2) = self._keys, self._keys["betas"]
         settings = dict(lr=rate.value, beta1=beta1, beta2=beta2, eps=keys["eps"], amsgrad=False, maximize=False)
         for (part, weight, d_weight), first, second, steps in zip(trained, places[::3], places[1::3], places[2::3]):
@@ -343,6 +338,7 @@ class AdamWChunk(Chunk):
                 torch._fused_adamw_(
                     [weight], [d_weight], [first], [second], [], [steps.add_(1)], weight_decay=decay, **settings
                 )
+        return True
 
 
 def _step(
