@@ -111,6 +111,7 @@ when the code moves on, so their figures belong to the commits that they name, a
 |---|---|
 | [slow-hosts](slow-hosts.md) | Hosts measure their processor, disk, link and process, and the leader compares them. |
 | [spot-hosts](spot-hosts.md) | One copy of every step lies on hosts that cannot be taken back. |
+| [hand-overs](hand-overs.md) | Joins, drains and notices are prepared in the background, and take effect between two steps. |
 | [planned-changes](planned-changes.md) | A join, drain, pause, preemption or SIGTERM saves a step first. |
 | [dead-links](dead-links.md) | Hosts probe each other, so that testing a link does not stop a job. |
 | [job-process](job-process.md) | A job runs in a child process, which its host can kill. |

@@ -18,6 +18,7 @@ its expected count so that short runs can be compared. Each scenario has a fresh
 so a missing host slows nothing down, and the figures show only what the changes cost.
 
 Each scenario gets a line, which ends with the seconds from each loss until the disks had every copy again.
+A shared machine's speed drifts, so the goodput "at equal speed" is scaled by what a step's layers cost.
 The exit status is 1 if a digest differs from the clean run's.
 """
 
@@ -37,6 +38,7 @@ from dataclasses import asdict, dataclass
 from functools import partial
 from itertools import pairwise
 from pathlib import Path
+from statistics import fmean
 from typing import Any
 
 from churning_pool import JOB_NAME, Layout, Loss, Pool
@@ -85,6 +87,14 @@ class Outcome:
     @property
     def step_seconds(self) -> float:
         return self.seconds / self.saved
+
+    @property
+    def arithmetic_seconds(self) -> float:
+        """The processor time of a step's layers. That work never changes, so this follows the machine's speed."""
+        steps = self.steps[WARM_STEPS:] or self.steps
+        return fmean(
+            (it["seconds"]["dense"] + it["seconds"]["experts"]) * len(it["host_speed"]) for it in steps
+        )
 
 
 def steady_faults(
@@ -249,6 +259,7 @@ def run_all(args: argparse.Namespace) -> bool:
         by_cpu = saved / clean.saved * clean.cpu_seconds / outcome.cpu_seconds
         figures = [
             f"{name:13} goodput {by_time:4.0%} of clean, {by_cpu:4.0%} by CPU",
+            f"{by_time * outcome.arithmetic_seconds / clean.arithmetic_seconds:.0%} at equal speed",
             f"{saved:.1f} steps in {outcome.seconds:.0f} s",
             f"{outcome.cpu_seconds / saved if saved else float('inf'):.1f} CPU-s a step",
             f"{sum(equal)} of {len(equal)} digests equal",

@@ -195,7 +195,7 @@ class Pool:
             return []
 
     def steps(self, after: float = 0) -> list[Any]:
-        steps = self.ask("steps", JOB_NAME, "--fields", "step,saved_at,digest")
+        steps = self.ask("steps", JOB_NAME, "--fields", "step,saved_at,digest,seconds,host_speed")
         return [step for step in steps if step["saved_at"] > after]
 
     def cpu_seconds(self) -> float:

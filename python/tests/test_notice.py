@@ -31,6 +31,8 @@ def test_a_notice_that_reaches_the_workers_too_is_no_fault(tmp_path):
     trimtab.prepare(tmp_path / "data", {"text": tmp_path / "text"}, vocab=256)
     code, args = FAMILIES["Mixtral"]
     keys = {"steps": 100_000, "tokens_per_step": 1024, "hosts": 2, "data.path": tmp_path / "data"}
+    # The stable host must be able to go on alone.
+    keys["save.copies"] = 1
     with trimtab.Cluster(tmp_path / "pool", hosts=1, spot=1, data_roots=[tmp_path]) as pool:
         assert pool.hosts().spot.to_dict() == {"h0": False, "p0": True}
         job = pool.submit(keys | {"model.code": code, "model.args": args, "model.seq_len": 32})
@@ -51,4 +53,12 @@ def test_a_notice_that_reaches_the_workers_too_is_no_fault(tmp_path):
         until(lambda: not any(Path(f"/proc/{pid}/exe").exists() for pid in victims))
         step = job.status().saved_step
         until(lambda: job.status().saved_step > step)
+        assert job._run("status")[0]["recoveries"] == recoveries
+
+        # The pool starts the host again, and it builds the model while the job trains on.
+        until(lambda: job.status().generation == before.generation + 2)
+        step = job.status().saved_step
+        until(lambda: job.status().saved_step > step)
+        starts = [line["message"] for line in job._run("logs") if " after step " in line["message"]]
+        assert [start.split(" after ")[0] for start in starts[-2:]] == ["handed over"] * 2
         assert job._run("status")[0]["recoveries"] == recoveries

@@ -38,6 +38,10 @@ fn copies(cluster: &Scripted<'_>) -> Vec<(FileId, Node)> {
 fn fewest_racks(cluster: &Scripted<'_>, step: u64) -> usize {
     let mut copies = copies(cluster);
     copies.retain(|(file, _)| file.step == step && (file.kind.is_state() || file.kind == Kind::Manifest));
+    // A generation that was stopped in that step may have left files that no manifest names.
+    let generation =
+        copies.iter().filter(|(file, _)| file.kind == Kind::Manifest).map(|(file, _)| file.generation).max();
+    copies.retain(|(file, _)| Some(file.generation) >= generation);
     copies.sort();
     let racks = |copies: &[(FileId, Node)]| {
         BTreeSet::from_iter(copies.iter().map(|(_, host)| cluster.layout().rack(*host))).len()

@@ -43,6 +43,8 @@ pub enum Bug {
     RemovesOnOneHostsView,
     /// A generation places its copies as if spot hosts were stable.
     TrustsSpotHosts,
+    /// A successor is started as soon as its predecessor's last step is known, before that step is committed.
+    HandsOverBeforeTheCommit,
     /// A new leader adopts any generation that the job's record names, even in a store that has forgotten its fence.
     AdoptsAFencedGeneration,
     /// A new leader commits an adopted generation's first step on rank 0's word alone.

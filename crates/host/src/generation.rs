@@ -1,20 +1,23 @@
-//! One host's part in one generation: load the saved step, then train and save side by side.
+//! One host's part in one generation: take up the state, then train and save side by side.
 //!
 //! Invariants:
-//! - Starting, resuming, resizing, preemption and recovery all take this one path.
-//! - Training is never more than `UNSAVED_STEPS_MAX` ahead of the saver.
+//! - Starting, resuming, resizing, preemption and recovery all take this one path. A successor differs only in that it inherits
+//!   its state, and trains before the leader has started it.
+//! - Nothing is saved unless the trainer began from the very step that the leader names.
+//! - Training is never more than `UNSAVED_STEPS_MAX` ahead of the saver, or of its predecessor's.
 //! - A step that diverges is reported only after every step before it has been through the saver.
 
 use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
-use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
-    time::Instant,
+    time::{Instant, timeout_at},
 };
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::files::{FileError, Source};
+use trimtab_checkpoint::sabotage::Tamper;
 use trimtab_checkpoint::saved::HashedChunk;
 use trimtab_engine_native::NativeEngine;
 use trimtab_job::Job;
@@ -22,13 +25,16 @@ use trimtab_model::Engine;
 use trimtab_net::collectives::{Communicator, Mesh};
 
 use super::faults::{crash_fault, train_fault};
-use super::leader_link::{LeaderLink, OutputLink};
+use super::leader_link::{LeaderLink, Reporter};
 use super::vitals::{self, ComputeMeter};
 use super::{Host, saver::Saver};
 use crate::chunk_reader::{ChunkReader, ReadError};
 use crate::save_orders::SaveOrders;
-use trimtab_protocol::{Assignment, Fault, Report};
-use trimtab_train::{Checkpoint, Checks, Compute, Resident, StepOutput, Trainer};
+use crate::successor::Will;
+use trimtab_protocol::{Assignment, Fault, Report, Role};
+use trimtab_train::{
+    Checkpoint, Checks, Compute, Inheritance, LateChunks, Origin, Resident, StepOutput, Trainer,
+};
 
 const TRAIN_CHANNEL: u8 = 0;
 const SAVE_CHANNEL: u8 = 1;
@@ -40,150 +46,192 @@ const READS_AT_ONCE_MIN: usize = 4;
 /// A step on its way to the saver, or why it diverged. The permit is returned once it is saved.
 type Computed = (Result<StepOutput, Fault>, OwnedSemaphorePermit);
 
-/// What a trainer starts from.
-struct Start {
-    chunks: BTreeMap<u32, Bytes>,
+/// What a successor begins from. Any other generation loads the saved step.
+type Inherited = Option<BoxFuture<'static, Inheritance>>;
+
+/// What stays the same throughout a generation.
+struct Generation {
+    host: Arc<Host>,
+    role: Role,
+    mesh: Mesh,
+    meter: ComputeMeter,
+    will: Will,
+}
+
+/// What the thread that trains is given.
+struct Training {
+    engine: Arc<dyn Engine>,
+    role: Role,
+    communicator: Communicator,
+    origin: Origin,
     resident: Resident,
-    checks: Checks,
+    tamper: Tamper,
     save_orders: SaveOrders,
-    /// Says when this host's experts are at work. With a gradient log, it also lends the saved step's chunks to the saver.
-    serving: oneshot::Sender<Vec<HashedChunk>>,
+    reporter: Reporter,
+    will: Will,
+    unsaved: Arc<Semaphore>,
+    begun: oneshot::Sender<Begun>,
+    computed: mpsc::Sender<Computed>,
+}
+
+/// What a trainer began from.
+struct Begun {
+    step: u64,
+    /// Of the chunks that it has.
+    hashes: BTreeMap<u32, blake3::Hash>,
+    /// With a gradient log, the saver may need those chunks themselves.
+    lent: Vec<HashedChunk>,
+    late: Arc<LateChunks>,
+    experts_served: BoxFuture<'static, ()>,
 }
 
 /// Does this host's part, and then waits to be dropped.
-pub(super) async fn run(host: Arc<Host>, assignment: Assignment, leader: LeaderLink) {
-    let (generation, reports) = (leader.generation.clone(), leader.reports.clone());
-    // Peers would notice a panic by the mesh closing, but a job on one host has none.
-    if AbortOnDropHandle::new(tokio::spawn(take_part(host, assignment, leader))).await.is_err() {
-        let _ = reports.send((generation, Report::Failed(Fault::Panicked))).await;
-    }
-}
-
-async fn take_part(host: Arc<Host>, assignment: Assignment, mut leader: LeaderLink) {
-    let assignment = Arc::new(assignment);
-    let Assignment { mesh_id, rank, members, .. } = &*assignment;
-    let addresses = members.iter().map(|member| member.address.to_string()).collect();
-    let mesh = Mesh::join(
-        &host.config.endpoint,
-        &host.mesh_listener,
-        *mesh_id,
-        *rank,
-        addresses,
-        host.config.info.mesh_options(),
-    );
+pub(super) async fn run(host: Arc<Host>, role: Role, inherited: Inherited, leader: LeaderLink, will: Will) {
+    let (mesh, reporter) = (host.join_mesh(role.mesh_id, role.rank, &role.members), leader.reporter.clone());
     mesh.open_links();
-    let meter = ComputeMeter::default();
-    let outside = assignment.state_copysets.iter().flatten().filter(|peer| !members.contains(peer));
-    *host.outside_meters.lock() = outside.map(|peer| (peer.id.clone(), Default::default())).collect();
-    let reporting = vitals::report(leader.generation.clone(), leader.reports.clone(), &mesh, &meter, &host);
-    let answering = leader.save_orders.clone().answer(leader.generation.clone(), leader.reports.clone());
-    let outcome = tokio::select! {
-        biased;
-        outcome = test_and_train(&host, &assignment, &mesh, &meter, &mut leader) => outcome,
-        never = reporting => match never {},
-        never = answering, if *rank == 0 => match never {},
-    };
-    if let Err(fault) = outcome {
-        tracing::info!(job = %assignment.generation.job, generation = assignment.generation.number, "giving up the generation: {fault}");
-        let is_over_limit = matches!(fault, Fault::OverLimit(_));
-        leader.report(Report::Failed(fault)).await;
-        if is_over_limit {
-            // The mesh must not take in any more of what peers send.
-            return;
-        }
-    }
-    // The mesh stays until the order to stop: peers may still be reading the last commit ack from it.
-    std::future::pending().await
+    let generation = Generation { host, role, mesh, meter: ComputeMeter::default(), will };
+    // Peers would notice a panic by the mesh closing, but a job on one host has none.
+    let ended = AbortOnDropHandle::new(tokio::spawn(generation.take_part(inherited, leader))).await;
+    reporter.report_failure(ended.unwrap_or(Fault::Panicked)).await;
 }
 
-/// A job's own model must pass its self-test first. In the job's first generation that is all that the hosts do.
-async fn test_and_train(
-    host: &Arc<Host>,
-    assignment: &Arc<Assignment>,
-    mesh: &Mesh,
-    meter: &ComputeMeter,
-    leader: &mut LeaderLink,
-) -> Result<(), Fault> {
-    let Some(model) = host.engines.own_model(&host.config, &assignment.job).await? else {
-        return train_and_save(
-            host,
-            Arc::new(NativeEngine::new(assignment.job.native())),
-            assignment,
-            mesh,
-            meter,
-            leader,
-        )
-        .await;
-    };
-    let work = async {
-        let Some(reference) = &assignment.reference else {
-            leader.report(Report::SelfTested(model.self_test().await?)).await;
-            // The model stays warm for as long as the slowest host takes.
-            return std::future::pending().await;
+impl Generation {
+    /// Returns only a fault after which the mesh must not take in any more of what peers send.
+    async fn take_part(self, inherited: Inherited, mut leader: LeaderLink) -> Fault {
+        let (reporter, orders) = (&leader.reporter.clone(), leader.save_orders.clone());
+        let outcome = tokio::select! {
+            biased;
+            never = orders.announce_last_step(reporter), if self.role.rank == 0 => match never {},
+            outcome = self.test_and_train(inherited, &mut leader) => outcome,
+            never = vitals::report(reporter, &self.mesh, &self.meter, &self.host) => match never {},
+            never = orders.answer(reporter), if self.role.rank == 0 => match never {},
         };
-        model.reproduce(reference).await?;
-        train_and_save(host, model.engine(), assignment, mesh, meter, leader).await
-    };
-    let outcome = work.await.map_err(|fault| model.explain(fault));
-    let last_step = if outcome.is_ok() { assignment.job.spec.steps } else { u64::MAX };
-    leader.output().report(&*model.engine(), last_step).await;
-    outcome
+        if let Err(fault) = outcome {
+            match reporter.assignment.get().map(|it| &it.generation) {
+                Some(id) => {
+                    tracing::info!(job = %id.job, generation = id.number, "giving up the generation: {fault}")
+                }
+                None => tracing::info!("giving up the successor: {fault}"),
+            }
+            if matches!(fault, Fault::OverLimit(_)) {
+                return fault;
+            }
+            reporter.report_failure(fault).await;
+        }
+        // The mesh stays until the order to stop: peers may still be reading the last commit ack from it.
+        std::future::pending().await
+    }
+
+    /// A job's own model must pass its self-test first. In the job's first generation that is all that the hosts do.
+    async fn test_and_train(&self, inherited: Inherited, leader: &mut LeaderLink) -> Result<(), Fault> {
+        let Self { host, role: Role { job, reference, .. }, .. } = self;
+        let Some(model) = host.engines.own_model(&host.config, job).await? else {
+            return self.train_and_save(Arc::new(NativeEngine::new(job.native())), inherited, leader).await;
+        };
+        let work = async {
+            let Some(reference) = reference else {
+                leader.reporter.report(Report::SelfTested(model.self_test().await?)).await;
+                // The model stays warm for as long as the slowest host takes.
+                return std::future::pending().await;
+            };
+            model.reproduce(reference).await?;
+            self.train_and_save(model.engine(), inherited, leader).await
+        };
+        let outcome = work.await.map_err(|fault| model.explain(fault));
+        // What is printed after a hand-over is the successor's.
+        if leader.save_orders.boundary.last_step().is_none() || matches!(outcome, Err(Fault::Model(_))) {
+            let last_step = if outcome.is_ok() { job.spec.steps } else { u64::MAX };
+            leader.reporter.report_output(&*model.engine(), last_step).await;
+        }
+        outcome
+    }
+
+    async fn train_and_save(
+        &self,
+        engine: Arc<dyn Engine>,
+        inherited: Inherited,
+        leader: &mut LeaderLink,
+    ) -> Result<(), Fault> {
+        let (Self { host, mesh, meter, .. }, reporter) = (self, leader.reporter.clone());
+        let origin = match inherited {
+            Some(inheritance) => Origin::Inherited(inheritance),
+            None => load_saved_step(host, reporter.assignment.wait().await, leader).await?,
+        };
+        let ((computed, mut to_save), (begun, has_begun)) =
+            (mpsc::channel(UNSAVED_STEPS_MAX), oneshot::channel());
+        // One permit is the predecessor's, until the leader says that its last step is saved.
+        let unsaved = Arc::new(Semaphore::new(UNSAVED_STEPS_MAX - 1));
+        let resident = host.resident.lock().clone();
+        let training = Training {
+            engine,
+            role: self.role.clone(),
+            communicator: mesh.communicator(TRAIN_CHANNEL),
+            origin,
+            resident,
+            tamper: host.config.machine.tamper,
+            save_orders: leader.save_orders.clone(),
+            reporter: reporter.clone(),
+            will: self.will.clone(),
+            unsaved: unsaved.clone(),
+            begun,
+            computed,
+        };
+        let training = move |compute| train(training, compute);
+        let training = async { host.train(|compute| meter.clone().measure(compute, training)).await? };
+        let saving = async {
+            let assignment = reporter.assignment.wait().await;
+            unsaved.add_permits(1);
+            let mut saver = Saver::start(host, assignment, mesh.communicator(SAVE_CHANNEL)).await;
+            let Ok(begun) = has_begun.await else { return Ok(()) };
+            begun.check_against(assignment)?;
+            deliver(host, assignment, begun.late).await?;
+            // Until then the links are needed for the lost experts.
+            begun.experts_served.await;
+            reporter.report(Report::Serving).await;
+            saver.restore_copies(begun.lent).await?;
+            while let Some((output, permit)) = to_save.recv().await {
+                let commit_ack = saver.save(output?, leader).await?;
+                drop(permit);
+                if let Some(commit_ack) = commit_ack {
+                    saver.collect(&commit_ack).await;
+                }
+            }
+            Ok(())
+        };
+        futures::try_join!(saving, training).map(drop)
+    }
 }
 
-async fn train_and_save(
-    host: &Arc<Host>,
-    engine: Arc<dyn Engine>,
-    assignment: &Arc<Assignment>,
-    mesh: &Mesh,
-    meter: &ComputeMeter,
+impl Begun {
+    fn check_against(&self, Assignment { saved_step, sources, .. }: &Assignment) -> Result<(), Fault> {
+        let is_as_saved =
+            |it: &Source| self.late.contains(it.index) || self.hashes.get(&it.index) == Some(&it.hash);
+        if self.step == *saved_step && sources.iter().all(is_as_saved) {
+            return Ok(());
+        }
+        Err(Fault::Refused(format!("it began from another state than that of the saved step {saved_step}")))
+    }
+}
+
+async fn load_saved_step(
+    host: &Host,
+    assignment: &Assignment,
     leader: &mut LeaderLink,
-) -> Result<(), Fault> {
-    tracing::debug!(target: "phase", step = assignment.saved_step, phase = "recover");
-    let resident = Resident::default();
+) -> Result<Origin, Fault> {
+    let Assignment { job, saved_step: step, sources, awaits_repair_for, .. } = assignment;
+    tracing::debug!(target: "phase", step, rank = assignment.rank, phase = "recover");
+    let (resident, awaits_repair_until) = (Resident::default(), Instant::now() + *awaits_repair_for);
     let mut in_memory = std::mem::replace(&mut *host.resident.lock(), resident.clone()).take();
-    let still_owned = assignment.sources.iter().filter_map(|source| in_memory.remove_entry(&source.index));
+    let still_owned = sources.iter().filter_map(|source| in_memory.remove_entry(&source.index));
     still_owned.for_each(|(index, chunk)| resident.insert(index, chunk));
     drop(in_memory);
-    load(host, &assignment.job, &assignment.sources, &resident).await?;
-    tracing::debug!(step = assignment.saved_step, chunks = assignment.sources.len(), "loaded the saved step");
-    leader.give_way_to_repair().await;
-    let chunks = resident.take();
-    let (serving, is_serving) = oneshot::channel();
-    let start = Start {
-        serving,
-        chunks,
-        resident,
-        save_orders: leader.save_orders.clone(),
-        checks: Checks {
-            seed: assignment.mesh_id,
-            confirm_step: assignment.confirm_step,
-            ranks_on_probation: assignment.ranks_on_probation.clone(),
-            tamper: host.config.machine.tamper,
-        },
-    };
-
-    let (computed, mut to_save) = mpsc::channel::<Computed>(UNSAVED_STEPS_MAX);
-    let (assigned, communicator) = (assignment.clone(), mesh.communicator(TRAIN_CHANNEL));
-    let printed = leader.output();
-    let training = move |compute| train(engine, assigned, communicator, compute, start, computed, printed);
-    let training = async { host.train(|compute| meter.clone().measure(compute, training)).await? };
-    let saving = async {
-        let mut saver = Saver::start(host, assignment, mesh.communicator(SAVE_CHANNEL)).await;
-        // Until then the links are needed for the lost experts.
-        if let Ok(chunks) = is_serving.await {
-            leader.report(Report::Serving).await;
-            saver.restore_copies(chunks).await?;
-        }
-        while let Some((output, permit)) = to_save.recv().await {
-            let commit_ack = saver.save(output?, leader).await?;
-            drop(permit);
-            if let Some(commit_ack) = commit_ack {
-                saver.collect(&commit_ack).await;
-            }
-        }
-        Ok(())
-    };
-    futures::try_join!(saving, training).map(drop)
+    load(host, job, sources, &resident).await?;
+    tracing::debug!(step, chunks = sources.len(), "loaded the saved step");
+    if Instant::now() < awaits_repair_until {
+        let _ = timeout_at(awaits_repair_until, leader.is_repaired.wait_for(|it| *it)).await;
+    }
+    let hashes = sources.iter().map(|source| (source.index, source.hash)).collect();
+    Ok((*step > 0).then(|| Checkpoint { step: *step, chunks: resident.take(), hashes }).into())
 }
 
 /// Reads the chunks of `sources` into `resident`, apart from those that it has as they were saved. If the generation ends
@@ -202,6 +250,27 @@ pub(super) async fn load(
             chunk.map(|chunk| resident.insert(source.index, chunk))
         });
     }
+    read_all(host, reads).await
+}
+
+/// Reads the chunks of which a successor has inherited only the working copies, beside its first step.
+async fn deliver(host: &Host, assignment: &Assignment, late: Arc<LateChunks>) -> Result<(), Fault> {
+    let platform = host.config.machine.platform;
+    let (reader, mut reads) =
+        (&ChunkReader::new(host.files.clone(), platform, assignment.job.clone()), Vec::new());
+    for source @ &Source { index, hash, .. } in assignment.sources.iter().filter(|it| late.contains(it.index))
+    {
+        let late = late.clone();
+        reads.push(async move {
+            let chunk = reader.read(source.clone(), None).await?;
+            tracing::debug!(target: "hand_over", stage = "has read");
+            Ok(platform.compute(async move { late.deliver(index, &chunk, hash) }).await?)
+        });
+    }
+    read_all(host, reads).await
+}
+
+async fn read_all(host: &Host, reads: Vec<impl Future<Output = Result<(), ReadError>>>) -> Result<(), Fault> {
     let chunks = stream::iter(reads).buffer_unordered(host.config.info.threads.max(READS_AT_ONCE_MIN));
     chunks.try_collect().await.map_err(|error| match error {
         ReadError::File(_, FileError::Unreachable(host, _)) => Fault::Cut(host),
@@ -210,53 +279,67 @@ pub(super) async fn load(
     })
 }
 
-async fn train(
-    engine: Arc<dyn Engine>,
-    assignment: Arc<Assignment>,
-    communicator: Communicator,
-    compute: Compute,
-    Start { chunks, resident, checks, save_orders, serving }: Start,
-    computed: mpsc::Sender<Computed>,
-    printed: OutputLink,
-) -> Result<(), Fault> {
-    let Assignment { job, members, placement, saved_step, sources, .. } = &*assignment;
-    let fault = |error| train_fault(members, error);
-    let data = job.open_data(&assignment.data_roots).map_err(|error| Fault::Data(error.to_string()))?;
-    let hashes: BTreeMap<_, _> = sources.iter().map(|source| (source.index, source.hash)).collect();
-    let saved = (*saved_step > 0).then_some(Checkpoint { step: *saved_step, chunks, hashes });
-    let starting = Trainer::start(
-        engine.clone(),
-        job.clone(),
-        data,
+async fn train(training: Training, compute: Compute) -> Result<(), Fault> {
+    let Training {
+        engine,
+        role,
         communicator,
-        placement.clone(),
-        compute,
-        saved.into(),
-    );
+        origin,
+        resident,
+        tamper,
+        save_orders,
+        reporter,
+        will,
+        unsaved,
+        begun,
+        computed,
+    } = training;
+    let Role {
+        mesh_id,
+        job,
+        data_roots,
+        members,
+        placement,
+        rank,
+        logs_gradients,
+        confirm_step,
+        ranks_on_probation,
+        ..
+    } = role;
+    let fault = |error| train_fault(&members, error);
+    let data = job.open_data(&data_roots).map_err(|error| Fault::Data(error.to_string()))?;
+    let starting =
+        Trainer::start(engine.clone(), job.clone(), data, communicator, placement, compute, origin);
     let mut trainer = starting.await.map_err(fault)?;
-    trainer.set_checks(checks);
+    trainer.set_checks(Checks { seed: mesh_id, confirm_step, ranks_on_probation, tamper });
     trainer.leave_state_in(resident);
     trainer.announce_updates(save_orders.computed_step.clone());
-    let has_log = assignment.save_plan.has_log();
-    if has_log {
+    trainer.set_boundary(save_orders.boundary.clone());
+    if logs_gradients {
         trainer.log_gradients();
     }
-    let lent = if has_log && *saved_step > 0 { trainer.lend_chunks() } else { Vec::new() };
-    let _serving =
-        AbortOnDropHandle::new(tokio::spawn(trainer.experts_served().map(|()| serving.send(lent).ok())));
+    let first = trainer.last_step();
+    // If the saver has ended, this future is about to be dropped.
+    let _ = begun.send(Begun {
+        step: first,
+        hashes: trainer.chunk_hashes().clone(),
+        lent: if logs_gradients && first > 0 { trainer.lend_chunks() } else { Vec::new() },
+        late: Arc::new(trainer.late_chunks()),
+        experts_served: trainer.experts_served().boxed(),
+    });
 
-    let unsaved = Arc::new(Semaphore::new(UNSAVED_STEPS_MAX));
     // The last step's output, until the saver may have it.
     let mut held: Option<Computed> = None;
-    for number in *saved_step + 1..=job.spec.steps {
+    for number in first + 1..=job.spec.steps {
         let waiting_since = Instant::now();
         let permit = unsaved.clone().acquire_owned().await.expect("the semaphore is never closed");
         trainer.note_save_wait(waiting_since.elapsed());
+        tracing::debug!(target: "step", rank, begins = number);
         let quiet = trainer.next_lull();
         let mut step = pin!(trainer.step());
         // Both would use the network at once, and the next step cannot begin without its weights. A generation's first
         // step does not wait for that, since faults may leave it little time.
-        let may_wait = held.is_some() && number > *saved_step + 2;
+        let may_wait = held.is_some() && number > first + 2;
         let early = tokio::select! {
             biased;
             output = &mut step, if may_wait => Some(output),
@@ -276,10 +359,13 @@ async fn train(
             Err(other) if !matches!(other, Fault::Diverged { .. }) => return Err(other),
             output => held = Some((output, permit)),
         }
-        printed.report(&*engine, number).await;
-        if matches!(held, Some((Err(_), _))) {
+        reporter.report_output(&*engine, number).await;
+        if matches!(held, Some((Err(_), _))) || save_orders.boundary.last_step().is_some() {
             break;
         }
+    }
+    if matches!(held, Some((Ok(_), _))) && save_orders.boundary.last_step().is_some() {
+        will.execute(trainer).await.map_err(fault)?;
     }
     // No update will follow that the saver could wait for.
     save_orders.computed_step.send_replace(u64::MAX);

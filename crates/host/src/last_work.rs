@@ -25,6 +25,7 @@ struct Current {
     is_led: bool,
     /// The latest time after which it finished a computation, or else when it began.
     worked_at: Instant,
+    last_step: Option<u64>,
     prepared: Option<Report>,
     is_serving: bool,
     fault: Option<Fault>,
@@ -57,6 +58,7 @@ impl LastWork {
             running: assignment.running(),
             is_led: true,
             worked_at: Instant::now(),
+            last_step: None,
             prepared: None,
             is_serving: false,
             fault: None,
@@ -86,6 +88,7 @@ impl LastWork {
         let Some(current) = self.of(id) else { return true };
         match report {
             Report::Prepared { .. } => current.prepared = Some(report.clone()),
+            Report::LastStep(step) => current.last_step = Some(*step),
             Report::Serving => current.is_serving = true,
             Report::Failed(fault) => {
                 let first = current.fault.get_or_insert_with(|| fault.clone());
@@ -112,11 +115,12 @@ impl LastWork {
 
     /// The reports to repeat for a leader that has `saved_step`, or `None` if the generation is not running.
     pub fn adopt(&mut self, id: &GenerationId, saved_step: u64) -> Option<Vec<Report>> {
-        let Current { is_led, prepared, is_serving, fault, outputs, .. } = self.of(id)?;
+        let Current { is_led, last_step, prepared, is_serving, fault, outputs, .. } = self.of(id)?;
         *is_led = true;
         outputs.retain(|output| !output.was_sent || output.step > saved_step);
         outputs.iter_mut().for_each(|output| output.was_sent = true);
         let mut reports = Vec::from_iter(outputs.iter().map(|it| Report::Output(it.lines.clone(), it.step)));
+        reports.extend(last_step.map(Report::LastStep));
         // From this order the leader learns whether a step has had to wait for it.
         reports.extend(prepared.clone());
         reports.extend((*is_serving && fault.is_none()).then_some(Report::Serving));

@@ -1,52 +1,63 @@
 //! A generation's channels to and from the leader.
+//!
+//! Invariant: until the leader has started it, a successor says only whether it is ready. All else waits.
 
-use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, timeout_at};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::{SetOnce, mpsc, watch};
 use trimtab_model::Engine;
-use trimtab_protocol::{CommitAck, GenerationId, Report};
+use trimtab_protocol::{Assignment, CommitAck, Fault, GenerationId, Report};
 
 use crate::save_orders::SaveOrders;
 
 pub(super) struct LeaderLink {
-    pub generation: GenerationId,
-    pub reports: mpsc::Sender<(GenerationId, Report)>,
+    pub reporter: Reporter,
     pub commit_acks: mpsc::Receiver<CommitAck>,
     pub save_orders: SaveOrders,
     /// Whether the leader has said that the saved step has its copies again.
     pub is_repaired: watch::Receiver<bool>,
-    /// When the first step begins even if it has not.
-    pub awaits_repair_until: Instant,
 }
 
-impl LeaderLink {
-    pub async fn give_way_to_repair(&mut self) {
-        if Instant::now() < self.awaits_repair_until {
-            let _ = timeout_at(self.awaits_repair_until, self.is_repaired.wait_for(|it| *it)).await;
-        }
+/// Cheap to clone.
+#[derive(Clone)]
+pub(super) struct Reporter {
+    reports: mpsc::Sender<(GenerationId, Report)>,
+    /// Set when the leader starts the generation.
+    pub assignment: Arc<SetOnce<Assignment>>,
+    /// A successor's predecessor and mesh, until it has all that it needs to begin.
+    pub preparing: Arc<Mutex<Option<(GenerationId, u128)>>>,
+}
+
+impl Reporter {
+    pub fn new(reports: mpsc::Sender<(GenerationId, Report)>) -> Self {
+        Self { reports, assignment: Arc::default(), preparing: Arc::default() }
     }
 
     pub async fn report(&self, report: Report) {
-        // If the leader is gone, this generation is about to be dropped.
-        let _ = self.reports.send((self.generation.clone(), report)).await;
+        self.send(self.assignment.wait().await.generation.clone(), report).await;
     }
 
-    pub fn output(&self) -> OutputLink {
-        OutputLink { generation: self.generation.clone(), reports: self.reports.clone() }
+    pub async fn report_readiness(&self, outcome: Result<(), Fault>) {
+        let Some((predecessor, mesh_id)) = self.preparing.lock().clone() else { return };
+        self.send(predecessor, Report::Ready(mesh_id, outcome)).await;
     }
-}
 
-/// Passes on what the job's own code prints.
-pub(super) struct OutputLink {
-    generation: GenerationId,
-    reports: mpsc::Sender<(GenerationId, Report)>,
-}
+    pub async fn report_failure(&self, fault: Fault) {
+        self.report_readiness(Err(fault.clone())).await;
+        self.report(Report::Failed(fault)).await;
+    }
 
-impl OutputLink {
-    /// The leader shows the new lines once `step` is saved, so no later step may have begun.
-    pub async fn report(&self, engine: &dyn Engine, step: u64) {
-        let lines = engine.take_output();
+    /// Passes on what the job's own code has printed. The leader shows it once `step` is saved, so no later step may have begun.
+    pub async fn report_output(&self, engine: &dyn Engine, step: u64) {
+        let lines = if self.assignment.initialized() { engine.take_output() } else { Vec::new() };
         if !lines.is_empty() {
-            let _ = self.reports.send((self.generation.clone(), Report::Output(lines, step))).await;
+            self.report(Report::Output(lines, step)).await;
         }
+    }
+
+    async fn send(&self, generation: GenerationId, report: Report) {
+        // If the host is gone, this generation is about to be dropped.
+        let _ = self.reports.send((generation, report)).await;
     }
 }

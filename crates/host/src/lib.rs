@@ -30,6 +30,7 @@ mod save_orders;
 mod saver;
 mod segments;
 mod state_writer;
+mod successor;
 mod vitals;
 
 use std::{sync::Arc, time::Duration};
@@ -160,6 +161,7 @@ pub async fn serve_until_notice(
                 _ = async { select_all(calls).await }, if servers.len() > 1 => deposed = Some(leader),
             }
             last_work.lock().lose_leader();
+            supervisor.abandon_successor();
             tracing::info!(host = %info.peer.id, "lost the leading server; looking for one");
         }
     };

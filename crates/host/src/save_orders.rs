@@ -6,8 +6,11 @@
 
 use std::convert::Infallible;
 
-use tokio::sync::{mpsc, watch};
-use trimtab_protocol::{GenerationId, Report, SaveOrder};
+use tokio::sync::watch;
+use trimtab_protocol::{Report, SaveOrder};
+use trimtab_train::Boundary;
+
+use crate::leader_link::Reporter;
 
 /// Shared by the trainer and the saver of one generation.
 #[derive(Clone, Default)]
@@ -15,6 +18,8 @@ pub(super) struct SaveOrders {
     order: watch::Sender<Option<SaveOrder>>,
     /// The newest step whose gradients are complete.
     pub computed_step: watch::Sender<u64>,
+    /// The generation's last step is always saved.
+    pub boundary: Boundary,
 }
 
 impl SaveOrders {
@@ -44,15 +49,22 @@ impl SaveOrders {
             }
     }
 
+    /// On rank 0.
+    pub async fn announce_last_step(&self, reporter: &Reporter) -> Infallible {
+        reporter.report(Report::LastStep(self.boundary.reached().await)).await;
+        tracing::debug!(target: "hand_over", stage = "has announced");
+        std::future::pending().await
+    }
+
     /// On rank 0: answers each urgent order that finds no finished step.
-    pub async fn answer(self, id: GenerationId, reports: mpsc::Sender<(GenerationId, Report)>) -> Infallible {
+    pub async fn answer(&self, reporter: &Reporter) -> Infallible {
         let mut orders = self.order.subscribe();
         loop {
             let order = *orders.borrow_and_update();
             if let Some(SaveOrder { saved_step, is_urgent: true }) = order
                 && *self.computed_step.borrow() <= saved_step
             {
-                let _ = reports.send((id.clone(), Report::NothingToSave { saved_step })).await;
+                reporter.report(Report::NothingToSave { saved_step }).await;
             }
             orders.changed().await.expect("this holds a sender");
         }

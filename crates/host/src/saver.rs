@@ -132,7 +132,8 @@ impl<'a> Saver<'a> {
         if let Some(meter) = &machine.memory_meter {
             (machine.tune_allocator)(step, meter);
         }
-        let is_due = step == self.next_saved_after(self.saved_step);
+        let is_due = step == self.next_saved_after(self.saved_step)
+            || leader.save_orders.boundary.last_step() == Some(step);
         let (report, drops) = self.log_drops(report).await?;
         let hashes = chunks.iter().map(|&(index, _, hash)| (index, hash)).collect();
         self.state_writer.add_gradients(gradients);
@@ -293,7 +294,13 @@ impl<'a> Saver<'a> {
         let left_out = if fits { 0 } else { entry.records_json.len().saturating_sub(NEWEST_RECORDS) };
         let records_json = entry.records_json.split_off(left_out);
         if !planted(Bug::PreparedStepIsNotReported) {
-            leader.report(Report::Prepared { manifest: entry.manifest.id().clone(), records_json }).await;
+            leader
+                .reporter
+                .report(Report::Prepared { manifest: entry.manifest.id().clone(), records_json })
+                .await;
+        }
+        if leader.save_orders.boundary.last_step() == Some(step) {
+            tracing::debug!(target: "hand_over", stage = "has saved");
         }
         // This wait is bounded: the coordinator either answers, ends the generation, or misses its
         // heartbeats.

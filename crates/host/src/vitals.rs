@@ -6,25 +6,28 @@ use std::{collections::BTreeMap, convert::Infallible, io, ops::Range, pin::pin, 
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
 use trimtab_checkpoint::files::{Disk, DiskEntry};
 use trimtab_net::collectives::Mesh;
+use trimtab_protocol::Report;
 use trimtab_protocol::vitals::{VITALS_EVERY, Vitals};
-use trimtab_protocol::{GenerationId, Report};
 use trimtab_train::{Compute, ProgressMeter};
 
 use crate::job_process::Host;
+use crate::leader_link::Reporter;
 use crate::meter::{Meter, Ticker};
 
-/// Reports how a generation's work goes, for as long as it is polled.
+/// Reports how a generation's work goes, from when the leader starts it and for as long as it is polled.
 pub(super) async fn report(
-    generation: GenerationId,
-    reports: mpsc::Sender<(GenerationId, Report)>,
+    reporter: &Reporter,
     mesh: &Mesh,
     meter: &ComputeMeter,
     host: &Host,
 ) -> Infallible {
-    host.disk_meter.take();
+    let assignment = reporter.assignment.wait().await;
+    let outside =
+        assignment.state_copysets.iter().flatten().filter(|peer| !assignment.members.contains(peer));
+    *host.outside_meters.lock() = outside.map(|peer| (peer.id.clone(), Default::default())).collect();
+    _ = (host.disk_meter.take(), meter.calls.take(), meter.take_processor_time());
     let (mut ticker, mut round, mut last_sleep) = (Ticker::new(VITALS_EVERY), 0, None);
     loop {
         let (elapsed, stopped) = ticker.tick().await;
@@ -50,8 +53,7 @@ pub(super) async fn report(
                 .map(|(id, it)| (id.clone(), it.take()))
                 .collect(),
         };
-        // If the leader is gone, this generation is about to be dropped.
-        let _ = reports.send((generation.clone(), Report::Vitals(vitals))).await;
+        reporter.report(Report::Vitals(vitals)).await;
     }
 }
 

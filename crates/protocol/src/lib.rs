@@ -14,7 +14,9 @@ pub mod probe;
 mod python;
 pub mod recompute;
 pub mod replay;
+mod successor;
 pub mod vitals;
 
 pub use messages::*;
 pub use python::{CodeRefusal, PythonInfo};
+pub use successor::{Move, Preparation, Role, Trade};

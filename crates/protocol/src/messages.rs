@@ -20,8 +20,8 @@ use trimtab_job::{DataRoots, Job, SelfTest};
 use trimtab_net::Sender;
 use trimtab_net::collectives::MeshOptions;
 
-use crate::PythonInfo;
 use crate::vitals::Vitals;
+use crate::{Preparation, PythonInfo};
 
 pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
 /// The leader keeps about this many of a job's newest records in memory, and reads others from the disks.
@@ -120,9 +120,16 @@ pub struct LastRank {
 /// From the leader to a host.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
-    /// Abandon any current work and start this assignment.
+    /// Start this assignment, and abandon all other work. If it names the mesh of a successor, that goes on and may now save.
     Start(Box<Assignment>),
+    /// This also stops its successor.
     Stop(GenerationId),
+    /// Get ready for a successor, in place of any other, while the running generation trains on.
+    Prepare(Box<Preparation>),
+    /// Sent to rank 0 once the successor is ready: make the step in progress the last.
+    EndAfterStep(GenerationId),
+    /// Drop this generation's successor. The generation goes on, unless its last step has been announced.
+    Abandon(GenerationId),
     /// Go on with what an earlier leader began, and repeat the reports that it may have taken with it. This step is saved.
     Adopt(GenerationId, u64),
     /// Sent to rank 0, which broadcasts it to the other ranks.
@@ -162,6 +169,10 @@ pub enum Report {
     NothingToSave {
         saved_step: u64,
     },
+    /// From every host of a hand-over, in the predecessor's name: whether it is ready for the successor with this mesh.
+    Ready(u128, Result<(), Fault>),
+    /// From rank 0, before it is prepared: the generation takes no step after this one.
+    LastStep(u64),
     /// Once from every rank: each expert that it holds has processed tokens in this generation.
     Serving,
     /// From any rank: lines that the job's own code has printed, for the job's log, and the last step that they may come from.

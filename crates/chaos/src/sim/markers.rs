@@ -10,7 +10,7 @@ use tracing::{Event, Subscriber};
 use tracing_subscriber::layer::{Context, Layer};
 
 use super::process::running;
-use super::world::{Death, World};
+use super::world::{Death, Life, World};
 use crate::nemesis::{Disruption, Layout, Node, Phase, Trigger};
 
 /// What passes between the markers and the cluster.
@@ -21,12 +21,38 @@ pub struct Aim {
     /// The disruption that is due.
     pub fired: Option<(Node, Disruption)>,
     entered: bool,
+    /// How many stages of hand-overs the hosts have passed.
+    pub stages: usize,
+    /// The disruption that waits until that count is passed.
+    pub at_stage: Option<(usize, Node, Disruption)>,
+    pub waste: Waste,
+    newest_step_begun: u64,
+}
+
+/// Work that a job would not have done without faults. It means nothing if there are several jobs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Waste {
+    /// The generations that have loaded a saved step.
+    pub restarts: usize,
+    /// How often a step was begun that had been begun before.
+    pub repeated_steps: usize,
 }
 
 impl Aim {
     /// Whether a phase has been entered since the last call.
     pub fn take_entered(&mut self) -> bool {
         mem::take(&mut self.entered)
+    }
+
+    fn fire(&mut self, running: &Life, victim: Node, disruption: Disruption) {
+        self.fired = Some((victim, disruption));
+        // Either this very instant, or once the process has done all that it can without waiting.
+        if victim == running.node
+            && disruption != Disruption::Freeze
+            && running.world.roll(|rng| rng.one_in(2))
+        {
+            running.end(Death::from(disruption));
+        }
     }
 }
 
@@ -35,20 +61,29 @@ pub struct Markers(pub Arc<Mutex<Aim>>);
 
 impl<S: Subscriber> Layer<S> for Markers {
     fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
-        let mut phase = None;
-        event.record(&mut |field: &Field, value: &dyn fmt::Debug| {
-            if field.name() == "phase" {
-                phase = Phase::parse(format!("{value:?}").trim_matches('"'));
-            }
+        let (mut phase, mut step_begun, mut is_rank_0, mut is_stage) = (None, None, false, false);
+        event.record(&mut |field: &Field, value: &dyn fmt::Debug| match field.name() {
+            "phase" => phase = Phase::parse(format!("{value:?}").trim_matches('"')),
+            "begins" => step_begun = format!("{value:?}").parse::<u64>().ok(),
+            "rank" => is_rank_0 = format!("{value:?}") == "0",
+            "stage" => is_stage = true,
+            _ => {}
         });
-        let (Some(phase), Some(life)) = (phase, running()) else { return };
+        let Some(life) = running() else { return };
         let aim = &mut *self.0.lock();
+        aim.waste.restarts += usize::from(is_rank_0 && phase == Some(Phase::Recover));
+        if let Some(step) = step_begun.filter(|_| is_rank_0) {
+            aim.waste.repeated_steps += usize::from(step <= aim.newest_step_begun);
+            aim.newest_step_begun = step.max(aim.newest_step_begun);
+        }
+        aim.stages += usize::from(is_stage);
+        if let Some((_, victim, disruption)) = aim.at_stage.take_if(|(stage, ..)| *stage < aim.stages) {
+            return aim.fire(&life, victim, disruption);
+        }
+        let Some(phase) = phase else { return };
         aim.entered = true;
-        let Some((victim, disruption)) = Trigger::fires(&mut aim.trigger, life.node, phase) else { return };
-        aim.fired = Some((victim, disruption));
-        // Either this very instant, or once the process has done all that it can without waiting.
-        if victim == life.node && disruption != Disruption::Freeze && life.world.roll(|rng| rng.one_in(2)) {
-            life.end(Death::from(disruption));
+        if let Some((victim, disruption)) = Trigger::fires(&mut aim.trigger, life.node, phase) {
+            aim.fire(&life, victim, disruption);
         }
     }
 }

@@ -792,7 +792,11 @@ fn an_order_that_was_never_confirmed_does_not_bring_back_a_step_that_was_given_u
 fn a_pause_that_is_found_before_its_resume_does_not_bring_back_a_step_that_was_given_up() {
     run_on(8, 8, &[], |cluster| {
         let (step, _, go_back) = give_up_a_step(cluster);
+        // A pause saves a finished step, so none may be finished before the client has got round to it.
+        let usual = (cluster.answers_while_computing, cluster.weather.phase_ms_max);
+        (cluster.answers_while_computing, cluster.weather.phase_ms_max) = (true, 3000);
         assert!(order(cluster, "job", DesiredState::Pause));
+        (cluster.answers_while_computing, cluster.weather.phase_ms_max) = usual;
         let is_version = |version| move |file: &FileId| file.kind == Kind::Submission && file.step == version;
         let first = holders(cluster, is_version(2))[0];
         cluster.disrupt(&[first], Disruption::Kill);

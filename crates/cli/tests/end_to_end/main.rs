@@ -13,6 +13,7 @@ mod etcd;
 mod folders;
 mod fork;
 mod gradient_log;
+mod hand_over;
 mod history;
 mod integrity;
 mod isolation;

@@ -20,7 +20,7 @@ use trimtab_protocol::recompute::{Answer, Request, Team, ask};
 
 use crate::api::reading::SavedStep;
 use crate::api::verify::is_inherited;
-use crate::state::jobs::assign::sources_by_rank;
+use crate::state::jobs::assign::{mesh_id, sources_by_rank};
 use crate::state::{Session, State};
 use crate::tasks::jobs::loadable::read_manifest;
 
@@ -126,7 +126,7 @@ async fn in_a_team(saved: &SavedStep, whole: &Request) -> Option<Answer> {
     let (need, placement) = term.config.platform.compute(plan).await.ok()??;
 
     let number = saved.leader.recomputing.teams.fetch_add(1, Relaxed);
-    let mesh_id = term.mesh_id(format_args!("verify/{number}"));
+    let mesh_id = mesh_id(term.id, format_args!("verify/{number}"));
     let members: Arc<[_]> = hosts.iter().map(|(info, _)| info.peer.clone()).collect();
     let sources = sources_by_rank(whole.sources.clone(), &placement, &members);
     let shared = Request { sources: Vec::new(), memory_bytes: need.bytes(1), ..whole.clone() };

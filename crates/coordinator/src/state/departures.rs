@@ -52,8 +52,12 @@ impl State {
 
     /// Starts one handover for all hosts whose work is done, unless one is under way.
     pub(super) fn start_handover(&mut self) {
-        let is_ready =
-            |id: &&HostId| self.notice(id).is_some_and(|it| !it.is_let_go) && !self.is_involved(id);
+        let is_awaited =
+            |id: &HostId| self.jobs.values().any(|entry| entry.live.awaited_by_successor.contains(id));
+        let is_ready = |id: &&HostId| {
+            let may_go = |it: Notice| !it.is_let_go && (Instant::now() >= it.works_until || !is_awaited(id));
+            self.notice(id).is_some_and(may_go) && !self.is_involved(id)
+        };
         let hosts = Vec::from_iter(self.hosts.keys().filter(is_ready).cloned());
         if !hosts.is_empty() && !std::mem::replace(&mut self.is_handing_over, true) {
             self.order([Order::Start(Task::HandOver(hosts))]);

@@ -11,12 +11,13 @@ use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::{DataRoots, StepRecord};
 use trimtab_protocol::vitals::FromHost;
-use trimtab_protocol::{Fault, LastRank};
+use trimtab_protocol::{Fault, LastRank, Preparation};
 
 use crate::config::LAPSE;
 use crate::inventory::Inventory;
 use crate::record::{JobRecord, Recovery};
 use crate::state::health::{self, Case, links};
+use crate::state::jobs::draft::Draft;
 use crate::state::jobs::generation::{Ending, Generation, Plan};
 use crate::state::lacked::Lacked;
 use crate::state::register::{self, CachedSuspects};
@@ -65,6 +66,7 @@ pub(crate) enum Event<'a> {
     Serving(&'a JobId),
     /// The job's record has moved to the last of these steps.
     Committed(&'a Generation, Vec<Arc<StepRecord>>, Option<Recovery>),
+    SuccessorPlanned(&'a Draft, Vec<Preparation>),
     /// A generation has ended, or could not be formed.
     Ended(&'a JobId, Option<&'a Generation>, Ending),
     /// The links that these faults complain of have been probed. The first was reported at this time.
@@ -173,6 +175,7 @@ impl State {
             Event::Planned(plan) => self.start_generation(*plan),
             Event::Serving(job) => self.note_serving(job),
             Event::Committed(generation, steps, recovery) => self.note_commit(generation, steps, recovery),
+            Event::SuccessorPlanned(draft, preparations) => self.prepare_successor(draft, preparations),
             Event::Ended(job, generation, ending) => self.conclude(job, generation, ending),
             Event::Investigated(job, faults, began_at) => self.judge(job, &faults, began_at),
             Event::DriverStopped(job) => self.driver_stopped(job),

@@ -155,6 +155,9 @@ impl State {
                 host.session.iter_mut().for_each(|session| session.notice = Some(Notice::of(within)));
                 self.order([Order::Announce, Order::Repair]);
             }
+            FromHost::Report(generation, Report::Ready(mesh_id, outcome)) => {
+                self.note_readiness(&generation.job, id, mesh_id, outcome)
+            }
             FromHost::Report(generation, _)
                 if !host.session.as_ref().is_some_and(|it| it.is_in(&generation)) => {}
             FromHost::Report(generation, Report::Vitals(vitals)) => {
@@ -163,6 +166,9 @@ impl State {
             FromHost::Report(generation, Report::NothingToSave { saved_step }) => {
                 self.job(&generation.job).live.wind_down.note_nothing_to_save(saved_step);
                 self.order([Order::ShowProgress]);
+            }
+            FromHost::Report(generation, Report::LastStep(step)) => {
+                self.note_last_step(&generation.job, step)
             }
             // There is no bound on these, so they must not take the room of reports that the driver needs.
             FromHost::Report(generation, Report::Output(lines, step)) => {

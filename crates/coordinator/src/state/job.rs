@@ -19,6 +19,7 @@ use crate::state::jobs::following::Trail;
 use crate::state::jobs::full_disks::FullDisks;
 use crate::state::jobs::output::HeldOutput;
 use crate::state::jobs::own_code::Strikes;
+use crate::state::jobs::successor::Successor;
 use crate::state::jobs::wind_down::WindDown;
 use crate::state::lacked::Lacked;
 use crate::state::register::CachedSuspects;
@@ -45,6 +46,9 @@ pub(crate) struct Live {
     /// The hosts of its grant that it has only until its next saved step, sorted.
     pub leaving: Vec<HostId>,
     pub wind_down: WindDown,
+    pub successor: Option<Successor>,
+    /// The hosts that should stay after a hand-over, until the new generation has read all its chunks.
+    pub awaited_by_successor: BTreeSet<HostId>,
     /// The hosts that it had under the last leader, while they are reserved for it.
     pub inherited: Vec<HostId>,
     /// The fewest hosts that it can run on, for its `min_hosts` and its memory.

@@ -1,5 +1,6 @@
 //! Everything that a leader's state can ask to have done.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -9,6 +10,7 @@ use trimtab_protocol as protocol;
 use trimtab_protocol::{Fault, Report};
 
 use crate::state::health::{Case, DiskTest, LinkTest, LoadingTest};
+use crate::state::jobs::draft::Draft;
 use crate::state::jobs::generation::Generation;
 use crate::state::jobs::hung_data::Occasion;
 
@@ -35,6 +37,7 @@ pub(crate) enum Order {
 pub(crate) enum Task {
     /// Form generations for a job for as long as it has hosts, after these duties.
     Drive(JobId, Vec<Duty>),
+    PlanSuccessor(Arc<Draft>),
     /// Tell this rank 0, which waits so long at most, when the saved step has its copies again.
     Release(protocol::GenerationId, HostId, Duration),
     /// Copy the files that would go with these hosts, which have a notice.

@@ -30,7 +30,7 @@ use crate::state::{Duty, Event, Order, State, Task};
 use crate::store::{POLL, TermStore};
 use crate::tasks::election::{self, Tenure};
 use crate::tasks::health::{self, links};
-use crate::tasks::jobs::{driver, hung_data, hung_disks};
+use crate::tasks::jobs::{driver, hung_data, hung_disks, planning};
 use crate::tasks::membership::last_copies;
 use crate::tasks::repair::copier::{self, Copier};
 use crate::tasks::repair::log_copies::LogCopies;
@@ -114,6 +114,7 @@ impl Term {
         let work = async {
             match task {
                 Task::Drive(job, duties) => driver::drive(&self, &job, duties).await?,
+                Task::PlanSuccessor(draft) => planning::plan_successor(&self, draft).await,
                 Task::Release(generation, rank_0, waits) => {
                     copier::release(&self, &generation, &rank_0, waits).await
                 }
@@ -133,12 +134,6 @@ impl Term {
             () = self.over.cancelled() => {}
             outcome = work => if outcome.is_ok() { ends_the_term.disarm(); },
         }
-    }
-
-    /// An id for a mesh, which differs for each `name` and in each term.
-    pub fn mesh_id(&self, name: std::fmt::Arguments) -> u128 {
-        let hash = blake3::hash(format!("{} {name}", self.id).as_bytes());
-        u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 
     /// The state, to read. Events wait for as long as it is borrowed.

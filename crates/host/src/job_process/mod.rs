@@ -54,6 +54,7 @@ pub(crate) enum ToJob {
 }
 
 #[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "there are a few a second, and many of them are reports")]
 pub(crate) enum FromJob {
     Heartbeat,
     Report(GenerationId, Report),

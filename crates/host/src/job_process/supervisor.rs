@@ -1,7 +1,7 @@
 //! The host's side of a job's process: when to start it, when to keep it, and when to kill it.
 //!
 //! Invariants:
-//! - A generation starts in a process that has no thread of an earlier one, and that has served no other job.
+//! - A generation starts in a process that has served no other job, and has no thread of an earlier one but its predecessor.
 //! - If the process dies or falls silent during a generation, the leader is told.
 //! - Time is counted in the supervisor's own ticks, so a host that was frozen does not wake up and blame its job.
 
@@ -15,7 +15,9 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{BlobStore, JobWrites};
 use trimtab_job::Job;
 use trimtab_net::collectives::MeshListener;
-use trimtab_protocol::{Assignment, BEATS_PER_TIMEOUT, Fault, GenerationId, Order, Report};
+use trimtab_protocol::{
+    Assignment, BEATS_PER_TIMEOUT, Fault, GenerationId, Order, Preparation, Report, Role,
+};
 
 use super::{FromJob, JobProcess, Starter, ToJob};
 use crate::recompute::Lender;
@@ -35,9 +37,14 @@ pub(crate) struct Supervisor {
     ticks: Interval,
     resident: Option<Resident>,
     /// The generation to start as soon as the last one has stopped.
-    next: Option<Box<Assignment>>,
-    /// An order to save that has come for that generation meanwhile.
-    next_save: Option<Order>,
+    next: Option<Next>,
+}
+
+struct Next {
+    generation: GenerationId,
+    role: Role,
+    /// The order that begins it, and those that have come for it since.
+    orders: Vec<Order>,
 }
 
 /// The process that the host has, and the job that it belongs to.
@@ -56,11 +63,17 @@ enum State {
 }
 
 struct Working {
+    /// For a newcomer to a successor, this is the predecessor.
     generation: GenerationId,
     hosts: usize,
-    _passing_calls: AbortOnDropHandle<()>,
-    _writes: JobWrites,
+    /// What the generation needs of the host. Such a newcomer has none yet.
+    started: Option<(PassingCalls, JobWrites)>,
+    /// With the id of its mesh.
+    successor: Option<(u128, PassingCalls)>,
 }
+
+/// The tasks that hand other hosts' calls to the process, one for each mesh.
+type PassingCalls = Vec<AbortOnDropHandle<()>>;
 
 impl Supervisor {
     pub fn new(
@@ -71,43 +84,84 @@ impl Supervisor {
     ) -> Self {
         let mut ticks = interval(starter.config.info.heartbeat_timeout / BEATS_PER_TIMEOUT);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Self {
-            starter,
-            blob_store,
-            mesh_listener,
-            lender,
-            ticks,
-            resident: None,
-            next: None,
-            next_save: None,
-        }
+        Self { starter, blob_store, mesh_listener, lender, ticks, resident: None, next: None }
     }
 
     /// Carries out one of the leader's orders.
     pub fn obey(&mut self, order: Order) {
-        match order {
+        let next = self.next.as_ref().map(|next| &next.generation);
+        let current = next.or(self.working().map(|working| &working.generation)).cloned();
+        let successor = self.working().and_then(|working| Some(working.successor.as_ref()?.0));
+        match &order {
+            Order::Start(assignment) if successor != Some(assignment.mesh_id) => {
+                self.make_way_for(&assignment.generation, assignment.role());
+            }
+            Order::Prepare(preparation) if current.as_ref() != Some(&preparation.predecessor) => {
+                // Any other host has lost its process, and has said so.
+                let Some(role) = preparation.role.clone().filter(|_| preparation.is_newcomer) else { return };
+                self.make_way_for(&preparation.predecessor, role);
+            }
+            Order::Stop(id) | Order::Abandon(id) if current.as_ref().is_some_and(|it| it != id) => return,
+            Order::Stop(_) => return self.stop(),
+            _ => {}
+        }
+        match &mut self.next {
+            Some(next) => next.orders.push(order),
+            None => self.pass_on(order),
+        }
+        self.start_next();
+    }
+
+    fn make_way_for(&mut self, generation: &GenerationId, role: Role) {
+        self.stop();
+        self.lender.set_training(Some(role.placement.parallelism.memory_bytes));
+        self.resident.take_if(|Resident { job: (id, job), .. }| *id != generation.job || *job != role.job);
+        self.next = Some(Next { generation: generation.clone(), role, orders: Vec::new() });
+    }
+
+    /// Gives the process an order, with whatever it needs of the host to carry that out.
+    fn pass_on(&mut self, order: Order) {
+        let Some(Resident { process, state: State::Working(working), .. }) = &mut self.resident else {
+            return;
+        };
+        let pass = |(mesh_id, rank)| process.pass_calls(&self.mesh_listener, mesh_id, rank);
+        match &order {
             Order::Start(assignment) => {
-                self.stop();
-                self.lender.set_training(Some(assignment.placement.parallelism.memory_bytes));
-                let is_same_job = |(id, job): &(JobId, Arc<Job>)| {
-                    *id == assignment.generation.job && *job == assignment.job
-                };
-                self.resident.take_if(|resident| !is_same_job(&resident.job));
-                self.next = Some(assignment);
-                self.start_next();
+                let Assignment { generation, mesh_id, rank, members, placement, .. } = &**assignment;
+                self.lender.set_training(Some(placement.parallelism.memory_bytes));
+                let calls = working
+                    .successor
+                    .take()
+                    .map_or_else(|| vec![pass((*mesh_id, *rank))], |(_, calls)| calls);
+                working.started = Some((
+                    calls,
+                    self.blob_store.expect_job_writes(generation.job.clone(), generation.number),
+                ));
+                (working.generation, working.hosts) = (generation.clone(), members.len());
             }
-            Order::Stop(id) => {
-                let next = self.next.as_ref().map(|next| &next.generation);
-                if next
-                    .or(self.working().map(|working| &working.generation))
-                    .is_none_or(|current| *current == id)
-                {
-                    self.stop();
-                }
+            Order::Prepare(preparation) => {
+                let Preparation { mesh_id, role, trade, .. } = &**preparation;
+                let places =
+                    role.iter().map(|role| (*mesh_id, role.rank)).chain([(trade.mesh_id, trade.rank)]);
+                working.successor = Some((*mesh_id, places.map(pass).collect()));
             }
-            Order::Save(..) if self.next.is_some() => self.next_save = Some(order),
-            // A process that takes no orders misses its heartbeats too.
-            other => drop(self.resident.as_ref().map(|resident| resident.process.send(ToJob::Order(other)))),
+            Order::Abandon(_) => working.successor = None,
+            _ => {}
+        }
+        // A process that takes no orders misses its heartbeats too.
+        process.send(ToJob::Order(order));
+    }
+
+    /// No later leader could start a successor.
+    pub fn abandon_successor(&mut self) {
+        let work = match &self.next {
+            Some(next) => Some((&next.generation, matches!(next.orders[0], Order::Start(_)))),
+            None => self.working().map(|working| (&working.generation, working.started.is_some())),
+        };
+        match work {
+            Some((generation, true)) => self.obey(Order::Abandon(generation.clone())),
+            Some((_, false)) => self.stop(),
+            None => {}
         }
     }
 
@@ -190,6 +244,9 @@ impl Supervisor {
     /// Kills the process. If that ends a generation, returns the report.
     fn kill(&mut self, fault: Fault) -> Option<(GenerationId, Report)> {
         match self.resident.take()?.state {
+            State::Working(Working { generation, started: None, successor, .. }) => {
+                Some((generation, Report::Ready(successor?.0, Err(fault))))
+            }
             State::Working(working) => Some((working.generation, Report::Failed(fault))),
             _ => None,
         }
@@ -198,24 +255,16 @@ impl Supervisor {
     fn start_next(&mut self) {
         let is_free =
             self.resident.as_ref().is_none_or(|resident| matches!(resident.state, State::Idle { .. }));
-        let Some(assignment) = self.next.take_if(|_| is_free) else { return };
-        let (generation, mesh_id, rank) =
-            (assignment.generation.clone(), assignment.mesh_id, assignment.rank);
+        let Some(Next { generation, role, orders }) = self.next.take_if(|_| is_free) else { return };
         let resident = self.resident.get_or_insert_with(|| Resident {
-            job: (generation.job.clone(), assignment.job.clone()),
+            job: (generation.job.clone(), role.job),
             process: self.starter.start(),
             state: State::Idle { ticks: 0 },
             patience_ticks: START_TICKS,
         });
-        resident.state = State::Working(Working {
-            hosts: assignment.members.len(),
-            _passing_calls: resident.process.pass_calls(&self.mesh_listener, mesh_id, rank),
-            _writes: self.blob_store.expect_job_writes(generation.job.clone(), generation.number),
-            generation,
-        });
-        for order in [Order::Start(assignment)].into_iter().chain(self.next_save.take()) {
-            resident.process.send(ToJob::Order(order));
-        }
+        resident.state =
+            State::Working(Working { generation, hosts: role.members.len(), started: None, successor: None });
+        orders.into_iter().for_each(|order| self.pass_on(order));
     }
 
     fn working(&self) -> Option<&Working> {

@@ -1,28 +1,31 @@
 //! The job's side of its process: it carries out the orders that the host passes on.
 //!
 //! Invariants:
-//! - It works for at most one generation, and the host starts the next only after this one has answered its stop.
+//! - It works for at most one generation and its successor. The host starts any other only after these have answered their stop.
 //! - Its heartbeats come from the thread that passes messages, which never computes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use trimtab_checkpoint::HostId;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
-use trimtab_checkpoint::files::{BlobStore, FileClient};
-use trimtab_net::collectives::MeshListener;
-use trimtab_protocol::{BEATS_PER_TIMEOUT, CommitAck, Fault, GenerationId, OUTBOX_MESSAGES, Order};
+use trimtab_checkpoint::files::{BlobStore, FileClient, Peer};
+use trimtab_net::collectives::{Mesh, MeshListener};
+use trimtab_protocol::{BEATS_PER_TIMEOUT, CommitAck, Fault, GenerationId, OUTBOX_MESSAGES, Order, Report};
 use trimtab_train::{Compute, Resident};
 
 use super::{Channels, FromJob, JobConfig, MeshCall, ToJob};
 use crate::engines::Engines;
 use crate::faults::crash_fault;
-use crate::leader_link::LeaderLink;
+use crate::leader_link::{LeaderLink, Reporter};
 use crate::meter::Meter;
 use crate::save_orders::SaveOrders;
+use crate::successor::{self, Will};
 use crate::vitals::MeteredDisk;
 use crate::{data_probe, generation, recompute};
 
@@ -42,6 +45,12 @@ pub(crate) struct Host {
 }
 
 impl Host {
+    pub fn join_mesh(&self, id: u128, rank: usize, members: &[Peer]) -> Mesh {
+        let (JobConfig { endpoint, info, .. }, addresses) =
+            (&self.config, members.iter().map(|it| it.address.to_string()));
+        Mesh::join(endpoint, &self.mesh_listener, id, rank, addresses.collect(), info.mesh_options())
+    }
+
     /// Runs a trainer on the compute threads. A generation has stopped only when all of them have ended.
     pub async fn train<T: Send + 'static, Work: Future<Output = T> + Send + 'static>(
         &self,
@@ -59,13 +68,99 @@ impl Host {
     }
 }
 
-/// The generation that the process is working on. Dropping it stops the work at its next await.
-struct Current {
-    id: GenerationId,
+/// A generation that the process is working on. Dropping it stops the work at its next await.
+struct Work {
+    reporter: Reporter,
     commit_acks: mpsc::Sender<CommitAck>,
     save_orders: SaveOrders,
     is_repaired: watch::Sender<bool>,
-    work: AbortOnDropHandle<()>,
+    will: Will,
+    task: AbortOnDropHandle<()>,
+}
+
+struct Generations {
+    host: Arc<Host>,
+    reports: mpsc::Sender<(GenerationId, Report)>,
+    current: Option<Work>,
+    /// With the id of its mesh.
+    successor: Option<(u128, Work)>,
+}
+
+impl Generations {
+    /// Carries out any order but a stop.
+    fn obey(&mut self, order: Order) -> Option<()> {
+        let host = self.host.clone();
+        match order {
+            Order::Start(assignment) => {
+                let work = match self.successor.take().filter(|(mesh_id, _)| *mesh_id == assignment.mesh_id) {
+                    Some((_, successor)) => {
+                        tracing::debug!(target: "hand_over", stage = "is started");
+                        successor
+                    }
+                    None => self.spawn(|leader, will| {
+                        generation::run(host, assignment.role(), None, leader, will).boxed()
+                    }),
+                };
+                self.current.insert(work).reporter.assignment.set(*assignment).ok()?;
+            }
+            Order::Prepare(preparation) => {
+                let predecessor = self.current(&preparation.predecessor);
+                predecessor.inspect(|it| it.save_orders.boundary.want(false));
+                let (legacy, mesh_id) =
+                    (predecessor.map(|it| it.will.name_heir(&preparation.trade)), preparation.mesh_id);
+                let work = self
+                    .spawn(|leader, will| successor::run(host, *preparation, legacy, leader, will).boxed());
+                self.successor = Some((mesh_id, work));
+            }
+            Order::EndAfterStep(id) => {
+                tracing::debug!(target: "hand_over", stage = "is to end");
+                self.current(&id)?.save_orders.boundary.want(true);
+            }
+            Order::Abandon(id) => {
+                self.successor = None;
+                self.current(&id)?.save_orders.boundary.want(false);
+            }
+            Order::Committed(id, commit_ack) => self.current(&id)?.commit_acks.try_send(commit_ack).ok()?,
+            Order::Save(id, order) => self.current(&id)?.save_orders.give(order),
+            Order::Repaired(id) => _ = self.current(&id)?.is_repaired.send_replace(true),
+            Order::Stop(_) | Order::Adopt(..) | Order::CallStandbys | Order::Leave => {}
+        }
+        Some(())
+    }
+
+    fn current(&self, id: &GenerationId) -> Option<&Work> {
+        self.current
+            .as_ref()
+            .filter(|work| work.reporter.assignment.get().is_some_and(|it| it.generation == *id))
+    }
+
+    fn spawn(&self, run: impl FnOnce(LeaderLink, Will) -> BoxFuture<'static, ()>) -> Work {
+        // At most one commit is outstanding at a time.
+        let ((commit_acks, inbox), reporter) = (mpsc::channel(1), Reporter::new(self.reports.clone()));
+        let (save_orders, is_repaired, will) =
+            (SaveOrders::default(), watch::Sender::new(false), Will::default());
+        let leader = LeaderLink {
+            reporter: reporter.clone(),
+            commit_acks: inbox,
+            save_orders: save_orders.clone(),
+            is_repaired: is_repaired.subscribe(),
+        };
+        let task = AbortOnDropHandle::new(tokio::spawn(run(leader, will.clone())));
+        Work { reporter, commit_acks, save_orders, is_repaired, will, task }
+    }
+
+    fn stop(&mut self) -> impl Future<Output = FromJob> + use<> {
+        let works = self.current.take().into_iter().chain(self.successor.take().map(|(_, work)| work));
+        let (host, works) = (self.host.clone(), Vec::from_iter(works.inspect(|work| work.task.abort())));
+        async move {
+            for work in works {
+                let _ = work.task.await;
+            }
+            host.engines.close_if_failed();
+            host.threads.wait().await;
+            FromJob::Stopped
+        }
+    }
 }
 
 /// Serves the host until it hangs up.
@@ -90,7 +185,7 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
         threads,
     });
     let (reports, mut reported) = mpsc::channel(OUTBOX_MESSAGES);
-    let mut current: Option<Current> = None;
+    let mut generations = Generations { host: host.clone(), reports, current: None, successor: None };
     // The answers that the host is waiting for.
     let mut answers = tokio::task::JoinSet::new();
     loop {
@@ -99,41 +194,8 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
             message = inbox.recv() => {
                 match message {
                     None => return,
-                    Some(ToJob::Order(Order::Start(assignment))) => {
-                        let id = assignment.generation.clone();
-                        // At most one commit is outstanding at a time.
-                        let (commit_acks, inbox) = mpsc::channel(1);
-                        let save_orders = SaveOrders::default();
-                        let is_repaired = watch::Sender::new(false);
-                        let leader = LeaderLink {
-                            generation: id.clone(),
-                            reports: reports.clone(),
-                            commit_acks: inbox,
-                            is_repaired: is_repaired.subscribe(),
-                            awaits_repair_until: Instant::now() + assignment.awaits_repair_for,
-                            save_orders: save_orders.clone(),
-                        };
-                        let work = tokio::spawn(generation::run(host.clone(), *assignment, leader));
-                        let work = AbortOnDropHandle::new(work);
-                        current = Some(Current { id, commit_acks, save_orders, is_repaired, work });
-                    }
-                    Some(ToJob::Order(Order::Stop(_))) => drop(answers.spawn(stop(host.clone(), current.take()))),
-                    Some(ToJob::Order(Order::Committed(id, commit_ack))) => {
-                        if let Some(current) = current.as_ref().filter(|current| current.id == id) {
-                            let _ = current.commit_acks.try_send(commit_ack);
-                        }
-                    }
-                    Some(ToJob::Order(Order::Save(id, order))) => {
-                        if let Some(current) = current.as_ref().filter(|current| current.id == id) {
-                            current.save_orders.give(order);
-                        }
-                    }
-                    Some(ToJob::Order(Order::Repaired(id))) => {
-                        if let Some(current) = current.as_ref().filter(|current| current.id == id) {
-                            current.is_repaired.send_replace(true);
-                        }
-                    }
-                    Some(ToJob::Order(Order::Adopt(..) | Order::CallStandbys | Order::Leave)) => {}
+                    Some(ToJob::Order(Order::Stop(_))) => drop(answers.spawn(generations.stop())),
+                    Some(ToJob::Order(order)) => _ = generations.obey(order),
                     Some(ToJob::ProbeData(request)) => {
                         let host = host.clone();
                         answers.spawn(async move { FromJob::DataProbed(data_probe::read(&host, request).await) });
@@ -160,14 +222,4 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
             return;
         }
     }
-}
-
-async fn stop(host: Arc<Host>, current: Option<Current>) -> FromJob {
-    if let Some(current) = current {
-        current.work.abort();
-        let _ = current.work.await;
-    }
-    host.engines.close_if_failed();
-    host.threads.wait().await;
-    FromJob::Stopped
 }

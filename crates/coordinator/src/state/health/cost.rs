@@ -78,6 +78,11 @@ impl Suspect {
         self.looks_missed == 0 && self.symptoms.iter().any(|it| it.part == Part::Process && it.is_severe)
     }
 
+    /// Whether the job has been seen to save steps in spite of it, and can be expected to save one more.
+    pub fn lets_steps_be_saved(&self) -> bool {
+        self.commits > 0 && self.standstill_s < self.step_s() / 2.0 && !self.stops_severely()
+    }
+
     /// Greater for a likelier culprit.
     pub fn guilt(&self) -> (bool, bool) {
         (self.is_choked(), self.is_severe())

@@ -407,6 +407,12 @@ pub(super) fn open_case(state: &mut State, case: Case, now: Instant) {
     let live = &mut state.job(&case.job).live;
     let began_at = live.health.served_until().unwrap_or(now);
     live.note_fault(cause, began_at);
+    // A hand-over waits for half a step on average, which must cost less than a restart.
+    let keeps_running = |id| live.health.suspects.get(id).is_some_and(Suspect::lets_steps_be_saved);
+    if case.hosts.iter().all(keeps_running) && case.step_with_s / 2.0 <= case.regroup_s {
+        let until = now + Duration::from_secs_f64(case.step_with_s + case.regroup_s);
+        live.wind_down.slow_hosts.extend(case.hosts.iter().map(|id| (id.clone(), until)));
+    }
     live.health.suspects.retain(|id, _| !case.hosts.contains(id));
     state.order([Order::Announce, Order::Start(Task::Checkups(case))]);
 }

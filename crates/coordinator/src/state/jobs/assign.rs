@@ -1,6 +1,6 @@
 //! Builds the assignment of each host of a new generation. No I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,11 +10,13 @@ use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::{
     Manifest, Site, Spread, drop_log, history, repair_targets, scattered_copysets,
 };
+use trimtab_job::Job;
 use trimtab_job::placement::{HostShape, OwnerHint, Placement, SavePlan};
-use trimtab_protocol::{Assignment, DropLogEnd, GenerationId, Head, HostInfo, LastRank};
+use trimtab_protocol::{Assignment, DropLogEnd, Head, HostInfo, LastRank};
 
 use crate::inventory::{HostInventory, Inventory};
 use crate::record::JobRecord;
+use crate::state::jobs::generation::Plan;
 
 /// The copies of the saved step that repair is about to make.
 #[derive(Default)]
@@ -37,18 +39,17 @@ impl PlannedCopies {
     }
 }
 
-/// The assignments by rank. The first of `hosts` are the `trainers`, given with what they did last. The rest may be
-/// asked to keep copies.
+/// The assignments by rank.
 pub(crate) fn assignments(
+    Plan { id: generation, hosts, trainers, prepared, .. }: &Plan,
     restored: &Restored,
     planned_copies: &PlannedCopies,
-    generation: &GenerationId,
-    mesh_id: u128,
+    term: u128,
     data_roots: &trimtab_job::DataRoots,
-    hosts: &[&HostInventory],
-    trainers: &[(&HostInfo, Option<&LastRank>)],
 ) -> Vec<Assignment> {
     let Restored { record, inventory, manifest, shown_records } = restored;
+    let hosts = Vec::from_iter(hosts.iter().filter_map(|(id, _)| inventory.host(id)));
+    let trainers = Vec::from_iter(trainers.iter().map(|(info, last)| (info, last.as_ref())));
     let size = trainers.len();
     let job = &record.submission.job;
     let members: Arc<[Peer]> = hosts[..size].iter().map(|host| host.peer.clone()).collect();
@@ -59,10 +60,22 @@ pub(crate) fn assignments(
     let has_spot_hosts = sites[..size].iter().any(|site| site.is_spot);
     let plan = if has_spot_hosts { SavePlan::on_spot_hosts(job, size) } else { SavePlan::new(job, size) };
     let sources = manifest.iter().flat_map(|it| inventory.chunk_sources(it));
-    let sources = Vec::from_iter(sources);
-    let hints = owner_hints(&generation.job, trainers, &sources);
-    let hint = |chunk| hints.get(&chunk).cloned().unwrap_or_default();
-    let placement = Arc::new(Placement::new(job, host_shapes(trainers.iter().map(|&(info, _)| info)), hint));
+    let mut sources = Vec::from_iter(sources);
+    let (mesh_id, placement) = match prepared {
+        Some(role) => (role.mesh_id, role.placement.clone()),
+        None => (
+            mesh_id(term, format_args!("{} {}", generation.job, generation.number)),
+            placement(job, &generation.job, &trainers, &sources),
+        ),
+    };
+    // A successor's leavers stay until it has read, and training no longer needs their links.
+    let is_leaver =
+        |host: &&HostInventory| prepared.is_some() && (host.draining || host.has_notice) && !host.in_backoff;
+    let leavers = BTreeSet::from_iter(inventory.hosts.iter().filter(is_leaver).map(|host| &host.peer));
+    sources
+        .iter_mut()
+        .flat_map(Source::extents_mut)
+        .for_each(|it| it.holders.sort_by_key(|it| !leavers.contains(it)));
     let mut sources = sources_by_rank(sources, &placement, &members);
     let copysets = scattered_copysets(&sites, size, job.spec.save.copies, plan.copysets);
     let writable: BTreeMap<&Peer, Site<'_>> =
@@ -115,6 +128,24 @@ pub(crate) fn assignments(
         reference: record.submission.reference.clone(),
     };
     copysets.iter().enumerate().map(assign).collect()
+}
+
+/// The id of the mesh that `term` forms for this `purpose`.
+pub(crate) fn mesh_id(term: u128, purpose: std::fmt::Arguments<'_>) -> u128 {
+    let name = blake3::hash(format!("{term} {purpose}").as_bytes());
+    u128::from_le_bytes(*name.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// Chunks stay with their owners as far as they can, and otherwise go where `sources` has them on a disk.
+pub(super) fn placement(
+    job: &Job,
+    id: &JobId,
+    trainers: &[(&HostInfo, Option<&LastRank>)],
+    sources: &[Source],
+) -> Arc<Placement> {
+    let hints = owner_hints(id, trainers, sources);
+    let hint = |chunk| hints.get(&chunk).cloned().unwrap_or_default();
+    Arc::new(Placement::new(job, host_shapes(trainers.iter().map(|&(info, _)| info)), hint))
 }
 
 /// What placement needs to know of each host. Hosts share a machine if they listen on the same one, in one failure domain.

@@ -59,7 +59,6 @@ impl State {
         (live.failures, live.suspicion.refusals, live.strikes.kills, live.trail, live.trouble) =
             Default::default();
         live.awaits_first_step = false;
-        live.wind_down.note_commit();
         if live.struck_at.take_if(|at| now - *at > STRIKES_FORGIVEN_AFTER).is_some() {
             live.strikes.hosts.clear();
         }
@@ -74,10 +73,15 @@ impl State {
         steps.into_iter().for_each(|record| push_bounded(&mut live.recent, record, RECENT_RECORDS));
         let committed = protocol::Order::Committed(generation.id.clone(), commit_ack);
         self.order([Order::Tell(generation.members[0].clone(), committed), Order::ShowProgress]);
+        self.wind_down_after_commit(&generation.id.job, now);
     }
 
     /// Stops the generation's hosts, if it had begun, and applies the consequences of its ending.
     pub fn conclude(&mut self, job: &JobId, generation: Option<&Generation>, ending: Ending) {
+        if generation.is_none() || !matches!(ending, Ending::Dismissed) || self.jobs[job].heir().is_none() {
+            self.drop_successor(job);
+            self.job(job).live.awaited_by_successor.clear();
+        }
         generation.into_iter().for_each(|generation| self.dismiss(generation));
         self.end_output(job, &ending);
         let began_at = recoveries::began_at(self, job, &ending);
@@ -132,6 +136,14 @@ impl State {
         };
         let silent = Vec::from_iter(lost.iter().filter(was_silent));
         health::leave_out_if_slow(self, job, &silent);
+        self.hold_losses_against(lost);
+        match lost {
+            [host] => format!("host {host} was lost"),
+            _ => format!("{} hosts were lost, {} among them", lost.len(), lost[0]),
+        }
+    }
+
+    pub(super) fn hold_losses_against(&mut self, lost: &[HostId]) {
         for id in lost {
             self.hosts.entry(id.clone()).and_modify(|host| {
                 host.backoff.lost();
@@ -139,10 +151,6 @@ impl State {
                     host.backoff.arrived(Instant::now());
                 }
             });
-        }
-        match lost {
-            [host] => format!("host {host} was lost"),
-            _ => format!("{} hosts were lost, {} among them", lost.len(), lost[0]),
         }
     }
 

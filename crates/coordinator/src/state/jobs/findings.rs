@@ -42,11 +42,16 @@ impl State {
         self.order([Duty::DiscardUncommittedStep { accused }, Duty::PublishRegister].map(Order::Next));
     }
 
+    pub(super) fn ranks_on_probation(&self, job: &JobId, members: &[HostId]) -> Vec<usize> {
+        let (list, marks) = (self.register.quarantine(), &self.jobs[job].record.submission.marks);
+        let is_doubted = |id: &HostId| list.probation(id).is_some() || marks.accused().contains(id);
+        (0..members.len()).filter(|&rank| is_doubted(&members[rank])).collect()
+    }
+
     /// Tells a generation's hosts whose every unit to check, and rank 0 what to write of them in its manifests.
     pub(super) fn add_findings(&self, job: &JobId, members: &[HostId], assignments: &mut [Assignment]) {
         let (list, marks) = (self.register.quarantine(), &self.jobs[job].record.submission.marks);
-        let is_doubted = |id: &HostId| list.probation(id).is_some() || marks.accused().contains(id);
-        let ranks = Vec::from_iter((0..members.len()).filter(|&rank| is_doubted(&members[rank])));
+        let ranks = self.ranks_on_probation(job, members);
         assignments.iter_mut().for_each(|assignment| assignment.ranks_on_probation.clone_from(&ranks));
         assignments[0].times_quarantined = members.iter().map(|id| list.count(id)).collect();
         if let Some(head) = assignments[0].head.as_mut().filter(|it| marks.is_foreign(it.manifest.step)) {

@@ -6,10 +6,10 @@ use std::collections::BTreeMap;
 
 use tokio::sync::mpsc;
 use tokio::time::Instant;
-use trimtab_checkpoint::HostId;
+use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::SelfTest;
 use trimtab_protocol as protocol;
-use trimtab_protocol::{Assignment, Fault, GenerationId, HostInfo, LastRank, Report};
+use trimtab_protocol::{Assignment, Fault, GenerationId, HostInfo, LastRank, Report, Role};
 
 use crate::inventory::HostInventory;
 use crate::state::health::{is_too_slow_to_hold, links};
@@ -71,6 +71,8 @@ pub(crate) struct Plan {
     /// By rank.
     pub trainers: Vec<(HostInfo, Option<LastRank>)>,
     pub confirm_step: Option<u64>,
+    /// Rank 0's role, if it is a successor that trains already.
+    pub prepared: Option<Role>,
     pub assignments: Vec<Assignment>,
     /// The most that one host has to send before the saved step has all its copies.
     pub repair_bytes: u64,
@@ -86,12 +88,13 @@ impl Plan {
     ) -> Result<Self, Ending> {
         let (live, now) = (&state.jobs[&id.job].live, Instant::now());
         let grant = live.grant.clone();
-        let mut members = in_rank_order(&id.job, &grant, |host| state.hosts.get(host)?.last_rank.as_ref());
-        // Rank 0 writes the manifest and the history.
-        let is_stable = |id: &HostId| state.hosts.get(id).is_some_and(|host| !host.is_spot());
-        if let Some(first_stable) = members.iter().position(is_stable) {
-            members.swap(0, first_stable);
-        }
+        let heir =
+            state.jobs[&id.job].heir().filter(|it| it.begins_after == Some(restored.record.saved_step()));
+        let prepared = heir.map(|it| it.role.clone());
+        let mut members = match &prepared {
+            Some(role) => role.members.iter().map(|peer| peer.id.clone()).collect(),
+            None => in_role_order(state, &id.job, &grant),
+        };
         let confirm_step = live.suspicion.unconfirmed.as_ref().map(|(step, _)| *step);
         if confirm_step.is_some() && !members.is_empty() {
             // Optimizer updates are not cross-checked, so each must be made by another host than before.
@@ -105,7 +108,7 @@ impl Plan {
         for spare in spare_holders(state, &id.job, now) {
             let is_wanted = spare.backoff.is_none()
                 || hosts.len() < copies
-                || is_stable(&spare.id) && are_all_spot(&hosts);
+                || !state.hosts[&spare.id].is_spot() && are_all_spot(&hosts);
             if is_wanted && !is_too_slow_to_hold(state, &id.job, &spare.id) {
                 hosts.extend(restored.inventory.host(&spare.id));
             }
@@ -119,12 +122,7 @@ impl Plan {
             return Err(Ending::Unformed(why));
         }
 
-        let trainer = |id| Some((state.session(id)?.info.clone(), state.hosts[id].last_rank.clone()));
-        let mut trainers: Vec<_> = members.iter().filter_map(trainer).collect();
-        if live.recently_over_limit_at().is_some() {
-            // The estimate was wrong, and a second time would fail the job. Hosts with no memory get the leanest plan.
-            trainers.iter_mut().for_each(|(info, _)| info.memory_bytes = 0);
-        }
+        let trainers = trainers(state, &id.job, &members);
         let with_session = |id: &HostId| Some((id.clone(), state.session(id)?.number));
         let hosts = hosts.iter().filter_map(|host| with_session(&host.peer.id)).collect();
         Ok(Self {
@@ -133,11 +131,34 @@ impl Plan {
             hosts,
             trainers,
             confirm_step,
+            prepared,
             assignments: Vec::new(),
             repair_bytes: 0,
             saved_at,
         })
     }
+}
+
+/// The `hosts` of a job's next generation, by rank.
+pub(super) fn in_role_order(state: &State, job: &JobId, hosts: &[HostId]) -> Vec<HostId> {
+    let mut members = in_rank_order(job, hosts, |host| state.hosts.get(host)?.last_rank.as_ref());
+    // Rank 0 writes the manifest and the history.
+    let is_stable = |id: &HostId| state.hosts.get(id).is_some_and(|host| !host.is_spot());
+    if let Some(first_stable) = members.iter().position(is_stable) {
+        members.swap(0, first_stable);
+    }
+    members
+}
+
+/// What a placement is to assume of those `members` that are connected, and what each did last.
+pub(super) fn trainers(state: &State, job: &JobId, members: &[HostId]) -> Vec<(HostInfo, Option<LastRank>)> {
+    let trainer = |id| Some((state.session(id)?.info.clone(), state.hosts[id].last_rank.clone()));
+    let mut trainers: Vec<_> = members.iter().filter_map(trainer).collect();
+    if state.jobs[job].live.recently_over_limit_at().is_some() {
+        // The estimate was wrong, and a second time would fail the job. Hosts with no memory get the leanest plan.
+        trainers.iter_mut().for_each(|(info, _)| info.memory_bytes = 0);
+    }
+    trainers
 }
 
 impl Generation {
@@ -166,14 +187,24 @@ impl Generation {
 }
 
 impl State {
-    fn lost_sessions(&self, sessions: &BTreeMap<HostId, u64>) -> Vec<HostId> {
+    pub(super) fn lost_sessions(&self, sessions: &BTreeMap<HostId, u64>) -> Vec<HostId> {
         let is_lost = |id: &&HostId| self.session(id).is_none_or(|session| session.number != sessions[*id]);
         sessions.keys().filter(is_lost).cloned().collect()
     }
 
     /// Orders the plan's hosts to start, unless they or the job's grant have changed since it was made.
     pub fn start_generation(&mut self, plan: Plan) {
-        let Plan { id, grant, hosts, trainers, confirm_step, mut assignments, repair_bytes, saved_at } = plan;
+        let Plan {
+            id,
+            grant,
+            hosts,
+            trainers,
+            confirm_step,
+            prepared,
+            mut assignments,
+            repair_bytes,
+            saved_at,
+        } = plan;
         let members = Vec::from_iter(trainers.into_iter().map(|(info, _)| info.peer.id));
         let planned_sessions = BTreeMap::from_iter(hosts);
         assignments.iter_mut().for_each(|assignment| assignment.confirm_step = confirm_step);
@@ -181,14 +212,23 @@ impl State {
         let involved = assignments.iter().flat_map(Assignment::holders);
         let sessions: BTreeMap<HostId, u64> =
             involved.filter_map(|peer| Some((peer.id.clone(), *planned_sessions.get(&peer.id)?))).collect();
+        let heir = self.jobs[&id.job].heir().filter(|it| it.role == assignments[0].role());
+        // A successor that has begun with such a host is better handed over again than stopped.
+        let is_leaving = |id: &HostId| self.hosts[id].is_leaving() && !heir.is_some_and(|it| it.has(id));
         if self.jobs[&id.job].live.grant != grant
             || !self.lost_sessions(&sessions).is_empty()
-            || sessions.keys().any(|id| self.hosts[id].is_leaving())
+            || sessions.keys().any(is_leaving)
+            || prepared.is_some() && heir.is_none_or(|it| !self.lost_sessions(&it.sessions).is_empty())
         {
-            return;
+            return self.drop_successor(&id.job);
         }
-        // All hosts need rank 0's weights, so holding it back is enough.
-        assignments[0].awaits_repair_for = self.time_for_repair(&id.job, repair_bytes);
+        if prepared.is_some() {
+            self.job(&id.job).live.successor = None;
+        } else {
+            self.drop_successor(&id.job);
+            // All hosts need rank 0's weights, so holding it back is enough.
+            assignments[0].awaits_repair_for = self.time_for_repair(&id.job, repair_bytes);
+        }
         if !assignments[0].awaits_repair_for.is_zero() {
             let release = Task::Release(id.clone(), members[0].clone(), assignments[0].awaits_repair_for);
             self.order([Order::Start(release)]);
@@ -196,7 +236,8 @@ impl State {
         let assignments = links::read_over_dead_links_last(self, assignments);
         let Assignment { mesh_id, copyset, saved_step, job, reference, .. } = &assignments[0];
         let is_self_test = job.runs_code() && reference.is_none();
-        tracing::info!(job = %id.job, generation = id.number, hosts = members.len(), "starting after step {saved_step}");
+        let how = if prepared.is_some() { "handed over" } else { "starting" };
+        tracing::info!(job = %id.job, generation = id.number, hosts = members.len(), "{how} after step {saved_step}");
         let manifest_holders = copyset.iter().map(|peer| peer.id.clone()).collect();
         let roster = Roster { id, mesh_id: *mesh_id, members, sessions, manifest_holders };
         let generation = Generation { saved_at, ..self.watch_generation(roster, is_self_test) };
@@ -226,11 +267,12 @@ impl State {
         let machines = members.iter().cloned().zip(shapes.iter().map(|shape| shape.machine));
         live.health.begin_generation(machines.collect(), saved_by == id.number);
         (live.involved, live.awaits_first_step) = (sessions.keys().cloned().collect(), saved_by != id.number);
-        live.wind_down = if is_self_test { WindDown::default() } else { WindDown::of(id.clone()) };
+        live.wind_down =
+            if is_self_test { WindDown::default() } else { WindDown::of(id.clone(), members[0].clone()) };
         Generation { id, grant: live.grant.clone(), members, sessions, inbox, is_self_test, saved_at: None }
     }
 
-    /// Orders the hosts that are still working for `generation` to stop.
+    /// Orders the hosts that are still working for `generation` to stop, unless they have gone on to its heir.
     pub(super) fn dismiss(&mut self, Generation { id, members, .. }: &Generation) {
         if could_add_a_domain(self, &id.job, Instant::now()) {
             let entry = self.job(&id.job);
@@ -246,7 +288,9 @@ impl State {
             let session = self.hosts.get_mut(member).and_then(|host| host.session.as_mut());
             if let Some(session) = session.filter(|session| session.is_in(id)) {
                 session.generation = None;
-                self.order([Order::Tell(member.clone(), protocol::Order::Stop(id.clone()))]);
+                if !self.jobs[&id.job].heir().is_some_and(|it| it.has(member)) {
+                    self.order([Order::Tell(member.clone(), protocol::Order::Stop(id.clone()))]);
+                }
             }
         }
     }

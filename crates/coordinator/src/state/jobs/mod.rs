@@ -2,7 +2,7 @@
 //!
 //! `schedule` orders one driver for each job that it has granted hosts, and `suitability` says which hosts a job could use, to
 //! train or to keep its copies. A `generation` is planned with the help of `assign`, and `wind_down` lets it save a step before a
-//! planned change. `takeover` adopts the generations that an earlier leader began.
+//! planned change. Meanwhile its `successor` is prepared, from a `draft`. `takeover` adopts the generations that an earlier leader began.
 //!
 //! `conclusion` decides what follows from a commit or from the end of a generation. It asks `blame` whom to leave out, or
 //! `health` if a link was the cause, and `own_code` before either for a job with its own code.
@@ -14,6 +14,7 @@ pub(crate) mod adoption;
 pub(crate) mod assign;
 pub(crate) mod blame;
 mod conclusion;
+pub(crate) mod draft;
 mod fence;
 mod findings;
 pub(crate) mod following;
@@ -27,6 +28,7 @@ pub(crate) mod own_code;
 mod ranks;
 pub(crate) mod recoveries;
 mod schedule;
+pub(crate) mod successor;
 pub(crate) mod suitability;
 pub(crate) mod takeover;
 pub(crate) mod wind_down;

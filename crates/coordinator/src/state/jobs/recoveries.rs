@@ -91,6 +91,7 @@ impl State {
 
     /// Every expert has processed tokens in the job's present generation.
     pub fn note_serving(&mut self, job: &JobId) {
+        self.job(job).live.awaited_by_successor.clear();
         // A step that had waited for this leader would have been committed by now, so the change has cost nothing.
         let is_adopted = self.jobs[job].is_adopted();
         self.job(job).live.interruption.take_if(|it| is_adopted && it.is_only_a_change_of_leader());

@@ -4,7 +4,7 @@
 //! - No host is granted to two jobs, and no job gets a host that was not offered or fewer hosts than it can run on.
 //! - No job gets a host that is left out for it, and none that lacks the hosts for its copies keeps hosts from others.
 //! - A job that can run on the hosts that it has gets a new one only after `links` has verified it.
-//! - A job keeps its hosts for as long as `wind_down` lets it, and no other job gets them meanwhile.
+//! - A job keeps its hosts for as long as `wind_down` lets it, and no other job gets them or its successor's meanwhile.
 //! - While the pool gathers around a new leader, no job takes the hosts that another had under the last.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -99,22 +99,25 @@ impl State {
         let needed = BTreeSet::from_iter(stranded.flat_map(|(_, hosts)| hosts));
         let (mut waits, mut in_use) = (Vec::new(), BTreeSet::new());
         for (id, target) in &targets {
-            let grant = &self.jobs[id].live.grant;
+            let Live { grant, successor, .. } = &self.jobs[id].live;
+            let held = || grant.iter().chain(successor.iter().flat_map(|it| &it.hosts));
             let is_needed = grant.iter().any(|host| needed.contains(host));
             let is_allowed = self.may_wind_down(id, target, is_needed, now);
-            in_use.extend(
-                grant.iter().filter(|host| is_allowed && target.binary_search(host).is_err()).cloned(),
-            );
+            in_use.extend(held().filter(|host| is_allowed && target.binary_search(host).is_err()).cloned());
             waits.push(Wait { is_allowed, is_needed });
         }
         for ((id, target), wait) in targets.into_iter().zip(waits) {
-            let live = &mut self.job(&id).live;
-            let ready = ready_hosts(live, &target, &in_use);
+            let entry = self.job(&id);
+            let mut ready = ready_hosts(&entry.live, &target, &in_use);
+            if wait.is_allowed && !entry.is_worth_changing_to(&ready, now) {
+                ready.clone_from(&entry.live.grant);
+            }
+            let live = &mut entry.live;
             let is_kept = |host: &HostId| target.binary_search(host).is_ok();
             // Hosts that keep coming back must not end each generation before it has saved a step.
             let must_wait = live.awaits_first_step && live.grant.iter().all(is_kept);
             let is_held_back = ready != live.grant && (wait.is_allowed || must_wait);
-            let grant = if is_held_back { live.grant.clone() } else { ready };
+            let grant = if is_held_back { live.grant.clone() } else { ready.clone() };
             let joining = target.iter().filter(|host| grant.binary_search(host).is_err());
             let joining = joining.map(|host| (host.clone(), live.joining.get(host) == Some(&true))).collect();
             let has_changed = grant != live.grant || joining != live.joining;
@@ -123,7 +126,7 @@ impl State {
             }
             live.leaving = grant.iter().filter(|host| !is_kept(host)).cloned().collect();
             (live.grant, live.joining) = (grant, joining);
-            self.wind_down(&id, wait, is_held_back, now);
+            self.wind_down(&id, wait, &ready, now);
             if has_changed {
                 self.order([Order::Announce]);
             }

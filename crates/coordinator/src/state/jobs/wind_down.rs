@@ -1,30 +1,39 @@
 //! Planned changes: a generation saves a step before a join, a drain, a notice, a preemption or a pause ends it. No I/O.
 //!
+//! If the job keeps hosts, a [`successor`](super::successor) goes on from that step without a pause. Otherwise it restarts from there.
+//!
 //! Invariants:
-//! - Only a generation whose hosts are all there and sound is waited for. A fault ends it at once.
+//! - Only a generation whose hosts are all there, and sound or only mildly slow, is waited for. A fault ends it at once.
 //! - Every wait is bounded, and ends when the job stalls.
 //! - A pause waits before it changes the job's record, so no step is saved after its answer.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::Instant;
+use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::{self as protocol, GenerationId, SaveOrder};
 
-use crate::state::{Live, Order, State};
+use crate::state::jobs::successor::STEPS_TO_HAND_OVER;
+use crate::state::{JobEntry, Live, Order, State};
 
-/// For the step in progress.
+/// For the step in progress. A hand-over gets its usual time on top of this.
 const WAIT_MAX: Duration = Duration::from_secs(600);
 /// The same, if another job needs the hosts to recover from a fault within its 30 s.
 const WAIT_MAX_IF_NEEDED: Duration = Duration::from_secs(5);
 /// For the save of a finished step. A client waits 60 s for its answer.
 const PAUSE_WAIT_MAX: Duration = Duration::from_secs(20);
+/// About what a hand-over costs, which the hosts that join must make up for.
+const HAND_OVER_STEPS: f64 = 0.05;
 
 /// What the running generation is waited for, and what it has been told. It ends with the generation.
 #[derive(Default)]
 pub(crate) struct WindDown {
     /// `None` unless a generation is training.
-    generation: Option<GenerationId>,
+    pub(super) generation: Option<GenerationId>,
+    pub(super) rank_0: Option<HostId>,
+    began_at: Option<Instant>,
     /// Since when its hosts should have been others.
     due_since: Option<Instant>,
     /// Whether a notice or a recovery leaves no time for the step in progress.
@@ -36,27 +45,49 @@ pub(crate) struct WindDown {
     order: Option<SaveOrder>,
     /// The answer to that order.
     has_nothing_to_save: bool,
+    /// The hosts that are left out for being slow, and until when each may stay for a hand-over.
+    pub slow_hosts: BTreeMap<HostId, Instant>,
+    /// When the first of those, or of the hosts with a notice, must go.
+    pub(super) deadline: Option<Instant>,
+    /// The step after which its hosts have stopped.
+    pub(super) last_step: Option<u64>,
+    pub(super) wants_a_successor: bool,
+    /// How many successors have been drafted, and whether one is still being planned.
+    pub(super) drafts: u32,
+    pub(super) is_drafting: bool,
+    /// The hosts that have been ready for any of them.
+    pub(super) warm_hosts: BTreeSet<HostId>,
+    /// Whether one has failed, so that no other is tried.
+    pub(super) must_restart: bool,
 }
 
 impl WindDown {
-    pub fn of(generation: GenerationId) -> Self {
-        Self { generation: Some(generation), ..Self::default() }
+    pub fn of(generation: GenerationId, rank_0: HostId) -> Self {
+        Self {
+            generation: Some(generation),
+            rank_0: Some(rank_0),
+            began_at: Some(Instant::now()),
+            ..Self::default()
+        }
     }
 
-    /// Whether the generation ends with its next saved step.
+    /// Whether the generation's hosts should be others.
     pub fn is_due(&self) -> bool {
         self.due_since.is_some()
+    }
+
+    pub(super) fn is_due_since(&self, now: Instant, time: Duration) -> bool {
+        self.due_since.is_some_and(|since| now >= since + time)
+    }
+
+    pub(super) fn may_hand_over(&self) -> bool {
+        self.is_due() && !self.is_overdue && !self.must_restart && self.last_step.is_none()
     }
 
     pub fn ask_for_pause(&mut self, now: Instant) {
         if self.generation.is_some() {
             self.pause_asked_at.get_or_insert(now);
         }
-    }
-
-    pub fn note_commit(&mut self) {
-        (self.pause_asked_at, self.order, self.has_nothing_to_save) = Default::default();
-        self.is_overdue |= self.is_due();
     }
 
     pub fn note_nothing_to_save(&mut self, saved_step: u64) {
@@ -72,7 +103,63 @@ impl Live {
     }
 }
 
+impl JobEntry {
+    /// How long one step usually takes.
+    pub(super) fn step_time(&self) -> Option<Duration> {
+        let usual = self.live.health.usual_step();
+        let usual_s =
+            usual.map(|(save_s, _)| save_s / self.record.submission.job.spec.save.mean_interval_steps());
+        Duration::try_from_secs_f64(usual_s.or_else(|| Some(self.live.recent.back()?.seconds.total()))?).ok()
+    }
+
+    /// Hosts that merely join must make up for their hand-over within the steps that remain, and within as many as the generation
+    /// has taken. In a large job they so wait for each other, or for a host that leaves.
+    pub(super) fn is_worth_changing_to(&self, hosts: &[HostId], now: Instant) -> bool {
+        let Self { record, live: Live { grant, wind_down, .. } } = self;
+        let only_grows = !wind_down.is_due() && grant.iter().all(|id| hosts.binary_search(id).is_ok());
+        let Some((began_at, step)) = wind_down.began_at.zip(self.step_time()).filter(|_| only_grows) else {
+            return true;
+        };
+        let remaining = record.submission.job.spec.steps.saturating_sub(record.saved_step()) as f64;
+        let steps = (1.0 + (now - began_at).div_duration_f64(step)).min(remaining);
+        steps * (hosts.len() - grant.len()) as f64 >= HAND_OVER_STEPS * hosts.len() as f64
+    }
+}
+
 impl State {
+    /// Ends the generation if the step that has just been committed is its last, or if no later one is worth waiting for.
+    pub(super) fn wind_down_after_commit(&mut self, job: &JobId, now: Instant) {
+        let entry = self.job(job);
+        let (step, next_commit_at) = (entry.record.saved_step(), now + entry.step_time().unwrap_or_default());
+        let wind_down = &mut entry.live.wind_down;
+        (wind_down.pause_asked_at, wind_down.order, wind_down.has_nothing_to_save) = Default::default();
+        let awaits_a_successor = wind_down.wants_a_successor
+            && wind_down.deadline.is_none_or(|deadline| next_commit_at < deadline);
+        match wind_down.last_step {
+            Some(last_step) if last_step <= step => self.end_after_last_step(job),
+            Some(_) => {}
+            None => wind_down.is_overdue |= wind_down.is_due() && !awaits_a_successor,
+        }
+    }
+
+    pub fn note_last_step(&mut self, job: &JobId, step: u64) {
+        let JobEntry { record, live } = self.job(job);
+        live.wind_down.last_step = Some(step);
+        // An earlier leader may have committed it.
+        if step <= record.saved_step() || planted(Bug::HandsOverBeforeTheCommit) {
+            self.end_after_last_step(job);
+        }
+    }
+
+    fn end_after_last_step(&mut self, job: &JobId) {
+        let JobEntry { record, live } = self.job(job);
+        let step = record.saved_step();
+        if !std::mem::replace(&mut live.wind_down.is_overdue, true) {
+            self.hand_over(job, step);
+        }
+        self.order([Order::Announce]);
+    }
+
     /// Whether the job may keep its hosts for its next saved step, although it should have the sorted `target`. If it
     /// `is_needed`, another job cannot recover without some of them.
     pub(super) fn may_wind_down(
@@ -84,34 +171,54 @@ impl State {
     ) -> bool {
         let (entry, live) = (&self.jobs[job], &self.jobs[job].live);
         let WindDown { generation, due_since, is_overdue, has_nothing_to_save, .. } = &live.wind_down;
-        if generation.is_none() || *is_overdue || !entry.may_run(now) || live.health.stall.is_some() {
+        let is_training = generation.is_some() && !is_overdue || entry.heir().is_some();
+        if !is_training || !entry.may_run(now) || live.health.stall.is_some() {
             return false;
         }
         let left_out = live.left_out();
         let is_sound = |id: &HostId| {
             self.session(id).is_some()
-                && self.hosts[id].backoff.active(now).is_none()
-                && !left_out.contains_key(id)
+                && (self.hosts[id].backoff.active(now).is_none() && !left_out.contains_key(id)
+                    || live.wind_down.slow_hosts.get(id).is_some_and(|&until| now < until))
                 && !self.register.quarantine().holds(id)
         };
         let has_time = |id: &HostId| self.notice(id).is_none_or(|notice| now < notice.works_until);
-        let wait_max = if is_needed { WAIT_MAX_IF_NEEDED } else { WAIT_MAX };
+        let wait_max = match entry.step_time() {
+            _ if is_needed => WAIT_MAX_IF_NEEDED,
+            Some(step) if live.wind_down.wants_a_successor || live.successor.is_some() => {
+                WAIT_MAX + STEPS_TO_HAND_OVER * step
+            }
+            _ => WAIT_MAX,
+        };
         due_since.is_none_or(|since| now < since + wait_max)
             && !(is_needed && *has_nothing_to_save)
-            && live.involved.iter().all(has_time)
+            && live.involved.iter().chain(&live.grant).all(has_time)
             && live.grant.iter().filter(|id| target.binary_search(id).is_err()).all(is_sound)
     }
 
-    /// Notes whether the job's grant `is_held_back`. A host that only keeps its copies, and is leaving, counts likewise.
-    pub(super) fn wind_down(&mut self, job: &JobId, wait: Wait, is_held_back: bool, now: Instant) {
+    /// Notes whether the job should have other hosts, which are `ready`. A host that only keeps its copies, and is leaving, counts likewise.
+    pub(super) fn wind_down(&mut self, job: &JobId, wait: Wait, ready: &[HostId], now: Instant) {
         let involved = &self.jobs[job].live.involved;
         let loses_a_host = involved.iter().any(|id| self.hosts.get(id).is_some_and(|host| host.is_leaving()));
-        let has_notice = involved.iter().any(|id| self.notice(id).is_some());
-        let wind_down = &mut self.job(job).live.wind_down;
+        let notice_ends_at = involved.iter().filter_map(|id| Some(self.notice(id)?.works_until)).min();
+        let Live { wind_down, grant, leaving, suspicion, .. } = &mut self.job(job).live;
+        let is_held_back = ready != grant;
+        wind_down.slow_hosts.retain(|id, _| leaving.binary_search(id).is_ok());
+        wind_down.deadline = wind_down.slow_hosts.values().copied().chain(notice_ends_at).min();
         wind_down.due_since = wind_down.due_since.or(Some(now)).filter(|_| is_held_back || loses_a_host);
-        wind_down.is_urgent = has_notice || wait.is_needed;
+        wind_down.is_urgent = notice_ends_at.is_some() || wait.is_needed;
+        wind_down.wants_a_successor = wind_down.may_hand_over()
+            && wait.is_allowed
+            && !wait.is_needed
+            && !ready.is_empty()
+            && suspicion.unconfirmed.is_none();
         if loses_a_host && !wait.is_allowed && !std::mem::replace(&mut wind_down.is_overdue, true) {
             self.order([Order::Announce]);
+        }
+        if wait.is_allowed {
+            self.steer_successor(job, ready, now);
+        } else {
+            self.drop_successor(job);
         }
         self.ask_for_save(job);
     }
@@ -121,7 +228,9 @@ impl State {
         let (saved_step, live) = (entry.record.saved_step(), &mut entry.live);
         let wind_down = &mut live.wind_down;
         let is_pausing = wind_down.pause_asked_at.is_some();
-        let is_wanted = is_pausing || wind_down.is_due() || live.must_save && live.awaits_first_step;
+        // The last step before a hand-over is saved without an order.
+        let may_end_unsaved = wind_down.is_due() && (wind_down.is_urgent || !wind_down.wants_a_successor);
+        let is_wanted = is_pausing || may_end_unsaved || live.must_save && live.awaits_first_step;
         let order = SaveOrder { saved_step, is_urgent: is_pausing || wind_down.is_urgent };
         let Some(generation) = wind_down.generation.clone().filter(|_| is_wanted && !wind_down.is_overdue)
         else {

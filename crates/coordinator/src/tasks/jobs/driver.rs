@@ -21,6 +21,7 @@ use crate::record::{DesiredState, JobRecord, Saved};
 use crate::state::health::links::unverified;
 use crate::state::jobs::generation::{Ending, Generation, Plan};
 use crate::state::jobs::recoveries::{self, push_bounded};
+use crate::state::jobs::successor::JOINING_WAIT_MAX;
 use crate::state::jobs::{blame, own_code, suitability};
 use crate::state::{Duty, Event};
 use crate::tasks::health::links::{self, Investigation};
@@ -36,8 +37,6 @@ const RETRY_FIRST: Duration = Duration::from_millis(25);
 const RETRY_MAX: Duration = Duration::from_secs(2);
 /// Parsing more than this takes over a millisecond, which other jobs' commits must not wait for.
 const RECORD_BYTES_PARSED_IN_PLACE: usize = 256 << 10;
-/// A spare that passes its probes this soon saves the job a second restart.
-const JOINING_WAIT_MAX: Duration = Duration::from_secs(1);
 
 struct Driver<'a> {
     term: &'a Arc<Term>,
@@ -133,7 +132,10 @@ impl Driver<'_> {
 
     async fn await_joining_hosts(&self) {
         let (mut changes, deadline) = (self.term.changes(), Instant::now() + JOINING_WAIT_MAX);
-        let is_waiting = || !unverified(&self.term.state(), self.job).is_empty();
+        let is_waiting = || {
+            let state = self.term.state();
+            state.jobs[self.job].heir().is_none() && !unverified(&state, self.job).is_empty()
+        };
         while is_waiting() && timeout_at(deadline, changes.changed()).await.is_ok() {}
     }
 
@@ -188,6 +190,8 @@ impl Driver<'_> {
                 }
                 Report::SelfTested(_)
                 | Report::Vitals(_)
+                | Report::Ready(..)
+                | Report::LastStep(_)
                 | Report::Output(..)
                 | Report::NothingToSave { .. } => {}
             }

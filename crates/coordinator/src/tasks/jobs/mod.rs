@@ -10,7 +10,7 @@ pub(crate) mod handover;
 pub(crate) mod hung_data;
 pub(crate) mod hung_disks;
 pub(crate) mod loadable;
-mod planning;
+pub(crate) mod planning;
 pub(crate) mod records;
 pub(crate) mod restore;
 pub(crate) mod submissions;

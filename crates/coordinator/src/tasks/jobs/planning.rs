@@ -20,6 +20,7 @@ use crate::error::Deposed;
 use crate::inventory::Inventory;
 use crate::state::Event;
 use crate::state::jobs::assign::{Restored, assignments};
+use crate::state::jobs::draft::Draft;
 use crate::state::jobs::generation::{Ending, Plan};
 use crate::state::register::Change;
 use crate::tasks::jobs::fence;
@@ -95,32 +96,25 @@ impl Plan {
         if let Some(instant) = saved_at.and_then(age).and_then(|age| Instant::now().checked_sub(age)) {
             term.handle(Event::ResumesFrom(job, instant));
         }
-        let mesh_id = term.mesh_id(format_args!("{job} {number}"));
         let id = GenerationId { job: job.clone(), number };
         let plan = match Self::choose_hosts(&term.state(), &restored, id, saved_at) {
             Ok(plan) => plan,
             ending => return Ok(ending),
         };
-        let data_roots = term.config.data_roots.clone();
+        let (term_id, data_roots) = (term.id, term.config.data_roots.clone());
         let planned = term.config.platform.compute(async move {
-            let hosts = Vec::from_iter(plan.hosts.iter().filter_map(|(id, _)| restored.inventory.host(id)));
-            let trainers = Vec::from_iter(plan.trainers.iter().map(|(info, last)| (info, last.as_ref())));
-            Self {
-                assignments: assignments(
-                    &restored,
-                    &planned_copies,
-                    &plan.id,
-                    mesh_id,
-                    &data_roots,
-                    &hosts,
-                    &trainers,
-                ),
-                repair_bytes: planned_copies.sent_bytes_max,
-                ..plan
-            }
+            let assignments = assignments(&plan, &restored, &planned_copies, term_id, &data_roots);
+            Self { assignments, repair_bytes: planned_copies.sent_bytes_max, ..plan }
         });
         Ok(planned.await.map_err(|crash| Ending::Unformed(format!("it could not be planned: {crash}"))))
     }
+}
+
+pub(crate) async fn plan_successor(term: &Arc<Term>, draft: Arc<Draft>) {
+    let (drafted, term_id, data_roots) = (draft.clone(), term.id, term.config.data_roots.clone());
+    let planned =
+        term.config.platform.compute(async move { drafted.preparations(term_id, &data_roots) }).await;
+    term.handle(Event::SuccessorPlanned(&draft, planned.unwrap_or_default()));
 }
 
 /// When the step that a job resumes from was saved. Unless this leader committed it, that is read from the disks.

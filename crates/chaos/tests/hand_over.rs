@@ -1,0 +1,170 @@
+//! Planned changes take effect between two steps. Equal digests cannot show a restart, so these tests count them too.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+use rayon::prelude::*;
+use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Node, Order, Testbed};
+use trimtab_chaos::sim::{Scenario, Scripted, Simulator, Waste};
+use trimtab_checkpoint::sabotage::{Bug, plant};
+
+const NOTICE_MS: u64 = 25_000;
+/// Two groups of two hosts, with rerouting.
+const TWO_GROUPS: usize = 8;
+/// The job begins on the hosts before this one.
+const SPARE: Node = 4;
+
+static SIMULATOR: LazyLock<Simulator> = LazyLock::new(|| Simulator::new().unwrap());
+static CLEAN_DIGESTS: LazyLock<BTreeMap<u64, String>> = LazyLock::new(|| {
+    let mut clean = BTreeMap::new();
+    SIMULATOR.run_script(0, &Scenario::clean(TWO_GROUPS), &["save.keep_every=0"], |cluster| {
+        cluster.wait_until("it has gone far", |it| digests(it).len() > 300);
+        clean = digests(cluster);
+    });
+    clean
+});
+
+fn digests(cluster: &Scripted<'_>) -> BTreeMap<u64, String> {
+    let history = cluster.recorder().history();
+    history.iter().flat_map(|it| it.seen.records()).map(|it| (it.step, it.digest.clone())).collect()
+}
+
+/// Runs `script` on a job of four hosts in a pool of five, and returns what was wasted from then until the job had gone on.
+/// Jobs with an odd seed have a gradient log.
+fn waste_of(seed: u64, save_every: u64, script: impl FnOnce(&mut Scripted<'_>)) -> Waste {
+    let (clean, snapshot_every) = (&*CLEAN_DIGESTS, Some(3).filter(|_| seed % 2 == 1));
+    let mut scenario =
+        Scenario { hosts_wanted: SPARE, save_every, snapshot_every, ..Scenario::clean(TWO_GROUPS) };
+    (scenario.layout.host_count, scenario.layout.copies) = (SPARE + 1, 2);
+    (scenario.weather.phase_ms_max, scenario.weather.network_ms_max, scenario.weather.disk_ms_max) =
+        (200, 4, 10);
+    let mut waste = Waste::default();
+    SIMULATOR.run_script(seed, &scenario, &["save.keep_every=0"], |cluster| {
+        cluster.answers_while_computing = true;
+        await_steps(cluster, 4);
+        assert_eq!(hosts(cluster), "h0 h1 h2 h3");
+        cluster.take_waste();
+        script(cluster);
+        await_steps(cluster, 4);
+        waste = cluster.take_waste();
+        cluster.verify("job");
+        assert!(
+            digests(cluster).len() >= 8
+                && digests(cluster).iter().all(|(step, digest)| clean[step] == *digest)
+        );
+    });
+    waste
+}
+
+fn await_steps(cluster: &mut Scripted<'_>, count: u64) {
+    let step = cluster.committed_step().unwrap_or(0) + count;
+    cluster.wait_until("it goes on", |it| it.committed_step() >= Some(step));
+}
+
+fn hosts(cluster: &Scripted<'_>) -> String {
+    Vec::from_iter(cluster.job("job").into_iter().flat_map(|job| job.hosts).map(|id| id.to_string()))
+        .join(" ")
+}
+
+fn await_hosts(cluster: &mut Scripted<'_>, names: &str) {
+    cluster.wait_until(&format!("it runs on {names}"), |it| hosts(it) == names);
+}
+
+fn stop_with_notice(cluster: &mut Scripted<'_>, leavers: &[Node]) {
+    assert!(leavers.iter().all(|&host| cluster.give_notice(host, NOTICE_MS)));
+    cluster.wait_until("they exit", |it| leavers.iter().all(|&host| it.has_exited(host)));
+}
+
+fn every_kind_of_change(cluster: &mut Scripted<'_>) {
+    // Rank 0 is replaced.
+    stop_with_notice(cluster, &[0]);
+    await_hosts(cluster, "h1 h2 h3 h4");
+    assert!(cluster.order(Order::Drain(2), 60_000));
+    await_hosts(cluster, "h1 h3 h4");
+    cluster.revive(0);
+    await_hosts(cluster, "h0 h1 h3 h4");
+    stop_with_notice(cluster, &[1, 3]);
+    await_hosts(cluster, "h0 h4");
+    [1, 3].into_iter().for_each(|host| cluster.revive(host));
+    await_hosts(cluster, "h0 h1 h3 h4");
+}
+
+#[test]
+fn no_planned_change_restarts_the_job_or_has_a_step_computed_again() {
+    LazyLock::force(&CLEAN_DIGESTS);
+    (0..12).into_par_iter().for_each(|seed| {
+        let save_every = [1, 1, 7][seed as usize % 3];
+        assert_eq!(waste_of(seed, save_every, every_kind_of_change), Waste::default(), "seed {seed}");
+    });
+}
+
+#[test]
+fn a_successor_that_is_started_before_the_last_step_is_committed_is_caught() {
+    LazyLock::force(&CLEAN_DIGESTS);
+    plant(Some(Bug::HandsOverBeforeTheCommit));
+    assert!(waste_of(0, 1, every_kind_of_change).repeated_steps > 0);
+}
+
+#[test]
+fn a_notice_that_comes_during_a_hand_over_wastes_nothing() {
+    let stages = stages_of_a_replacement();
+    (0..stages).into_par_iter().for_each(|stage| {
+        let waste = waste_of(stage as u64, 1, |cluster| {
+            assert!(cluster.give_notice(3, NOTICE_MS));
+            cluster.poll_until("it has come so far", 1, |it| it.hand_over_stages() > stage);
+            stop_with_notice(cluster, &[2]);
+            await_hosts(cluster, "h0 h1 h4");
+        });
+        assert_eq!(waste, Waste::default(), "stage {stage}");
+    });
+}
+
+#[test]
+fn a_mildly_slow_host_is_replaced_between_two_steps() {
+    let waste = waste_of(0, 1, |cluster| {
+        await_steps(cluster, 20);
+        assert!(cluster.set_ailing(2, Ailment::DelayedLink { delay_ms: 60 }, true));
+        await_hosts(cluster, "h0 h1 h3 h4");
+    });
+    assert_eq!(waste, Waste::default());
+}
+
+/// How many messages the hosts send or get when one of them is replaced.
+fn stages_of_a_replacement() -> usize {
+    let mut stages = 0;
+    waste_of(0, 1, |cluster| {
+        stop_with_notice(cluster, &[3]);
+        stages = cluster.hand_over_stages();
+    });
+    assert!(stages > 20);
+    stages
+}
+
+/// The leaver's notice ends early, and its disk goes with it. Any other victim comes back.
+#[test]
+fn the_loss_of_any_role_at_any_message_costs_one_restart_at_most() {
+    let (rank_0, survivor, leaver, leader) = (0, 2, 3, SPARE + 1);
+    let cases = (0..stages_of_a_replacement())
+        .flat_map(|stage| [rank_0, survivor, leaver, SPARE, leader].map(|it| (stage, it)));
+    Vec::from_iter(cases.zip(0..)).into_par_iter().for_each(|((stage, victim), seed)| {
+        let disruption = [Disruption::Kill, Disruption::Freeze, Disruption::CutPower][seed as usize % 3];
+        let case = format!("{disruption:?} of {victim} at stage {stage}, seed {seed}");
+        let waste = waste_of(seed, 1, |cluster| {
+            assert!(cluster.give_notice(leaver, NOTICE_MS));
+            assert!(cluster.disrupt_at_stage(stage, victim, disruption), "{case}");
+            let struck_s = cluster.now_s();
+            if victim == leader {
+                cluster.wait(6000);
+                cluster.revive(leader);
+            }
+            await_steps(cluster, 3);
+            assert!(cluster.now_s() - struck_s < 30.0, "{case}");
+            if victim == leaver {
+                cluster.disrupt(&[leaver], Disruption::Kill);
+                cluster.replace_files(leaver, Files::new());
+            }
+            [leaver, victim].into_iter().for_each(|node| cluster.revive(node));
+        });
+        assert!(waste.restarts <= 1 && waste.repeated_steps <= 2, "{case}: {waste:?}");
+    });
+}
