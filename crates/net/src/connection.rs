@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::frame::{self, Decoder, STRIDE_BYTES};
 use super::handshake::DeferredEncryption;
-use super::{ConnectionError, Stream};
+use super::{ConnectionError, Stream, network};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// The read buffer lets a small frame arrive in one system call. Large frames bypass it.
@@ -56,10 +56,12 @@ impl Connection {
     /// Like [`Self::split`], for a mesh connection. If that must be encrypted, this waits until the other end opens
     /// it too, so the caller is responsible for a timeout.
     pub async fn open(self) -> Result<(Sender, Receiver), ConnectionError> {
-        match self.deferred {
-            Some(deferred) => Ok(deferred.start(self.stream).await?.split()),
-            None => Ok(self.split()),
-        }
+        let stays_on_machine = network::prepare_for_mesh(&*self.stream);
+        let (sender, receiver) = match self.deferred {
+            Some(deferred) => deferred.start(self.stream).await?.split(),
+            None => self.split(),
+        };
+        Ok((Sender { stays_on_machine, ..sender }, receiver))
     }
 
     /// Splits the connection into its two directions, each with a timeout of 30 seconds.
@@ -74,7 +76,7 @@ impl Connection {
             waiting_since: None,
             activity: Arc::default(),
         };
-        (Sender { writer, timeout, torn: false }, receiver)
+        (Sender { writer, timeout, torn: false, stays_on_machine: false }, receiver)
     }
 }
 
@@ -84,6 +86,7 @@ pub struct Sender {
     timeout: Option<Duration>,
     /// Set when a frame was left half written. No further frame can be sent after that.
     torn: bool,
+    stays_on_machine: bool,
 }
 
 impl Sender {
@@ -94,24 +97,10 @@ impl Sender {
 
     /// Sends a message without copying the payload. If this call is cancelled, later sends fail.
     pub async fn send(&mut self, head: &impl Serialize, payload: Bytes) -> Result<(), ConnectionError> {
-        self.send_slices(head, &[&payload]).await
-    }
-
-    /// Like [`Sender::send`], for a payload that consists of several buffers.
-    pub(crate) async fn send_slices(
-        &mut self,
-        head: &impl Serialize,
-        payload: &[&[u8]],
-    ) -> Result<(), ConnectionError> {
-        let head = postcard::to_stdvec(head)?;
-        let head_bytes = u32::try_from(head.len()).map_err(|_| postcard::Error::SerializeBufferFull)?;
-        if std::mem::replace(&mut self.torn, true) {
-            return Err(ConnectionError::Closed);
-        }
-        let prefix = frame::prefix(head_bytes, payload.iter().map(|slice| slice.len() as u64).sum());
+        let (prefix, head) = self.begin(head, payload.len())?;
         let mut checksum = crc32fast::Hasher::new();
         let (mut batch, mut batch_bytes) = (vec![IoSlice::new(&prefix)], 0);
-        for chunk in [&head[..]].iter().chain(payload).flat_map(|slice| slice.chunks(STRIDE_BYTES)) {
+        for chunk in head.chunks(STRIDE_BYTES).chain(payload.chunks(STRIDE_BYTES)) {
             if batch_bytes >= STRIDE_BYTES {
                 self.write_all(&mut batch).await?;
                 batch.clear();
@@ -123,7 +112,43 @@ impl Sender {
         }
         let trailer = checksum.finalize().to_le_bytes();
         batch.push(IoSlice::new(&trailer));
-        self.write_all(&mut batch).await?;
+        self.end(&mut batch).await
+    }
+
+    /// Sends a frame without a payload, and in the same write `raw` bytes, whose lengths and checksums `head` must give.
+    pub(crate) async fn send_with_raw(
+        &mut self,
+        head: &impl Serialize,
+        raw: &[&[u8]],
+    ) -> Result<(), ConnectionError> {
+        let (prefix, head) = self.begin(head, 0)?;
+        let trailer = crc32fast::hash(&head).to_le_bytes();
+        let frame = [&prefix[..], &head, &trailer];
+        let mut slices = Vec::from_iter(frame.iter().chain(raw).map(|slice| IoSlice::new(slice)));
+        self.end(&mut slices).await
+    }
+
+    /// Whether the other end is a process of this machine.
+    pub(crate) fn stays_on_machine(&self) -> bool {
+        self.stays_on_machine
+    }
+
+    /// Returns the prefix and the encoded head of a frame.
+    fn begin(
+        &mut self,
+        head: &impl Serialize,
+        payload_bytes: usize,
+    ) -> Result<(Vec<u8>, Vec<u8>), ConnectionError> {
+        let head = postcard::to_stdvec(head)?;
+        let head_bytes = u32::try_from(head.len()).map_err(|_| postcard::Error::SerializeBufferFull)?;
+        if std::mem::replace(&mut self.torn, true) {
+            return Err(ConnectionError::Closed);
+        }
+        Ok((frame::prefix(head_bytes, payload_bytes as u64), head))
+    }
+
+    async fn end(&mut self, last_slices: &mut [IoSlice<'_>]) -> Result<(), ConnectionError> {
+        self.write_all(last_slices).await?;
         within(self.timeout, Instant::now(), self.writer.flush()).await?;
         self.torn = false;
         Ok(())
@@ -195,6 +220,26 @@ impl Receiver {
                 return Ok((postcard::from_bytes(&frame.head)?, frame.payload));
             }
         }
+    }
+
+    /// Appends to `buffer` some of the raw bytes that follow a frame. It has no timeout, and is not cancel safe.
+    pub(crate) async fn receive_raw(
+        &mut self,
+        buffer: &mut Vec<u8>,
+        bytes: usize,
+        checksum: u32,
+    ) -> Result<(), ConnectionError> {
+        let start = buffer.len();
+        let mut space = buffer.limit(bytes);
+        while space.has_remaining_mut() {
+            self.activity.inside_frame.store(true, Relaxed);
+            if self.reader.read_buf(&mut space).await? == 0 {
+                return Err(ConnectionError::Closed);
+            }
+            self.activity.heard.store(true, Relaxed);
+        }
+        self.activity.inside_frame.store(false, Relaxed);
+        if crc32fast::hash(&buffer[start..]) == checksum { Ok(()) } else { Err(ConnectionError::Corrupt) }
     }
 }
 

@@ -12,9 +12,16 @@ use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer, Uni
 use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, Error, ServerConfig, SignatureScheme};
+use tokio::io::BufReader;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use super::frame::STRIDE_BYTES;
 use super::{ConnectionError, Secret, Stream};
+
+/// rustls would write 64 KiB at a time, and each write ends in a packet that is not full.
+const SEALED_BYTES_MAX: usize = 2 * STRIDE_BYTES;
+/// It would also make a system call for every 4 KiB that it reads.
+const READ_AHEAD_BYTES: usize = 64 << 10;
 
 pub(super) struct Encryption {
     connector: TlsConnector,
@@ -50,7 +57,12 @@ impl Encryption {
 
     pub async fn connect(&self, stream: Box<dyn Stream>) -> Result<Box<dyn Stream>, ConnectionError> {
         let name = ServerName::try_from("trimtab").expect("a valid name");
-        match self.connector.connect(name, stream).await {
+        let stream = BufReader::with_capacity(READ_AHEAD_BYTES, stream);
+        match self
+            .connector
+            .connect_with(name, stream, |it| it.set_buffer_limit(Some(SEALED_BYTES_MAX)))
+            .await
+        {
             Ok(tunnel) => Ok(Box::new(tunnel)),
             Err(error) => match error.get_ref().and_then(|cause| cause.downcast_ref()) {
                 Some(Error::InvalidCertificate(_)) => Err(ConnectionError::WrongSecret),
@@ -60,7 +72,9 @@ impl Encryption {
     }
 
     pub async fn accept(&self, stream: Box<dyn Stream>) -> Result<Box<dyn Stream>, ConnectionError> {
-        Ok(Box::new(self.acceptor.accept(stream).await?))
+        let stream = BufReader::with_capacity(READ_AHEAD_BYTES, stream);
+        let tunnel = self.acceptor.accept_with(stream, |it| it.set_buffer_limit(Some(SEALED_BYTES_MAX)));
+        Ok(Box::new(tunnel.await?))
     }
 }
 

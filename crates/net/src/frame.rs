@@ -28,6 +28,12 @@ pub(super) fn prefix(head_bytes: u32, payload_bytes: u64) -> Vec<u8> {
     prefix
 }
 
+pub(super) fn checksum(slices: &[Bytes]) -> u32 {
+    let mut checksum = crc32fast::Hasher::new();
+    slices.iter().for_each(|slice| checksum.update(slice));
+    checksum.finalize()
+}
+
 pub(super) struct Frame {
     pub head: Bytes,
     pub payload: Bytes,

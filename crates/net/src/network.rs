@@ -6,11 +6,14 @@ use std::io;
 use std::net::SocketAddr;
 
 use async_trait::async_trait;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
 /// The listen backlog. It is large because every host of a pool may connect to a server at the same moment.
 const BACKLOG: u32 = 4096;
+/// What the kernel takes for one link of a mesh, beyond the bytes that TCP has sent.
+const UNSENT_BYTES_MAX: u32 = 256 << 10;
 
 /// A reliable, ordered stream of bytes in both directions.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin + Any {}
@@ -78,4 +81,15 @@ impl Listener for BoundTcp {
 fn without_delay(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
     stream.set_nodelay(true)?;
     Ok(Box::new(stream))
+}
+
+/// Keeps what TCP cannot send yet in this process, where it can be overtaken. Returns whether the stream stays on this machine.
+pub(crate) fn prepare_for_mesh(stream: &dyn Stream) -> bool {
+    let Some(stream) = (stream as &dyn Any).downcast_ref::<TcpStream>() else { return false };
+    let ends = stream.local_addr().ok().zip(stream.peer_addr().ok());
+    let stays_on_machine = ends.is_some_and(|(near, far)| near.ip() == far.ip() || far.ip().is_loopback());
+    if !stays_on_machine && let Err(error) = SockRef::from(stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX) {
+        tracing::debug!(%error, "cannot limit a socket's unsent bytes");
+    }
+    stays_on_machine
 }

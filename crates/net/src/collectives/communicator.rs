@@ -13,7 +13,7 @@ use bytes::Bytes;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::collectives::mesh::{Envelope, Member};
-use crate::collectives::{Mesh, MeshError, MeshErrorKind, MeshOptions, Tag};
+use crate::collectives::{Mesh, MeshError, MeshErrorKind, MeshOptions, Priority, Tag};
 
 /// One member's end of a channel of a mesh. Clones share it, and keep the mesh's links open.
 #[derive(Clone)]
@@ -71,14 +71,25 @@ impl Communicator {
         self.member.open_links(peers);
     }
 
-    /// Queues a message for `peer`, which may be this member. Its parts arrive as they are, without being joined.
+    /// Queues a short message for `peer`, which may be this member. Its parts arrive as they are, without being joined.
     pub fn send(&self, peer: usize, tag: Tag, parts: Vec<Bytes>) -> Result<(), MeshError> {
+        self.send_with(Priority::Control, peer, tag, parts)
+    }
+
+    /// Like [`Self::send`], for a message of any length.
+    pub fn send_with(
+        &self,
+        priority: Priority,
+        peer: usize,
+        tag: Tag,
+        parts: Vec<Bytes>,
+    ) -> Result<(), MeshError> {
         let (link, envelope) = (self.member.link(peer)?, Envelope { channel: self.channel, tag });
         let outcome = if peer == self.rank() {
             link.deliver(envelope, parts)
         } else {
             self.counters.bytes_sent.fetch_add(parts.iter().map(|part| part.len() as u64).sum(), Relaxed);
-            link.send(envelope, parts)
+            link.send(envelope, priority, parts)
         };
         outcome.map_err(|kind| self.member.fail(MeshError { peer, kind }))
     }

@@ -6,6 +6,7 @@ mod peers;
 mod pool;
 mod queue;
 mod timing;
+mod urgency;
 
 pub(crate) use address::{Address, Place, SamplePiece, TreeEdge};
 pub(crate) use peers::{Peers, decode, encode};

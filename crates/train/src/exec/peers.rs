@@ -66,7 +66,7 @@ impl Peers {
         if to != self.rank() {
             tracing::trace!(target: TIMELINE_TARGET, name = <&str>::from(address), sent = flow_id(self.rank(), to, tag));
         }
-        Ok(self.communicator.send(to, tag, parts)?)
+        Ok(self.communicator.send_with(address.priority(), to, tag, parts)?)
     }
 
     pub async fn receive(&self, from: usize, address: Address) -> Result<Vec<Bytes>, TrainError> {

@@ -3,8 +3,8 @@
 //! The reader never stops, so a message that nobody has asked for yet cannot block a later one, or a ping. Such
 //! messages are bounded in number and in bytes, and a peer that passes either bound fails the link.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use crate::Activity;
@@ -15,6 +15,7 @@ use tokio::sync::{Notify, oneshot};
 
 use super::MeshErrorKind;
 use super::echo::Echo;
+use super::outbox::{Outbox, Piece, Priority};
 
 /// Messages that may wait in each of a link's queues. It is far above what a step has in flight.
 const QUEUED_MESSAGES_MAX: usize = 1 << 18;
@@ -52,11 +53,8 @@ pub(super) enum Signal {
     /// Unlike a pong, the reply is never sent unasked.
     Echo,
     EchoReply,
-}
-
-pub(super) enum Item {
-    Signal(Signal),
-    Message(Envelope, Vec<Bytes>),
+    /// The answer to one marked batch.
+    MarkReached,
 }
 
 pub(crate) struct Link {
@@ -65,7 +63,7 @@ pub(crate) struct Link {
     pub(super) echo: Mutex<Echo>,
     inbox_bytes_max: u64,
     state: Mutex<State>,
-    wake_writer: Notify,
+    pub(super) wake_writer: Arc<Notify>,
     wake_closer: Notify,
 }
 
@@ -76,7 +74,8 @@ struct State {
     inbox_bytes: u64,
     /// Those that were asked for first.
     receivers: BTreeMap<Envelope, oneshot::Sender<Vec<Bytes>>>,
-    outbox: VecDeque<Item>,
+    signals: Vec<Signal>,
+    outbox: Outbox,
     connected: bool,
     kept_warm: bool,
     finishing: bool,
@@ -89,7 +88,12 @@ fn total_bytes(parts: &[Bytes]) -> u64 {
 
 /// The communicators' side.
 impl Link {
-    pub fn send(&self, envelope: Envelope, parts: Vec<Bytes>) -> Result<(), MeshErrorKind> {
+    pub fn send(
+        &self,
+        envelope: Envelope,
+        priority: Priority,
+        parts: Vec<Bytes>,
+    ) -> Result<(), MeshErrorKind> {
         let mut state = self.state.lock();
         if state.ended {
             return Err(MeshErrorKind::Closed);
@@ -97,7 +101,7 @@ impl Link {
         if state.outbox.len() >= QUEUED_MESSAGES_MAX {
             return Err(MeshErrorKind::Silent);
         }
-        state.outbox.push_back(Item::Message(envelope, parts));
+        state.outbox.push(envelope, priority, parts);
         drop(state);
         self.wake_writer.notify_one();
         Ok(())
@@ -151,30 +155,41 @@ impl Link {
             activity: Arc::default(),
             echo: Mutex::default(),
             state: Mutex::default(),
-            wake_writer: Notify::new(),
+            wake_writer: Arc::default(),
             wake_closer: Notify::new(),
         }
     }
 
+    /// Queues a signal, unless the same one is waiting.
     pub(super) fn signal(&self, signal: Signal) {
-        let outbox = &mut self.state.lock().outbox;
-        if !outbox.iter().any(|item| matches!(item, Item::Signal(queued) if *queued == signal)) {
-            outbox.push_front(Item::Signal(signal));
+        let signals = &mut self.state.lock().signals;
+        if !signals.contains(&signal) {
+            signals.push(signal);
         }
         self.wake_writer.notify_one();
     }
 
-    /// The next thing to write, or `None` once the link is finishing and nothing is left.
-    pub(super) async fn next_to_write(&self) -> Option<Item> {
-        loop {
-            {
-                let mut state = self.state.lock();
-                if !state.outbox.is_empty() || state.finishing {
-                    return state.outbox.pop_front();
-                }
-            }
-            self.wake_writer.notified().await;
-        }
+    pub(super) fn return_mark(&self) -> Result<(), MeshErrorKind> {
+        let signals = &mut self.state.lock().signals;
+        signals.push(Signal::MarkReached);
+        self.wake_writer.notify_one();
+        if signals.len() < QUEUED_MESSAGES_MAX { Ok(()) } else { Err(MeshErrorKind::Silent) }
+    }
+
+    pub(super) fn first_bulk(&self) -> Option<u64> {
+        self.state.lock().outbox.first_bulk()
+    }
+
+    /// All signals, and what [`Outbox::take`] gives.
+    pub(super) fn take(&self, room_bytes: usize, with_bulk: bool) -> (Vec<Signal>, Vec<Piece>) {
+        let mut state = self.state.lock();
+        (std::mem::take(&mut state.signals), state.outbox.take(room_bytes, with_bulk))
+    }
+
+    /// Whether the link is finishing, and nothing is left.
+    pub(super) fn has_written_all(&self) -> bool {
+        let state = self.state.lock();
+        state.finishing && state.outbox.len() == 0
     }
 
     pub(super) fn note_written(&self, Envelope { channel, tag }: Envelope) {
@@ -182,17 +197,6 @@ impl Link {
             // A full inbox fails the link when the peer's next message comes.
             let _ = self.deliver(Envelope { channel, tag: tag.of_written() }, Vec::new());
         }
-    }
-
-    pub(super) fn note_read(&self, item: Item) -> Result<(), MeshErrorKind> {
-        match item {
-            Item::Signal(Signal::Ping) => self.signal(Signal::Pong),
-            Item::Signal(Signal::Pong) => {}
-            Item::Signal(Signal::Echo) => self.signal(Signal::EchoReply),
-            Item::Signal(Signal::EchoReply) => self.echo.lock().note_returned(),
-            Item::Message(envelope, parts) => self.deliver(envelope, parts)?,
-        }
-        Ok(())
     }
 
     pub(super) fn note_connected(&self) {

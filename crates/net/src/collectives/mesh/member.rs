@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
+use super::uplink::Uplink;
 use super::{Link, MeshError, MeshErrorKind, MeshOptions};
 
 pub(crate) struct Member {
@@ -14,6 +15,7 @@ pub(crate) struct Member {
     pub options: MeshOptions,
     /// Holds the messages that the member sends to itself. It has no connection.
     loopback: Arc<Link>,
+    pub(super) uplink: Uplink,
     state: Mutex<State>,
     /// The first thing that went wrong. It is set while `state` is locked.
     pub failure: SetOnce<MeshError>,
@@ -37,6 +39,7 @@ impl Member {
             size,
             options,
             loopback: Arc::new(Link::new(rank, u64::MAX)),
+            uplink: Uplink::default(),
             state: Mutex::default(),
             failure: SetOnce::new(),
             changed: Notify::new(),

@@ -2,20 +2,25 @@
 //!
 //! - All I/O runs in tasks on the runtime where [`Mesh::join`] was called. Communicators only move messages in and out
 //!   of queues, so they may be awaited from any thread, and a host that computes still answers pings.
+//! - Messages leave in order of [`Priority`]. Those that the network has no room for wait here, and not in the network.
 //! - A mesh fails once and for good. Every call then returns the first error, and every link closes, which in turn
 //!   fails the members that wait for this one.
 //! - A member may name a *circle* of peers. If the failure begins outside it, the links to those stay open.
 //! - A peer that closes its link is an error only when something more is needed from it.
 
 mod acquaintances;
+mod assembly;
 mod echo;
 mod establish;
 mod link;
 mod listener;
 mod liveness;
 mod member;
+mod outbox;
 mod pump;
 mod supervisor;
+mod uplink;
+mod window;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +32,7 @@ pub use link::Tag;
 pub(crate) use link::{Envelope, Link};
 pub use listener::{MeshListener, Registration};
 pub(crate) use member::Member;
+pub use outbox::Priority;
 
 use crate::{Endpoint, InMemory, Secret};
 

@@ -115,7 +115,7 @@ async fn serve_link(
     incoming: oneshot::Receiver<Connection>,
 ) {
     let outcome = match caller.establish(link.peer, incoming).await {
-        Ok((sender, receiver)) => pump::run(&link, sender, receiver).await,
+        Ok((sender, receiver)) => pump::run(&link, &member.uplink, sender, receiver).await,
         Err(kind) => Err(kind),
     };
     if let Err(kind) = outcome {
