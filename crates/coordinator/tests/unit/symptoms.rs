@@ -147,3 +147,33 @@ fn a_disk_that_has_more_to_do_has_no_symptom_while_the_latest_syncs_of_the_other
     assert!(is_suspected(3.0, 0.005), "the others have recovered");
     assert!(is_suspected(10.0, 3.0), "it has become slower still");
 }
+
+/// Every tenth of these machines is 1.7 times as slow as the median one in all its parts, and the worst 3.8 times.
+#[test]
+fn the_worst_of_many_machines_has_a_mild_symptom_only_beyond_their_spread() {
+    const MACHINES: usize = 125;
+    let suspects = |spread: f64, last: f64| {
+        let slowness = |machine: usize| match machine + 1 {
+            MACHINES => last,
+            place => (place as f64 / (MACHINES + 1 - place) as f64).powf(spread),
+        };
+        let reading = |machine: usize| {
+            let (slow, busy_share) = (slowness(machine), (0.2 * slowness(machine)).min(0.6));
+            let trip = |peer: usize| (peer, 0.004 * slow * slowness(peer));
+            Reading {
+                machine: machine as u32,
+                disk: Load { busy_share, seconds_per_call: 0.005 * slow, ..Load::default() },
+                compute: Load { busy_share, ..Load::default() },
+                speed: Some(slow.recip()),
+                round_trips: (1..=20).map(|step| trip((machine + 37 * step) % MACHINES)).collect(),
+                ..Reading::default()
+            }
+        };
+        let found = find(&Vec::from_iter((0..MACHINES).map(reading)));
+        Vec::from_iter(found.iter().flat_map(|(&rank, of_one)| of_one.iter().map(move |it| (rank, it.part))))
+    };
+    let the_last = [Part::Processor, Part::Disk, Part::Link].map(|part| (MACHINES - 1, part));
+    assert_eq!(suspects(0.25, 3.8), []);
+    assert_eq!(suspects(0.25, 10.0), the_last);
+    assert_eq!(suspects(0.05, 3.8), the_last, "among machines that are alike, it does stand out");
+}

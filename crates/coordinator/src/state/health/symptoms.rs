@@ -4,6 +4,7 @@
 //! - A host is compared with the others, never with a fixed speed, so hosts that are slow alike have no symptom.
 //! - A part must be both slower than the others' and busy for more of the time. One that merely has more to do, or whose
 //!   slowness is hidden behind other work, has no symptom.
+//! - Among many machines the worst always looks slow. So a mild symptom must also lie beyond what their spread explains.
 //! - A symptom is only a suspicion. `cost` decides whether it matters.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +34,10 @@ const MACHINES_COMPARED_MIN: usize = 3;
 const SLOW_ROUND_TRIPS_MIN: usize = 3;
 /// TCP waits at least this long before it sends a lost packet again.
 const RETRANSMISSION_MIN_S: f64 = 0.2;
+/// With fewer machines, three sick ones would widen the spread themselves.
+const MACHINES_WITH_A_SPREAD_MIN: usize = 32;
+/// The 90th percentile of a normal distribution, in standard deviations.
+const NINTH_DECILE_DEVIATIONS: f64 = 1.28;
 
 /// The part of a host that is slow. An earlier one can make the later ones look slow too.
 #[derive(
@@ -99,6 +104,25 @@ pub(crate) fn median(values: impl IntoIterator<Item = f64>) -> Option<f64> {
     let mut values = Vec::from_iter(values);
     let middle = values.len().checked_sub(1)? / 2;
     Some(*values.select_nth_unstable_by(middle, f64::total_cmp).1)
+}
+
+/// The most that a healthy machine would show of some positive measure, which is given by machine. It is zero for few machines.
+///
+/// The measure is taken to be log-normal, with the spread that the best nine tenths of the machines have. The greatest of
+/// `n` such values is seldom `sqrt(2 ln n)` deviations out, and one more allows for looking every second.
+fn healthy_max(values: impl Iterator<Item = (usize, f64)>) -> f64 {
+    let mut by_machine = BTreeMap::<usize, f64>::new();
+    for (machine, value) in values.filter(|(_, value)| *value > 0.0) {
+        by_machine.entry(machine).and_modify(|worst| *worst = worst.max(value)).or_insert(value);
+    }
+    let mut values = Vec::from_iter(by_machine.into_values());
+    if values.len() < MACHINES_WITH_A_SPREAD_MIN {
+        return 0.0;
+    }
+    values.sort_by(f64::total_cmp);
+    let [middle, ninth_decile] = [5, 9].map(|tenths| values[(values.len() - 1) * tenths / 10]);
+    let deviations = (2.0 * (values.len() as f64).ln()).sqrt() + 1.0;
+    middle * (ninth_decile / middle).powf(deviations / NINTH_DECILE_DEVIATIONS)
 }
 
 pub(super) fn usual_starvation(hosts: &[Reading]) -> f64 {
@@ -188,13 +212,18 @@ fn slow_processors(hosts: &[Reading], compares_machines: bool) -> ByRank {
     let usual_starvation = usual_starvation(hosts);
     // The hosts of one machine take cores from each other, and leaving one out frees none.
     let slower_min = if compares_machines { PROCESSOR_SLOWER_MIN } else { PROCESSOR_SLOWER_SEVERE };
-    each(hosts, |host| {
+    let slower = |host: &Reading| {
         let starved = host.starvation().map_or(1.0, |starvation| starvation / usual_starvation);
-        let slower = starved.max(host.speed.map_or(1.0, f64::recip));
-        let excess = host.compute.busy_share - usual_busy;
-        (slower >= slower_min && excess >= EXCESS_SHARE_MIN).then(|| Symptom {
+        starved.max(host.speed.map_or(1.0, f64::recip))
+    };
+    let mild_from =
+        healthy_max(hosts.iter().map(|host| (host.machine as usize, slower(host)))).max(slower_min);
+    each(hosts, |host| {
+        let (slower, excess) = (slower(host), host.compute.busy_share - usual_busy);
+        let is_severe = slower >= PROCESSOR_SLOWER_SEVERE && excess >= SEVERE_EXCESS_SHARE;
+        (is_severe || slower >= mild_from && excess >= EXCESS_SHARE_MIN).then(|| Symptom {
             part: Part::Processor,
-            is_severe: slower >= PROCESSOR_SLOWER_SEVERE && excess >= SEVERE_EXCESS_SHARE,
+            is_severe,
             excess: Some(excess),
             why: format!("it computed at {:.0}% of the others' speed", 100.0 / slower),
         })
@@ -256,13 +285,16 @@ impl SlowAlike {
 
 fn slow_disks(hosts: &[Reading]) -> ByRank {
     let usual_busy = median(hosts.iter().map(|host| host.disk.busy_share)).unwrap_or(0.0);
-    let usual_s = usual_disk_call_s(hosts);
+    let calls_s = hosts.iter().map(|host| (host.machine as usize, host.disk.seconds_per_call));
+    let (slow_from_s, mild_from_s) = (DISK_SLOWER_MIN * usual_disk_call_s(hosts), healthy_max(calls_s));
     each(hosts, |host| {
         let Load { busy_share, seconds_per_call, .. } = host.disk;
         let excess = busy_share - usual_busy;
-        (seconds_per_call >= DISK_SLOWER_MIN * usual_s && excess >= EXCESS_SHARE_MIN).then(|| Symptom {
+        let is_severe = busy_share >= SEVERE_DISK_BUSY_SHARE && excess >= SEVERE_EXCESS_SHARE;
+        let is_slow = seconds_per_call >= slow_from_s && (is_severe || seconds_per_call >= mild_from_s);
+        (is_slow && excess >= EXCESS_SHARE_MIN).then(|| Symptom {
             part: Part::Disk,
-            is_severe: busy_share >= SEVERE_DISK_BUSY_SHARE && excess >= SEVERE_EXCESS_SHARE,
+            is_severe,
             excess: Some(excess),
             why: format!(
                 "its disk was busy for {:.0}% of the time, and the others' for {:.0}%",
@@ -285,6 +317,7 @@ fn slow_links(hosts: &[Reading], stopped: &ByRank, compares_machines: bool) -> B
     }
     trips.retain(|([one, other], _)| one != other);
     let excess_min_s = if compares_machines { LINK_EXCESS_MIN_S } else { LINK_EXCESS_WITHIN_A_MACHINE_S };
+    let mild_from_s = healthy_max(mean_by_end(&trips).into_iter());
 
     let mut found = ByRank::new();
     while 2 * found.len() < hosts.len() {
@@ -304,7 +337,7 @@ fn slow_links(hosts: &[Reading], stopped: &ByRank, compares_machines: bool) -> B
         let is_severe = mean_s >= (LINK_SLOWER_SEVERE * usual_s).max(usual_s + LINK_EXCESS_SEVERE_S);
         // A slow link delays most round trips, and a lossy one delays some for long. A few short delays are a busy host's.
         let may_be_lossy = slow.iter().any(|(_, seconds)| *seconds >= RETRANSMISSION_MIN_S);
-        if !is_severe && !may_be_lossy && 2 * slow.len() <= own.len() {
+        if !is_severe && (mean_s < mild_from_s || !may_be_lossy && 2 * slow.len() <= own.len()) {
             break;
         }
         let symptom = Symptom {
