@@ -171,6 +171,8 @@ impl<'a> Saver<'a> {
         }
         self.retention.retire_released(&still_named, self.saved_step, step);
         self.saved_step = step;
+        // Lost copies and a generation's first save come before its tokens. Later saves do not.
+        self.state_writer.give_way_to(&self.communicator);
         leader.save_orders.note_saved(step);
         Ok(Some(commit_ack))
     }

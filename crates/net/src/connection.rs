@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::net::{TcpStream, UnixStream};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::frame::{self, Decoder, STRIDE_BYTES};
 use super::handshake::DeferredEncryption;
@@ -97,6 +97,16 @@ impl Sender {
 
     /// Sends a message without copying the payload. If this call is cancelled, later sends fail.
     pub async fn send(&mut self, head: &impl Serialize, payload: Bytes) -> Result<(), ConnectionError> {
+        self.send_paced(head, payload, &|| None).await
+    }
+
+    /// Like [`Self::send`], but after each stride of a long payload it rests for as long as `pause` says.
+    pub async fn send_paced(
+        &mut self,
+        head: &impl Serialize,
+        payload: Bytes,
+        pause: &(dyn Fn() -> Option<Duration> + Sync),
+    ) -> Result<(), ConnectionError> {
         let (prefix, head) = self.begin(head, payload.len())?;
         let mut checksum = crc32fast::Hasher::new();
         let (mut batch, mut batch_bytes) = (vec![IoSlice::new(&prefix)], 0);
@@ -105,6 +115,9 @@ impl Sender {
                 self.write_all(&mut batch).await?;
                 batch.clear();
                 batch_bytes = 0;
+                if let Some(pause) = pause() {
+                    sleep(pause).await;
+                }
             }
             checksum.update(chunk);
             batch.push(IoSlice::new(chunk));

@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 use trimtab_net::collectives::Priority::{Bulk, Control};
 use trimtab_net::collectives::{Communicator, Mesh, MeshErrorKind, MeshListener, MeshOptions, Tag};
-use trimtab_net::{Endpoint, InMemory, Listener, Network, PAYLOAD_ALIGNMENT, Secret, Stream};
+use trimtab_net::{Endpoint, InMemory, Listener, Network, PAYLOAD_ALIGNMENT, Purpose, Secret, Stream};
 
 const SENDER: usize = 8;
 const MB: usize = 1_000_000;
@@ -129,6 +129,24 @@ async fn a_peer_that_returns_no_mark_does_not_stop_the_others() {
     members[SENDER].send_with(Bulk(0), 0, tag(0), vec![vec![0; MB].into()]).unwrap();
     let took = send(&members, 1..SENDER, 1, 2).await;
     assert!(took < 21.0, "{took}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_gives_way_for_as_long_as_the_mesh_has_a_backlog() {
+    let (link, members) = members(1).await;
+    let endpoint = Endpoint::new(Arc::new(Shared(link)), Secret::generate(), false);
+    let mut acceptor = endpoint.listen("disk").await.unwrap();
+    let (mut sender, _) = endpoint.dial("disk", Purpose::Files).await.unwrap().split();
+    let (_, mut receiver) = acceptor.next().await.1.split();
+    let began = Instant::now();
+    let (tokens, ()) = tokio::join!(send(&members, 0..SENDER, 0, 1), async {
+        sleep(TIME_PER_MB).await;
+        let pause = || members[SENDER].has_backlog().then_some(TIME_PER_MB);
+        sender.send_paced(&(), vec![0; 40 * MB].into(), &pause).await.unwrap();
+        receiver.receive::<()>(usize::MAX).await.unwrap();
+    });
+    let all = began.elapsed().div_duration_f64(TIME_PER_MB);
+    assert!(tokens < 13.0 && all < 53.0, "{tokens} {all}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
+use trimtab_net::collectives::Communicator;
 use trimtab_net::{Endpoint, Purpose, Receiver, Sender};
 
 use super::{
@@ -27,6 +28,8 @@ const REQUEST_BYTES_MAX: usize = 4 << 10;
 const IDLE_LINKS_PER_PEER: usize = 4;
 /// An older idle connection may have died unnoticed, and finding that out would take a whole timeout.
 const IDLE_LINK_AGE_MAX: Duration = Duration::from_secs(30);
+/// This leaves about 13 MB a second to a file that gives way.
+const GIVE_WAY_FOR: Duration = Duration::from_millis(20);
 
 /// Why a request failed.
 #[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
@@ -57,6 +60,7 @@ pub struct FileClient {
     endpoint: Endpoint,
     own: Option<BlobStore>,
     limit: Option<DiskLimit>,
+    gives_way_to: Option<Communicator>,
     idle: Arc<Mutex<BTreeMap<Peer, Vec<Link>>>>,
     hedging: Arc<Hedging>,
 }
@@ -64,12 +68,17 @@ pub struct FileClient {
 impl FileClient {
     /// Creates a client. Requests for the local host go directly to `own`, without the network.
     pub fn new(endpoint: Endpoint, own: Option<BlobStore>) -> Self {
-        Self { endpoint, own, limit: None, idle: Arc::default(), hedging: Arc::default() }
+        Self { endpoint, own, limit: None, gives_way_to: None, idle: Arc::default(), hedging: Arc::default() }
     }
 
     /// The same client, but a disk refuses what it stores if that would take the file's job past `limit`.
     pub fn within(&self, limit: DiskLimit) -> Self {
         Self { limit: Some(limit), ..self.clone() }
+    }
+
+    /// The same client, but it sends slowly while the messages of `mesh` wait for the network.
+    pub fn giving_way_to(&self, mesh: &Communicator) -> Self {
+        Self { gives_way_to: Some(mesh.clone()), ..self.clone() }
     }
 
     /// Stores a file durably on `peer`.
@@ -264,7 +273,8 @@ impl FileClient {
                 None => self.dial(peer).await.map_err(unreachable)?,
             };
             let asked_at = Instant::now();
-            match round_trip(&mut link, &message, payload.clone(), file_count).await {
+            let pause = || self.gives_way_to.as_ref()?.has_backlog().then_some(GIVE_WAY_FOR);
+            match round_trip(&mut link, &message, payload.clone(), &pause, file_count).await {
                 Ok((Reply::WrongHost, _)) => return Err(unreachable("another host has its address".into())),
                 Ok((reply, bytes)) => {
                     self.keep_idle(peer, link);
@@ -321,9 +331,10 @@ async fn round_trip(
     link: &mut Link,
     message: &Envelope,
     payload: Bytes,
+    pause: &(dyn Fn() -> Option<Duration> + Sync),
     file_count: &AtomicU64,
 ) -> Result<(Reply, Bytes), String> {
-    link.sender.send(message, payload).await.map_err(|error| error.to_string())?;
+    link.sender.send_paced(message, payload, pause).await.map_err(|error| error.to_string())?;
     // The peer bounds its own waits for the disk, so its keepalives cannot go on for ever.
     loop {
         match link.receiver.receive(FILE_BYTES_MAX).await.map_err(|error| error.to_string())? {

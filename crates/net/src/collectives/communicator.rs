@@ -66,6 +66,11 @@ impl Communicator {
         self.counters.bytes_sent.load(Relaxed)
     }
 
+    /// Whether bulk messages of any channel are waiting for room in the network.
+    pub fn has_backlog(&self) -> bool {
+        self.member.uplink.has_backlog()
+    }
+
     /// Starts to open the links to `peers`, as [`Mesh::open_links`] does for those of the collectives.
     pub fn open_links(&self, peers: impl IntoIterator<Item = usize>) {
         self.member.open_links(peers);

@@ -15,7 +15,7 @@ pub(crate) struct Member {
     pub options: MeshOptions,
     /// Holds the messages that the member sends to itself. It has no connection.
     loopback: Arc<Link>,
-    pub(super) uplink: Uplink,
+    pub uplink: Uplink,
     state: Mutex<State>,
     /// The first thing that went wrong. It is set while `state` is locked.
     pub failure: SetOnce<MeshError>,

@@ -18,7 +18,7 @@ use super::window::{Mark, Window};
 type Place = (u64, u64);
 
 #[derive(Default)]
-pub(super) struct Uplink(Mutex<State>);
+pub(crate) struct Uplink(Mutex<State>);
 
 #[derive(Default)]
 struct State {
@@ -50,11 +50,15 @@ pub(super) struct Ticket<'a> {
 }
 
 impl Uplink {
-    pub fn ticket(&self, writer: Arc<Notify>) -> Ticket<'_> {
+    pub(super) fn ticket(&self, writer: Arc<Notify>) -> Ticket<'_> {
         Ticket { uplink: self, writer, place: None, is_in_line: false }
     }
 
-    pub fn note_returned(&self, mark: Mark, quickest: Duration) {
+    pub fn has_backlog(&self) -> bool {
+        !self.0.lock().line.is_empty()
+    }
+
+    pub(super) fn note_returned(&self, mark: Mark, quickest: Duration) {
         let mut state = self.0.lock();
         state.window.note_returned(Instant::now(), mark, quickest);
         state.wake_first();
