@@ -13,7 +13,7 @@ const HUGE_PAGES_FROM_LIMIT_BYTES: u64 = 8 << 30;
 /// How long freed memory is kept. The longer time saves page faults, and wastes some memory through fragmentation.
 const PURGE_DELAY_SHORT_MS: std::ffi::c_long = 3000;
 const PURGE_DELAY_LONG_MS: std::ffi::c_long = 60_000;
-/// A job that has more than this in use gets the shorter time.
+/// A job that has more than this in use gets the shorter time, once its process has come near its limit.
 const SMALL_JOB_BYTES: u64 = 512 << 20;
 /// A host that has less than this does without huge pages, and one with less than twice this gets the shorter time.
 const SCARCE_BYTES: u64 = 512 << 20;
@@ -40,12 +40,23 @@ pub fn grow_with_huge_pages(limit_bytes: u64) {
 /// Adapts the allocator to the job that has just computed `step`.
 #[allow(unsafe_code)]
 pub fn after_step(step: u64, meter: &MemoryMeter) {
-    let has_room = (meter.live_bytes)() < SMALL_JOB_BYTES && meter.limit_bytes >= 2 * SCARCE_BYTES;
-    set_option(PURGE_DELAY, if has_room { PURGE_DELAY_LONG_MS } else { PURGE_DELAY_SHORT_MS });
+    set_option(PURGE_DELAY, purge_delay_ms(meter, peak_resident_bytes));
     if step.is_multiple_of(RELEASE_EVERY_STEPS) {
         // SAFETY: this takes no pointer, touches only memory that is free, and may be called from any thread.
         unsafe { libmimalloc_sys::mi_collect(true) }
     }
+}
+
+/// A large job takes gigabytes of activations afresh in each step, and clearing those pages costs up to a tenth of its time.
+fn purge_delay_ms(meter: &MemoryMeter, peak_resident_bytes: impl Fn() -> Option<u64>) -> std::ffi::c_long {
+    let has_room = (meter.live_bytes)() < SMALL_JOB_BYTES
+        || peak_resident_bytes().is_some_and(|peak_bytes| peak_bytes < meter.limit_bytes / 4 * 3);
+    if has_room && meter.limit_bytes >= 2 * SCARCE_BYTES { PURGE_DELAY_LONG_MS } else { PURGE_DELAY_SHORT_MS }
+}
+
+fn peak_resident_bytes() -> Option<u64> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    Some(status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse::<u64>().ok()? << 10)
 }
 
 /// Lets other threads use what this one's heap has free. Only a heap's own thread can, and one that reads and writes files
@@ -97,6 +108,14 @@ fn granted_bytes(variable: impl Fn(&str) -> Option<u64>) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_large_job_keeps_freed_memory_only_while_it_is_far_from_its_limit() {
+        let meter = &MemoryMeter { limit_bytes: 24 << 30, live_bytes: || 4 << 30 };
+        assert_eq!(purge_delay_ms(meter, peak_resident_bytes), PURGE_DELAY_LONG_MS);
+        assert_eq!(purge_delay_ms(meter, || Some(19 << 30)), PURGE_DELAY_SHORT_MS);
+        assert_eq!(purge_delay_ms(meter, || None), PURGE_DELAY_SHORT_MS);
+    }
 
     #[test]
     fn slurm_and_ray_limit_the_memory_without_a_cgroup() {
