@@ -25,6 +25,8 @@ pub struct ModelDescription {
     pub expert_macs_per_row: u64,
     /// What a [`Pass`](crate::Pass) holds for each token while it is at work, beside what its stages keep.
     pub live_bytes_per_token: u64,
+    /// The working memory of each compute thread, beside that of the token chunks on which it works.
+    pub thread_scratch_bytes: u64,
 }
 
 /// The dense parameters that are first used between two MoE layers. They form one flat vector.

@@ -27,6 +27,7 @@ mod optimizer;
 mod preemption;
 mod rope_scaling;
 mod same_model;
+mod scratch;
 pub mod torch;
 pub mod weights;
 mod worker_time;

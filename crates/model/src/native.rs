@@ -20,8 +20,6 @@ pub const ABSORBED_BIAS_SHARE: f32 = 0.1;
 const F32_BYTES: usize = size_of::<f32>();
 /// The backward pass of a product is two more of the same size.
 const PRODUCTS_BOTH_WAYS: usize = 3;
-/// Rows of `hidden` values that a thread's working memory holds for each token, apart from the logits.
-const SCRATCH_ROWS: usize = 15;
 
 /// What the built-in engine needs to know of a job. The configurations must be valid.
 #[derive(Clone, Copy, Debug)]
@@ -85,11 +83,7 @@ impl NativeJob<'_> {
         let choice_bytes = top_k * (size_of::<u32>() + F32_BYTES);
         let saved_layer_bytes = 2 * SavedMatrix::row_bytes(self.precision, hidden)
             + saved_attention_bytes_per_token(self.model, self.precision);
-        // The backward pass of a dense layer packs three activations of its whole width.
-        let mlp_scratch_bytes = dense_layers.min(1) * 3 * self.model.dense_width() * F32_BYTES;
-        let latent_width: usize =
-            [self.model.q_lora_rank, self.model.kv_lora_rank].into_iter().flatten().sum();
-        let widest = hidden.max(query_width).max(result_width).max(latent_width);
+        let layer_scratch_bytes = self.layer_scratch_bytes_per_token(dense_layers);
         let stage = |stage: usize| {
             let tensors = layout.stages[stage].tensors().iter();
             let matrices = tensors.filter(|tensor| matches!(tensor.role, Role::Projection | Role::Router));
@@ -102,8 +96,8 @@ impl NativeJob<'_> {
                 + if stage == layout.head.0 { linear_bytes(products, vocab, hidden) } else { 0 };
             let [scratch_bytes_per_token, scratch_bytes] = match stage {
                 _ if is_head => [0, head_scratch_bytes(self, vocab, hidden)],
-                0 => [SCRATCH_ROWS * widest * F32_BYTES + mlp_scratch_bytes, 0],
-                _ => [SCRATCH_ROWS * widest * F32_BYTES, 0],
+                0 => [self.layer_scratch_bytes_per_token(0).max(layer_scratch_bytes), 0],
+                _ => [layer_scratch_bytes, 0],
             };
             let choice_bytes = if is_head { 0 } else { choice_bytes };
             Stage {
@@ -129,6 +123,7 @@ impl NativeJob<'_> {
             expert_weights_bytes: layout.expert.tensors().iter().map(tensor_bytes).sum::<usize>() as u64,
             expert_macs_per_row: (PRODUCTS_BOTH_WAYS * layout.expert.parameters()) as u64,
             live_bytes_per_token: 2 * row_bytes as u64,
+            thread_scratch_bytes: self.thread_scratch_bytes() as u64,
         }
     }
 }
@@ -146,7 +141,10 @@ fn head_scratch_bytes(job: &NativeJob, vocab: usize, hidden: usize) -> usize {
         false if vocab * tokens > BAND_LOGITS_MAX => vocab * hidden * F32_BYTES,
         false => 0,
     };
-    SavedMatrix::row_bytes(job.precision, vocab) * tokens.min(BAND_LOGITS_MAX / vocab) + backward_bytes
+    // A band also has its inputs and their gradient, each in two forms.
+    (SavedMatrix::row_bytes(job.precision, vocab) + 4 * hidden * F32_BYTES)
+        * tokens.min(BAND_LOGITS_MAX / vocab)
+        + backward_bytes
 }
 
 /// Queries, keys, values and results, two numbers of each head's softmax, and the start of the token's document.

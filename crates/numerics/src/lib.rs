@@ -35,7 +35,7 @@ pub use precision::{IntegerFactors, Precision};
 pub use prefetch::prefetch;
 pub use product::{Left, LeftView, Products, Right, RightView, Rounding, SPAN, WrongProduct};
 pub use random::Random;
-pub use room::{with_chunk_room, with_room};
+pub use room::{free_chunk_rooms, with_chunk_room, with_room};
 pub use rounding::{SCALE_BLOCK, add_rounded, power_of_two};
 pub use row_precision::RowPrecision;
 pub use saved::SavedMatrix;

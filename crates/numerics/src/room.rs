@@ -23,14 +23,21 @@ pub fn with_room<Room: Default + 'static, R>(work: impl FnOnce(&mut Room) -> R) 
     result
 }
 
+/// Those that are not in use, each with the thread that last used it.
+static CHUNK_ROOMS: Mutex<Vec<(ThreadId, Box<dyn Any + Send>)>> = Mutex::new(Vec::new());
+
+/// Frees the rooms for whole token chunks that are not in use. A thread's own rooms end with it.
+pub fn free_chunk_rooms() {
+    CHUNK_ROOMS.lock().clear();
+}
+
 /// Lends `work` a room for a whole token chunk, if possible the one that is in the calling thread's cache.
 pub fn with_chunk_room<Room: Default + Send + 'static, R>(work: impl FnOnce(&mut Room) -> R) -> R {
-    static UNUSED: Mutex<Vec<(ThreadId, Box<dyn Any + Send>)>> = Mutex::new(Vec::new());
-    let (me, mut unused) = (thread::current().id(), UNUSED.lock());
+    let (me, mut unused) = (thread::current().id(), CHUNK_ROOMS.lock());
     let best = (0..unused.len()).filter(|&at| unused[at].1.is::<Room>()).max_by_key(|&at| unused[at].0 == me);
     let mut room: Box<Room> = best.and_then(|at| unused.remove(at).1.downcast().ok()).unwrap_or_default();
     drop(unused);
     let result = work(&mut room);
-    UNUSED.lock().push((me, room));
+    CHUNK_ROOMS.lock().push((me, room));
     result
 }

@@ -236,15 +236,18 @@ impl<'a> MemoryModel<'a> {
                 + (borrowed_bytes * expert_parameters as f64) as u64,
         );
 
-        let scratch = |stage: &Stage| stage.scratch_bytes + chunk_tokens * stage.scratch_bytes_per_token;
+        let scratch = |stage: &Stage| {
+            let recomputed_bytes = if plan.recompute { stage.activation_bytes_per_token } else { 0 };
+            stage.scratch_bytes + chunk_tokens * (stage.scratch_bytes_per_token + recomputed_bytes)
+        };
         let (head, layers): (Vec<usize>, _) =
             holding.stages.iter().partition(|&&it| it == model.moe_layers());
         let largest_scratch =
             |of: &[usize]| of.iter().map(|&it| scratch(&model.stages[it])).max().unwrap_or(0);
         let chunk_scratch_bytes =
-            largest_scratch(&head) + largest_scratch(&layers) + 8 * chunk_tokens * hidden;
-        let thread_scratch_bytes = layout.expert_chunk_rows as u64
-            * (16 * hidden + 2 * expert_parameters / hidden)
+            largest_scratch(&head) + largest_scratch(&layers) + 4 * chunk_tokens * hidden;
+        let thread_scratch_bytes = model.thread_scratch_bytes
+            + layout.expert_chunk_rows as u64 * (16 * hidden + 2 * expert_parameters / hidden)
             + 8 * (layout.seq_len * model.experts) as u64;
         let scratch_bytes =
             threads.min(plan.chunks_at_once as u64) * chunk_scratch_bytes + threads * thread_scratch_bytes;

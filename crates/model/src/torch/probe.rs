@@ -249,6 +249,7 @@ impl Probe {
             // An expert's forward pass is repeated before its backward pass.
             expert_macs_per_row: (PRODUCTS_BOTH_WAYS + 1) * expert as u64,
             live_bytes_per_token: 0,
+            thread_scratch_bytes: 0,
         }
     }
 }

@@ -165,6 +165,8 @@ impl Queue {
         while let Some(work) = self.next_work() {
             run_task(work);
         }
+        // The next generation may give this host other layers.
+        trimtab_numerics::free_chunk_rooms();
     }
 
     fn next_work(self: &Arc<Self>) -> Option<Work> {

@@ -1,0 +1,41 @@
+//! The working memory of the built-in model's layers.
+//!
+//! Invariant: the sizes follow what `trimtab-engine-native` allocates, which its `tests/memory.rs` checks.
+
+use trimtab_numerics::{Path, Products, Right, SPAN, SavedMatrix};
+
+use crate::NativeJob;
+
+const F32_BYTES: usize = size_of::<f32>();
+
+impl NativeJob<'_> {
+    /// What the backward pass of `layer` holds for each token of a token chunk, however many threads share it.
+    pub fn layer_scratch_bytes_per_token(&self, layer: usize) -> usize {
+        let (config, hidden, mlp_width) = (self.model, self.model.hidden, self.model.mlp_width(layer));
+        let head_bytes =
+            [config.head_dim(), config.value_head_dim()].map(|it| SavedMatrix::row_bytes(self.precision, it));
+        let d_heads_bytes = (config.heads + config.kv_heads()) * head_bytes.iter().sum::<usize>();
+        // The factors of the weights' gradients.
+        let packed_width = hidden.max(config.result_width())
+            + hidden
+            + config.qkv_widths().iter().sum::<usize>()
+            + 2 * [config.q_lora_rank, config.kv_lora_rank].into_iter().flatten().sum::<usize>()
+            + if mlp_width > 0 { 2 * hidden + 3 * mlp_width } else { 0 };
+        let products =
+            Products { path: Path::PORTABLE, rounding: self.backward_factors.rounding(self.precision) };
+        // The router's input, and what comes back from the shared experts.
+        let rows = 1 + usize::from(mlp_width > 0);
+        rows * hidden * F32_BYTES + d_heads_bytes + Right::bytes(products, SPAN, packed_width) / SPAN
+    }
+
+    /// What each thread holds: one key and value head, a tile's scores against it, and a tile of each activation.
+    pub fn thread_scratch_bytes(&self) -> usize {
+        let (config, query_width) = (self.model, self.model.qkv_widths()[0]);
+        let values_per_key = 3 * SPAN + 5 * config.head_dim() / 2 + 2 * config.value_head_dim();
+        let mlp_width = config.mlp_width(0).max(config.mlp_width(config.layers - 1)).max(config.expert_width);
+        let values_per_row = 7 * config.hidden.max(config.result_width())
+            + if config.qk_norm { 5 } else { 3 } * query_width
+            + 3 * mlp_width / 2;
+        (config.seq_len * values_per_key + SPAN * values_per_row) * F32_BYTES
+    }
+}
