@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Layout, Node, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
@@ -163,12 +164,22 @@ fn a_second_loss_before_the_next_save_is_timed_and_named_by_itself() {
         for host in [1, 2] {
             let (struck_at_s, cause) = (cluster.now_s(), format!("host h{host} was lost"));
             destroy(cluster, host, 1);
-            let serving_s =
-                |it: &Scripted<'_>| it.job("job")?.recovering.filter(|it| it.cause == cause)?.serving_seconds;
-            cluster.wait_until("experts serve", |it| {
-                serving_s(it).is_some() || it.committed_step() > Some(step)
-            });
-            let seconds = serving_s(cluster).expect("the status names this loss");
+            // Left to itself, the client would now and then read the drop log over the full links, and look seconds late.
+            let watch = move |leader: Leader| {
+                let cause = cause.clone();
+                async move {
+                    loop {
+                        let job = leader.status(&"job".parse().unwrap())?;
+                        let serving_s =
+                            job.recovering.filter(|it| it.cause == cause).and_then(|it| it.serving_seconds);
+                        if serving_s.is_some() || job.saved_step > step {
+                            return Ok(serving_s);
+                        }
+                        tokio::time::sleep(Duration::from_millis(100)).await;
+                    }
+                }
+            };
+            let seconds = cluster.ask(600_000, watch).flatten().expect("the status names this loss");
             assert!((seconds - (cluster.now_s() - struck_at_s)).abs() < 2.0, "{seconds}");
             longest_s = longest_s.max(seconds);
         }
