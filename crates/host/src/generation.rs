@@ -9,7 +9,7 @@
 
 use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture, select, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
@@ -24,16 +24,18 @@ use trimtab_job::Job;
 use trimtab_model::Engine;
 use trimtab_net::collectives::{Communicator, Mesh};
 
-use super::faults::{crash_fault, train_fault};
+use super::faults::{crash_fault, link_fault, train_fault};
 use super::leader_link::{LeaderLink, Reporter};
-use super::vitals::{self, ComputeMeter};
+use super::vitals;
 use super::{Host, saver::Saver};
 use crate::chunk_reader::{ChunkReader, ReadError};
 use crate::save_orders::SaveOrders;
 use crate::successor::Will;
+use crate::winding_up::{LotControl, WindingUp};
 use trimtab_protocol::{Assignment, Fault, Report, Role};
 use trimtab_train::{
-    Checkpoint, Checks, Compute, Inheritance, LateChunks, Origin, Resident, StepOutput, Trainer,
+    Checkpoint, Checks, Compute, Inheritance, LateChunks, Lots, OpenLot, Origin, Resident, StepOutput,
+    Trainer,
 };
 
 const TRAIN_CHANNEL: u8 = 0;
@@ -54,7 +56,7 @@ struct Generation {
     host: Arc<Host>,
     role: Role,
     mesh: Mesh,
-    meter: ComputeMeter,
+    lot: LotControl,
     will: Will,
 }
 
@@ -65,6 +67,7 @@ struct Training {
     communicator: Communicator,
     origin: Origin,
     resident: Resident,
+    lots: (Lots, OpenLot),
     tamper: Tamper,
     save_orders: SaveOrders,
     reporter: Reporter,
@@ -89,23 +92,29 @@ struct Begun {
 pub(super) async fn run(host: Arc<Host>, role: Role, inherited: Inherited, leader: LeaderLink, will: Will) {
     let (mesh, reporter) = (host.join_mesh(role.mesh_id, role.rank, &role.members), leader.reporter.clone());
     mesh.open_links();
-    let generation = Generation { host, role, mesh, meter: ComputeMeter::default(), will };
+    let _says_when_it_ends = leader.lot.ended.clone().drop_guard();
+    let generation = Generation { host, role, mesh, lot: leader.lot.clone(), will };
     // Peers would notice a panic by the mesh closing, but a job on one host has none.
     let ended = AbortOnDropHandle::new(tokio::spawn(generation.take_part(inherited, leader))).await;
-    reporter.report_failure(ended.unwrap_or(Fault::Panicked)).await;
+    if let Some(fault) = ended.unwrap_or(Some(Fault::Panicked)) {
+        reporter.report_failure(fault).await;
+    }
 }
 
 impl Generation {
-    /// Returns only a fault after which the mesh must not take in any more of what peers send.
-    async fn take_part(self, inherited: Inherited, mut leader: LeaderLink) -> Fault {
+    /// Returns only once an interruption's lot is wound up, or with a fault after which the mesh must not take in any more of what peers send.
+    async fn take_part(self, inherited: Inherited, mut leader: LeaderLink) -> Option<Fault> {
         let (reporter, orders) = (&leader.reporter.clone(), leader.save_orders.clone());
         let outcome = tokio::select! {
             biased;
             never = orders.announce_last_step(reporter), if self.role.rank == 0 => match never {},
             outcome = self.test_and_train(inherited, &mut leader) => outcome,
-            never = vitals::report(reporter, &self.mesh, &self.meter, &self.host) => match never {},
+            Some(never) = self.lot.interruption.run_until_cancelled(vitals::report(reporter, &self.mesh, &self.lot.meter, &self.host)) => match never {},
             never = orders.answer(reporter), if self.role.rank == 0 => match never {},
         };
+        if self.lot.interruption.is_cancelled() {
+            return None;
+        }
         if let Err(fault) = outcome {
             match reporter.assignment.get().map(|it| &it.generation) {
                 Some(id) => {
@@ -114,7 +123,7 @@ impl Generation {
                 None => tracing::info!("giving up the successor: {fault}"),
             }
             if matches!(fault, Fault::OverLimit(_)) {
-                return fault;
+                return Some(fault);
             }
             reporter.report_failure(fault).await;
         }
@@ -152,10 +161,11 @@ impl Generation {
         inherited: Inherited,
         leader: &mut LeaderLink,
     ) -> Result<(), Fault> {
-        let (Self { host, mesh, meter, .. }, reporter) = (self, leader.reporter.clone());
+        let (Self { host, mesh, lot, .. }, reporter) = (self, leader.reporter.clone());
+        let (communicator, lots) = (mesh.communicator(TRAIN_CHANNEL), host.lots.lock().clone());
         let origin = match inherited {
             Some(inheritance) => Origin::Inherited(inheritance),
-            None => load_saved_step(host, reporter.assignment.wait().await, leader).await?,
+            None => load_saved_step(host, reporter.assignment.wait().await, &communicator, leader).await?,
         };
         let ((computed, mut to_save), (begun, has_begun)) =
             (mpsc::channel(UNSAVED_STEPS_MAX), oneshot::channel());
@@ -163,9 +173,10 @@ impl Generation {
         let unsaved = Arc::new(Semaphore::new(UNSAVED_STEPS_MAX - 1));
         let resident = host.resident.lock().clone();
         let training = Training {
+            lots: (lots.clone(), lot.open.clone()),
             engine,
             role: self.role.clone(),
-            communicator: mesh.communicator(TRAIN_CHANNEL),
+            communicator: communicator.clone(),
             origin,
             resident,
             tamper: host.config.machine.tamper,
@@ -177,7 +188,7 @@ impl Generation {
             computed,
         };
         let training = move |compute| train(training, compute);
-        let training = async { host.train(|compute| meter.clone().measure(compute, training)).await? };
+        let training = async { host.train(|compute| lot.meter.clone().measure(compute, training)).await? };
         let saving = async {
             let assignment = reporter.assignment.wait().await;
             unsaved.add_permits(1);
@@ -193,12 +204,38 @@ impl Generation {
                 let commit_ack = saver.save(output?, leader).await?;
                 drop(permit);
                 if let Some(commit_ack) = commit_ack {
+                    lots.forget_up_to(commit_ack.step);
                     saver.collect(&commit_ack).await;
                 }
             }
             Ok(())
         };
-        futures::try_join!(saving, training).map(drop)
+        // A lost peer is reported at once, and the trainer goes on with its lot until the leader has answered.
+        let saving = async {
+            let outcome = tokio::select! {
+                biased;
+                outcome = saving => outcome,
+                error = lot.open.cut_off() => Err(link_fault(&self.role.members, &error)),
+            };
+            if let Err(fault @ (Fault::Closed(_) | Fault::Cut(_))) = &outcome
+                && lot.open.is_open()
+            {
+                tracing::info!("winding up the group's work: {fault}");
+                communicator.cut_off();
+                reporter.report_failure(fault.clone()).await;
+                return std::future::pending().await;
+            }
+            outcome
+        };
+        let mut training = pin!(training.fuse());
+        let both = try_join(saving, &mut training);
+        tokio::select! {
+            biased;
+            () = lot.interruption.cancelled() => communicator.cut_off(),
+            outcome = both => return outcome.map(drop),
+        }
+        select(training, pin!(lot.open.closed())).await;
+        Ok(())
     }
 }
 
@@ -216,6 +253,7 @@ impl Begun {
 async fn load_saved_step(
     host: &Host,
     assignment: &Assignment,
+    communicator: &Communicator,
     leader: &mut LeaderLink,
 ) -> Result<Origin, Fault> {
     let Assignment { job, saved_step: step, sources, awaits_repair_for, .. } = assignment;
@@ -230,6 +268,11 @@ async fn load_saved_step(
     if Instant::now() < awaits_repair_until {
         let _ = timeout_at(awaits_repair_until, leader.is_repaired.wait_for(|it| *it)).await;
     }
+    // The last generation's groups go on until every host is ready. Its trainer must then end, since it shares the state.
+    communicator.all_reduce(&mut []).await.map_err(|error| link_fault(&assignment.members, &error))?;
+    let called_in = host.winding_up.lock().as_ref().map(WindingUp::call_in);
+    OptionFuture::from(called_in).await;
+    *host.winding_up.lock() = None;
     let hashes = sources.iter().map(|source| (source.index, source.hash)).collect();
     Ok((*step > 0).then(|| Checkpoint { step: *step, chunks: resident.take(), hashes }).into())
 }
@@ -286,6 +329,7 @@ async fn train(training: Training, compute: Compute) -> Result<(), Fault> {
         communicator,
         origin,
         resident,
+        lots: (lots, open),
         tamper,
         save_orders,
         reporter,
@@ -313,6 +357,7 @@ async fn train(training: Training, compute: Compute) -> Result<(), Fault> {
     let mut trainer = starting.await.map_err(fault)?;
     trainer.set_checks(Checks { seed: mesh_id, confirm_step, ranks_on_probation, tamper });
     trainer.leave_state_in(resident);
+    trainer.keep_lots(lots, open, mesh_id).await.map_err(fault)?;
     trainer.announce_updates(save_orders.computed_step.clone());
     trainer.set_boundary(save_orders.boundary.clone());
     if logs_gradients {

@@ -77,7 +77,7 @@ impl LastWork {
     pub fn note_order(&mut self, order: &Order) {
         match order {
             Order::Start(assignment) => self.begin(assignment),
-            Order::Stop(id) if self.of(id).is_some() => self.end(),
+            Order::Stop(id) | Order::Interrupt(id) if self.of(id).is_some() => self.end(),
             Order::Committed(id, _) => self.of(id).into_iter().for_each(|current| current.prepared = None),
             _ => {}
         }

@@ -10,11 +10,13 @@ use trimtab_model::Engine;
 use trimtab_protocol::{Assignment, CommitAck, Fault, GenerationId, Report};
 
 use crate::save_orders::SaveOrders;
+use crate::winding_up::LotControl;
 
 pub(super) struct LeaderLink {
     pub reporter: Reporter,
     pub commit_acks: mpsc::Receiver<CommitAck>,
     pub save_orders: SaveOrders,
+    pub lot: LotControl,
     /// Whether the leader has said that the saved step has its copies again.
     pub is_repaired: watch::Receiver<bool>,
 }
@@ -27,11 +29,12 @@ pub(super) struct Reporter {
     pub assignment: Arc<SetOnce<Assignment>>,
     /// A successor's predecessor and mesh, until it has all that it needs to begin.
     pub preparing: Arc<Mutex<Option<(GenerationId, u128)>>>,
+    has_failed: Arc<SetOnce<()>>,
 }
 
 impl Reporter {
     pub fn new(reports: mpsc::Sender<(GenerationId, Report)>) -> Self {
-        Self { reports, assignment: Arc::default(), preparing: Arc::default() }
+        Self { reports, assignment: Arc::default(), preparing: Arc::default(), has_failed: Arc::default() }
     }
 
     pub async fn report(&self, report: Report) {
@@ -43,7 +46,11 @@ impl Reporter {
         self.send(predecessor, Report::Ready(mesh_id, outcome)).await;
     }
 
+    /// Only the first is passed on.
     pub async fn report_failure(&self, fault: Fault) {
+        if self.has_failed.set(()).is_err() {
+            return;
+        }
         self.report_readiness(Err(fault.clone())).await;
         self.report(Report::Failed(fault)).await;
     }

@@ -32,6 +32,7 @@ mod segments;
 mod state_writer;
 mod successor;
 mod vitals;
+mod winding_up;
 
 use std::{sync::Arc, time::Duration};
 

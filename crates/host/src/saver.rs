@@ -127,7 +127,12 @@ impl<'a> Saver<'a> {
     ) -> Result<Option<CommitAck>, Fault> {
         let members = &self.assignment.members;
         let link_fault = |error| link_fault(members, &error);
-        let StepOutput { step, chunks, gradients, summary, report, .. } = output;
+        let StepOutput { step, chunks, gradients, mut summary, report, carried_microbatches } = output;
+        if carried_microbatches > 0
+            || self.assignment.follows_a_fault && step == self.assignment.saved_step + 1
+        {
+            summary.note_recomputed(self.assignment.job.batch_layout().microbatches - carried_microbatches);
+        }
         let machine = &self.host.config.machine;
         if let Some(meter) = &machine.memory_meter {
             (machine.tune_allocator)(step, meter);

@@ -40,6 +40,9 @@ pub struct StepRecord {
     pub seconds: Breakdown,
     /// Bytes that the step's hosts sent each other, saving aside.
     pub bytes_sent: u64,
+    /// If a fault interrupted the step, the microbatches that had to be computed afterwards.
+    #[serde(default)]
+    pub recomputed_microbatches: u64,
     /// What a model of the user's own gave to `log_metric` and `add_loss`: the mean over the step's tokens, by name.
     /// Null if it is not finite.
     #[serde(default)]

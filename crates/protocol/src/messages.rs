@@ -124,6 +124,8 @@ pub enum Order {
     Start(Box<Assignment>),
     /// This also stops its successor.
     Stop(GenerationId),
+    /// Likewise, but nothing speaks against what it has computed. Keep that for the next generation, and finish what can be.
+    Interrupt(GenerationId),
     /// Get ready for a successor, in place of any other, while the running generation trains on.
     Prepare(Box<Preparation>),
     /// Sent to rank 0 once the successor is ready: make the step in progress the last.
@@ -228,6 +230,8 @@ pub struct Assignment {
     pub times_quarantined: Vec<u32>,
     /// Likewise: for how long at most the first step waits for [`Order::Repaired`], which leaves the links to repair.
     pub awaits_repair_for: Duration,
+    /// Whether a fault has interrupted the step after the saved one.
+    pub follows_a_fault: bool,
     /// A step in which every unit must be computed again on another host.
     pub confirm_step: Option<u64>,
     /// The ranks for whose units that holds in every step.

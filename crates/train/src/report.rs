@@ -43,6 +43,13 @@ pub struct HostReport {
     pub(super) bytes_sent: u64,
 }
 
+impl StepSummary {
+    /// For a step that a fault has interrupted.
+    pub fn note_recomputed(&mut self, microbatches: usize) {
+        self.record.recomputed_microbatches = microbatches as u64;
+    }
+}
+
 impl HostReport {
     /// The size of this host's encoded drop records.
     pub fn drop_bytes(&self) -> usize {

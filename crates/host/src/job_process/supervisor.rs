@@ -101,8 +101,13 @@ impl Supervisor {
                 let Some(role) = preparation.role.clone().filter(|_| preparation.is_newcomer) else { return };
                 self.make_way_for(&preparation.predecessor, role);
             }
-            Order::Stop(id) | Order::Abandon(id) if current.as_ref().is_some_and(|it| it != id) => return,
+            Order::Stop(id) | Order::Interrupt(id) | Order::Abandon(id)
+                if current.as_ref().is_some_and(|it| it != id) =>
+            {
+                return;
+            }
             Order::Stop(_) => return self.stop(),
+            Order::Interrupt(_) => return self.end_with(Order::Interrupt),
             _ => {}
         }
         match &mut self.next {
@@ -167,12 +172,16 @@ impl Supervisor {
 
     /// Abandons the current generation, if there is one.
     pub fn stop(&mut self) {
+        self.end_with(Order::Stop);
+    }
+
+    fn end_with(&mut self, order: fn(GenerationId) -> Order) {
         self.next = None;
         self.lender.set_training(None);
         if let Some(resident) = &mut self.resident
             && let State::Working(working) = &resident.state
         {
-            resident.process.send(ToJob::Order(Order::Stop(working.generation.clone())));
+            resident.process.send(ToJob::Order(order(working.generation.clone())));
             resident.state = State::Stopping { ticks: 0 };
         }
     }

@@ -17,7 +17,7 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use trimtab_checkpoint::files::{BlobStore, FileClient, Peer};
 use trimtab_net::collectives::{Mesh, MeshListener};
 use trimtab_protocol::{BEATS_PER_TIMEOUT, CommitAck, Fault, GenerationId, OUTBOX_MESSAGES, Order, Report};
-use trimtab_train::{Compute, Resident};
+use trimtab_train::{Compute, Lots, Resident};
 
 use super::{Channels, FromJob, JobConfig, MeshCall, ToJob};
 use crate::engines::Engines;
@@ -27,6 +27,7 @@ use crate::meter::Meter;
 use crate::save_orders::SaveOrders;
 use crate::successor::{self, Will};
 use crate::vitals::MeteredDisk;
+use crate::winding_up::{LotControl, WindingUp};
 use crate::{data_probe, generation, recompute};
 
 /// The host as its job sees it. This outlives a generation, and ends with the job's process.
@@ -40,6 +41,8 @@ pub(crate) struct Host {
     pub mesh_listener: MeshListener,
     /// The chunks of the latest generation.
     pub resident: Mutex<Resident>,
+    pub lots: Mutex<Lots>,
+    pub winding_up: Mutex<Option<WindingUp>>,
     /// The threads that train.
     threads: TaskTracker,
 }
@@ -75,6 +78,7 @@ struct Work {
     save_orders: SaveOrders,
     is_repaired: watch::Sender<bool>,
     will: Will,
+    lot: LotControl,
     task: AbortOnDropHandle<()>,
 }
 
@@ -87,11 +91,16 @@ struct Generations {
 }
 
 impl Generations {
-    /// Carries out any order but a stop.
+    /// Carries out any order that ends no generation.
     fn obey(&mut self, order: Order) -> Option<()> {
         let host = self.host.clone();
         match order {
             Order::Start(assignment) => {
+                host.winding_up
+                    .lock()
+                    .iter()
+                    .filter(|it| !it.is_of_use_to(&assignment.members))
+                    .for_each(|it| it.task.abort());
                 let work = match self.successor.take().filter(|(mesh_id, _)| *mesh_id == assignment.mesh_id) {
                     Some((_, successor)) => {
                         tracing::debug!(target: "hand_over", stage = "is started");
@@ -123,7 +132,7 @@ impl Generations {
             Order::Committed(id, commit_ack) => self.current(&id)?.commit_acks.try_send(commit_ack).ok()?,
             Order::Save(id, order) => self.current(&id)?.save_orders.give(order),
             Order::Repaired(id) => _ = self.current(&id)?.is_repaired.send_replace(true),
-            Order::Stop(_) | Order::Adopt(..) | Order::CallStandbys | Order::Leave => {}
+            Order::Stop(_) | Order::Interrupt(_) | Order::Adopt(..) | Order::CallStandbys | Order::Leave => {}
         }
         Some(())
     }
@@ -139,17 +148,34 @@ impl Generations {
         let ((commit_acks, inbox), reporter) = (mpsc::channel(1), Reporter::new(self.reports.clone()));
         let (save_orders, is_repaired, will) =
             (SaveOrders::default(), watch::Sender::new(false), Will::default());
+        let meter = self.host.winding_up.lock().as_ref().map(|it| it.control.meter.clone());
+        let lot = LotControl { meter: meter.unwrap_or_default(), ..LotControl::default() };
         let leader = LeaderLink {
+            lot: lot.clone(),
             reporter: reporter.clone(),
             commit_acks: inbox,
             save_orders: save_orders.clone(),
             is_repaired: is_repaired.subscribe(),
         };
         let task = AbortOnDropHandle::new(tokio::spawn(run(leader, will.clone())));
-        Work { reporter, commit_acks, save_orders, is_repaired, will, task }
+        Work { reporter, commit_acks, save_orders, is_repaired, will, lot, task }
     }
 
     fn stop(&mut self) -> impl Future<Output = FromJob> + use<> {
+        *self.host.winding_up.lock() = None;
+        *self.host.lots.lock() = Lots::new(self.host.config.info.memory_bytes);
+        self.end_all()
+    }
+
+    fn interrupt(&mut self) -> impl Future<Output = FromJob> + use<> {
+        if let Some(Work { reporter, lot, task, .. }) = self.current.take_if(|work| work.lot.open.is_open()) {
+            *self.host.winding_up.lock() =
+                reporter.assignment.get().map(|it| WindingUp::begin(it, lot, task));
+        }
+        self.end_all()
+    }
+
+    fn end_all(&mut self) -> impl Future<Output = FromJob> + use<> {
         let works = self.current.take().into_iter().chain(self.successor.take().map(|(_, work)| work));
         let (host, works) = (self.host.clone(), Vec::from_iter(works.inspect(|work| work.task.abort())));
         async move {
@@ -157,7 +183,9 @@ impl Generations {
                 let _ = work.task.await;
             }
             host.engines.close_if_failed();
-            host.threads.wait().await;
+            if host.winding_up.lock().is_none() {
+                host.threads.wait().await;
+            }
             FromJob::Stopped
         }
     }
@@ -175,6 +203,8 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
     // Only a closed tracker can be waited for. It still takes new threads.
     threads.close();
     let host = Arc::new(Host {
+        lots: Mutex::new(Lots::new(config.info.memory_bytes)),
+        winding_up: Default::default(),
         config,
         files,
         disk_meter,
@@ -190,34 +220,35 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
     let mut answers = tokio::task::JoinSet::new();
     loop {
         let message = tokio::select! {
-            biased;
-            message = inbox.recv() => {
-                match message {
-                    None => return,
-                    Some(ToJob::Order(Order::Stop(_))) => drop(answers.spawn(generations.stop())),
-                    Some(ToJob::Order(order)) => _ = generations.obey(order),
-                    Some(ToJob::ProbeData(request)) => {
-                        let host = host.clone();
-                        answers.spawn(async move { FromJob::DataProbed(data_probe::read(&host, request).await) });
+                    biased;
+                    message = inbox.recv() => {
+                        match message {
+                            None => return,
+                            Some(ToJob::Order(Order::Stop(_))) => drop(answers.spawn(generations.stop())),
+        Some(ToJob::Order(Order::Interrupt(_))) => drop(answers.spawn(generations.interrupt())),
+                            Some(ToJob::Order(order)) => _ = generations.obey(order),
+                            Some(ToJob::ProbeData(request)) => {
+                                let host = host.clone();
+                                answers.spawn(async move { FromJob::DataProbed(data_probe::read(&host, request).await) });
+                            }
+                            Some(ToJob::Recompute(request)) => {
+                                let host = host.clone();
+                                answers.spawn(async move { FromJob::Recomputed(recompute::compute(&host, &request).await) });
+                            }
+                        }
+                        continue;
                     }
-                    Some(ToJob::Recompute(request)) => {
-                        let host = host.clone();
-                        answers.spawn(async move { FromJob::Recomputed(recompute::compute(&host, &request).await) });
+                    Some(MeshCall { mesh_id, from, to, connection }) = calls.recv() => {
+                        host.mesh_listener.park(mesh_id, from, to, connection);
+                        continue;
                     }
-                }
-                continue;
-            }
-            Some(MeshCall { mesh_id, from, to, connection }) = calls.recv() => {
-                host.mesh_listener.park(mesh_id, from, to, connection);
-                continue;
-            }
-            Some((id, report)) = reported.recv() => FromJob::Report(id, report),
-            Some(answer) = answers.join_next() => match answer {
-                Ok(answer) => answer,
-                Err(_panicked) => return,
-            },
-            _ = beats.tick() => FromJob::Heartbeat,
-        };
+                    Some((id, report)) = reported.recv() => FromJob::Report(id, report),
+                    Some(answer) = answers.join_next() => match answer {
+                        Ok(answer) => answer,
+                        Err(_panicked) => return,
+                    },
+                    _ = beats.tick() => FromJob::Heartbeat,
+                };
         if outbox.send(message).await.is_err() {
             return;
         }

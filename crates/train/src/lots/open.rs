@@ -8,12 +8,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::future::{join_all, pending};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, watch};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_job::placement::Bucket;
 use trimtab_net::collectives::MeshError;
@@ -33,7 +32,7 @@ pub struct OpenLot(Arc<Signals>);
 
 #[derive(Default)]
 struct Signals {
-    is_open: AtomicBool,
+    is_open: watch::Sender<bool>,
     cut_off: SetOnce<MeshError>,
     called_in: SetOnce<()>,
 }
@@ -41,7 +40,12 @@ struct Signals {
 impl OpenLot {
     /// Whether the trainer has work that is worth going on with after its generation has ended.
     pub fn is_open(&self) -> bool {
-        self.0.is_open.load(Relaxed)
+        *self.0.is_open.borrow()
+    }
+
+    /// Completes when it has none.
+    pub async fn closed(&self) {
+        drop(self.0.is_open.subscribe().wait_for(|is_open| !is_open).await);
     }
 
     /// Completes with the error that the step will end with, once it has wound up its lot.
@@ -107,7 +111,7 @@ impl<'a> Lot<'a> {
     ) -> Self {
         let keeper = context.keeper.as_ref().filter(|_| context.placement.parallelism.groups.len() > 1);
         let kept = keeper.zip(key).map(|(keeper, key)| (keeper, key, speculation));
-        kept.iter().for_each(|(keeper, ..)| keeper.open.0.is_open.store(true, Relaxed));
+        kept.iter().for_each(|(keeper, ..)| _ = keeper.open.0.is_open.send_replace(true));
         Self {
             kept,
             given_up: (0..turns).map(|_| SetOnce::new()).collect(),
@@ -324,6 +328,6 @@ impl<'a> Lot<'a> {
 
 impl Drop for Lot<'_> {
     fn drop(&mut self) {
-        self.kept.iter().for_each(|(keeper, ..)| keeper.open.0.is_open.store(false, Relaxed));
+        self.kept.iter().for_each(|(keeper, ..)| _ = keeper.open.0.is_open.send_replace(false));
     }
 }

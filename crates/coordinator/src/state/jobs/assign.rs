@@ -123,6 +123,7 @@ pub(crate) fn assignments(
         shown_records: if rank == 0 { shown_records.clone() } else { Vec::new() },
         times_quarantined: Vec::new(),
         awaits_repair_for: Default::default(),
+        follows_a_fault: false,
         confirm_step: None,
         ranks_on_probation: Vec::new(),
         reference: record.submission.reference.clone(),

@@ -82,7 +82,7 @@ impl State {
             self.drop_successor(job);
             self.job(job).live.awaited_by_successor.clear();
         }
-        generation.into_iter().for_each(|generation| self.dismiss(generation));
+        generation.into_iter().for_each(|generation| self.dismiss(generation, &ending));
         self.end_output(job, &ending);
         let began_at = recoveries::began_at(self, job, &ending);
         if let Ending::Faults(faults) = &ending {

@@ -36,6 +36,19 @@ pub(crate) enum Ending {
     Tested(SelfTest),
 }
 
+impl Ending {
+    /// Whether it is only about which hosts are there, and casts no doubt on the others' arithmetic, memory or progress.
+    fn spares_finished_work(&self) -> bool {
+        match self {
+            Self::Dismissed | Self::Lost(_) => true,
+            Self::Faults(faults) => faults
+                .iter()
+                .all(|(_, fault)| matches!(fault, Fault::Closed(_) | Fault::Cut(_) | Fault::WorkerKilled(_))),
+            _ => false,
+        }
+    }
+}
+
 /// A running generation.
 pub(crate) struct Generation {
     pub id: GenerationId,
@@ -229,6 +242,7 @@ impl State {
             // All hosts need rank 0's weights, so holding it back is enough.
             assignments[0].awaits_repair_for = self.time_for_repair(&id.job, repair_bytes);
         }
+        assignments[0].follows_a_fault = self.jobs[&id.job].live.interruption.is_some();
         if !assignments[0].awaits_repair_for.is_zero() {
             let release = Task::Release(id.clone(), members[0].clone(), assignments[0].awaits_repair_for);
             self.order([Order::Start(release)]);
@@ -273,7 +287,9 @@ impl State {
     }
 
     /// Orders the hosts that are still working for `generation` to stop, unless they have gone on to its heir.
-    pub(super) fn dismiss(&mut self, Generation { id, members, .. }: &Generation) {
+    pub(super) fn dismiss(&mut self, Generation { id, members, .. }: &Generation, ending: &Ending) {
+        let goes_on = ending.spares_finished_work() && !self.jobs[&id.job].live.grant.is_empty();
+        let stop = if goes_on { protocol::Order::Interrupt } else { protocol::Order::Stop };
         if could_add_a_domain(self, &id.job, Instant::now()) {
             let entry = self.job(&id.job);
             entry.live.ended_for_a_domain_after = Some(entry.record.saved_step());
@@ -289,7 +305,7 @@ impl State {
             if let Some(session) = session.filter(|session| session.is_in(id)) {
                 session.generation = None;
                 if !self.jobs[&id.job].heir().is_some_and(|it| it.has(member)) {
-                    self.order([Order::Tell(member.clone(), protocol::Order::Stop(id.clone()))]);
+                    self.order([Order::Tell(member.clone(), stop(id.clone()))]);
                 }
             }
         }
