@@ -1,0 +1,85 @@
+//! A lost host costs only its own group's part of a step. Equal digests cannot show that, so these tests count microbatches too.
+
+use std::collections::BTreeMap;
+
+use rayon::prelude::*;
+use trimtab_chaos::nemesis::{Disruption, Phase, Testbed, Trigger};
+use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
+use trimtab_checkpoint::sabotage::{Bug, plant};
+
+/// Groups of two hosts, with rerouting and a tight capacity.
+const IN_GROUPS: usize = 8;
+const HOSTS: usize = 8;
+const MICROBATCHES: u64 = 8;
+const STEPS: u64 = 12;
+/// With it each group has one partition, and so needs no other.
+const DROPLESS: &str = "balance.capacity_factor=inf";
+
+/// Each step's digest, and the counts of recomputed microbatches that are not 0.
+fn run(seed: u64, overrides: &[&str], triggers: &[Trigger]) -> (Vec<String>, Vec<u64>) {
+    let mut scenario = Scenario { hosts_wanted: HOSTS, ..Scenario::clean(IN_GROUPS) };
+    (scenario.layout.host_count, scenario.layout.copies) = (HOSTS + 2, 3);
+    (scenario.weather.phase_ms_max, scenario.weather.network_ms_max) = (200, 4);
+    let mut steps = BTreeMap::new();
+    Simulator::new().unwrap().run_script(seed, &scenario, overrides, |cluster: &mut Scripted<'_>| {
+        cluster.answers_while_computing = true;
+        cluster.wait_until("it is under way", |it| it.committed_step() >= Some(3));
+        triggers.iter().for_each(|&trigger| assert!(cluster.await_trigger(trigger, 60_000).is_some()));
+        let seen = |cluster: &Scripted<'_>| {
+            let history = cluster.recorder().history();
+            let records = history.iter().flat_map(|it| it.seen.records()).filter(|it| it.step <= STEPS);
+            BTreeMap::from_iter(records.map(|it| (it.step, it.clone())))
+        };
+        cluster.wait_until("clients have seen its steps", |it| seen(it).len() == STEPS as usize);
+        steps = seen(cluster);
+    });
+    let recomputed = steps.values().map(|it| it.extras["recomputed_microbatches"].as_u64().unwrap());
+    (steps.values().map(|it| it.digest.clone()).collect(), recomputed.filter(|&count| count > 0).collect())
+}
+
+fn kill_in_the_backward_pass() -> Trigger {
+    Trigger { phase: Phase::Backward, skip: 4, disruption: Disruption::Kill, victim: None }
+}
+
+#[test]
+fn only_the_lost_hosts_group_has_its_microbatches_computed_again() {
+    let (clean, none) = run(0, &[DROPLESS], &[]);
+    assert!(none.is_empty());
+    for disruption in [Disruption::Kill, Disruption::Freeze] {
+        let trigger = Trigger { disruption, ..kill_in_the_backward_pass() };
+        assert_eq!(
+            run(1, &[DROPLESS], &[trigger]),
+            (clean.clone(), vec![MICROBATCHES / 4]),
+            "{disruption:?}"
+        );
+    }
+}
+
+#[test]
+fn two_losses_at_any_points_of_a_step_or_of_its_rest_change_no_bit() {
+    let phases =
+        [Phase::Counts, Phase::Dispatch, Phase::Combine, Phase::Backward, Phase::Write, Phase::Recover];
+    for overrides in [&[DROPLESS, "parallelism.microbatches_in_flight=1"][..], &[]] {
+        let (clean, _) = run(0, overrides, &[]);
+        let has_carried = |seed: usize| {
+            let disruption = [Disruption::Kill, Disruption::Freeze, Disruption::CutPower][seed % 3];
+            let trigger =
+                |phase: usize, skip| Trigger { phase: phases[phase], skip, disruption, victim: None };
+            let triggers = [trigger(seed % 5, seed * 7 % 16), trigger(seed / 5, seed * 3 % 8)];
+            let (digests, recomputed) = run(seed as u64, overrides, &triggers);
+            assert_eq!(digests, clean, "seed {seed} with {overrides:?}");
+            recomputed.iter().any(|&count| count < MICROBATCHES)
+        };
+        let carried = (0..30).into_par_iter().filter(|&seed| has_carried(seed)).count();
+        assert!(carried >= 10, "only {carried} runs with {overrides:?} carried any work over");
+    }
+}
+
+#[test]
+fn a_lot_that_is_counted_twice_or_partly_added_is_caught() {
+    let (clean, _) = run(0, &[DROPLESS], &[]);
+    for bug in [Bug::LotCountedTwice, Bug::LotPartlyAdded] {
+        plant(Some(bug));
+        assert_ne!(run(1, &[DROPLESS], &[kill_in_the_backward_pass()]).0, clean);
+    }
+}
