@@ -29,6 +29,8 @@ when the code moves on, so their figures belong to the commits that they name, a
 | [short-weights-and-gradients](short-weights-and-gradients.md) | Gradients are 32-bit integers with a scale for each block, taken from the optimizer's state. |
 | [rows](rows.md) | Activations can travel in eight bits, which has since become the default. |
 | [following-speed](following-speed.md) | Tokens and expert work follow each host's measured speed. |
+| [hosts-for-each-layer](hosts-for-each-layer.md) | One step for every placement: groups, layers with their own hosts, and generations as views. |
+| [lots](lots.md) | A lost host costs its own group's part of a step. The others' work is carried into the next generation. |
 | [hiding-the-exchange](hiding-the-exchange.md) | Tasks that other hosts wait for preempt the long dense stages. |
 | [idle-time](idle-time.md) | Where cores still idle on separate machines, and which remedies were kept. |
 | [a-thousand-hosts](a-thousand-hosts.md) | What 1,000 hosts and 100,000 seeds showed, and what to try next. |

@@ -1,0 +1,67 @@
+# One step for pipelines, spot machines and a thousand hosts
+
+## The problem
+
+Three goals needed the same code to change.
+
+- **Large models.** Every host held all dense weights, and activations of every layer. abyss needed 80 GiB a host on any number of hosts.
+- **Spot machines.** Any change of hosts discarded the step on all of them.
+- **Speed.** A host of a large group trades tokens with every other, in every layer, and its messages get small.
+
+Three separate answers would have been three steps to keep equal to the bit. The structure below is the one that they share:
+*a step has replica groups, each of which is dealt microbatches, and in a group each layer has its own hosts.*
+
+## Which hosts compute a layer
+
+| Option | Finding |
+|---|---|
+| Whole layers for each stage, as in Megatron | abyss costs as much as 30.2 of its MoE layers, since the head costs 2.2 and the dense layer one. On 32 hosts with one stage each, the head's host would have 2.3 times the mean work. On 45 hosts nothing divides at all, and a loss changes the count every time. This was calculated and not built. |
+| A line, on which each host has an interval | It is level on any number of hosts, but cannot express today's placement, which is the best for small models. |
+| **A line, on which each run of hosts has an interval** | One run is today's step, and one run for each host is the line. Wider stages are there for networks whose pairs are slow. |
+
+With the third, the busiest host of abyss has at most 1.06 times the mean work on 16, 32, 33 and 64 hosts, which `at_scale.rs` checks. A stage's experts are
+whole, and Mixtral has only eight, so its share of the token chunks makes up the difference. A cut within 3% of a layer's end moves there.
+
+## What followed from it
+
+**Spans.** The first sketch moved only those token chunks whose host changes, at every layer, and kept a stack of half-finished passes for each chunk.
+It is far simpler to cut every pass at every cut of any group, even where a chunk stays on its host. Each span is then a future of its own, which meets the
+others only through messages. A job without pipelines has one span, and so takes exactly the path that it took before.
+
+**Hidden states travel as `f32`.** They are 10 kB a token in abyss, against 2.7 kB for a row to an expert. Rounding them would change the bits with the
+cuts, unless every job rounded at every layer. That would be a new arithmetic, and would need a study of loss.
+
+**Owners do not follow the cuts.** If they did, a moved cut would move 12 bytes a parameter with their logs and partners, and the head's hosts would own
+nothing. Instead an owner joins its chunk's tree as a root without a replica. With G groups that costs G messages where G − 1 would do. For abyss on 64 hosts
+it is about 0.6 GB a host in a step of several minutes.
+
+**Moving a cut forgets all replicas.** Keeping them needs each edge of a tree to know whether the child has the last copy. A whole copy costs only about one
+byte a parameter more than a difference, once, so that was not built.
+
+**The cross-check needs the weights.** The next rank no longer has a token chunk's layers. Sending them with each sample would cost 650 MB for abyss's head.
+Checking on the same host would miss a host that is always wrong. So each span has its own ring, and where fewer than three hosts have a span, its
+neighbours on the line hold its dense weights too. With three groups or more that costs nothing.
+
+**Routing leaders move with the microbatch.** A partition had one leader for each layer, in the group of its first microbatch, so every round of its other
+microbatches crossed between hosts and often between groups. Now one of the microbatch's own token holders leads, and passes the partition's progress on
+in one message. The first version left the pooled margins out of that message, in the belief that they were scratch memory. Every number of hosts still agreed
+with every other, and only the stored digests showed the mistake.
+
+**A preempting task met a borrowed buffer.** Passing hidden states on is urgent, so it runs inside a dense task of the same thread, and both added up the
+experts' rows in one thread-local buffer. The test of random jobs found that in its first run.
+
+## Changes of hosts
+
+The study before this work proposed fixed *seats*, and numbered *views* of them within a generation. That would have been a second kind of membership, with
+its own fence, under the saver, the witnesses, repair and the mesh. A generation already is a numbered set of hosts with a fence, so it became the view.
+What made it costly was that nothing outlived it, and that it began only when the last had ended.
+
+- A planned change is a hand-over between two generations that overlap.
+- After a sudden loss, the groups' finished work outlives the generation; see [lots](lots.md).
+- Both fall back to a plain restart, which is unchanged.
+
+## A question for separate machines
+
+On one machine a cut costs a copy. Between machines, the model expects a line of abyss to need 45 MB/s each way between neighbours, and slow pairs are what
+it has been most wrong about. Does a chain of 8-core machines sustain that, or must stages be wider? The smallest cluster that tells has two groups with
+about one host for each layer of abyss's width: 16 machines, with abyss cut to six layers.
