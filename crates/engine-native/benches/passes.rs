@@ -134,16 +134,20 @@ impl Held {
         };
         let mut held = Self { stages: Vec::new(), stage_sums: Vec::new(), experts: Vec::new() };
         for (stage, Stage { chunks, .. }) in description.stages.iter().enumerate() {
-            let parameters =
-                (0..chunks.len()).flat_map(|index| initial(ChunkId::Dense { stage, index })).collect();
-            held.stages.push(timer.time("load_stage", || engine.load_stage(stage, parameters).unwrap()));
+            let values = (0..chunks.len()).flat_map(|index| initial(ChunkId::Dense { stage, index }));
+            let parameters = &Parameters::exact(&Vec::from_iter(values));
+            held.stages.push(
+                timer.time("load_stage", || engine.load_stage(stage, parameters, Directions::Both).unwrap()),
+            );
             held.stage_sums.push(sums(chunks));
             timer.time("checksum", || held.stages[stage].checksum());
         }
         let chunk = ChunkId::Expert { layer: 0, expert: 0 };
         let (parameters, mut state) = (initial(chunk), vec![0.1; description.expert.state_values]);
+        let copy = Parameters::exact(&parameters);
         for _ in 0..description.moe_layers() * EXPERTS_HELD {
-            let weights = timer.time("load_expert", || engine.load_expert(0, 0, &parameters).unwrap());
+            let weights =
+                timer.time("load_expert", || engine.load_expert(0, 0, &copy, Directions::Both).unwrap());
             timer.time("checksum", || weights.checksum());
             timer.time("update of experts", || {
                 engine.update(chunk, 1, &parameters, &mut state).unwrap();

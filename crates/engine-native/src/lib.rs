@@ -11,6 +11,7 @@
 
 mod engine;
 mod layers;
+mod loader;
 mod model;
 mod optimizer;
 mod pass;

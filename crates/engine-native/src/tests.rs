@@ -137,6 +137,7 @@ struct Rig {
     targets_t: Vec<u32>,
     aux: bool,
     recompute: bool,
+    kept: Directions,
     routed_together: usize,
 }
 
@@ -199,19 +200,26 @@ impl Rig {
             targets_t,
             aux: false,
             recompute: false,
+            kept: Directions::Both,
             routed_together: usize::MAX,
         }
     }
 
+    fn stage(&self, stage: usize) -> Arc<dyn Weights> {
+        self.engine.load_stage(stage, &Parameters::exact(&self.vectors[stage]), self.kept).unwrap()
+    }
+
     fn expert(&self) -> Arc<dyn Weights> {
-        self.engine.load_expert(0, 0, &self.vectors[self.vectors.len() - 1]).unwrap()
+        self.engine
+            .load_expert(0, 0, &Parameters::exact(&self.vectors[self.vectors.len() - 1]), Directions::Both)
+            .unwrap()
     }
 
     fn step(&self) -> Outcome {
         let (engine, description, tokens) = (&self.engine, self.engine.description(), self.inputs_t.len());
         let (layers, &ModelDescription { hidden, experts, top_k, .. }) =
             (description.moe_layers(), description);
-        let load = |stage: usize| engine.load_stage(stage, self.vectors[stage].clone()).unwrap();
+        let load = |stage| self.stage(stage);
         let (stages, expert): (Vec<_>, _) = ((0..=layers).map(load).collect(), self.expert());
         let chunks = description.stages.iter().map(|stage| &stage.chunks[..]);
         let chunks: Vec<_> = chunks.chain([std::slice::from_ref(&description.expert)]).collect();
@@ -378,6 +386,18 @@ fn neither_recomputing_nor_the_runs_of_routing_change_a_bit() {
         let rig = || Rig::new(&config, precision);
         assert!(rig().step() == Rig { recompute: true, ..rig() }.step());
         assert!(rig().step() == Rig { routed_together: 7, ..rig() }.step());
+    }
+}
+
+#[test]
+fn arranging_a_stage_at_each_use_changes_no_bit() {
+    for config in [odd_sizes(), every_option(), latent_sizes(Some(25))] {
+        let rig = || Rig::new(&config, Int16);
+        for (kept, recompute) in
+            [(Directions::Neither, true), (Directions::Neither, false), (Directions::Forward, false)]
+        {
+            assert!(rig().step() == Rig { kept, recompute, ..rig() }.step());
+        }
     }
 }
 
@@ -556,14 +576,17 @@ fn the_optimizer_knows_the_size_of_a_steady_gradient() {
 
 #[test]
 fn a_changed_parameter_changes_the_checksum() {
-    [odd_sizes(), every_option(), latent_sizes(Some(25))].iter().for_each(check_checksums);
+    for config in [odd_sizes(), every_option(), latent_sizes(Some(25))] {
+        check_checksums(&config, Directions::Both);
+        check_checksums(&config, Directions::Neither);
+    }
 }
 
-fn check_checksums(config: &ModelConfig) {
-    let (mut rig, layout) = (Rig::new(config, Int16), ModelLayout::new(config, VOCAB));
+fn check_checksums(config: &ModelConfig, kept: Directions) {
+    let (mut rig, layout) = (Rig { kept, ..Rig::new(config, Int16) }, ModelLayout::new(config, VOCAB));
     let checksum = |rig: &Rig, vector: usize| match vector {
         3 => rig.expert().checksum(),
-        _ => rig.engine.load_stage(vector, rig.vectors[vector].clone()).unwrap().checksum(),
+        _ => rig.stage(vector).checksum(),
     };
     for (vector, layout) in layout.stages.iter().chain([&layout.expert]).enumerate() {
         for tensor in layout.tensors() {

@@ -4,47 +4,15 @@ use std::any::Any;
 use std::array::from_fn;
 use std::sync::Arc;
 
-use trimtab_numerics::{Checksum, Products, Right, View};
+use trimtab_numerics::{Checksum, MACS_PER_VALUE, share};
 
 use crate::layers::HeadMatrix;
+use crate::loader::{Held, Linear, Loader, Part, Unarranged};
 use crate::model::Model;
-use trimtab_model::{BottleneckOffsets, LayerOffsets, ProjectionOffsets, QkvOffsets, Weights};
+use trimtab_model::{BottleneckOffsets, Directions, LayerOffsets, ProjectionOffsets, QkvOffsets, Weights};
 
 /// In transformers, a latent's norm has this whatever the model's other norms have.
 const LATENT_NORM_EPS: f32 = 1e-6;
-
-/// A linear layer `y = x W^T`, packed for both directions.
-#[derive(Default)]
-pub(crate) struct Linear {
-    /// `W^T`.
-    pub forward: Right,
-    /// `W`, since `dx = dy W`.
-    pub backward: Right,
-}
-
-impl Linear {
-    /// Takes an `[outputs, inputs]` matrix from the start of `parameters`.
-    fn load(model: &Model, parameters: &[f32], outputs: usize, inputs: usize) -> Self {
-        Self::load_for([model.products, model.backward], parameters, outputs, inputs)
-    }
-
-    fn load_for(
-        [forward, backward]: [Products; 2],
-        parameters: &[f32],
-        outputs: usize,
-        inputs: usize,
-    ) -> Self {
-        let (mut linear, matrix) = (Self::default(), View::new(&parameters[..outputs * inputs], inputs));
-        linear.forward.pack_transposed(forward, matrix);
-        linear.backward.pack(backward, matrix);
-        linear
-    }
-
-    fn add_to(&self, checksum: &mut Checksum) {
-        self.forward.add_to(checksum);
-        self.backward.add_to(checksum);
-    }
-}
 
 /// An RMSNorm.
 pub(crate) struct Norm {
@@ -53,8 +21,8 @@ pub(crate) struct Norm {
 }
 
 impl Norm {
-    fn load(model: &Model, weight: &[f32]) -> Self {
-        Self { weight: weight.to_vec(), eps: model.config.norm_eps as f32 }
+    fn load(loader: Loader, offset: usize, width: usize) -> Self {
+        Self { weight: loader.parameters.part(offset, width), eps: loader.model.config.norm_eps as f32 }
     }
 }
 
@@ -67,13 +35,14 @@ pub(crate) struct ExpertWeights {
 }
 
 impl ExpertWeights {
-    pub fn load(model: &Model, parameters: &[f32], hidden: usize, width: usize) -> Self {
-        Self {
-            width,
-            gate: Linear::load(model, parameters, width, hidden),
-            up: Linear::load(model, &parameters[width * hidden..], width, hidden),
-            down: Linear::load(model, &parameters[2 * width * hidden..], hidden, width),
-        }
+    pub fn load(loader: Loader, offset: usize, width: usize) -> Self {
+        let (hidden, mut linears) = (loader.model.config.hidden, <[Linear; 3]>::default());
+        let shapes = [[width, hidden], [width, hidden], [hidden, width]];
+        share(MACS_PER_VALUE * width * hidden, linears.iter_mut().enumerate(), |(index, linear)| {
+            *linear = loader.linear(offset + index * width * hidden, shapes[index][0], shapes[index][1]);
+        });
+        let [gate, up, down] = linears;
+        Self { width, gate, up, down }
     }
 
     fn add_to(&self, checksum: &mut Checksum) {
@@ -116,21 +85,17 @@ pub(crate) struct Bottleneck {
 }
 
 impl Projections {
-    fn load(model: &Model, offsets: ProjectionOffsets, parameters: &[f32]) -> Self {
-        let (config, widths) = (&model.config, model.config.qkv_widths());
-        let vector = |offset: usize, width: usize| &parameters[offset..][..width];
-        let linear =
-            |offset: usize, outputs, inputs| Linear::load(model, &parameters[offset..], outputs, inputs);
+    fn load(loader: Loader, offsets: ProjectionOffsets) -> Self {
+        let (config, widths) = (&loader.model.config, loader.model.config.qkv_widths());
+        let vector = |offset, width| loader.parameters.part(offset, width);
+        let linear = |offset, outputs, inputs| loader.linear(offset, outputs, inputs);
         match offsets {
             ProjectionOffsets::Qkv(offsets) => Self::Qkv(Box::new(QkvWeights {
                 offsets,
                 linears: from_fn(|index| linear(offsets.linears[index], widths[index], config.hidden)),
-                biases: from_fn(|index| Some(vector(offsets.biases[index]?, widths[index]).to_vec())),
+                biases: from_fn(|index| Some(vector(offsets.biases[index]?, widths[index]))),
                 norms: from_fn(|index| {
-                    Some(Norm::load(
-                        model,
-                        vector(offsets.norms[index]?, config.qk_norm_width(widths[index])),
-                    ))
+                    Some(Norm::load(loader, offsets.norms[index]?, config.qk_norm_width(widths[index])))
                 }),
             })),
             ProjectionOffsets::Latent(offsets) => {
@@ -138,7 +103,7 @@ impl Projections {
                     offsets,
                     first: linear(offsets.first, offsets.first_width, config.hidden),
                     expansion: offsets.expansion.map(|it| {
-                        let norm = Norm { weight: vector(it.norm, it.rank).to_vec(), eps: LATENT_NORM_EPS };
+                        let norm = Norm { weight: vector(it.norm, it.rank), eps: LATENT_NORM_EPS };
                         (norm, linear(it.second, it.outputs, it.rank))
                     }),
                 });
@@ -181,31 +146,27 @@ pub(crate) struct LayerWeights {
     pub shared: Option<ExpertWeights>,
 }
 
-impl LayerWeights {
-    fn load(model: &Model, layer: usize, parameters: &[f32]) -> Self {
-        let (products, offsets, config) = (model.products, model.layout.layers[layer], &model.config);
+impl Part for LayerWeights {
+    type Index = usize;
+
+    fn load(loader @ Loader { model, parameters, .. }: Loader, layer: usize) -> Self {
+        let (offsets, config) = (model.layout.layers[layer], &model.config);
         let (hidden, mlp_width) = (config.hidden, config.mlp_width(layer));
-        let norm = |offset: usize, width: usize| Norm::load(model, &parameters[offset..][..width]);
-        let linear =
-            |offset: usize, outputs, inputs| Linear::load(model, &parameters[offset..], outputs, inputs);
+        let router = (layer >= config.dense_layers).then(|| {
+            let kept = Loader { directions: Directions::Both, ..loader };
+            let router = kept.linear_for([model.products; 2], offsets.router, config.experts, hidden);
+            (router, parameters.part(offsets.router, config.experts * hidden))
+        });
+        let (router, router_rows) = router.unwrap_or_default();
         Self {
             offsets,
-            attention_norm: norm(offsets.attention_norm, hidden),
-            projections: Projections::load(model, offsets.projections, parameters),
-            out: linear(offsets.out, hidden, config.result_width()),
-            expert_norm: norm(offsets.expert_norm, hidden),
-            router: if layer < config.dense_layers {
-                Linear::default()
-            } else {
-                Linear::load_for([products; 2], &parameters[offsets.router..], config.experts, hidden)
-            },
-            router_rows: if layer < config.dense_layers {
-                Vec::new()
-            } else {
-                parameters[offsets.router..][..config.experts * hidden].to_vec()
-            },
-            shared: (mlp_width > 0)
-                .then(|| ExpertWeights::load(model, &parameters[offsets.shared..], hidden, mlp_width)),
+            attention_norm: Norm::load(loader, offsets.attention_norm, hidden),
+            projections: Projections::load(loader, offsets.projections),
+            out: loader.linear(offsets.out, hidden, config.result_width()),
+            expert_norm: Norm::load(loader, offsets.expert_norm, hidden),
+            router,
+            router_rows,
+            shared: (mlp_width > 0).then(|| ExpertWeights::load(loader, offsets.shared, mlp_width)),
         }
     }
 
@@ -221,28 +182,25 @@ impl LayerWeights {
 
 /// Any stage but the last.
 pub(crate) struct StageWeights {
-    /// `[vocab, hidden]` in stage 0, and empty in the others.
-    pub embedding: Vec<f32>,
+    /// In stage 0 it begins with the embedding.
+    pub unarranged: Unarranged,
     /// Empty except in stage 0.
-    pub dense_layers: Vec<LayerWeights>,
-    pub moe_layer: LayerWeights,
-    head: Option<HeadMatrix>,
+    pub dense_layers: Vec<Held<LayerWeights>>,
+    pub moe_layer: Held<LayerWeights>,
+    head: Option<Held<HeadMatrix>>,
 }
 
 impl StageWeights {
-    pub fn load(model: &Model, stage: usize, mut parameters: Vec<f32>) -> Self {
-        let (load, dense_layers) =
-            (|layer| LayerWeights::load(model, layer, &parameters), model.config.dense_layers);
+    pub fn load(loader @ Loader { model, .. }: Loader, stage: usize) -> Self {
+        let (load, dense_layers) = (|layer| Held::load(loader, layer), model.config.dense_layers);
         Self {
+            unarranged: Unarranged::new(
+                loader,
+                if stage == 0 { model.vocab * model.config.hidden } else { 0 },
+            ),
             dense_layers: (0..if stage == 0 { dense_layers } else { 0 }).map(load).collect(),
             moe_layer: load(dense_layers + stage),
-            head: load_head(model, stage, &parameters),
-            embedding: {
-                // The embedding is all that precedes the layers, so it can stay where it is.
-                parameters.truncate(if stage == 0 { model.vocab * model.config.hidden } else { 0 });
-                parameters.shrink_to_fit();
-                parameters
-            },
+            head: load_head(loader, stage),
         }
     }
 }
@@ -250,9 +208,9 @@ impl StageWeights {
 impl Weights for StageWeights {
     fn checksum(&self) -> u64 {
         let mut checksum = Checksum::default();
-        checksum.add(&self.embedding);
-        self.dense_layers.iter().chain([&self.moe_layer]).for_each(|layer| layer.add_to(&mut checksum));
-        self.head.iter().for_each(|head| head.add_to(&mut checksum));
+        self.unarranged.add_to(&mut checksum);
+        self.dense_layers.iter().chain([&self.moe_layer]).for_each(|layer| layer.kept.add_to(&mut checksum));
+        self.head.iter().for_each(|head| head.kept.add_to(&mut checksum));
         checksum.finish()
     }
 }
@@ -261,14 +219,19 @@ impl Weights for StageWeights {
 pub(crate) struct LastStage {
     /// Its weight is divided by `model.logits_scaling`, which so reaches every logit.
     norm: Norm,
-    head: Option<HeadMatrix>,
+    head: Option<Held<HeadMatrix>>,
+    unarranged: Unarranged,
 }
 
 impl LastStage {
-    pub fn load(model: &Model, parameters: &[f32]) -> Self {
-        let mut norm = Norm::load(model, &parameters[model.layout.head_norm..][..model.config.hidden]);
+    pub fn load(loader @ Loader { model, .. }: Loader) -> Self {
+        let mut norm = Norm::load(loader, model.layout.head_norm, model.config.hidden);
         norm.weight.iter_mut().for_each(|weight| *weight /= model.config.logits_scaling as f32);
-        Self { norm, head: load_head(model, model.config.moe_layers(), parameters) }
+        Self {
+            norm,
+            head: load_head(loader, model.config.moe_layers()),
+            unarranged: Unarranged::new(loader, 0),
+        }
     }
 }
 
@@ -276,16 +239,15 @@ impl Weights for LastStage {
     fn checksum(&self) -> u64 {
         let mut checksum = Checksum::default();
         checksum.add(&self.norm.weight);
-        self.head.iter().for_each(|head| head.add_to(&mut checksum));
+        self.unarranged.add_to(&mut checksum);
+        self.head.iter().for_each(|head| head.kept.add_to(&mut checksum));
         checksum.finish()
     }
 }
 
 /// The projection to the vocabulary, if it lies in `stage`. It does in the last, or with tied embeddings in the first.
-fn load_head(model: &Model, stage: usize, parameters: &[f32]) -> Option<HeadMatrix> {
-    let ((head_stage, offset), hidden) = (model.layout.head, model.config.hidden);
-    (stage == head_stage)
-        .then(|| HeadMatrix::load(model, View::new(&parameters[offset..][..model.vocab * hidden], hidden)))
+fn load_head(loader: Loader, stage: usize) -> Option<Held<HeadMatrix>> {
+    (stage == loader.model.layout.head.0).then(|| Held::load(loader, ()))
 }
 
 /// What turns the last hidden states into logits.
@@ -294,11 +256,18 @@ pub(crate) struct HeadWeights<'a> {
     pub head: &'a HeadMatrix,
 }
 
-impl<'a> HeadWeights<'a> {
-    pub fn among(model: &Model, stages: &'a [Arc<dyn Weights>]) -> Self {
+impl HeadWeights<'_> {
+    /// Lends `work` those among `stages`.
+    pub fn with<Output>(
+        model: &Model,
+        stages: &[Arc<dyn Weights>],
+        directions: Directions,
+        work: impl FnOnce(&HeadWeights) -> Output,
+    ) -> Output {
         let last: &LastStage = stage(stages, model.config.moe_layers());
         let head = last.head.as_ref().or_else(|| stage::<StageWeights>(stages, 0).head.as_ref());
-        Self { norm: &last.norm, head: head.expect("the first or the last stage holds the head") }
+        let head = head.expect("the first or the last stage holds the head");
+        head.with(model, directions, |head| work(&HeadWeights { norm: &last.norm, head }))
     }
 }
 

@@ -9,8 +9,8 @@ use std::sync::{Arc, OnceLock};
 use crate::sandbox::Sandbox;
 use trimtab_model::torch::{Report, TorchJob};
 use trimtab_model::{
-    ChunkId, EVALUATION_UNIT, Engine, EngineError, Examples, ModelConfig, ModelDescription, OptimizerConfig,
-    Pass, PassOptions, SCALE_BLOCK, UnitGradient, Weights,
+    ChunkId, Directions, EVALUATION_UNIT, Engine, EngineError, Examples, ModelConfig, ModelDescription,
+    OptimizerConfig, Parameters, Pass, PassOptions, SCALE_BLOCK, UnitGradient, Weights,
 };
 
 use crate::connection::Failure;
@@ -232,7 +232,13 @@ impl Engine for TorchEngine {
         Ok(bias_e.iter().any(|&it| it != 0.0).then_some(bias_e))
     }
 
-    fn load_stage(&self, stage: usize, parameters: Vec<f32>) -> Result<Arc<dyn Weights>, EngineError> {
+    fn load_stage(
+        &self,
+        stage: usize,
+        parameters: &Parameters,
+        _: Directions,
+    ) -> Result<Arc<dyn Weights>, EngineError> {
+        let parameters = parameters.to_vec();
         let runs = self.0.routers.weights.iter().filter(|_| stage == 0).map(|run| &parameters[run.clone()]);
         self.load(stage, 0, &Vec::from_iter(runs))
     }
@@ -241,9 +247,10 @@ impl Engine for TorchEngine {
         &self,
         layer: usize,
         expert: usize,
-        parameters: &[f32],
+        parameters: &Parameters,
+        _: Directions,
     ) -> Result<Arc<dyn Weights>, EngineError> {
-        self.load(layer, expert, &[parameters])
+        self.load(layer, expert, &[&parameters.to_vec()])
     }
 
     fn begin_pass(&self, examples: Examples, options: PassOptions) -> Box<dyn Pass> {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytemuck::cast_slice;
 use trimtab_model::{
-    ChunkId, Engine, EngineError, Examples, MoeGradient, PassOptions, UnitGradient, Weights, chosen_scores,
+    ChunkId, Directions, Engine, EngineError, Examples, MoeGradient, Parameters, PassOptions, UnitGradient,
+    Weights, chosen_scores,
 };
 use trimtab_numerics::Random;
 
@@ -28,7 +29,7 @@ impl TorchEngine {
             dense.extend(&initial_state(ChunkId::Dense { stage: 0, index })?[..size.parameters]);
         }
         hasher.update(cast_slice(&dense));
-        let stages = [self.load_stage(0, dense)?];
+        let stages = [self.load_stage(0, &Parameters::exact(&dense), Directions::Both)?];
 
         // Another shape than a token chunk's would have to be compiled too.
         let tokens =
@@ -60,7 +61,8 @@ impl TorchEngine {
             let (chunk, mut rows_td) = (ChunkId::Expert { layer, expert: 0 }, pass.expert_inputs().to_vec());
             let mut state = initial_state(chunk)?;
             let weights = state[..model.expert.parameters].to_vec();
-            let expert: Arc<dyn Weights> = self.load_expert(layer, 0, &weights)?;
+            let expert: Arc<dyn Weights> =
+                self.load_expert(layer, 0, &Parameters::exact(&weights), Directions::Both)?;
             let (inputs_rd, rows_rd) =
                 (&pass.expert_inputs()[..rows * model.hidden], &mut rows_td[..rows * model.hidden]);
             self.expert_forward(&*expert, UNIT, inputs_rd, rows_rd)?;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkId, MetricSums, ModelDescription, UnitGradient};
+use crate::{ChunkId, Directions, MetricSums, ModelDescription, Parameters, UnitGradient};
 
 /// A target that adds nothing to the loss, like PyTorch's `ignore_index`.
 pub const IGNORED_TARGET: u32 = u32::MAX;
@@ -45,15 +45,21 @@ pub trait Engine: Send + Sync {
         Ok(None)
     }
 
-    /// Arranges a stage's flat vector for computing.
-    fn load_stage(&self, stage: usize, parameters: Vec<f32>) -> Result<Arc<dyn Weights>, EngineError>;
+    /// Arranges a stage's flat vector for computing. For other `directions`, a pass may have to do so at each use.
+    fn load_stage(
+        &self,
+        stage: usize,
+        parameters: &Parameters,
+        directions: Directions,
+    ) -> Result<Arc<dyn Weights>, EngineError>;
 
-    /// Arranges a routed expert's flat vector for computing.
+    /// Arranges a routed expert's flat vector for computing, in these `directions` at least.
     fn load_expert(
         &self,
         layer: usize,
         expert: usize,
-        parameters: &[f32],
+        parameters: &Parameters,
+        directions: Directions,
     ) -> Result<Arc<dyn Weights>, EngineError>;
 
     /// Begins the dense computation of a token chunk.

@@ -24,6 +24,7 @@ mod layout;
 mod metrics;
 mod native;
 mod optimizer;
+mod parameters;
 mod preemption;
 mod rope_scaling;
 mod same_model;
@@ -47,6 +48,7 @@ pub use layout::{
 pub use metrics::{METRICS_MAX, MetricSums};
 pub use native::{ABSORBED_BIAS_SHARE, BAND_LOGITS_MAX, NativeJob, STATE_VALUES_PER_PARAMETER};
 pub use optimizer::{OptimizerConfig, OptimizerKind, Schedule};
+pub use parameters::{Directions, Parameters};
 pub use preemption::{preemption_point, set_preemption_handler};
 pub use rope_scaling::RopeScaling;
 pub use worker_time::{note_worker_time, worker_time};

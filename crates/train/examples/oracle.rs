@@ -19,7 +19,9 @@ use trimtab_engine_native::NativeEngine;
 use trimtab_job::export::{NamedTensor, named_tensors};
 use trimtab_job::placement::{HostShape, Placement};
 use trimtab_job::{Job, JobSpec, StepRecord};
-use trimtab_model::{ChunkId, Engine, Examples, Pass, PassOptions, Role, chosen_scores, hugging_face};
+use trimtab_model::{
+    ChunkId, Directions, Engine, Examples, Parameters, Pass, PassOptions, Role, chosen_scores, hugging_face,
+};
 use trimtab_net::collectives::Communicator;
 use trimtab_train::{Checkpoint, Compute, Trainer, check_step};
 
@@ -137,10 +139,8 @@ fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Sequence]) -> Result<[Nam
         values.collect()
     };
     let stages = engine.description().stages.iter().enumerate().map(|(stage, it)| {
-        engine.load_stage(
-            stage,
-            (0..it.chunks.len()).flat_map(|index| flat(ChunkId::Dense { stage, index })).collect(),
-        )
+        let values = (0..it.chunks.len()).flat_map(|index| flat(ChunkId::Dense { stage, index }));
+        engine.load_stage(stage, &Parameters::exact(&Vec::from_iter(values)), Directions::Forward)
     });
     let stages = stages.collect::<Result<Vec<_>, _>>()?;
     let tokens: Vec<u32> = batch.iter().flat_map(Sequence::inputs).copied().collect();
@@ -173,7 +173,7 @@ fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Sequence]) -> Result<[Nam
             let row =
                 assignment / config.top_k * config.hidden..(assignment / config.top_k + 1) * config.hidden;
             engine.expert_forward(
-                &*engine.load_expert(layer, 0, &weights)?,
+                &*engine.load_expert(layer, 0, &Parameters::exact(&weights), Directions::Forward)?,
                 0,
                 &pass.expert_inputs()[row.clone()],
                 &mut output_d,

@@ -18,7 +18,7 @@ use futures::future::{try_join, try_join_all, try_join4};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{Semaphore, mpsc};
-use trimtab_model::Weights;
+use trimtab_model::{Directions, Weights};
 use trimtab_numerics::wire::{CopyShape, WorkingCopy};
 
 use crate::TrainError;
@@ -281,8 +281,10 @@ impl Ring<'_> {
         let (engine, format, tamper) = (context.engine.clone(), context.format, context.checks.tamper);
         let replay =
             move |weights: &dyn Weights| Ok(expert_chunk::replay(&*engine, weights, format, tamper, &input)?);
-        let result =
-            context.pool.run(task(Priority::WhenIdle), move || expert.weights.with_weights(replay)).await;
+        let result = context
+            .pool
+            .run(task(Priority::WhenIdle), move || expert.weights.with_weights(Directions::Both, replay))
+            .await;
         Ok(result.map_err(|error| error.on(context.rank))?.unwrap_or_default())
     }
 

@@ -10,10 +10,11 @@ impl Model {
     /// Returns the first hidden states. Tokens must lie within the vocabulary.
     pub fn embed(&self, weights: &StageWeights, tokens_t: &[u32]) -> Vec<f32> {
         let (hidden, factor) = (self.config.hidden, self.config.embedding_multiplier as f32);
-        let mut hidden_td = Vec::with_capacity(tokens_t.len() * hidden);
-        for &token in tokens_t {
-            hidden_td
-                .extend(weights.embedding[token as usize * hidden..][..hidden].iter().map(|it| it * factor));
+        let mut hidden_td = vec![0.0; tokens_t.len() * hidden];
+        for (&token, row) in tokens_t.iter().zip(hidden_td.chunks_exact_mut(hidden)) {
+            assert!((token as usize) < self.vocab);
+            weights.unarranged.parameters.read(token as usize * hidden, row);
+            row.iter_mut().for_each(|it| *it *= factor);
         }
         hidden_td
     }

@@ -98,6 +98,12 @@ impl MemoryPlan {
     pub(crate) fn is_short_of_memory(self) -> bool {
         !self.keep_experts_loaded
     }
+
+    /// Whether the dense stages stay arranged for the kernels. Only the leanest plans arrange them for each use, and that
+    /// would save nothing in a pipeline, whose hosts have few.
+    pub fn keeps_stages_loaded(self, is_pipeline: bool) -> bool {
+        self.keep_experts_loaded || !self.recompute || is_pipeline
+    }
 }
 
 /// Who does what in one generation. The coordinator makes it, and gives the same to every host.

@@ -170,7 +170,8 @@ impl Left {
         right: &mut Right,
         first: usize,
     ) -> LeftView<'_> {
-        packing::both(products, matrix, self.reshape(products, matrix), right.place(products, first, matrix));
+        let right = right.place(products, [first, 0], [matrix.height(), matrix.width()]);
+        packing::both(products, matrix, self.reshape(products, matrix), right);
         self.all()
     }
 
@@ -237,11 +238,7 @@ impl Right {
     /// Replaces the contents by the transpose of `matrix`.
     pub fn pack_transposed(&mut self, products: Products, matrix: View) {
         self.reshape(products, matrix.width(), matrix.height());
-        packing::transposed(
-            products,
-            matrix,
-            Place { words: &mut self.words, scales: &mut self.scales, shape: self.shape },
-        );
+        self.pack_part_transposed(products, [0, 0], matrix);
     }
 
     /// Sets the shape, for [`Self::pack_rows`] to fill.
@@ -281,15 +278,33 @@ impl Right {
     /// Fills the rows from `first` on, cut as for [`Self::rows`].
     #[inline]
     pub fn pack_rows(&mut self, products: Products, first: usize, rows: View) {
-        packing::right(products, rows, self.place(products, first, rows));
+        self.pack_part(products, [first, 0], rows);
+    }
+
+    /// Fills the rectangle that begins at the row and column `corner`, cut as for [`Self::part`].
+    #[inline]
+    pub fn pack_part(&mut self, products: Products, corner: [usize; 2], part: View) {
+        packing::right(products, part, self.place(products, corner, [part.height(), part.width()]));
+    }
+
+    /// The same with the transpose of `part`.
+    pub fn pack_part_transposed(&mut self, products: Products, corner: [usize; 2], part: View) {
+        packing::transposed(products, part, self.place(products, corner, [part.width(), part.height()]));
     }
 
     #[inline(always)]
-    fn place(&mut self, products: Products, first: usize, rows: View) -> Place<'_> {
-        assert!(rows.width() == self.shape.outer && self.shape.is_for(products));
-        let shape = self.rows(first..first + rows.height()).0.shape;
-        let scales = &mut self.scales[shape.scale_of(first / SPAN, 0)..];
-        Place { words: &mut self.words[shape.words(first) * PANEL..], scales, shape }
+    fn place(
+        &mut self,
+        products: Products,
+        [row, column]: [usize; 2],
+        [height, width]: [usize; 2],
+    ) -> Place<'_> {
+        assert!(
+            self.shape.is_for(products) && (column + width == self.width() || width.is_multiple_of(PANEL))
+        );
+        let shape = self.part(row..row + height, column..column + width).0.shape;
+        let scales = &mut self.scales[shape.scale_of(row / SPAN, column)..];
+        Place { words: &mut self.words[shape.words(row) * PANEL + shape.start_of(column)..], scales, shape }
     }
 
     /// The whole matrix.

@@ -167,6 +167,37 @@ fn no_integer_overflows_at_the_extremes() {
 }
 
 #[test]
+fn packing_part_by_part_gives_the_same_products_as_packing_the_whole() {
+    let values = normals(1, "a", 300 * 470, 0);
+    let matrix = View::new(&values, 470);
+    let results = |products: Products, factors: [Right; 2]| {
+        [(0, 300), (1, 470)].map(|(index, depth)| {
+            let (mut left, mut out) = (Left::default(), vec![0.0; 5 * factors[index].width()]);
+            let left = left.pack(products, View::new(&values[..5 * depth], depth));
+            products.multiply(left, factors[index].all(), ViewMut::new(&mut out, factors[index].width()));
+            out
+        })
+    };
+    for rounding in [Rounding::Int7, Rounding::Int16, Rounding::Bf16, Rounding::F32] {
+        for products in Path::available().into_iter().map(|path| Products { path, rounding }) {
+            let [mut whole, mut by_parts] = <[[Right; 2]; 2]>::default();
+            whole[0].pack(products, matrix);
+            whole[1].pack_transposed(products, matrix);
+            by_parts[0].reshape(products, 300, 470);
+            by_parts[1].reshape(products, 470, 300);
+            for rows in crate::tiles(300, SPAN).rev() {
+                for columns in crate::tiles(470, 2 * SPAN).rev() {
+                    let part = matrix.part(rows.clone(), columns.clone());
+                    by_parts[0].pack_part(products, [rows.start, columns.start], part);
+                    by_parts[1].pack_part_transposed(products, [columns.start, rows.start], part);
+                }
+            }
+            assert!(results(products, by_parts) == results(products, whole), "{products:?}");
+        }
+    }
+}
+
+#[test]
 fn integers_are_closer_than_bfloat16() {
     let (rows, columns) = (normals(1, "a", 64 * 200, -20), normals(1, "b", 64 * 200, 7));
     let by = |rounding| both_ways(Products { path: Path::chosen(), rounding }, &rows, &columns, 200).concat();

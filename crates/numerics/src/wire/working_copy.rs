@@ -103,17 +103,27 @@ impl WorkingCopy {
 
     /// Writes the rounded weights.
     pub fn read_weights(&self, weights: &mut [f32]) -> Result<(), Damaged> {
-        if self.shape.is_exact {
-            let halves = &self.words[..2 * weights.len()];
-            bytemuck::cast_slice_mut(weights).copy_from_slice(halves);
-        } else {
-            let (integers, exponents) = self.words.split_at(self.shape.parameters);
-            Path::chosen().run(
-                #[inline(always)]
-                || scale_blocks(integers, exponents, weights),
-            );
-        }
+        self.read_unchecked(0, weights);
         self.check()
+    }
+
+    /// Writes those from `first` on. The caller sees to the check.
+    pub fn read_unchecked(&self, first: usize, weights: &mut [f32]) {
+        assert!(first + weights.len() <= self.shape.parameters);
+        if self.shape.is_exact {
+            let halves = &self.words[2 * first..][..2 * weights.len()];
+            return bytemuck::cast_slice_mut(weights).copy_from_slice(halves);
+        }
+        let (integers, exponents) = self.words.split_at(self.shape.parameters);
+        let next = first.next_multiple_of(SCALE_BLOCK).min(first + weights.len());
+        let (in_first_block, rest) = weights.split_at_mut(next - first);
+        Path::chosen().run(
+            #[inline(always)]
+            || {
+                scale_blocks(&integers[first..], &exponents[first / SCALE_BLOCK..], in_first_block);
+                scale_blocks(&integers[next..], &exponents[next / SCALE_BLOCK..], rest);
+            },
+        );
     }
 
     /// Reads the whole copy from memory, and compares it with its checksum.
@@ -180,11 +190,24 @@ fn round_blocks(weights: &[f32], integers: &mut [i16], exponents: &mut [i16]) {
 
 #[inline(always)]
 fn scale_blocks(integers: &[i16], exponents: &[i16], weights: &mut [f32]) {
-    for ((weights, integers), &exponent) in
-        weights.chunks_mut(SCALE_BLOCK).zip(integers.chunks(SCALE_BLOCK)).zip(exponents)
-    {
-        let scale = if exponent == NOT_FINITE { f32::NAN } else { power_of_two(exponent) };
-        weights.iter_mut().zip(integers).for_each(|(weight, &integer)| *weight = f32::from(integer) * scale);
+    let (blocks, rest) = weights.as_chunks_mut::<SCALE_BLOCK>();
+    for (block, weights) in blocks.iter_mut().enumerate() {
+        // A copy cannot overlap `weights`, so the compiler needs no test for that.
+        let integers = integers.as_chunks::<SCALE_BLOCK>().0[block];
+        scale_block(&integers, exponents[block], weights);
+        // Keeps the compiler from vectorising across blocks instead, with gathers.
+        std::hint::black_box(());
+    }
+    if !rest.is_empty() {
+        scale_block(&integers[blocks.len() * SCALE_BLOCK..], exponents[blocks.len()], rest);
+    }
+}
+
+#[inline(always)]
+fn scale_block(integers: &[i16], exponent: i16, weights: &mut [f32]) {
+    let scale = if exponent == NOT_FINITE { f32::NAN } else { power_of_two(exponent) };
+    for (at, weight) in weights.iter_mut().enumerate() {
+        *weight = f32::from(integers[at]) * scale;
     }
 }
 

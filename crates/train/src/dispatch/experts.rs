@@ -16,7 +16,7 @@ use futures::future::try_join_all;
 use trimtab_balance::AssignmentSum;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_job::placement::Bucket;
-use trimtab_model::{Engine, Weights};
+use trimtab_model::{Directions, Engine, Weights};
 use trimtab_numerics::wire::{CopyShape, RowFormat, WorkingCopy, unpack};
 use trimtab_numerics::{Random, prefetch};
 
@@ -330,7 +330,7 @@ impl Work {
         }
         let mut replies = vec![0; rows.len() * row_bytes];
         let inputs = |holder: usize| &self.inbound[holder].inputs;
-        segment.expert.weights.with_weights(|weights| {
+        segment.expert.weights.with_weights(Directions::Forward, |weights| {
             BUFFERS.with_borrow_mut(|[inputs_rd, outputs_rd]| {
                 for (rows, replies) in
                     rows.chunks(self.chunk_rows).zip(replies.chunks_mut(self.chunk_rows * row_bytes))
@@ -359,7 +359,7 @@ impl Work {
         let mut replies = vec![0; rows.len() * row_bytes];
         let inputs = |holder: usize| &self.inbound[holder].inputs;
         let d_outputs = |holder: usize| &gradients[holder].d_outputs;
-        segment.expert.weights.with_weights(|weights| {
+        segment.expert.weights.with_weights(Directions::Both, |weights| {
             BUFFERS.with_borrow_mut(|[inputs_rd, d_rows_rd]| {
                 for (rows, replies) in
                     rows.chunks(self.chunk_rows).zip(replies.chunks_mut(self.chunk_rows * row_bytes))

@@ -5,63 +5,83 @@
 //! Invariant: weights that the engine has arranged are compared, after their last use, with a second arrangement of the
 //! same working copies. A checksum of their own would vouch for a bit that flipped while they were being written.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use futures::future::join_all;
 use tokio::sync::SetOnce;
 use trimtab_job::placement::Bucket;
-use trimtab_model::{ChunkGradient, Engine, GradientSums, Weights};
+use trimtab_model::{ChunkGradient, Directions, Engine, EngineError, GradientSums, Parameters, Weights};
 use trimtab_numerics::wire::WorkingCopy;
 
 use crate::error::TaskError;
 
-type Arranged = Result<Arc<dyn Weights>, TaskError>;
+type Arrange = dyn Fn(&Parameters, Directions) -> Result<Arc<dyn Weights>, EngineError> + Send + Sync;
 
 /// A stage's or an expert's weights, with the means to tell whether they have changed.
 pub(crate) struct Guarded {
-    arrange: Box<dyn Fn() -> Arranged + Send + Sync>,
+    parameters: Parameters,
+    arrange: Box<Arrange>,
     /// `None` if they are arranged for each use, to save memory.
-    kept: Option<Arc<dyn Weights>>,
-    reference_checksum: OnceLock<u64>,
+    kept: Option<(Arc<dyn Weights>, Directions)>,
+    /// By [`Directions`].
+    reference_checksums: [OnceLock<u64>; 3],
 }
 
 impl Guarded {
-    fn new(keep: bool, arrange: impl Fn() -> Arranged + Send + Sync + 'static) -> Result<Self, TaskError> {
-        let kept = keep.then(&arrange).transpose()?;
-        Ok(Self { arrange: Box::new(arrange), kept, reference_checksum: OnceLock::new() })
+    fn new(
+        parameters: Parameters,
+        keep: Option<Directions>,
+        arrange: Box<Arrange>,
+    ) -> Result<Self, TaskError> {
+        let kept = keep.map(|directions| arrange(&parameters, directions)).transpose()?.zip(keep);
+        parameters.check()?;
+        Ok(Self { parameters, arrange, kept, reference_checksums: Default::default() })
+    }
+
+    /// Makes the checksum that the last check will need.
+    pub fn reference_checksum(&self) -> Result<u64, TaskError> {
+        self.reference_for(self.kept.as_ref().map_or(Directions::Both, |kept| kept.1))
     }
 
     /// The checksum of an arrangement that nothing computes with. The first call makes it.
-    pub fn reference_checksum(&self) -> Result<u64, TaskError> {
-        if let Some(&checksum) = self.reference_checksum.get() {
+    fn reference_for(&self, directions: Directions) -> Result<u64, TaskError> {
+        let known = &self.reference_checksums[directions as usize];
+        if let Some(&checksum) = known.get() {
             return Ok(checksum);
         }
-        let checksum = (self.arrange)()?.checksum();
-        Ok(*self.reference_checksum.get_or_init(|| checksum))
+        let checksum = (self.arrange)(&self.parameters, directions)?.checksum();
+        self.parameters.check()?;
+        Ok(*known.get_or_init(|| checksum))
     }
 
     /// Fails if the weights that it keeps arranged have changed. Others are checked at each use.
     pub fn check(&self) -> Result<(), TaskError> {
-        self.kept.as_deref().map_or(Ok(()), |kept| self.compare(kept))
+        let Some((kept, directions)) = &self.kept else { return Ok(()) };
+        compare(&**kept, self.reference_for(*directions)?)
     }
 
     pub fn with_weights<Output>(
         &self,
+        directions: Directions,
         work: impl FnOnce(&dyn Weights) -> Result<Output, TaskError>,
     ) -> Result<Output, TaskError> {
-        if let Some(kept) = &self.kept {
+        if let Some((kept, _)) = &self.kept {
             return work(&**kept);
         }
-        let arranged = (self.arrange)()?;
+        // In this order, only one arrangement exists at a time.
+        let reference = self.reference_for(directions)?;
+        let arranged = (self.arrange)(&self.parameters, directions)?;
         let output = work(&*arranged);
-        self.compare(&*arranged).and(output)
+        compare(&*arranged, reference).and(output)
     }
+}
 
-    fn compare(&self, weights: &dyn Weights) -> Result<(), TaskError> {
-        let is_sound = weights.checksum() == self.reference_checksum()?;
-        if is_sound { Ok(()) } else { Err(TaskError::Corrupt("the weights in use")) }
+fn compare(weights: &dyn Weights, reference_checksum: u64) -> Result<(), TaskError> {
+    if weights.checksum() == reference_checksum {
+        Ok(())
+    } else {
+        Err(TaskError::Corrupt("the weights in use"))
     }
 }
 
@@ -75,18 +95,15 @@ impl LoadedStage {
         engine: Arc<dyn Engine>,
         stage: usize,
         copies: Vec<Arc<WorkingCopy>>,
+        keep: bool,
     ) -> Result<Self, TaskError> {
         let sums =
             GradientSums::new(copies.iter().map(|copy| (copy.parameters(), copy.gradient_exponents())));
-        let arrange = move || {
-            let mut parameters = vec![0.0; copies.iter().map(|copy| copy.parameters()).sum()];
-            let mut rest = &mut parameters[..];
-            for copy in &copies {
-                copy.read_weights(rest.split_off_mut(..copy.parameters()).expect("the lengths add up"))?;
-            }
-            Ok(engine.load_stage(stage, parameters)?)
-        };
-        Ok(Self { weights: Arc::new(Guarded::new(true, arrange)?), sums: Arc::new(sums) })
+        let arrange =
+            Box::new(move |parameters: &_, directions| engine.load_stage(stage, parameters, directions));
+        let directions = if keep { Directions::Both } else { Directions::Neither };
+        let weights = Guarded::new(Parameters::new(copies), Some(directions), arrange)?;
+        Ok(Self { weights: Arc::new(weights), sums: Arc::new(sums) })
     }
 }
 
@@ -104,20 +121,13 @@ impl LoadedExpert {
         copy: Arc<WorkingCopy>,
         keep: bool,
     ) -> Result<Self, TaskError> {
-        thread_local!(static PARAMETERS: RefCell<Vec<f32>> = RefCell::default());
-        if !keep {
-            copy.check()?;
-        }
-        let (sums, source) =
-            (GradientSums::new([(copy.parameters(), copy.gradient_exponents())]), copy.clone());
-        let arrange = move || {
-            PARAMETERS.with_borrow_mut(|parameters| {
-                parameters.resize(source.parameters(), 0.0);
-                source.read_weights(parameters)?;
-                Ok(engine.load_expert(layer, expert as usize, parameters)?)
-            })
-        };
-        Ok(Self { copy, sums: Arc::new(sums), weights: Arc::new(Guarded::new(keep, arrange)?) })
+        let sums = GradientSums::new([(copy.parameters(), copy.gradient_exponents())]);
+        let arrange = Box::new(move |parameters: &_, directions| {
+            engine.load_expert(layer, expert as usize, parameters, directions)
+        });
+        let weights =
+            Guarded::new(Parameters::new([copy.clone()]), keep.then_some(Directions::Both), arrange)?;
+        Ok(Self { copy, sums: Arc::new(sums), weights: Arc::new(weights) })
     }
 }
 
@@ -158,7 +168,7 @@ impl LoadedModel {
         for stage in &self.stages[..=stage] {
             let (weights, sums) = match stage.wait().await {
                 Some(stage) => {
-                    (stage.weights.kept.clone().expect("a stage is always kept"), stage.sums.clone())
+                    (stage.weights.kept.clone().expect("a stage arranges itself").0, stage.sums.clone())
                 }
                 None => (Arc::new(Absent) as Arc<dyn Weights>, Arc::new(GradientSums::new([]))),
             };

@@ -175,8 +175,9 @@ impl Replicas {
             }
             Bucket::Stage(stage) => {
                 let copies = context.pool.try_map(task, sources, Source::into_copy).await.map_err(here)?;
-                let all = copies.clone();
-                let loaded = context.pool.run(task, move || LoadedStage::new(engine, stage, all)).await;
+                let (all, plan) = (copies.clone(), &context.placement.parallelism);
+                let keep = plan.memory.keeps_stages_loaded(plan.pipeline_stages > 1);
+                let loaded = context.pool.run(task, move || LoadedStage::new(engine, stage, all, keep)).await;
                 (copies, model.stages[stage].set(Some(loaded.map_err(here)?)).is_ok())
             }
             Bucket::Experts(layer) => {

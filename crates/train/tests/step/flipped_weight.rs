@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use trimtab_engine_native::NativeEngine;
 use trimtab_model::{
-    ChunkId, Engine, EngineError, Examples, ModelDescription, MoeGradient, Pass, PassOptions, UnitGradient,
-    Weights,
+    ChunkId, Directions, Engine, EngineError, Examples, ModelDescription, MoeGradient, Parameters, Pass,
+    PassOptions, UnitGradient, Weights,
 };
 
 use super::*;
@@ -51,10 +51,11 @@ fn all_in_use(stages: &[Arc<dyn Weights>]) -> Vec<Arc<dyn Weights>> {
 impl FlippingEngine {
     fn load(
         &self,
-        mut parameters: Vec<f32>,
-        load: impl Fn(&[f32]) -> Outcome<Arc<dyn Weights>>,
+        parameters: &Parameters,
+        load: impl Fn(&Parameters) -> Outcome<Arc<dyn Weights>>,
     ) -> Outcome<Arc<dyn Weights>> {
-        let (sound, mut has_flipped) = (load(&parameters)?, Arc::default());
+        let (sound, mut parameters, mut has_flipped) =
+            (load(parameters)?, parameters.to_vec(), Arc::default());
         if self.loads.fetch_add(1, Relaxed) == self.victim {
             // The highest bit of the mantissa survives the engine's rounding.
             let at = parameters.len() / 2;
@@ -62,17 +63,19 @@ impl FlippingEngine {
             has_flipped = self.has_flipped.clone();
             has_flipped.store(self.flips_while_loading, Relaxed);
         }
-        Ok(Arc::new(Flipping { sound, flipped: load(&parameters)?, has_flipped }))
+        Ok(Arc::new(Flipping { sound, flipped: load(&Parameters::exact(&parameters))?, has_flipped }))
     }
 }
 
 #[rustfmt::skip]
 impl Engine for FlippingEngine {
-    fn load_stage(&self, stage: usize, parameters: Vec<f32>) -> Outcome<Arc<dyn Weights>> {
-        self.load(parameters, |parameters| self.inner.load_stage(stage, parameters.to_vec()))
+    fn load_stage(&self, stage: usize, parameters: &Parameters, directions: Directions) -> Outcome<Arc<dyn Weights>> {
+        self.load(parameters, |parameters| self.inner.load_stage(stage, parameters, directions))
     }
-    fn load_expert(&self, layer: usize, expert: usize, parameters: &[f32]) -> Outcome<Arc<dyn Weights>> {
-        self.load(parameters.to_vec(), |parameters| self.inner.load_expert(layer, expert, parameters))
+    fn load_expert(
+        &self, layer: usize, expert: usize, parameters: &Parameters, directions: Directions,
+    ) -> Outcome<Arc<dyn Weights>> {
+        self.load(parameters, |parameters| self.inner.load_expert(layer, expert, parameters, directions))
     }
     fn begin_pass(&self, examples: Examples, options: PassOptions) -> Box<dyn Pass> {
         Box::new(FlippingPass(self.inner.begin_pass(examples, options)))

@@ -15,7 +15,7 @@ use std::f32::consts::LOG2_E;
 use std::ops::Range;
 
 use parking_lot::Mutex;
-use trimtab_model::{BAND_LOGITS_MAX, IGNORED_TARGET, UnitGradient, preemption_point};
+use trimtab_model::{BAND_LOGITS_MAX, Directions, IGNORED_TARGET, UnitGradient, preemption_point};
 use trimtab_numerics::{
     Checksum, Left, Matrix, Right, SPAN, SavedMatrix, Vector, View, ViewMut, dispatch, for_lanes, math,
     share, tiles,
@@ -23,6 +23,7 @@ use trimtab_numerics::{
 
 use super::linear::{Place, Run, TILE_ROWS};
 use super::{norm, softmax, with_scratch};
+use crate::loader::{Linear, Loader, Part};
 use crate::model::Model;
 use crate::weights::HeadWeights;
 
@@ -44,19 +45,23 @@ enum Backward {
     Sampled(sampled::Weights),
 }
 
-impl HeadMatrix {
-    /// Takes a `[vocab, hidden]` matrix.
-    pub fn load(model: &Model, matrix: View) -> Self {
-        let (mut forward, mut whole) = <(Right, Right)>::default();
-        forward.pack_transposed(model.products, matrix);
-        let Some(samples) = model.head_samples else {
-            whole.pack(model.products, matrix);
-            return Self { forward, backward: Backward::Exact(whole) };
-        };
-        Self { forward, backward: Backward::Sampled(sampled::Weights::load(model.path(), matrix, samples)) }
+impl Part for HeadMatrix {
+    type Index = ();
+
+    fn load(loader @ Loader { model, directions, .. }: Loader, (): ()) -> Self {
+        let samples = model.head_samples.filter(|_| directions == Directions::Both);
+        let packed = Loader { directions: samples.map_or(directions, |_| Directions::Forward), ..loader };
+        let Linear { forward, backward } = packed.linear_for(
+            [model.products, model.products],
+            model.layout.head.1,
+            model.vocab,
+            model.config.hidden,
+        );
+        let sampled = samples.map(|samples| Backward::Sampled(sampled::Weights::load(loader, samples)));
+        Self { forward, backward: sampled.unwrap_or(Backward::Exact(backward)) }
     }
 
-    pub fn add_to(&self, checksum: &mut Checksum) {
+    fn add_to(&self, checksum: &mut Checksum) {
         self.forward.add_to(checksum);
         match &self.backward {
             Backward::Exact(weights) => weights.add_to(checksum),

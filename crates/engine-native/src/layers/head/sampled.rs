@@ -12,12 +12,13 @@ use std::ops::Range;
 use parking_lot::Mutex;
 use trimtab_model::{UnitGradient, preemption_point};
 use trimtab_numerics::{
-    Checksum, MACS_PER_VALUE, Path, Precision, Random, Sampler, SavedMatrix, SparseMatrix, Vector, View,
-    dispatch, share, tiles,
+    Checksum, MACS_PER_VALUE, Precision, Random, Sampler, SavedMatrix, SparseMatrix, Vector, dispatch, share,
+    tiles,
 };
 
 use super::{BLOCK_WORDS, Band, TILE_ROWS};
 use crate::layers::with_scratch;
+use crate::loader::Loader;
 use crate::model::Model;
 
 /// Part of the numerics: the words of one sparse matrix. One slab of their weights fits the second-level cache.
@@ -35,18 +36,25 @@ pub(super) struct Weights {
 }
 
 impl Weights {
-    pub fn load(path: Path, matrix: View, samples: usize) -> Self {
-        let mut slabs = vec![Vec::new(); matrix.height().div_ceil(GROUP_WORDS)];
-        let groups = tiles(matrix.height(), GROUP_WORDS).zip(&mut slabs);
-        share(MACS_PER_VALUE * matrix.height() * matrix.width(), groups, |(words, slabs)| {
-            let group = matrix.rows(words);
-            slabs.resize_with(group.width().div_ceil(SLAB_COLUMNS), SavedMatrix::default);
-            for words in tiles(group.height(), RUN_WORDS) {
-                for (columns, slab) in tiles(group.width(), SLAB_COLUMNS).zip(&mut *slabs) {
-                    slab.reshape(Precision::Bf16, group.height(), columns.len());
-                    slab.write(path, words.start, group.part(words.clone(), columns));
+    pub fn load(loader @ Loader { model, .. }: Loader, samples: usize) -> Self {
+        let (hidden, mut slabs) = (model.config.hidden, vec![Vec::new(); model.vocab.div_ceil(GROUP_WORDS)]);
+        let groups = tiles(model.vocab, GROUP_WORDS).zip(&mut slabs);
+        share(MACS_PER_VALUE * model.vocab * hidden, groups, |(group, slabs)| {
+            slabs.resize_with(hidden.div_ceil(SLAB_COLUMNS), SavedMatrix::default);
+            with_scratch(|scratch| {
+                for words in tiles(group.len(), RUN_WORDS) {
+                    let mut rows = scratch.head.tile.shaped(words.len(), hidden);
+                    loader.read(
+                        model.layout.head.1 + (group.start + words.start) * hidden,
+                        hidden,
+                        rows.view_mut(),
+                    );
+                    for (columns, slab) in tiles(hidden, SLAB_COLUMNS).zip(&mut *slabs) {
+                        slab.reshape(Precision::Bf16, group.len(), columns.len());
+                        slab.write(model.path(), words.start, rows.columns(columns));
+                    }
                 }
-            }
+            });
         });
         Self { samples, slabs }
     }

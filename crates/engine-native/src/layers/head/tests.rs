@@ -35,7 +35,7 @@ impl Rig {
         Random::new(1, "head").fill_normal(0, 2.5 / (hidden as f32).sqrt(), &mut matrix);
         Random::new(1, "rows").fill_normal(0, 1.0, &mut hidden_td);
         let (model, norm) = (Model::new(job, path), Norm { weight: vec![1.0; hidden], eps: 1e-5 });
-        Self { head: HeadMatrix::load(&model, View::new(&matrix, hidden)), model, norm, hidden_td }
+        Self { head: load(&model, &matrix), model, norm, hidden_td }
     }
 
     fn pass(&self, unit: u64) -> Outcome {
@@ -52,6 +52,11 @@ impl Rig {
         });
         [losses_t, hidden_td, sums.take(0).sums.into_iter().map(|sum| sum as f32).collect()]
     }
+}
+
+fn load(model: &Model, matrix: &[f32]) -> HeadMatrix {
+    let parameters = &trimtab_model::Parameters::exact(&[&vec![0.0; model.layout.head.1], matrix].concat());
+    HeadMatrix::load(Loader { model, parameters, directions: Directions::Both }, ())
 }
 
 fn error(found: &[f32], exact: &[f32]) -> f32 {
@@ -109,7 +114,7 @@ fn the_checksum_covers_the_weights_that_a_sample_reads() {
     let mut checksum_with = |last| {
         let (mut matrix, mut checksum) = (vec![0.0; VOCAB * WIDTHS[1] - 1], Checksum::default());
         matrix.push(last);
-        rig.head.backward = HeadMatrix::load(&rig.model, View::new(&matrix, WIDTHS[1])).backward;
+        rig.head.backward = load(&rig.model, &matrix).backward;
         rig.head.add_to(&mut checksum);
         checksum.finish()
     };

@@ -1,0 +1,160 @@
+//! How weights are arranged from the working copies: block by block, and either once or at each use.
+//!
+//! Invariants:
+//! - No `f32` copy of a whole matrix is made.
+//! - What is arranged for one use is compared afterwards with a second arrangement, like all weights in use.
+
+use std::sync::OnceLock;
+
+use trimtab_model::{Directions, Parameters};
+use trimtab_numerics::{Checksum, Matrix, Products, Right, SPAN, ViewMut, WrongProduct, tiles, with_room};
+
+use crate::model::Model;
+
+/// The rows and columns of a matrix that are read, and then packed for both directions while they are in the cache.
+const BLOCK: [usize; 2] = [SPAN, 8 * SPAN];
+
+/// Arranges parts of one flat vector.
+#[derive(Clone, Copy)]
+pub(crate) struct Loader<'a> {
+    pub model: &'a Model,
+    pub parameters: &'a Parameters,
+    pub directions: Directions,
+}
+
+/// A linear layer `y = x W^T`. It is empty in a direction for which it was not loaded.
+#[derive(Default)]
+pub(crate) struct Linear {
+    /// `W^T`.
+    pub forward: Right,
+    /// `W`, since `dx = dy W`.
+    pub backward: Right,
+}
+
+impl Linear {
+    pub fn add_to(&self, checksum: &mut Checksum) {
+        self.forward.add_to(checksum);
+        self.backward.add_to(checksum);
+    }
+}
+
+impl Loader<'_> {
+    /// The `[outputs, inputs]` matrix at `offset`.
+    pub fn linear(self, offset: usize, outputs: usize, inputs: usize) -> Linear {
+        self.linear_for([self.model.products, self.model.backward], offset, outputs, inputs)
+    }
+
+    pub fn linear_for(
+        self,
+        [forward, backward]: [Products; 2],
+        offset: usize,
+        outputs: usize,
+        inputs: usize,
+    ) -> Linear {
+        let mut linear = Linear::default();
+        if self.directions == Directions::Neither {
+            return linear;
+        }
+        linear.forward.reshape(forward, inputs, outputs);
+        if self.directions == Directions::Both {
+            linear.backward.reshape(backward, outputs, inputs);
+        }
+        with_room(|room: &mut Matrix| {
+            for rows in tiles(outputs, BLOCK[0]) {
+                for columns in tiles(inputs, BLOCK[1]) {
+                    let mut block = room.shaped(rows.len(), columns.len());
+                    self.read(offset + rows.start * inputs + columns.start, inputs, block.view_mut());
+                    linear.forward.pack_part_transposed(forward, [columns.start, rows.start], block.view());
+                    if self.directions == Directions::Both {
+                        linear.backward.pack_part(backward, [rows.start, columns.start], block.view());
+                    }
+                }
+            }
+        });
+        linear
+    }
+
+    /// Fills `block` with rows that are `stride` apart.
+    pub fn read(self, offset: usize, stride: usize, mut block: ViewMut) {
+        (0..block.height()).for_each(|row| self.parameters.read(offset + row * stride, block.row_mut(row)));
+    }
+}
+
+/// A part of a stage whose matrices can be arranged at each use.
+pub(crate) trait Part: Sized {
+    /// Which one, if the model has several.
+    type Index: Copy;
+
+    fn load(loader: Loader, index: Self::Index) -> Self;
+
+    fn add_to(&self, checksum: &mut Checksum);
+
+    fn checksum(&self) -> u64 {
+        let mut checksum = Checksum::default();
+        self.add_to(&mut checksum);
+        checksum.finish()
+    }
+}
+
+/// A part that is kept arranged for some directions, and is arranged for others at each use.
+pub(crate) struct Held<P: Part> {
+    /// It has its norms, biases and router in any case.
+    pub kept: P,
+    directions: Directions,
+    parameters: Parameters,
+    index: P::Index,
+    /// For the forward direction, and for both.
+    reference_checksums: [OnceLock<u64>; 2],
+}
+
+impl<P: Part> Held<P> {
+    pub fn load(loader @ Loader { parameters, directions, .. }: Loader, index: P::Index) -> Self {
+        let (kept, parameters) = (P::load(loader, index), parameters.clone());
+        Self { kept, directions, parameters, index, reference_checksums: Default::default() }
+    }
+
+    /// # Panics
+    ///
+    /// With [`WrongProduct`], if it has arranged the part and then finds it changed.
+    pub fn with<Output>(
+        &self,
+        model: &Model,
+        directions: Directions,
+        work: impl FnOnce(&P) -> Output,
+    ) -> Output {
+        let load = || P::load(Loader { model, parameters: &self.parameters, directions }, self.index);
+        let lent = (directions > self.directions).then(|| {
+            // Waiting for another thread's result could deadlock, since this thread may have preempted that one's work.
+            let known = &self.reference_checksums[usize::from(directions == Directions::Both)];
+            let reference = known.get().copied().unwrap_or_else(|| load().checksum());
+            (*known.get_or_init(|| reference), load())
+        });
+        let output = work(lent.as_ref().map_or(&self.kept, |(_, part)| part));
+        if lent.is_some_and(|(reference, part)| part.checksum() != reference) {
+            std::panic::resume_unwind(Box::new(WrongProduct));
+        }
+        output
+    }
+}
+
+/// The start of a flat vector, as far as passes still read it.
+pub(crate) struct Unarranged {
+    pub parameters: Parameters,
+    count: usize,
+}
+
+impl Unarranged {
+    /// `count` of them are read even if everything is kept arranged.
+    pub fn new(Loader { parameters, directions, .. }: Loader, count: usize) -> Self {
+        let count = if directions == Directions::Both { count } else { parameters.count() };
+        Self { parameters: parameters.clone(), count }
+    }
+
+    pub fn add_to(&self, checksum: &mut Checksum) {
+        let mut values = [0.0; 4096];
+        for run in tiles(self.count, values.len()) {
+            self.parameters.read(run.start, &mut values[..run.len()]);
+            checksum.add(&values[..run.len()]);
+        }
+    }
+}
