@@ -18,6 +18,8 @@ pub(crate) struct Model {
     pub products: Products,
     /// For the other products that make the gradients of inputs and of weights.
     pub backward: Products,
+    /// For the head's forward product.
+    pub logits: Products,
     pub layout: ModelLayout,
     pub rope: Rope,
 }
@@ -33,6 +35,7 @@ impl Model {
             precision,
             products: Products { path, rounding: precision.rounding() },
             backward: Products { path, rounding: job.backward_factors.rounding(precision) },
+            logits: Products { path, rounding: job.logit_factors.rounding(precision) },
             layout: job.layout(),
             rope: Rope::new(config),
         }

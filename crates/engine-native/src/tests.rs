@@ -105,6 +105,7 @@ pub(crate) fn job<'a>(
         precision,
         head_samples: 0,
         backward_factors: IntegerFactors::Int16,
+        logit_factors: IntegerFactors::Int16,
         optimizer,
         steps: 10,
         seed: 1,

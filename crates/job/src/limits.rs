@@ -102,7 +102,7 @@ impl JobSpec {
         self.model.validate()?;
         self.optimizer.validate()?;
         self.check_own_model()?;
-        self.check_backward_factors()?;
+        self.check_bytes()?;
         self.balance.validate()?;
         self.data.validate()?;
         self.check_name()?;

@@ -25,6 +25,7 @@ impl Job {
             vocab,
             precision,
             backward_factors,
+            logit_factors: spec.numerics.logit_factors.unwrap_or_default(),
             head_samples,
             optimizer,
             steps: spec.steps,

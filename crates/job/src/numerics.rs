@@ -10,12 +10,18 @@ use crate::{JobError, JobSpec, NumericsConfig};
 impl NumericsConfig {
     /// The values that mean what an absent key does.
     fn plain() -> Self {
-        Self { backward_factors: Some(IntegerFactors::Int16), head_samples: Some(0), ..Self::default() }
+        Self {
+            backward_factors: Some(IntegerFactors::Int16),
+            logit_factors: Some(IntegerFactors::Int16),
+            head_samples: Some(0),
+            ..Self::default()
+        }
     }
 
     pub(crate) fn without_plain_values(&self) -> Self {
         let (mut keys, plain) = (self.clone(), Self::plain());
         keys.backward_factors.take_if(|_| self.backward_factors == plain.backward_factors);
+        keys.logit_factors.take_if(|_| self.logit_factors == plain.logit_factors);
         keys.head_samples.take_if(|_| self.head_samples == plain.head_samples);
         keys
     }
@@ -23,6 +29,7 @@ impl NumericsConfig {
     /// Takes from `other` each key of cheaper arithmetic that is left out.
     fn fill_in(&mut self, other: &Self) {
         self.backward_factors = self.backward_factors.or(other.backward_factors);
+        self.logit_factors = self.logit_factors.or(other.logit_factors);
         self.head_samples = self.head_samples.or(other.head_samples);
     }
 
@@ -84,14 +91,17 @@ impl JobSpec {
         }
     }
 
-    pub(crate) fn check_backward_factors(&self) -> Result<(), JobError> {
-        if self.has_integer_products()
-            || self.numerics.backward_factors.unwrap_or_default() == IntegerFactors::Int16
+    pub(crate) fn check_bytes(&self) -> Result<(), JobError> {
+        let NumericsConfig { backward_factors, logit_factors, .. } = self.numerics;
+        for (key, factors) in
+            [("numerics.backward_factors", backward_factors), ("numerics.logit_factors", logit_factors)]
         {
-            return Ok(());
+            if factors.unwrap_or_default() != IntegerFactors::Int16 && !self.has_integer_products() {
+                let problem = "needs the built-in model, and `numerics.factors = \"int16\"`; leave it out";
+                return Err(JobError::key(key, problem));
+            }
         }
-        let problem = "needs the built-in model, and `numerics.factors = \"int16\"`; leave it out";
-        Err(JobError::key("numerics.backward_factors", problem))
+        Ok(())
     }
 
     fn has_integer_products(&self) -> bool {

@@ -222,6 +222,11 @@ pub struct NumericsConfig {
     // `int7` makes those products about 1.7 times as fast. It is off until the study of its loss has ended. Turn it on for
     // a `model.hidden` of 256 or more. See journal/products-of-bytes.md.
     pub backward_factors: Option<IntegerFactors>,
+    /// The factors of the head's forward product.
+    // `int7` makes that product about 1.7 times as fast. It is off because no study has trained with it, and it raises the
+    // loss that a trained model reports by about 0.2%. Turn it on where the vocabulary is large for the model, and compare
+    // the exports. See journal/forward-products-of-bytes.md.
+    pub logit_factors: Option<IntegerFactors>,
     /// Whether gradients far below the usual ones get finer integers. [`Job::bind`](crate::Job::bind) sets it for a new job
     /// whose weights may be small. A job that was saved without it keeps its bits.
     // Without it, Muon's second update of attention's queries was 20 to 60% off from weights of 0.002 or less. It is off

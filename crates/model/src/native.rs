@@ -34,6 +34,8 @@ pub struct NativeJob<'a> {
     pub head_samples: usize,
     /// `numerics.backward_factors`.
     pub backward_factors: IntegerFactors,
+    /// `numerics.logit_factors`.
+    pub logit_factors: IntegerFactors,
     /// The optimizer's settings.
     pub optimizer: &'a OptimizerConfig,
     /// The length of the learning rate's schedule.

@@ -78,22 +78,27 @@ async fn a_sampled_head_on_any_hosts() {
 }
 
 #[tokio::test]
-async fn backward_products_of_bytes() {
-    const DIGESTS: &[(u32, [&str; 2])] = &[(6, ["5f5f720b7c399003", "5cac11a587c3df9e"])];
+async fn products_of_bytes() {
+    const DIGESTS: &[(u32, [&str; 3])] = &[(6, ["5f5f720b7c399003", "5cac11a587c3df9e", "2433e45adbd55bb9"])];
     let mut digests = Vec::new();
-    for factors in ["numerics.backward_factors='int7'", "numerics.backward_factors='int8'"] {
+    for factors in [
+        "numerics.backward_factors='int7'",
+        "numerics.backward_factors='int8'",
+        "numerics.logit_factors='int7'",
+    ] {
         let fixture = Fixture::new(&[
             "model.hidden=200",
             "model.expert_width=150",
             "model.seq_len=80",
             "tokens_per_step=960",
+            "numerics.factors='int16'",
             factors,
         ]);
         let digest = fixture.last_step(3).await.state_digest();
         assert_eq!(fixture.last_step(1).await.state_digest(), digest);
         digests.push(digest);
     }
-    assert_eq!((NUMERICS_VERSION, [&*digests[0], &*digests[1]]), DIGESTS[DIGESTS.len() - 1]);
+    assert_eq!((NUMERICS_VERSION, [&*digests[0], &*digests[1], &*digests[2]]), DIGESTS[DIGESTS.len() - 1]);
 }
 
 #[tokio::test]

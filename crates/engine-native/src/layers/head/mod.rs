@@ -52,7 +52,7 @@ impl Part for HeadMatrix {
         let samples = model.head_samples.filter(|_| directions == Directions::Both);
         let packed = Loader { directions: samples.map_or(directions, |_| Directions::Forward), ..loader };
         let Linear { forward, backward } = packed.linear_for(
-            [model.products, model.products],
+            [model.logits, model.products],
             model.layout.head.1,
             model.vocab,
             model.config.hidden,
@@ -169,7 +169,7 @@ impl Model {
         let mut logits = vec![0.0; hidden_td.len() / self.config.hidden * self.vocab];
         self.norm_band(weights, hidden_td, &mut scratch.band);
         let (normed, head) = (scratch.band.normed_rows.all(), weights.head.forward.all());
-        self.products.multiply(normed, head, ViewMut::new(&mut logits, self.vocab));
+        self.logits.multiply(normed, head, ViewMut::new(&mut logits, self.vocab));
         logits
     }
 
@@ -186,7 +186,7 @@ impl Model {
     fn norm_band(&self, weights: &HeadWeights, rows: &[f32], band: &mut Band) {
         let mut normed = band.normed.shaped(rows.len() / self.config.hidden, self.config.hidden);
         dispatch!(self.path(), norm::forward(weights.norm, rows, normed.view_mut()));
-        band.normed_rows.pack(self.products, normed.view());
+        band.normed_rows.pack(self.logits, normed.view());
     }
 
     /// Fills `band`, and returns each token's loss.
@@ -252,7 +252,7 @@ impl Model {
                             scratch.head.tile.shaped(rows.len(), words.len()),
                             weights.columns(words.clone()),
                         );
-                        self.products.multiply(normed_rows.rows(rows.clone()), weights, logits.view_mut());
+                        self.logits.multiply(normed_rows.rows(rows.clone()), weights, logits.view_mut());
                         for (row, column) in targets_among(&targets_t[rows.clone()], &words) {
                             target_logits_t.lock()[rows.start + row] = logits.row(row)[column];
                         }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use trimtab_model::{GradientSums, ModelConfig, NativeJob, OptimizerConfig, SCALE_BLOCK};
 use trimtab_numerics::sharing::{EagerTeam, join_team};
-use trimtab_numerics::{Path, Precision, Random};
+use trimtab_numerics::{Path, Precision, Random, Rounding};
 
 use super::*;
 use crate::weights::Norm;
@@ -62,6 +62,23 @@ fn load(model: &Model, matrix: &[f32]) -> HeadMatrix {
 fn error(found: &[f32], exact: &[f32]) -> f32 {
     let squares = found.iter().zip(exact).map(|(found, exact)| (found - exact).powi(2)).sum::<f32>();
     (squares / exact.iter().map(|exact| exact * exact).sum::<f32>()).sqrt()
+}
+
+#[test]
+fn logits_from_bytes_are_close_and_the_same_on_every_path() {
+    for samples in [0, SAMPLES] {
+        let pass = |path, rounding| {
+            let (mut rig, mut matrix) = (Rig::new(200, samples, path), vec![0.0; VOCAB * 200]);
+            Random::new(2, "head").fill_normal(0, 0.15, &mut matrix);
+            rig.model.logits.rounding = rounding;
+            rig.head = load(&rig.model, &matrix);
+            rig.pass(0)
+        };
+        let [exact, rounded] = [Rounding::Int16, Rounding::Int7].map(|it| pass(Path::chosen(), it));
+        assert!((1e-3..0.01).contains(&error(&rounded[0], &exact[0])));
+        assert!(samples > 0 || (1..3).all(|part| error(&rounded[part], &exact[part]) < 0.03));
+        assert!(Path::available().into_iter().all(|path| pass(path, Rounding::Int7) == rounded));
+    }
 }
 
 #[test]
