@@ -77,7 +77,8 @@ fn ln(value: f32) -> f32 {
 #[inline(always)]
 fn cos_of_turns(turns: f32) -> f32 {
     let angle = TAU * (0.25 - turns.abs());
-    let inverse_factorials = [-39_916_800.0, 362_880.0, -5040.0, 120.0, -6.0, 1.0].map(f32::recip);
+    let inverse_factorials =
+        [-1.0 / 39_916_800.0, 1.0 / 362_880.0, -1.0 / 5040.0, 1.0 / 120.0, -1.0 / 6.0, 1.0];
     angle * polynomial(angle * angle, inverse_factorials)
 }
 
