@@ -163,7 +163,9 @@ fn ocean_fits_128_small_machines_and_the_127_that_a_loss_leaves() {
     for hosts in [128, 127] {
         let plan = Parallelism::choose(&job(OCEAN, 128 << 15), &machines(hosts, 1, 3180 << 20));
         assert!(plan.memory_bytes < 3180 << 20, "{plan:?}");
-        assert!(plan.memory.microbatches_in_flight >= 3 && !plan.memory.recompute, "{plan:?}");
+        // Two microbatches in a third of the hosts give each as much work as three in half of them.
+        let in_flight = plan.memory.microbatches_in_flight;
+        assert!(in_flight >= if plan.groups.len() < 3 { 3 } else { 2 } && !plan.memory.recompute, "{plan:?}");
         let leanest = Parallelism::choose(&job(OCEAN, 128 << 15), &machines(hosts, 1, 0));
         assert!(leanest.memory.recompute && leanest.memory_bytes < plan.memory_bytes, "{leanest:?}");
     }

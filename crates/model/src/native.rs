@@ -94,7 +94,6 @@ impl NativeJob<'_> {
             let other_macs = layers * attention_macs + if is_head { hidden * head_words } else { 0 };
             let macs = matrices.map(|it| it.range.len()).sum::<usize>() + other_macs;
             let weights_bytes = layout.stages[stage].tensors().iter().map(tensor_bytes).sum::<usize>()
-                + if stage == 0 { vocab * row_bytes } else { 0 }
                 + if stage == layout.head.0 { linear_bytes(products, vocab, hidden) } else { 0 };
             let [scratch_bytes_per_token, scratch_bytes] = match stage {
                 _ if is_head => [0, head_scratch_bytes(self, vocab, hidden)],

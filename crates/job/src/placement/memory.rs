@@ -223,10 +223,20 @@ impl<'a> MemoryModel<'a> {
         let in_flight = plan.microbatches_in_flight.min(share.microbatches);
 
         let expert_threads = threads.min(experts.max(1));
-        let arranged_bytes = stages().map(|(stage, _)| stage.weights_bytes).sum::<u64>()
-            + stages().map(|(_, parameters)| F32_BYTES * parameters).max().unwrap_or(0)
+        let (is_native, stage_bytes) =
+            (self.job.spec.torch.is_none(), || stages().map(|it| it.0.weights_bytes));
+        let largest_stage_bytes = stage_bytes().max().unwrap_or(0);
+        let stages_in_use_bytes = match is_native && !plan.keeps_stages_loaded(is_pipeline) {
+            true => threads.min(plan.chunks_at_once as u64) * largest_stage_bytes,
+            false => stage_bytes().sum(),
+        };
+        // The PyTorch engine arranges weights from a copy.
+        let copied_bytes = if is_native { 0 } else { F32_BYTES * expert_parameters };
+        // One more stage is arranged to check another, or for a unit that is computed again.
+        let arranged_bytes = stages_in_use_bytes
+            + largest_stage_bytes
             + if plan.keep_experts_loaded { experts * model.expert_weights_bytes } else { 0 }
-            + expert_threads * (model.expert_weights_bytes + F32_BYTES * expert_parameters);
+            + expert_threads * (model.expert_weights_bytes + copied_bytes);
         // A borrowed expert stays from its forward pass to its backward pass, and has sums only in that.
         let borrowed_bytes = holding.experts_borrowed * (in_flight as u64 * self.copy_bytes()) as f64
             + holding.experts_borrowed.min(1.0) * SUM_BYTES as f64;
