@@ -30,8 +30,15 @@ unsafe impl GlobalAlloc for Counting {
 /// Takes one sequence through the second layer and back, as a host in the middle of a pipeline does.
 fn pass_second_layer(job: NativeJob) {
     let (engine, tokens) = (NativeEngine::new(job), job.model.seq_len);
-    let stages =
-        [0, 1].map(|it| engine.load_stage(it, vec![0.01; job.layout().stages[it].parameters()]).unwrap());
+    let stages = [0, 1].map(|it| {
+        engine
+            .load_stage(
+                it,
+                &Parameters::exact(&vec![0.01; job.layout().stages[it].parameters()]),
+                Directions::Both,
+            )
+            .unwrap()
+    });
     let options = PassOptions {
         unit: 0,
         step: 1,
@@ -69,6 +76,7 @@ fn a_token_chunk_and_a_thread_hold_what_the_planner_expects() {
             vocab: 64,
             precision,
             backward_factors,
+            logit_factors: Default::default(),
             head_samples,
             optimizer,
             steps: 1,
