@@ -31,10 +31,8 @@ def test_a_notice_that_reaches_the_workers_too_is_no_fault(tmp_path):
     trimtab.prepare(tmp_path / "data", {"text": tmp_path / "text"}, vocab=256)
     code, args = FAMILIES["Mixtral"]
     keys = {"steps": 100_000, "tokens_per_step": 1024, "hosts": 2, "data.path": tmp_path / "data"}
-    # The stable host must be able to go on alone.
-    keys["save.copies"] = 1
-    with trimtab.Cluster(tmp_path / "pool", hosts=1, spot=1, data_roots=[tmp_path]) as pool:
-        assert pool.hosts().spot.to_dict() == {"h0": False, "p0": True}
+    with trimtab.Cluster(tmp_path / "pool", hosts=1, spot=2, data_roots=[tmp_path]) as pool:
+        assert pool.hosts().spot.to_dict() == {"h0": False, "p0": True, "p1": True}
         job = pool.submit(keys | {"model.code": code, "model.args": args, "model.seq_len": 32})
         until(lambda: job.status().saved_step > 0)
         processes = json.loads((tmp_path / "pool/cluster.json").read_text())["processes"]
@@ -55,10 +53,11 @@ def test_a_notice_that_reaches_the_workers_too_is_no_fault(tmp_path):
         until(lambda: job.status().saved_step > step)
         assert job._run("status")[0]["recoveries"] == recoveries
 
-        # The pool starts the host again, and it builds the model while the job trains on.
-        until(lambda: job.status().generation == before.generation + 2)
+        # Its replacement builds the model while the job trains on.
+        until(lambda: len(job.status().hosts) == 2)
         step = job.status().saved_step
         until(lambda: job.status().saved_step > step)
         starts = [line["message"] for line in job._run("logs") if " after step " in line["message"]]
-        assert [start.split(" after ")[0] for start in starts[-2:]] == ["handed over"] * 2
+        kinds = [start.split(" after ")[0] for start in starts]
+        assert set(kinds[kinds.index("adopted") + 1 :]) == {"handed over"}
         assert job._run("status")[0]["recoveries"] == recoveries

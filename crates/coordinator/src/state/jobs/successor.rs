@@ -33,6 +33,8 @@ const PREPARING_CODE_MAX: Duration = Duration::from_secs(300);
 const KEPT_FOR_PREPARATIONS: u32 = 5;
 /// The step in progress and its save take at most so many steps.
 pub(super) const STEPS_TO_HAND_OVER: u32 = 2;
+/// For preparing another successor at the last moment, and for its reads.
+const SLACK: Duration = Duration::from_secs(5);
 
 /// The generation that is to follow a job's present one.
 pub(crate) struct Successor {
@@ -78,8 +80,9 @@ impl JobEntry {
 
     /// Whether a host must go so soon that the step in progress has to be the last.
     fn is_pressed(&self, now: Instant) -> bool {
-        let is_near =
-            |deadline| self.step_time().is_none_or(|step| now + STEPS_TO_HAND_OVER * step >= deadline);
+        let is_near = |deadline| {
+            self.step_time().is_none_or(|step| now + STEPS_TO_HAND_OVER * step + SLACK >= deadline)
+        };
         self.live.wind_down.deadline.is_some_and(is_near)
     }
 
@@ -198,8 +201,15 @@ impl State {
     pub fn note_readiness(&mut self, job: &JobId, host: &HostId, mesh_id: u128, outcome: Result<(), Fault>) {
         let Some(JobEntry { live, .. }) = self.jobs.get_mut(job) else { return };
         let Some(successor) = live.successor.as_mut().filter(|it| it.role.mesh_id == mesh_id) else { return };
-        if let Err(fault) = outcome {
-            return self.give_up_successor(job, &format!("host {host} says that {fault}"));
+        match outcome {
+            Ok(()) => {}
+            // That needs no restart to be understood, and the scheduler then does without the host.
+            Err(Fault::Unsuitable(why)) if successor.newcomers.awaited.contains(host) => {
+                tracing::warn!(%job, "host {host} is left out: {why}");
+                live.unsuitable.insert(host.clone(), (successor.sessions[host], why));
+                return self.reschedule();
+            }
+            Err(fault) => return self.give_up_successor(job, &format!("host {host} says that {fault}")),
         }
         for hosts in [&mut successor.incumbents, &mut successor.newcomers] {
             if hosts.awaited.remove(host) {
