@@ -54,7 +54,7 @@ def test_a_notice_that_reaches_the_workers_too_is_no_fault(tmp_path):
         assert job._run("status")[0]["recoveries"] == recoveries
 
         # Its replacement builds the model while the job trains on.
-        until(lambda: len(job.status().hosts) == 2)
+        until(lambda: len(job._run("status")[0]["hosts"]) == 2)
         step = job.status().saved_step
         until(lambda: job.status().saved_step > step)
         starts = [line["message"] for line in job._run("logs") if " after step " in line["message"]]
