@@ -331,7 +331,7 @@ def test_unsuitable_hosts_are_left_out_with_the_reason(make_lab, tmp_path):
 
     job = ada.submit(lab.job_with(MODEL, "long", steps=10**6, hosts=3, tokens_per_step=2048))
     eventually(lambda: job.status().saved_step)
-    no_bwrap = str(tmp_path / "other/bin")
+    no_bwrap, generation = str(tmp_path / "other/bin"), job.status().generation
     for name, flag, path, reason in [
         ("older", f"--python=default={tmp_path}/other/bin/python3", None, "torch 1.0 on"),
         ("bare", "--no-python", None, "no Python environment named `default`"),
@@ -344,6 +344,7 @@ def test_unsuitable_hosts_are_left_out_with_the_reason(make_lab, tmp_path):
             saved_step = job.status().saved_step
             eventually(lambda: job.status().saved_step > saved_step)
             assert all(name not in layers[0]["host_load"] for layers in job.steps().layers)
+    assert job.status().generation == generation, "none of them has interrupted the job"
     job.cancel()
 
     keys = lab.job_with(MODEL, "short", hosts=1, min_hosts=1, **{"torch.environment": "own"})
@@ -357,7 +358,7 @@ def test_a_job_goes_on_without_a_host_whose_python_does_not_start(make_lab, tmp_
     lab = make_lab(hosts=2)
     job = lab.admin.submit(lab.job_with(MODEL, "long", steps=10**6, hosts=3, tokens_per_step=2048))
     eventually(lambda: job.status().saved_step)
-    python = tmp_path / "hung-python"
+    python, generation = tmp_path / "hung-python", job.status().generation
     python.write_text('#!/bin/sh\nwhile [ -e "$0" ]; do sleep 1; done\n')
     python.chmod(0o755)
     try:
@@ -365,6 +366,7 @@ def test_a_job_goes_on_without_a_host_whose_python_does_not_start(make_lab, tmp_
             eventually(lambda: "host hung is left out: Python is blocked" in (job.status().reason or ""))
             saved_step = job.status().saved_step
             eventually(lambda: job.status().saved_step > saved_step)
+            assert job.status().generation == generation
     finally:
         python.unlink()
 

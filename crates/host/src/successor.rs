@@ -5,6 +5,7 @@
 //! - That save waits until the working copies have left the link, or cannot, since the next step waits for them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{OptionFuture, try_join, try_join_all};
@@ -12,13 +13,15 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use trimtab_checkpoint::files::Peer;
 use trimtab_net::collectives::{Communicator, MeshError, Tag};
+use trimtab_protocol::vitals::PYTHON_IS_BLOCKED;
 use trimtab_protocol::{Fault, Move, Preparation, Trade};
 use trimtab_train::{Inheritance, Parcel, TrainError, Trainer};
 
 use crate::faults::link_fault;
-use crate::leader_link::LeaderLink;
+use crate::leader_link::{LeaderLink, Reporter};
 use crate::{Host, generation};
 
+const PYTHON_START_MAX: Duration = Duration::from_secs(12);
 const RECEIPT: Tag = Tag { sequence: 0, kind: 1, indices: [0; 3] };
 
 /// Says who inherits from a generation on this host. Cheap to clone.
@@ -105,7 +108,16 @@ pub(super) async fn run(
             None => drop(inheritance.await),
         }
     };
-    futures::join!(trading, working);
+    futures::join!(trading, working, watch_python(&host, &reporter));
+}
+
+/// Says so if Python does not start, since a successor sends no vitals that would show it.
+async fn watch_python(host: &Host, reporter: &Reporter) {
+    tokio::time::sleep(PYTHON_START_MAX).await;
+    if host.engines.is_starting_python() {
+        let why = format!("{PYTHON_IS_BLOCKED} for {} s", PYTHON_START_MAX.as_secs());
+        reporter.report_readiness(Err(Fault::Stuck(why))).await;
+    }
 }
 
 /// The ranks that this host has nothing to do with get its `own` address, which is never dialled.

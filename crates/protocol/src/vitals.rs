@@ -70,3 +70,7 @@ pub enum FromHost {
     /// It has been given notice, and exits within this time.
     Leaving(Duration),
 }
+
+/// What is said of a host that has been starting Python for long.
+pub const PYTHON_IS_BLOCKED: &str =
+    "Python is blocked, probably on the file system that it is installed on, and has not started";

@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use trimtab_checkpoint::HostId;
+use trimtab_protocol::vitals::PYTHON_IS_BLOCKED;
 
 use crate::cause::name_some;
 use crate::state::health::symptoms::Symptom;
@@ -178,8 +179,7 @@ pub(super) fn stuck(hosts: &[Work], patience: &Patience) -> Vec<(usize, String)>
         true => past(BLOCKED_MAX * doubling, |work| work.blocked_for, why),
         false => past(BLOCKED_MAX * doubling, |work| work.poll_blocked_for, why),
     };
-    let why = "Python is blocked, probably on the file system that it is installed on, and has not started";
-    blocked.extend(past(BLOCKED_MAX * doubling, |work| work.python_blocked_for, why));
+    blocked.extend(past(BLOCKED_MAX * doubling, |work| work.python_blocked_for, PYTHON_IS_BLOCKED));
     if !blocked.is_empty() {
         return blocked;
     }

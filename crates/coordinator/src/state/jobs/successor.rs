@@ -19,6 +19,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::{self as protocol, Fault, GenerationId, Preparation, Role};
 
 use crate::state::health::links;
+use crate::state::jobs::blame::Verdict;
 use crate::state::jobs::draft::Draft;
 use crate::state::jobs::generation::{in_role_order, trainers};
 use crate::state::{JobEntry, Order, State, Task};
@@ -203,10 +204,17 @@ impl State {
         let Some(successor) = live.successor.as_mut().filter(|it| it.role.mesh_id == mesh_id) else { return };
         match outcome {
             Ok(()) => {}
-            // That needs no restart to be understood, and the scheduler then does without the host.
+            // These need no restart to be understood, and the scheduler then does without the host.
             Err(Fault::Unsuitable(why)) if successor.newcomers.awaited.contains(host) => {
                 tracing::warn!(%job, "host {host} is left out: {why}");
                 live.unsuitable.insert(host.clone(), (successor.sessions[host], why));
+                return self.reschedule();
+            }
+            Err(Fault::Stuck(why))
+                if successor.newcomers.awaited.contains(host)
+                    && live.grant.len() - live.leaving.len() >= live.hosts_needed =>
+            {
+                self.apply(job, Verdict::Avoid { host: host.clone(), why });
                 return self.reschedule();
             }
             Err(fault) => return self.give_up_successor(job, &format!("host {host} says that {fault}")),
