@@ -544,6 +544,15 @@ pub struct Ticket {
     pub ticket: String,
 }
 
+/// Lets the checks of a job take longer than a request may. They read all the weights of its `init.path`.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct OptionalTicket {
+    /// Makes the request a long task. Any text that this user has not recently used for one of this kind.
+    #[param(max_length = 64)]
+    pub ticket: Option<String>,
+}
+
 /// How to delete a job.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

@@ -26,7 +26,8 @@ use crate::error::LeaderError;
 use crate::state::Event;
 use crate::tasks::jobs::loadable::{describe_chunks, read_manifest};
 
-const CHECKS_AT_ONCE: usize = 16;
+/// Within these bounds, about two for each host.
+const CHECKS_AT_ONCE: RangeInclusive<usize> = 16..=256;
 const PROBLEMS_MAX: usize = 100;
 
 /// What `verify` found. The job is sound if there are no problems.
@@ -105,6 +106,10 @@ impl Leader {
     }
 }
 
+fn checks_at_once(saved: &SavedStep) -> usize {
+    (2 * saved.inventory.hosts.len()).clamp(*CHECKS_AT_ONCE.start(), *CHECKS_AT_ONCE.end())
+}
+
 async fn check_copies(saved: &SavedStep, found: &mut Verification) {
     let newest = saved.manifest();
     let [first, last] = found.history;
@@ -145,7 +150,7 @@ async fn check_copies(saved: &SavedStep, found: &mut Verification) {
     };
     found.files = files.len();
     let checks: Vec<_> = files.iter().map(check).collect();
-    for (intact, problems) in stream::iter(checks).buffered(CHECKS_AT_ONCE).collect::<Vec<_>>().await {
+    for (intact, problems) in stream::iter(checks).buffered(checks_at_once(saved)).collect::<Vec<_>>().await {
         found.copies_intact += intact;
         found.problems.extend(problems);
     }
@@ -171,7 +176,7 @@ async fn check_logs(saved: &SavedStep, found: &mut Verification) {
     let mut logged =
         manifest.sources(|_| manifest.numerics == NUMERICS_VERSION, |file| saved.inventory.sources(file));
     logged.retain(|source| !source.log.is_empty());
-    let checks = stream::iter(Vec::from_iter(logged.into_iter().map(check))).buffered(CHECKS_AT_ONCE);
+    let checks = stream::iter(Vec::from_iter(logged.into_iter().map(check))).buffered(checks_at_once(saved));
     found.problems.extend(checks.concat().await);
 }
 

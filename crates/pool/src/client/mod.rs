@@ -20,8 +20,8 @@ use self::transport::{Call, Transport};
 use crate::api::{
     Archived, Credentials, DeleteQuery, DropsPage, DropsQuery, EXPORTED_STEP_HEADER, Estimate, ExportQuery,
     FieldsPage, FieldsQuery, ForkRequest, HostStatus, JobReport, JobStatus, LogsPage, LogsQuery,
-    NewSequencer, NewUser, PruneQuery, Pruned, QueueEntry, ReroutedPage, RestoreQuery, Role, SpeedsQuery,
-    StepsPage, StepsQuery, Submission, Ticket, User, Verification, VerifyQuery, by_id,
+    NewSequencer, NewUser, OptionalTicket, PruneQuery, Pruned, QueueEntry, ReroutedPage, RestoreQuery, Role,
+    SpeedsQuery, StepsPage, StepsQuery, Submission, Ticket, User, Verification, VerifyQuery, by_id,
 };
 use crate::token::{Token, random_hex};
 
@@ -76,7 +76,7 @@ impl Client {
     /// Queues a job exactly once, even if the request has to be retried.
     pub async fn submit(&self, mut submission: Submission) -> Answer<JobStatus> {
         submission.id.get_or_insert_with(fresh_job_id);
-        self.post(&["jobs"], &submission).await
+        self.check_job("jobs", &submission, SpeedsQuery::default()).await
     }
 
     /// Queues a fork of the job `id`, once, however often the request has to be sent.
@@ -87,9 +87,22 @@ impl Client {
 
     /// Checks a job as `submit` would, and says what it needs. Queues nothing.
     pub async fn estimate(&self, submission: &Submission, speeds: SpeedsQuery) -> Answer<Estimate> {
-        let call = Call { method: Method::POST, path: &["estimates"], timeout: SLOW };
-        let body = self.transport.send(call, |request| request.query(&speeds).json(submission)).await?;
-        Ok(serde_json::from_slice(&body)?)
+        self.check_job("estimates", submission, speeds).await
+    }
+
+    async fn check_job<T: DeserializeOwned>(
+        &self,
+        route: &str,
+        submission: &Submission,
+        speeds: SpeedsQuery,
+    ) -> Answer<T> {
+        // Reading a large model's weights takes the server minutes. A ticket that is not needed does no harm.
+        let ticket = OptionalTicket {
+            ticket: submission.job_file.contains("[init]").then(|| random_hex(TICKET_BYTES)),
+        };
+        let call = Call { method: Method::POST, path: &[route], timeout: SLOW };
+        let fill_in = |request: RequestBuilder| request.query(&speeds).query(&ticket).json(submission);
+        Ok(serde_json::from_slice(&self.transport.send(call, fill_in).await?)?)
     }
 
     /// Every job, oldest first.

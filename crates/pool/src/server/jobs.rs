@@ -5,6 +5,8 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
+use axum::response::Response;
+use futures::FutureExt;
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{DesiredState, FormerOwner, JobView, Leader};
 use trimtab_job::placement::MachineSpeeds;
@@ -17,8 +19,8 @@ use super::error::{ApiError, Body, Path, Query, Reply};
 use super::lookup::{OwnJob, check_unambiguous, find, find_own, uid_to_add};
 use super::users::authenticate;
 use crate::api::{
-    DeleteQuery, Estimate, ID_PREFIX, JobStatus, Parent, QueueEntry, SpeedsQuery, Submission, UnconfirmedJob,
-    UnconfirmedState, User, by_id,
+    DeleteQuery, Estimate, ID_PREFIX, JobStatus, OptionalTicket, Parent, QueueEntry, SpeedsQuery, Submission,
+    UnconfirmedJob, UnconfirmedState, User, by_id,
 };
 
 /// Protects the metadata store and the scheduler from a runaway script.
@@ -86,14 +88,33 @@ pub(super) async fn list(State(server): State<Server>, caller: User) -> Reply<Ve
 }
 
 /// Queue a job
-#[utoipa::path(post, path = "/v1/jobs", request_body = Submission, responses((status = OK, body = JobStatus)))]
+#[utoipa::path(
+    post, path = "/v1/jobs", params(OptionalTicket), request_body = Submission,
+    responses((status = OK, body = JobStatus), (status = ACCEPTED, description = "Not finished; ask again")),
+)]
 pub(super) async fn submit(
     State(server): State<Server>,
     caller: User,
     headers: HeaderMap,
+    Query(ticket): Query<OptionalTicket>,
     Body(submission, _turn): Body<Submission>,
-) -> Reply<JobStatus> {
-    let leader = server.leader_for(&caller, &headers)?;
+) -> Result<Response, ApiError> {
+    let (leader, what) = (server.leader_for(&caller, &headers)?, ("submit", hash_of(&submission)?));
+    let work = queue_job(server.clone(), leader, caller.clone(), headers, submission);
+    server.run_admission(&caller, what, ticket, work.boxed()).await
+}
+
+fn hash_of(submission: &Submission) -> Result<blake3::Hash, ApiError> {
+    Ok(blake3::hash(&serde_json::to_vec(submission).map_err(ApiError::internal)?))
+}
+
+async fn queue_job(
+    server: Server,
+    leader: Leader,
+    caller: User,
+    headers: HeaderMap,
+    submission: Submission,
+) -> Result<JobStatus, ApiError> {
     let id = uid_to_add(&leader, submission.id.as_deref())?;
     let probe = submission.probe.clone();
     let admission = {
@@ -124,7 +145,7 @@ pub(super) async fn submit(
     let view = queueing.await??;
     server.flush_log(&leader, &view.id).await;
     leader.check_current(&view)?;
-    Ok(Json((&view).into()))
+    Ok((&view).into())
 }
 
 /// Fails if `id` is that of a lost job which may be somebody else's. Its owner's scripts may still use that id.
@@ -154,19 +175,26 @@ pub(super) fn check_quota(leader: &Leader, caller: &User, id: &JobId) -> Result<
 
 /// Check a job and say what it needs, without queueing it
 #[utoipa::path(
-    post, path = "/v1/estimates", params(SpeedsQuery), request_body = Submission,
-    responses((status = OK, body = Estimate))
+    post, path = "/v1/estimates", params(SpeedsQuery, OptionalTicket), request_body = Submission,
+    responses((status = OK, body = Estimate), (status = ACCEPTED, description = "Not finished; ask again")),
 )]
 pub(super) async fn estimate(
     State(server): State<Server>,
     caller: User,
     Query(speeds): Query<SpeedsQuery>,
+    Query(ticket): Query<OptionalTicket>,
     Body(submission, _turn): Body<Submission>,
-) -> Reply<Estimate> {
+) -> Result<Response, ApiError> {
     submission.id.clone().map(JobId::try_from).transpose().map_err(ApiError::invalid)?;
-    let leader = server.leader()?;
-    let turn = server.budgets.wait_for_turn(&caller, Work::Admission).await?;
-    turn.run(async move { Ok(Json(admit(&server, &leader, &caller, submission, speeds.into())?.1)) }).await
+    let (leader, what) = (server.leader()?, (&*format!("estimate {speeds:?}"), hash_of(&submission)?));
+    let work = {
+        let (server, caller) = (server.clone(), caller.clone());
+        async move {
+            let turn = server.budgets.wait_for_turn(&caller, Work::Admission).await?;
+            turn.run(async move { Ok(admit(&server, &leader, &caller, submission, speeds.into())?.1) }).await
+        }
+    };
+    server.run_admission(&caller, what, ticket, work.boxed()).await
 }
 
 /// Show one job, by id or by name

@@ -20,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Server;
 use super::budget::{Turn, Work};
 use super::error::ApiError;
-use crate::api::{Ticket, User};
+use crate::api::{OptionalTicket, Ticket, User};
 
 const WAIT: Duration = Duration::from_secs(3);
 /// A task that nobody has polled for this long is stopped when the next request arrives.
@@ -50,15 +50,38 @@ impl Server {
         ticket: Ticket,
         work: impl Future<Output = Result<T, ApiError>> + Send + 'static,
     ) -> Result<Response, ApiError> {
-        Ok(match self.poll_long_task(caller, what, ticket, work).await? {
-            Some(value) => Json(value).into_response(),
-            None => StatusCode::ACCEPTED.into_response(),
-        })
+        self.poll_long_task(caller, what, ticket, work).await.map(respond)
+    }
+
+    /// Does `work`, which checks a `submission`, as a long task if there is a ticket.
+    pub(super) async fn run_admission<T: Serialize + 'static>(
+        &self,
+        caller: &User,
+        (what, submission): (&str, blake3::Hash),
+        OptionalTicket { ticket }: OptionalTicket,
+        work: BoxFuture<'static, Result<T, ApiError>>,
+    ) -> Result<Response, ApiError> {
+        let Some(ticket) = ticket else { return Ok(Json(work.await?).into_response()) };
+        // It holds its request's body, and waits for its turn at the checks like any other.
+        self.poll_as(Work::Body, caller, format!("{what} {submission}"), Ticket { ticket }, work)
+            .await
+            .map(respond)
     }
 
     /// Likewise, but gives the outcome itself, or `None` if the work goes on.
     pub(super) async fn poll_long_task<T: Serialize>(
         &self,
+        caller: &User,
+        what: String,
+        ticket: Ticket,
+        work: impl Future<Output = Result<T, ApiError>> + Send + 'static,
+    ) -> Result<Option<Value>, ApiError> {
+        self.poll_as(Work::LongTask, caller, what, ticket, work).await
+    }
+
+    async fn poll_as<T: Serialize>(
+        &self,
+        kind: Work,
         caller: &User,
         what: String,
         Ticket { ticket }: Ticket,
@@ -69,8 +92,7 @@ impl Server {
         }
         let key = Key { user: caller.user.clone(), what, ticket };
         let work = async { serde_json::to_value(work.await?).map_err(ApiError::internal) };
-        let outcome =
-            self.long_tasks.start(key.clone(), || self.budgets.take_turn(caller, Work::LongTask), work)?;
+        let outcome = self.long_tasks.start(key.clone(), || self.budgets.take_turn(caller, kind), work)?;
         match timeout(WAIT, outcome).await {
             Ok(Ok(value)) => Ok(Some(value)),
             Ok(Err(error)) => {
@@ -81,6 +103,10 @@ impl Server {
             Err(_) => Ok(None),
         }
     }
+}
+
+fn respond(outcome: Option<Value>) -> Response {
+    outcome.map_or(StatusCode::ACCEPTED.into_response(), |value| Json(value).into_response())
 }
 
 impl LongTasks {
