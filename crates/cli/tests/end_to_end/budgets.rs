@@ -207,3 +207,24 @@ fn only_a_few_reads_of_a_jobs_last_steps_begin_at_once_if_the_leader_lacks_them(
     hosts.iter().for_each(|&host| signal(host, Signal::CONT));
     assert!(most < before + READS + 80, "the server went from {before} descriptors to {most}");
 }
+
+/// Data that hangs stands for weights that take minutes to read.
+#[test]
+fn with_a_ticket_the_checks_of_a_job_outlast_its_request() {
+    let workspace = Workspace::new();
+    write_data(&workspace, "mount");
+    workspace.run("cluster up --dir pool --hosts 2");
+    let (ada, server) = (add_user(&workspace, "ada"), workspace.process("pool", "s0"));
+    hang(&workspace.path("mount"));
+    let job_file = fs::read_to_string(workspace.path("job.toml")).unwrap();
+    for route in ["estimates", "jobs"] {
+        let status = |data: &str| {
+            let job_file = job_file.replace(r#""data""#, &format!("{:?}", workspace.path(data)));
+            let body = json!({ "job_file": job_file }).to_string();
+            status_of(&server.address, "POST", &format!("/v1/{route}?ticket=one"), &ada, &body)
+        };
+        assert_eq!(status("mount"), 202);
+        wait_until("another job's checks to end", || status("data") == 200);
+    }
+    assert_eq!(workspace.run("queue --dir pool").len(), 1);
+}
