@@ -10,6 +10,8 @@ const QWEN3_30B: &str = "layers = 48, hidden = 2048, heads = 32, kv_heads = 4, h
     expert_width = 768, vocab = 151936, seq_len = 4096";
 const MIXTRAL: &str = "layers = 32, hidden = 4096, heads = 32, kv_heads = 8, experts = 8, top_k = 2, expert_width = 14336, \
     vocab = 32000, seq_len = 4096";
+const GLM_AIR: &str = "layers = 46, dense_layers = 1, dense_width = 10944, hidden = 4096, heads = 96, kv_heads = 8, \
+    head_dim = 128, experts = 128, shared_experts = 1, top_k = 8, expert_width = 1408, vocab = 151552, seq_len = 4096";
 const LONG_OLMOE: &str = "layers = 16, hidden = 2048, heads = 16, experts = 64, top_k = 8, expert_width = 1024, vocab = 50304, seq_len = 32768";
 
 /// With 32,768 tokens for each of so many hosts.
@@ -27,7 +29,14 @@ fn machines(count: usize) -> Vec<HostShape> {
 
 #[test]
 fn published_shapes_fit_also_after_the_loss_of_a_host() {
-    let sizes = [(ERNIE_21B, 64), (ERNIE_21B, 128), (QWEN3_30B, 128), (MIXTRAL, 256), (LONG_OLMOE, 32)];
+    let sizes = [
+        (ERNIE_21B, 64),
+        (ERNIE_21B, 128),
+        (QWEN3_30B, 128),
+        (MIXTRAL, 256),
+        (GLM_AIR, 512),
+        (LONG_OLMOE, 32),
+    ];
     for (model, wanted) in sizes {
         for hosts in [wanted, wanted - 1] {
             let job = job(model, wanted, &[]);
@@ -36,6 +45,11 @@ fn published_shapes_fit_also_after_the_loss_of_a_host() {
             assert!(footprint(&job, hosts).memory.bytes(8) <= MEMORY_BYTES, "{model} on {hosts}");
         }
     }
+}
+
+#[test]
+fn ernie_is_admitted_to_64_disks_of_24_gigabytes() {
+    assert!(footprint(&job(ERNIE_21B, 64, &[]), 64).disk_bytes <= 24_000_000_000);
 }
 
 #[test]

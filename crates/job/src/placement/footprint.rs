@@ -1,18 +1,21 @@
 //! What a job needs at least of a host's memory and disk. Admission and the scheduler go by this.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
-use super::SavePlan;
 use super::candidates::{self, Evenness};
 use super::group_shape::GroupShape;
 use super::memory::{MemoryModel, Share};
 use super::owners::StateSizes;
+use super::schedule::microbatch_counts;
+use super::{LoadModel, SavePlan};
 use crate::{Job, JobSpec};
 
 /// The saved steps that stay on the disks beside those of `save.keep_every`, while the next is written.
 const SAVED_STEPS_HELD: u64 = 2;
 /// More groups need more memory. They are tried only because a few large experts may not divide evenly in one.
-const GROUP_COUNTS: [usize; 6] = [1, 2, 3, 4, 6, 8];
+const GROUPS_TRIED_MAX: usize = 8;
 /// The leanest plan is chosen for hosts of so many threads.
 const USUAL_THREADS: usize = 8;
 
@@ -82,26 +85,41 @@ pub fn footprint(job: &Job, hosts: usize) -> Footprint {
 /// The memory of the leanest plan among those that keep the load promise.
 fn least_memory(memory: &MemoryModel, hosts: usize) -> MemoryNeed {
     let MemoryModel { job, model, layout, .. } = memory;
-    let microbatches = |size: usize| (layout.microbatches * size).div_ceil(hosts);
-    let bytes = |shape: &GroupShape, threads| {
-        let microbatches = microbatches(shape.size);
-        memory.least_bytes(Share { hosts, shape, microbatches, threads, spans_machines: true })
-    };
-    let counts = GROUP_COUNTS.into_iter().filter(|&count| count <= candidates::groups_max(job, hosts));
+    let counts = 1..=GROUPS_TRIED_MAX.min(candidates::groups_max(job, hosts));
     let plans = counts.flat_map(|groups| {
-        let sizes = [hosts / groups, hosts.div_ceil(groups)];
-        let stages = candidates::stage_counts(job, model, sizes[1], layout.microbatches / groups);
-        let stages = stages.into_iter().filter(move |&stages| stages > 1 || groups == 1);
-        stages.filter_map(move |stages| {
-            let shapes = sizes.map(|size| GroupShape::new(model, layout, groups, size, stages));
-            let loaded = shapes.iter().map(|shape| (shape, microbatches(shape.size)));
-            (!Evenness::of(job, hosts, groups, loaded).breaks_promise).then_some(shapes)
+        let mut stages =
+            candidates::stage_counts(job, model, hosts.div_ceil(groups), layout.microbatches / groups);
+        stages.retain(|&stages| stages > 1 || groups == 1);
+        let kinds = if stages.is_empty() { BTreeSet::new() } else { equal_groups(job, hosts, groups) };
+        stages.into_iter().filter_map(move |stages| {
+            let shape = |&(size, count)| (GroupShape::new(model, layout, groups, size, stages), count);
+            let shapes = Vec::from_iter(kinds.iter().map(shape));
+            let evenness =
+                Evenness::of(job, hosts, groups, shapes.iter().map(|(shape, count)| (shape, *count)));
+            (!evenness.breaks_promise).then_some(shapes)
         })
     });
-    let fullest = |[one, other]: &[GroupShape; 2], threads| bytes(one, threads).max(bytes(other, threads));
+    let fullest = |shapes: &[(GroupShape, usize)], threads| {
+        let bytes = |&(ref shape, microbatches): &(GroupShape, usize)| {
+            memory.least_bytes(Share { hosts, shape, microbatches, threads, spans_machines: true })
+        };
+        shapes.iter().map(bytes).fold(0, u64::max)
+    };
     let leanest = plans.min_by_key(|shapes| fullest(shapes, USUAL_THREADS));
     let leanest = leanest.expect("one group of one stage is always level");
     MemoryNeed::new(|threads| fullest(&leanest, threads))
+}
+
+/// The sizes that occur among so many groups of equal hosts, each with its microbatches.
+fn equal_groups(job: &Job, hosts: usize, groups: usize) -> BTreeSet<(usize, usize)> {
+    let layout = job.batch_layout();
+    if groups == 1 {
+        return [(hosts, layout.microbatches)].into();
+    }
+    let sizes = Vec::from_iter((0..groups).map(|it| (it + 1) * hosts / groups - it * hosts / groups));
+    let speeds = Vec::from_iter(sizes.iter().map(|&size| size as f64));
+    let counts = microbatch_counts(&layout, LoadModel::of(&job.spec), &sizes, &speeds);
+    sizes.into_iter().zip(counts).collect()
 }
 
 /// What `job` may hold of a disk even in its reserve, while it runs on `hosts` hosts.

@@ -9,6 +9,7 @@ use trimtab_numerics::wire::RowFormat;
 use super::cost::wire_bytes_per_parameter;
 use super::group_shape::{GroupShape, Holding};
 use super::owners::StateSizes;
+use super::saving::packed_gradient_bytes;
 use super::stragglers::{LIMITED_TOKEN_SHARE, TOKEN_SHARE_MAX};
 use super::{MemoryPlan, SavePlan};
 use crate::{BatchLayout, Job};
@@ -274,6 +275,11 @@ impl<'a> MemoryModel<'a> {
         // In one group of one stage every expert stays with its owner, so none is on the wire.
         let sent = if share.shape.size == share.hosts && !is_pipeline { dense } else { held };
         let wire_bytes = (sent as f64 * wire_bytes_per_parameter(&self.job.spec)) as u64;
+        // With several groups, a host keeps its packed sums until the step is committed, in case another group is lost.
+        let lot_bytes = match share.shape.size < share.hosts {
+            true => (held as f64 * packed_gradient_bytes(&self.job.spec)) as u64,
+            false => 0,
+        };
         // The last layers' gradients reach their owners while half of a pipeline's microbatches are still in its first.
         let drained_bytes = if is_pipeline { activation_bytes / 2 } else { 0 };
         let ending_bytes = (wire_bytes + unheld * SUM_BYTES).saturating_sub(drained_bytes);
@@ -282,7 +288,7 @@ impl<'a> MemoryModel<'a> {
         let pass_bytes = arranged_bytes
             + held * SUM_BYTES
             + activation_bytes
-            + ending_bytes.max(save_bytes + cross_check_bytes)
+            + ending_bytes.max(save_bytes + lot_bytes + cross_check_bytes)
             + (routers * model.experts) as u64 * STATISTICS_BYTES_PER_EXPERT;
         [held * self.copy_bytes() + scratch_bytes, pass_bytes]
     }

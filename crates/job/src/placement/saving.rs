@@ -30,6 +30,14 @@ pub(super) fn finer_gradient_bytes(spec: &JobSpec) -> f64 {
     }
 }
 
+/// The length of one weight's packed gradient sum.
+pub(super) fn packed_gradient_bytes(spec: &JobSpec) -> f64 {
+    match spec.rounds_nothing() {
+        true => LOGGED_BYTES_PER_PARAMETER_EXACT,
+        false => LOGGED_BYTES_PER_PARAMETER + finer_gradient_bytes(spec),
+    }
+}
+
 /// The disk space that all stable hosts together need for `job` while it runs on spot hosts.
 pub fn stable_disk_bytes(job: &Job) -> u64 {
     let (spec, plan) = (&job.spec, SavePlan::on_spot_hosts(job, 1));
@@ -87,16 +95,12 @@ impl SavePlan {
             return Self { snapshot_every, copysets: 1, state_bytes, logged_bytes: 0 };
         }
         let parameters = (model.dense_parameters() + model.expert_parameters()).div_ceil(hosts);
-        let each = match spec.rounds_nothing() {
-            true => LOGGED_BYTES_PER_PARAMETER_EXACT,
-            false => LOGGED_BYTES_PER_PARAMETER + finer_gradient_bytes(spec),
-        };
         let copysets = state_bytes.div_ceil(BYTES_PER_PARTNER_MAX).clamp(1, COPYSETS_MAX) as usize;
         Self {
             snapshot_every,
             copysets,
             state_bytes,
-            logged_bytes: (parameters as f64 * each) as u64 * every,
+            logged_bytes: (parameters as f64 * packed_gradient_bytes(spec)) as u64 * every,
         }
     }
 
