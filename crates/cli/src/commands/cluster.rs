@@ -27,6 +27,8 @@ pub enum Command {
     Down(Place),
     #[command(hide = true)]
     Supervise(Place),
+    #[command(hide = true)]
+    Task { tasks: Vec<String> },
 }
 
 #[derive(clap::Args)]
@@ -41,6 +43,7 @@ impl Command {
         match self {
             Self::Up { place, flags } => up(Folder::at(&place.dir)?, &flags, output).await,
             Self::Down(place) => down(&Folder::existing(&place.dir)?, output),
+            Self::Task { tasks } => trimtab_launcher::cluster::run_task(&tasks, memory::limit_bytes()).await,
             Self::Supervise(place) => {
                 supervisor::supervise(Folder::existing(&place.dir)?, memory::job_limit_bytes()).await
             }

@@ -101,7 +101,7 @@ pub fn limit_bytes() -> u64 {
 fn granted_bytes(variable: impl Fn(&str) -> Option<u64>) -> Option<u64> {
     let by_cpus = || variable("SLURM_MEM_PER_CPU")?.checked_mul(variable("SLURM_CPUS_ON_NODE")?);
     let of_slurm = variable("SLURM_MEM_PER_NODE").or_else(by_cpus).map(|mib| mib.saturating_mul(1 << 20));
-    // To Slurm, 0 is the whole machine. The other variable is set by our Ray task.
+    // To Slurm, 0 is the whole machine. The other variable is set by our Ray task, and by a task of a Slurm step.
     [of_slurm, variable("TRIMTAB_MEMORY_BYTES")].into_iter().flatten().filter(|&bytes| bytes > 0).min()
 }
 

@@ -191,6 +191,35 @@ fn a_spot_host_whose_slurm_job_is_ended_has_its_work_saved() {
     workspace.run("cluster down --dir pool");
 }
 
+#[test]
+#[ignore = "needs Slurm"]
+fn one_slurm_step_starts_several_hosts_restarts_each_and_passes_on_its_notice() {
+    let mut workspace = Workspace::new();
+    let _slurm = start_slurm(&mut workspace, "");
+    let jobs = || output(&workspace, "squeue", "--noheader --sort=i --format=%k,%i");
+    workspace
+        .run("cluster up --dir pool --hosts 2 --spot 2 --on slurm --host-disks disks --hosts-per-step 8");
+    wait_until("the spot hosts", || workspace.listing("pool").processes.len() == 5);
+    let before = jobs();
+    assert_eq!(before.lines().count(), 2, "{before}");
+
+    // The node is full, so no other job could take this host.
+    let host = workspace.process("pool", "h1");
+    host.kill();
+    workspace.successor("pool", &host);
+    assert_eq!(jobs(), before);
+    wait_until("it has joined", || {
+        workspace.run("hosts --dir pool").iter().filter(|host| host["state"] == "idle").count() == 4
+    });
+
+    let job = before.lines().find_map(|line| line.strip_prefix("p0,")).unwrap();
+    workspace.check_notice("p0", |_| drop(output(&workspace, "scancel", job)));
+    wait_until("another step", || jobs().lines().count() == 2 && jobs() != before);
+    workspace.run("cluster down --dir pool");
+    wait_until("Slurm to list no job", || jobs().is_empty());
+    assert_eq!(workspace.survivors("pool"), [0; 0]);
+}
+
 /// A stand-in for Slurm that is slow to place a host on a named machine, and notes each host in `placed`.
 fn imitate_slurm(workspace: &mut Workspace) {
     let srun = format!(

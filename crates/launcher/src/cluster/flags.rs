@@ -67,6 +67,7 @@ impl Flags {
             shared_disks,
             srun_args,
             spot_srun_args,
+            hosts_per_step,
             port,
             api_name,
             tls,
@@ -79,6 +80,7 @@ impl Flags {
         keep(&mut next.shared_disks, shared_disks, false);
         keep(&mut next.srun_args, srun_args, self.no_srun_arg);
         keep(&mut next.spot_srun_args, spot_srun_args, self.no_srun_arg);
+        keep(&mut next.hosts_per_step, hosts_per_step, false);
         keep(&mut next.port, port, self.no_port);
         keep(&mut next.api_name, api_name, self.no_api_name);
         keep(&mut next.tls, tls, self.no_tls_certificate);

@@ -20,6 +20,7 @@ mod readiness;
 mod settings;
 pub mod supervisor;
 
+pub use backend::step::run_task;
 pub use control::{ClusterLock, Running};
 pub use flags::Flags;
 pub use folder::{Folder, create_private, write_private};

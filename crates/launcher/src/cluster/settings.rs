@@ -172,6 +172,12 @@ pub struct Settings {
     )]
     pub spot_srun_args: Vec<String>,
 
+    /// Have one srun start up to so many hosts, which then wait, and are preempted, together [default: as before, or 1]
+    // With 64, a pool of 4,000 hosts is 63 Slurm jobs and as many sruns on this machine, and not 4,000. It is off because a step
+    // starts only once there is room for all its hosts. Turn it on from some hundreds of hosts. See journal/four-thousand-hosts.md.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256), help_heading = "Many machines")]
+    pub hosts_per_step: Option<u16>,
+
     /// The API's port. Servers use the next three too [default: any, kept from one start to the next]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..65_532), help_heading = "Many machines")]
     pub port: Option<u16>,

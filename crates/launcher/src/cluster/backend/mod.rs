@@ -4,8 +4,9 @@
 
 mod ray;
 mod slurm;
+pub(super) mod step;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -14,6 +15,7 @@ use std::{fmt, fs, io};
 use rustix::process::{Signal, WaitOptions, wait};
 
 use self::ray::Ray;
+use self::step::Step;
 use super::folder::Folder;
 use super::layout::{Layout, Lifetime};
 use super::processes::{Process, Role};
@@ -65,6 +67,10 @@ pub struct Launcher {
     children: HashMap<u32, (String, Signal)>,
     /// The machine that each host's last `srun` has asked for.
     pins: HashMap<String, String>,
+    /// The hosts that are to go to Slurm together, by whether they are spot hosts and by their machine.
+    unsent: BTreeMap<(bool, Option<String>), Vec<Process>>,
+    /// The children that stand for several hosts.
+    steps: HashMap<u32, Step>,
     ray: Option<Ray>,
 }
 
@@ -72,7 +78,8 @@ impl Launcher {
     pub fn new(folder: Folder, layout: Layout, threads: usize) -> io::Result<Self> {
         // An etcd whose `trimtab etcd` was killed becomes our child, and so leaves no zombie.
         rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
-        Ok(Self { folder, layout, threads, children: HashMap::new(), pins: HashMap::new(), ray: None })
+        let (children, pins, unsent, steps) = Default::default();
+        Ok(Self { folder, layout, threads, children, pins, unsent, steps, ray: None })
     }
 
     /// Starts a process, and gives its pid if that is known yet.
@@ -88,10 +95,14 @@ impl Launcher {
                 self.spawn(&process.id, command.args(&process.argv[1..]), Signal::KILL).map(Some)
             }
             Backend::Slurm => {
-                let mut srun = slurm::srun(&self.layout, process, self.threads, machine);
+                self.folder.open_log(&process.id)?;
+                self.unsent
+                    .entry((process.role == Role::Spot, pin.clone()))
+                    .or_default()
+                    .push(process.clone());
                 self.pins.remove(&process.id);
                 self.pins.extend(pin.map(|machine| (process.id.clone(), machine)));
-                self.spawn(&process.id, &mut srun, Signal::TERM).map(|_| None)
+                Ok(None)
             }
             Backend::Ray => {
                 let ray = match &mut self.ray {
@@ -101,6 +112,26 @@ impl Launcher {
                 ray.run(process, &self.folder.log(&process.id), self.threads, machine).map(|()| None)
             }
         }
+    }
+
+    /// Gives Slurm the hosts that were started since the last call. Returns those for which that failed.
+    fn send_to_slurm(&mut self) -> Vec<(String, Ending)> {
+        let (mut failed, size) =
+            (Vec::new(), self.layout.settings.hosts_per_step.map_or(1, usize::from).max(1));
+        for ((_, machine), hosts) in std::mem::take(&mut self.unsent) {
+            for hosts in hosts.chunks(size) {
+                let mut srun =
+                    slurm::srun(&self.layout, &self.folder, hosts, self.threads, machine.as_deref());
+                match self.spawn(&hosts[0].id, &mut srun, Signal::TERM) {
+                    Ok(pid) => self.steps.extend((hosts.len() > 1).then(|| (pid, Step::of(hosts)))),
+                    Err(error) => {
+                        tracing::error!("cannot start {}: {error}", hosts[0].id);
+                        failed.extend(hosts.iter().map(|host| (host.id.clone(), Ending::Failed(1))));
+                    }
+                }
+            }
+        }
+        failed
     }
 
     /// Whether the backend may choose where this process runs, although other hosts are bound to their machines.
@@ -114,14 +145,17 @@ impl Launcher {
     pub fn awaits_its_machine(&self, process: &Process) -> bool {
         !self.layout.is_local(process.role)
             && pin(&self.folder, &self.layout, &process.id).is_some()
-            && !presence::is_taken(&self.folder.presences().join(&process.id))
+            && !step::runs(&self.folder, &process.id)
     }
 
     /// Ends an `srun` that waits for a machine to which its host is no longer bound. Ray never waits for one that is down.
     pub fn follow_pin(&mut self, id: &str) {
         if self.pins.contains_key(id) && presence::is_cleared(&self.folder.presences().join(id)) {
             self.pins.remove(id);
-            let sruns = self.children.iter().filter(|(_, (child, _))| child == id);
+            let sruns = self.children.iter().filter(|(pid, (child, _))| match self.steps.get(pid) {
+                Some(step) => !step.has_begun && step.hosts().any(|host| host == id),
+                None => child == id,
+            });
             sruns.for_each(|(&pid, &(_, stop))| signal(pid, stop));
         }
     }
@@ -137,10 +171,20 @@ impl Launcher {
     pub fn ended(&mut self) -> Vec<(String, Ending)> {
         let mut ended = self.ray.as_mut().map(Ray::ended).unwrap_or_default();
         self.ray.take_if(|ray| ray.is_gone());
+        ended.extend(self.send_to_slurm());
         while let Ok(Some((pid, status))) = wait(WaitOptions::NOHANG) {
-            if let Some((id, _)) = self.children.remove(&pid.as_raw_pid().unsigned_abs()) {
-                ended.push((id, Ending::of_status(status.exit_status())));
+            let pid = pid.as_raw_pid().unsigned_abs();
+            if let Some((id, _)) = self.children.remove(&pid) {
+                let ids = self.steps.remove(&pid).map_or(vec![id], |step| step.hosts().cloned().collect());
+                ended.extend(ids.into_iter().map(|id| (id, Ending::of_status(status.exit_status()))));
             }
+        }
+        for (&pid, step) in &mut self.steps {
+            let lost = step.take_lost(Instant::now(), |id| step::runs(&self.folder, id));
+            if !lost.is_empty() && step.hosts().next().is_none() {
+                signal(pid, Signal::TERM);
+            }
+            ended.extend(lost.into_iter().map(|id| (id, Ending::Killed)));
         }
         ended
     }

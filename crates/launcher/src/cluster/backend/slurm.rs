@@ -1,23 +1,35 @@
-//! Runs hosts as Slurm jobs. Each has its own `srun`, so hosts start and stop independently and use whatever
-//! capacity is free.
+//! Runs hosts as Slurm jobs. By default each has its own `srun`, so hosts start and stop independently and use whatever
+//! capacity is free. In a [`step`](super::step), several share one.
 
 use std::process::{Command, Stdio};
 
+use super::step;
+use crate::cluster::folder::Folder;
 use crate::cluster::layout::Layout;
 use crate::cluster::processes::{Process, Role};
 
-/// Runs the host, on `machine` if one is named, and lasts as long as it does.
-pub fn srun(layout: &Layout, host: &Process, threads: usize, machine: Option<&str>) -> Command {
-    let mut srun = Command::new("srun");
+/// Runs the `hosts`, which have one role, on `machine` if one is named. It lasts as long as any of them does.
+pub fn srun(
+    layout: &Layout,
+    folder: &Folder,
+    hosts: &[Process],
+    threads: usize,
+    machine: Option<&str>,
+) -> Command {
+    let (mut srun, is_alone) = (Command::new("srun"), hosts.len() == 1);
     // Inside an allocation each srun is a step, and --exact keeps the first from taking all its cores.
-    srun.args(["--nodes=1", "--ntasks=1", "--exact", "--unbuffered", "--chdir=/"])
+    srun.args(["--exact", "--unbuffered", "--chdir=/"])
+        .args((is_alone || machine.is_some()).then_some("--nodes=1"))
+        // The end of one task, or of its node, is not to end the others.
+        .args(["--kill-on-bad-exit=0", "--wait=0", "--no-kill"].iter().filter(|_| !is_alone))
+        .arg(format!("--ntasks={}", hosts.len()))
         .arg(format!("--job-name={}", layout.name))
-        .arg(format!("--comment={}", host.id))
+        .arg(format!("--comment={}", hosts[0].id))
         .arg(format!("--cpus-per-task={threads}"))
         .args(machine.map(|name| format!("--nodelist={}", short_name(name))))
         .args(&layout.settings.srun_args)
-        .args(layout.settings.spot_srun_args.iter().filter(|_| host.role == Role::Spot))
-        .args(&host.argv);
+        .args(layout.settings.spot_srun_args.iter().filter(|_| hosts[0].role == Role::Spot))
+        .args(if is_alone { hosts[0].argv.clone() } else { step::argv(layout, folder, hosts) });
     srun
 }
 

@@ -1,0 +1,156 @@
+//! Several hosts in one Slurm step, of which each task runs one.
+//!
+//! Invariants:
+//! - A task keeps its cores until the whole step ends, so it restarts its host itself.
+//! - A host that stays away from a step that has begun is given back to the supervisor. Its presence file keeps it from running twice.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::Ending;
+use crate::cluster::folder::Folder;
+use crate::cluster::layout::Layout;
+use crate::cluster::processes::Process;
+use crate::failure::{BadInput, Failure, Outcome};
+use crate::process::{parent_watch, presence};
+
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+const AWAY_MAX: Duration = Duration::from_secs(30);
+
+/// What one task does.
+#[derive(Serialize, Deserialize)]
+struct Task {
+    argv: Vec<String>,
+    log: PathBuf,
+    restarts: bool,
+}
+
+/// The command of every task of a step.
+pub(super) fn argv(layout: &Layout, folder: &Folder, hosts: &[Process]) -> Vec<String> {
+    let restarts = !layout.settings.local.no_restart;
+    let task = |host: &Process| Task {
+        argv: host.argv.clone(),
+        log: folder.log(&host.id).display().to_string().into(),
+        restarts,
+    };
+    let tasks =
+        hosts.iter().map(|host| serde_json::to_string(&task(host)).expect("plain data always encodes"));
+    [&hosts[0].argv[0], "cluster", "task"].into_iter().map(String::from).chain(tasks).collect()
+}
+
+/// Runs the host of this Slurm task until it gets a notice. The step's tasks on this machine share `memory_bytes`.
+pub async fn run_task(tasks: &[String], memory_bytes: u64) -> Outcome {
+    let task = std::env::var("SLURM_PROCID").ok().and_then(|rank| tasks.get(rank.parse::<usize>().ok()?));
+    let task =
+        task.ok_or_else(|| Failure::bad_input("SLURM_PROCID names no task; `trimtab cluster up` runs this"))?;
+    let Task { argv, log, restarts } = serde_json::from_str(task).bad_input()?;
+    let (program, arguments) =
+        argv.split_first().ok_or_else(|| Failure::bad_input("the task has no command"))?;
+    let neighbours = std::env::var("SLURM_GTIDS").map_or(1, |ranks| ranks.split(',').count());
+    let mut notice = signal(SignalKind::terminate())?;
+    loop {
+        let (mut command, log) = (Command::new(program), File::options().append(true).open(&log)?);
+        parent_watch::tie(&mut command)
+            .args(arguments)
+            .stdin(Stdio::piped())
+            .stdout(log.try_clone()?)
+            .stderr(log);
+        command.env("TRIMTAB_MEMORY_BYTES", (memory_bytes / neighbours as u64).to_string());
+        // Slurm may signal the host too, and a second signal would end it at once.
+        command.env("TRIMTAB_NOTICE_AT_END_OF_INPUT", "1");
+        let mut host = tokio::process::Command::from(command).spawn()?;
+        let input = host.stdin.take();
+        let ending = async {
+            let status = host.wait().await;
+            tokio::time::sleep(RESTART_DELAY).await;
+            status.map(|status| Ending::of_status(status.code()))
+        };
+        tokio::select! {
+            biased;
+            _ = notice.recv() => {
+                drop(input);
+                return Ok(host.wait().await.map(drop)?);
+            }
+            ending = ending => match ending? {
+                failed @ Ending::Failed(1..) => return Err(Failure::other(format!("its host {failed}"))),
+                _ if !restarts => return Ok(()),
+                _ => {}
+            },
+        }
+    }
+}
+
+/// The hosts for which one `srun` still stands.
+pub(super) struct Step {
+    /// When each was last seen to run.
+    seen_at: BTreeMap<String, Instant>,
+    looked_at: Instant,
+    pub has_begun: bool,
+}
+
+impl Step {
+    pub fn of(hosts: &[Process]) -> Self {
+        let now = Instant::now();
+        Self {
+            seen_at: hosts.iter().map(|host| (host.id.clone(), now)).collect(),
+            looked_at: now,
+            has_begun: false,
+        }
+    }
+
+    pub fn hosts(&self) -> impl Iterator<Item = &String> {
+        self.seen_at.keys()
+    }
+
+    /// Removes the hosts that have stayed away, and returns them.
+    pub fn take_lost(&mut self, now: Instant, runs: impl Fn(&str) -> bool) -> Vec<String> {
+        if now < self.looked_at + LOOK_EVERY {
+            return Vec::new();
+        }
+        self.looked_at = now;
+        let was_waiting = !self.has_begun;
+        for (id, seen_at) in &mut self.seen_at {
+            let runs = runs(id);
+            self.has_begun |= runs;
+            if runs || was_waiting {
+                *seen_at = now;
+            }
+        }
+        let (lost, kept) =
+            std::mem::take(&mut self.seen_at).into_iter().partition(|(_, at)| now > *at + AWAY_MAX);
+        self.seen_at = kept;
+        BTreeMap::into_keys(lost).collect()
+    }
+}
+
+pub(super) fn runs(folder: &Folder, id: &str) -> bool {
+    presence::is_taken(&folder.presences().join(id))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_is_given_back_only_once_it_has_stayed_away_from_a_step_that_has_begun() {
+        let start = Instant::now();
+        let mut step = Step {
+            seen_at: ["a", "b"].map(|id| (id.into(), start)).into(),
+            looked_at: start,
+            has_begun: false,
+        };
+        let mut lost =
+            |at_s, running| step.take_lost(start + Duration::from_secs(at_s), |id| id == running).concat();
+        assert_eq!(
+            [lost(600, ""), lost(700, "a"), lost(720, "a"), lost(740, "a"), lost(750, "a")],
+            ["", "", "", "b", ""]
+        );
+    }
+}
