@@ -146,6 +146,21 @@ fn partners_that_leave_together_hand_over_their_last_copies() {
 }
 
 #[test]
+fn a_stable_host_with_a_notice_leaves_no_file_on_spot_hosts_alone() {
+    on_a_job(3, 3, 1, |cluster| {
+        assert!(cluster.order(Order::Pause, 5000));
+        cluster.wait(60_000);
+        let of_spot_hosts = Vec::from_iter((3..6).flat_map(|host| shards(cluster, host)));
+        let are_safe = |it: &Scripted<'_>| {
+            of_spot_hosts.iter().all(|shard| (0..2).any(|host| shards(it, host).contains(shard)))
+        };
+        assert!(!are_safe(cluster) && cluster.give_notice(2, NOTICE_MS));
+        cluster.poll_until("it exits", 1, |it| it.has_exited(2));
+        assert!(are_safe(cluster));
+    });
+}
+
+#[test]
 fn spot_hosts_that_have_gone_are_forgotten_and_may_come_back() {
     on_a_job(2, 4, 1, |cluster| {
         cluster.disrupt(&[2, 3, 4, 5], Disruption::CutPower);
