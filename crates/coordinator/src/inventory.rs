@@ -8,9 +8,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use blake3::Hash;
@@ -155,6 +155,8 @@ pub(crate) struct Inventory {
     pub last_listings: LastListings,
     /// What [`Inventory::write`] has added to each host since, or is adding.
     added_bytes: Mutex<BTreeMap<HostId, u64>>,
+    /// Of the trusted hosts, one in each failure domain, and the stable ones.
+    kinds_of_hosts: OnceLock<[Vec<usize>; 2]>,
     client: FileClient,
 }
 
@@ -180,6 +182,7 @@ impl Inventory {
             failed_routes: FailedRoutes::default(),
             last_listings: LastListings::default(),
             added_bytes,
+            kinds_of_hosts: OnceLock::new(),
             client,
         }
     }
@@ -463,10 +466,18 @@ impl Inventory {
     /// trusted hosts allow.
     pub fn are_too_close(&self, holders: &[usize], copies: usize) -> bool {
         let spread = self.spread(holders, copies);
-        let helps = |(index, host): (usize, &HostInventory)| {
-            !host.draining && !host.in_backoff && !holders.contains(&index) && spread.gains_from(host.site())
-        };
-        holders.len() >= copies && self.hosts.iter().enumerate().any(helps)
+        let kinds = self.kinds_of_hosts.get_or_init(|| {
+            let trusted = self.hosts.iter().zip(0..).filter(|(host, _)| !host.draining && !host.in_backoff);
+            let by_domain = BTreeMap::from_iter(trusted.clone().map(|(host, index)| (&host.domain, index)));
+            [
+                by_domain.into_values().collect(),
+                trusted.filter(|(host, _)| !host.is_spot).map(|(_, index)| index).collect(),
+            ]
+        });
+        // The holders cannot account for all of so many.
+        let mut candidates = kinds.iter().flat_map(|kind| kind.iter().take(holders.len() + 1));
+        holders.len() >= copies
+            && candidates.any(|host| !holders.contains(host) && spread.gains_from(self.hosts[*host].site()))
     }
 
     /// Whether `holders` are fewer than so many `copies`, or are spot hosts alone, which one fault can take together.
@@ -581,10 +592,9 @@ impl Inventory {
     }
 
     fn has_failed(&self, sources: &[usize], target: usize) -> bool {
-        self.failed_routes
-            .lock()
-            .get(&self.route(sources, target))
-            .is_some_and(|until| Instant::now() < *until)
+        let routes = self.failed_routes.lock();
+        !routes.is_empty()
+            && routes.get(&self.route(sources, target)).is_some_and(|until| Instant::now() < *until)
     }
 
     /// Like [`Self::check`], but a host on which that has just timed out is not asked again.

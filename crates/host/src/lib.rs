@@ -50,6 +50,7 @@ use trimtab_net::collectives::MeshListener;
 use trimtab_net::{Acceptor, ConnectionError, Endpoint, Purpose, Receiver, Sender};
 
 use trimtab_numerics::NUMERICS_VERSION;
+use trimtab_protocol::roster::{Orders, Rosters};
 use trimtab_protocol::{
     GenerationId, Greeting, Hello, HostInfo, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Report,
 };
@@ -117,6 +118,7 @@ pub async fn serve_until_notice(
     let lender = Arc::new(recompute::Lender::new(starter.clone(), mesh_listener.clone()));
     let mut supervisor =
         Supervisor::new(starter.clone(), blob_store.clone(), mesh_listener.clone(), lender.clone());
+    let rosters = Rosters::new(endpoint.clone(), info.heartbeat_timeout);
     let follow = async {
         let (last_work, mut deposed) = (&Mutex::new(LastWork::default()), None);
         loop {
@@ -158,7 +160,7 @@ pub async fn serve_until_notice(
             tokio::select! {
                 biased;
                 () = send_with_pulses(sender, outbox, info.heartbeat_timeout, &disk_meter, free_bytes, exits_at.clone()) => {}
-                may_leave = follow_orders(&mut supervisor, receiver, reports, last_work, &roll_call) => if may_leave { return },
+                may_leave = follow_orders(&mut supervisor, Orders::new(receiver, rosters.clone()), reports, last_work, &roll_call) => if may_leave { return },
                 _ = async { select_all(calls).await }, if servers.len() > 1 => deposed = Some(leader),
             }
             last_work.lock().lose_leader();
@@ -170,7 +172,7 @@ pub async fn serve_until_notice(
         biased;
         () = follow => {}
         () = exits_at.clone().then(sleep_until) => tracing::warn!("the notice has run out before all was handed over"),
-        () = accept(acceptor, &endpoint, &blob_store, &mesh_listener, &lender, &starter) => {}
+        () = accept(acceptor, &endpoint, &blob_store, &mesh_listener, &lender, &starter, &rosters) => {}
         () = blob_store.scrub() => {}
     }
 }
@@ -182,6 +184,7 @@ async fn accept(
     mesh_listener: &MeshListener,
     lender: &Arc<recompute::Lender>,
     starter: &Starter,
+    rosters: &Rosters,
 ) {
     let files = FileClient::new(endpoint.clone(), Some(blob_store.clone()));
     let JobConfig { machine, info, .. } = &starter.config;
@@ -213,6 +216,7 @@ async fn accept(
                 let serving = data_probe::serve(starter.clone(), connection);
                 services.spawn(async { drop(serving.await) });
             }
+            (Purpose::Roster, connection) => drop(services.spawn(rosters.clone().serve(connection))),
             (Purpose::Control, _) => {}
             (purpose, connection) => mesh_listener.deliver(purpose, connection),
         }
@@ -302,7 +306,7 @@ async fn work_without_leader(supervisor: &mut Supervisor, last_work: &Mutex<Last
 /// the leader has let this host leave.
 async fn follow_orders(
     supervisor: &mut Supervisor,
-    mut receiver: Receiver,
+    mut orders: Orders,
     reports: mpsc::Sender<(GenerationId, Report)>,
     last_work: &Mutex<LastWork>,
     roll_call: &watch::Sender<Instant>,
@@ -310,18 +314,18 @@ async fn follow_orders(
     loop {
         tokio::select! {
             biased;
-            received = receiver.receive::<Option<Order>>(MESSAGE_BYTES_MAX) => match received.map(|(order, _)| order) {
-                Err(_) => return false,
-                Ok(None) => {}
-                Ok(Some(Order::Leave)) => return true,
-                Ok(Some(Order::CallStandbys)) => _ = roll_call.send_replace(Instant::now() + CALL_STANDBYS_FOR),
-                Ok(Some(Order::Adopt(id, saved_step))) => {
+            order = orders.next() => match order {
+                None => return false,
+                Some(Err((id, fault))) => drop(reports.send((id, Report::Failed(fault))).await),
+                Some(Ok(Order::Leave)) => return true,
+                Some(Ok(Order::CallStandbys)) => _ = roll_call.send_replace(Instant::now() + CALL_STANDBYS_FOR),
+                Some(Ok(Order::Adopt(id, saved_step))) => {
                     let Some(repeated) = last_work.lock().adopt(&id, saved_step) else { return false };
                     for report in repeated {
                         drop(reports.send((id.clone(), report)).await);
                     }
                 }
-                Ok(Some(order)) => {
+                Some(Ok(order)) => {
                     last_work.lock().note_order(&order);
                     supervisor.obey(order);
                 }

@@ -64,6 +64,8 @@ pub enum Purpose {
     DataProbe,
     /// A timing of a host's link, disk or processor, or the other end of the first.
     Checkup,
+    /// A request for the members and the placement of a generation.
+    Roster,
 }
 
 struct Greeting([u8; GREETING_BYTES]);

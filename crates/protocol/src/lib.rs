@@ -15,6 +15,7 @@ mod python;
 pub mod recompute;
 pub mod replay;
 mod successor;
+pub mod roster;
 pub mod vitals;
 
 pub use messages::*;

@@ -92,3 +92,14 @@ fn spot_hosts_have_no_vote_and_let_either_of_two_stable_hosts_go_on() {
     drop(spot);
     add_user(&workspace, "last");
 }
+
+#[test]
+fn new_hosts_vote_as_soon_as_cluster_up_has_returned() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    let [server, first, second] = ["s0", "h0", "h1"].map(|id| workspace.process("pool", id));
+    workspace.run("cluster up --dir pool --hosts 5 --no-restart");
+    [&server, &first, &second].iter().for_each(|process| process.kill());
+    let _server = server.start_by_hand(&workspace);
+    assert_eq!(workspace.ask("user add ada")["user"], "ada");
+}

@@ -1,7 +1,6 @@
 //! A stand-in for a host. All that passes between it and the leader is real, and goes over TCP.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +9,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 use trimtab_checkpoint::files::{self, BlobStore, FileClient, Peer};
 use trimtab_net::{Acceptor, Purpose};
+use trimtab_protocol::roster::{Orders, Rosters};
 use trimtab_protocol::vitals::{FromHost, Pulse, Usage, VITALS_EVERY, Vitals};
 use trimtab_protocol::{
     Assignment, BEATS_PER_TIMEOUT, Greeting, Hello, HostInfo, MESSAGE_BYTES_MAX, Order, Report, probe,
@@ -43,14 +43,15 @@ pub async fn run(
         heartbeat_timeout: HostInfo::DEFAULT_HEARTBEAT_TIMEOUT,
         python: Default::default(),
     };
+    let rosters = &Rosters::new(crowd.pipes.clone(), info.heartbeat_timeout);
     tokio::select! {
-        () = accept(&crowd, from_leader, &store) => Ok(()),
-        () = accept(&crowd, from_hosts, &store) => Ok(()),
-        outcome = follow(&crowd, info, notice) => outcome,
+        () = accept(&crowd, from_leader, &store, rosters) => Ok(()),
+        () = accept(&crowd, from_hosts, &store, rosters) => Ok(()),
+        outcome = follow(&crowd, rosters, info, notice) => outcome,
     }
 }
 
-async fn accept(crowd: &Crowd, mut acceptor: Acceptor, store: &BlobStore) {
+async fn accept(crowd: &Crowd, mut acceptor: Acceptor, store: &BlobStore, rosters: &Rosters) {
     let (mut services, client) = (JoinSet::new(), FileClient::new(crowd.pipes.clone(), None));
     loop {
         let ((purpose, connection), endpoint) = (acceptor.next().await, crowd.pipes.clone());
@@ -60,13 +61,19 @@ async fn accept(crowd: &Crowd, mut acceptor: Acceptor, store: &BlobStore) {
                 services.spawn(files::serve(connection, store.clone(), client.clone(), Arc::new(NoReplay)))
             }
             Purpose::Probe => services.spawn(async { drop(probe::serve(endpoint, connection).await) }),
+            Purpose::Roster => services.spawn(rosters.clone().serve(connection)),
             _ => continue,
         };
     }
 }
 
 /// Returns once the leader lets it leave.
-async fn follow(crowd: &Arc<Crowd>, info: HostInfo, notice: impl Future<Output = Duration>) -> Outcome {
+async fn follow(
+    crowd: &Arc<Crowd>,
+    rosters: &Rosters,
+    info: HostInfo,
+    notice: impl Future<Output = Duration>,
+) -> Outcome {
     let (mut sender, mut receiver) = crowd.tcp.dial(&crowd.leader, Purpose::Control).await?.split();
     let beat = info.heartbeat_timeout / BEATS_PER_TIMEOUT;
     let hello = Hello {
@@ -94,19 +101,18 @@ async fn follow(crowd: &Arc<Crowd>, info: HostInfo, notice: impl Future<Output =
     };
     let announce = async { outbox.send(FromHost::Leaving(notice.await)) };
     let obey = async {
-        let mut work = JoinSet::new();
+        let (mut work, mut orders) = (JoinSet::new(), Orders::new(receiver, rosters.clone()));
         loop {
-            let (order, _) = receiver.receive::<Option<Order>>(MESSAGE_BYTES_MAX).await?;
-            crowd.order_bytes.fetch_add(postcard::experimental::serialized_size(&order)? as u64, Relaxed);
-            match order {
-                Some(Order::Start(assignment)) => {
+            match orders.next().await.ok_or("the leader has hung up")? {
+                Err((id, fault)) => outbox.send(FromHost::Report(id, Report::Failed(fault)))?,
+                Ok(Order::Start(assignment)) => {
                     work = JoinSet::new();
                     work.spawn(send_vitals(&assignment, outbox.clone()));
                     work.spawn(crate::training::take_part(crowd.clone(), assignment, outbox.clone()));
                 }
-                Some(Order::Stop(_)) => work = JoinSet::new(),
-                Some(Order::Committed(_, ack)) => drop(crowd.saved_step.send_replace(ack.step)),
-                Some(Order::Leave) => return Ok(()),
+                Ok(Order::Stop(_)) => work = JoinSet::new(),
+                Ok(Order::Committed(_, ack)) => drop(crowd.saved_step.send_replace(ack.step)),
+                Ok(Order::Leave) => return Ok(()),
                 _ => {}
             }
             while work.try_join_next().transpose()?.is_some() {}

@@ -48,7 +48,6 @@ struct Crowd {
     copysets: Mutex<BTreeMap<HostId, Vec<Peer>>>,
     saved_step: watch::Sender<u64>,
     generation: AtomicU64,
-    order_bytes: AtomicU64,
     /// The hosts that have lost their leader.
     dropped: AtomicU64,
 }
@@ -123,7 +122,7 @@ async fn measure([hosts, stable, notice, step, seconds, every]: [u64; 6]) -> Out
         .spawn()?;
     let (secret, mut input) = (Secret::generate(), leader.stdin.take().ok_or("no input")?);
     writeln!(input, "{}", secret.expose())?;
-    let (disks, copysets, saved_step, generation, order_bytes, dropped) = Default::default();
+    let (disks, copysets, saved_step, generation, dropped) = Default::default();
     let crowd = Arc::new(Crowd {
         leader: BufReader::new(leader.stdout.take().ok_or("no output")?)
             .lines()
@@ -136,7 +135,6 @@ async fn measure([hosts, stable, notice, step, seconds, every]: [u64; 6]) -> Out
         copysets,
         saved_step,
         generation,
-        order_bytes,
         dropped,
     });
     let mut notices = VecDeque::new();
@@ -150,8 +148,9 @@ async fn measure([hosts, stable, notice, step, seconds, every]: [u64; 6]) -> Out
         .await
         .map_err(|_| "no step is saved")??;
 
-    let counts =
-        || [*crowd.saved_step.borrow(), crowd.generation.load(Relaxed), crowd.order_bytes.load(Relaxed)];
+    let counts = || {
+        [*crowd.saved_step.borrow(), crowd.generation.load(Relaxed), written_bytes(leader.id()).unwrap_or(0)]
+    };
     let (began, before, mut used_s) = (Instant::now(), counts(), vec![processor_s(leader.id())?]);
     for second in 0..seconds {
         if second.checked_rem(every) == Some(0) {
@@ -165,7 +164,7 @@ async fn measure([hosts, stable, notice, step, seconds, every]: [u64; 6]) -> Out
     let cores = |used_s: &[f64]| (used_s[used_s.len() - 1] - used_s[0]) / (used_s.len() - 1) as f64;
     let busiest = used_s.windows(BUSIEST_WINDOW_S + 1).map(cores).fold(0.0, f64::max);
     println!(
-        "{hosts} hosts: {:.2} cores, {busiest:.2} in the busiest {BUSIEST_WINDOW_S} s; {:.1} MB/s of orders; {steps} steps in \
+        "{hosts} hosts: {:.2} cores, {busiest:.2} in the busiest {BUSIEST_WINDOW_S} s; {:.1} MB/s written; {steps} steps in \
          {generations} new generations; {} hosts dropped",
         cores(&used_s),
         bytes as f64 / 1e6 / seconds as f64,
@@ -195,4 +194,10 @@ fn processor_s(pid: u32) -> Outcome<f64> {
     // After the name come eleven other fields, and then the times in user and kernel mode.
     let times = stat.rsplit_once(')').ok_or("no name")?.1.split_whitespace().skip(11).take(2);
     Ok(times.map(str::parse::<f64>).sum::<Result<f64, _>>()? / TICKS_PER_S)
+}
+
+/// To sockets and to files.
+fn written_bytes(pid: u32) -> Option<u64> {
+    let counts = std::fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
+    counts.lines().find_map(|line| line.strip_prefix("wchar: "))?.parse().ok()
 }

@@ -26,6 +26,8 @@ pub(crate) fn no_such_job(id: &JobId) -> LeaderError {
 }
 
 const NAMED_HOSTS_MAX: usize = 16;
+/// A change of the voters takes so many.
+const REVISIONS_PER_CHANGE_MAX: usize = 2;
 
 /// When a call of [`Leader::confirm`] began, and how it ended.
 type Confirmation = (Instant, Result<(), LeaderError>);
@@ -101,7 +103,7 @@ impl Leader {
 
     /// Succeeds only if no other server had taken over before this call.
     ///
-    /// If a job has just saved its first step or has stopped, this first waits until the register says so. What a client
+    /// If a job has just saved its first step or has stopped, or a stable host is new, this first waits until the register says so. What a client
     /// is told is then on most hosts, and the pool can name it if it is ever lost.
     pub async fn confirm(&self) -> Result<(), LeaderError> {
         self.confirm_lease().await?;
@@ -140,8 +142,10 @@ impl Leader {
 
     /// [`Leader::confirm`], as far as the store can tell.
     pub(super) async fn confirm_lease(&self) -> Result<(), LeaderError> {
-        if self.term.state().register.has_news() && !self.term.has_lapsed() {
-            register::publish(&self.term).await?;
+        for _ in 0..REVISIONS_PER_CHANGE_MAX {
+            if self.term.state().register.has_news() && !self.term.has_lapsed() {
+                register::publish(&self.term).await?;
+            }
         }
         let leads =
             self.term.holds_lease().await && !self.term.has_lapsed() && !self.term.over.is_cancelled();

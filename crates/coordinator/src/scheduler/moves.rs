@@ -4,6 +4,8 @@
 //! job only if it can be put to work in the same round. Further changes to a job within one round cost
 //! nothing more.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use super::history::History;
 use super::shares::Shares;
 use super::{Claim, Grant, Host, Reason};
@@ -84,7 +86,7 @@ impl<'a> Round<'a> {
         } else if self.shares.queues.iter().any(|queue| queue[0] == job) {
             // These hosts are reserved. A backfilled job would have to settle first, and this job might never
             // find enough hosts free at once.
-            let reserved: Vec<usize> = self.idle_for(job).take(needed).collect();
+            let reserved: BTreeSet<usize> = self.idle_for(job).take(needed).collect();
             self.idle.retain(|host| !reserved.contains(host));
             // So are those of the jobs that have settled. They run on, but no job further back may take from them.
             offer.iter().filter_map(|(_, giver)| *giver).for_each(|giver| self.may_change[giver] = false);
@@ -195,12 +197,12 @@ impl<'a> Round<'a> {
     }
 
     fn accept(&mut self, job: usize, offer: &[(usize, Option<usize>)]) {
-        for &(host, giver) in offer {
-            let from = giver.map_or(&mut self.idle, |giver| &mut self.given[giver]);
-            from.retain(|&other| other != host);
-            self.given[job].push(host);
-            self.may_change[job] = true;
+        let taken = BTreeSet::from_iter(offer.iter().map(|(host, _)| host));
+        for giver in BTreeSet::from_iter(offer.iter().map(|(_, giver)| *giver)) {
+            giver.map_or(&mut self.idle, |giver| &mut self.given[giver]).retain(|host| !taken.contains(host));
         }
+        self.given[job].extend(offer.iter().map(|(host, _)| host));
+        self.may_change[job] |= !offer.is_empty();
         for giver in offer.iter().filter_map(|(_, giver)| *giver) {
             if self.given[giver].len() < self.claims[giver].min_hosts {
                 self.idle.append(&mut self.given[giver]);
@@ -212,9 +214,8 @@ impl<'a> Round<'a> {
         let mut reasons = Reason::of_all(self.shares, self.claims, &self.given, self.hosts.len()).into_iter();
         let grant = |(mut hosts, claim): (Vec<usize>, &Claim)| {
             if hosts != claim.held {
-                hosts.sort_by_cached_key(|host| {
-                    claim.held.iter().position(|held| held == host).unwrap_or(usize::MAX)
-                });
+                let places = BTreeMap::from_iter(claim.held.iter().zip(0..));
+                hosts.sort_by_cached_key(|host| places.get(host).copied().unwrap_or(usize::MAX));
             }
             Grant { hosts, reason: reasons.next().flatten(), must_save: false }
         };

@@ -77,7 +77,7 @@ pub(crate) struct Session {
     pub gone: CancellationToken,
     /// The generation that it was last told to start, and where that generation's reports go.
     pub generation: Option<(GenerationId, mpsc::Sender<(HostId, Report)>)>,
-    pub orders: mpsc::Sender<protocol::Order>,
+    pub orders: mpsc::Sender<protocol::roster::ToHost>,
     /// The other address at which this id still had a session when this one began.
     pub displaced: Option<Arc<str>>,
     pub notice: Option<Notice>,
@@ -88,7 +88,7 @@ pub(crate) struct Session {
 impl Session {
     /// Sends an order, or ends the session if the queue is full. An order is never silently lost.
     pub fn tell(&self, order: protocol::Order) {
-        if self.orders.try_send(order).is_err() {
+        if self.orders.try_send(order.into()).is_err() {
             self.gone.cancel();
         }
     }
@@ -126,6 +126,7 @@ impl State {
         let peer = session.info.peer.clone();
         self.arrivals += 1;
         self.forgotten.remove(&peer.id);
+        let is_spot = session.info.is_spot;
         let is_new = !self.hosts.contains_key(&peer.id);
         let host = self.hosts.entry(peer.id.clone()).or_default();
         let old_address = host.session.as_ref().map(|old| old.info.peer.address.clone());
@@ -137,6 +138,8 @@ impl State {
         host.is_listed = false;
         host.draining |= is_new && self.register.drain_order(&peer.id).is_some_and(|order| order.draining);
         if self.has_taken_over {
+            // Whoever is shown a new host may count on its vote.
+            self.register.news += u64::from(is_new && !is_spot);
             self.stop_earlier_work(&peer.id);
         }
         self.order([Order::Announce, Order::Repair]);

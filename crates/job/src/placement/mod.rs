@@ -143,6 +143,15 @@ impl Placement {
         Self::new(job, hosts, |_| OwnerHint::default())
     }
 
+    /// The same without its lists, which grow with the hosts.
+    pub fn without_ranks(&self) -> Self {
+        Self {
+            hosts: Vec::new(),
+            parallelism: Parallelism { groups: Vec::new(), ..self.parallelism },
+            owners: Vec::new(),
+        }
+    }
+
     /// The chunks that `rank` owns, in order.
     pub fn owned_by(&self, rank: usize) -> impl Iterator<Item = u32> {
         (0..).zip(&self.owners).filter(move |&(_, &owner)| owner as usize == rank).map(|(chunk, _)| chunk)

@@ -61,7 +61,7 @@ pub(super) fn symptoms(
         }
         (!found.is_empty()).then(|| (id.clone(), found))
     };
-    live.involved.iter().filter(|id| !live.grant.contains(id)).filter_map(judge).collect()
+    live.involved.iter().filter(|id| live.grant.binary_search(id).is_err()).filter_map(judge).collect()
 }
 
 /// Orders a test of a holder's link that has been full for some time, if one is due.

@@ -6,11 +6,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use trimtab_checkpoint::saved::Contribution;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::{Assignment, Fault};
 
 use crate::state::register::Sanction;
 use crate::state::{Duty, Order, State};
+
+/// Only a host that comes back could still be found faulty, and every manifest lists these again.
+const DEPARTED_CONTRIBUTORS_MAX: usize = 4096;
 
 impl State {
     /// Records what `faults` show of hosts' memory and arithmetic, before anything else follows from them.
@@ -57,5 +61,41 @@ impl State {
         if let Some(head) = assignments[0].head.as_mut().filter(|it| marks.is_foreign(it.manifest.step)) {
             head.manifest.contributors.clear();
         }
+        if let Some(head) = &mut assignments[0].head {
+            self.forget_contributors(job, &mut head.manifest.contributors);
+        }
+    }
+
+    /// Drops the earliest of those that have left the pool with nothing found against them, if they are too many.
+    fn forget_contributors(&self, job: &JobId, contributors: &mut BTreeMap<HostId, Contribution>) {
+        let accused = self.jobs[job].record.submission.marks.accused();
+        let has_left = |id| {
+            !self.hosts.contains_key(id) && self.register.quarantine().count(id) == 0 && !accused.contains(id)
+        };
+        let departed = contributors.iter().filter(|(id, _)| has_left(*id));
+        let departed = BTreeSet::from_iter(departed.map(|(id, joined)| (joined.after_step, id.clone())));
+        departed.iter().rev().skip(DEPARTED_CONTRIBUTORS_MAX).for_each(|(_, id)| _ = contributors.remove(id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_manifest_forgets_only_the_earliest_hosts_that_left_without_a_finding() {
+        let (mut state, job) = (crate::state::tests::pool(), "j".parse().unwrap());
+        let id = |name: &str| name.parse::<HostId>().unwrap();
+        assert!(state.try_sanction(&id("gone1"), &job, Sanction::Probation, String::new()));
+        let hosts = [id("a")].into_iter().chain((0..5000).map(|number| id(&format!("gone{number}"))));
+        let mut contributors = BTreeMap::from_iter(
+            hosts.zip((0..).map(|after_step| Contribution { after_step, times_quarantined: 0 })),
+        );
+        state.forget_contributors(&job, &mut contributors);
+        assert_eq!(contributors.len(), DEPARTED_CONTRIBUTORS_MAX + 2);
+        assert_eq!(
+            ["a", "gone0", "gone1", "gone4999"].map(|name| contributors.contains_key(&id(name))),
+            [true, false, true, true]
+        );
     }
 }

@@ -219,7 +219,10 @@ impl State {
             Change::Published { news, was_written } => {
                 (register.news_spread, register.is_spread) = (news, register.is_spread || was_written);
                 if was_written {
-                    register.voters = Vec::from_iter(register.head.voters().pop());
+                    let mut sets = register.head.voters();
+                    // A change of the voters is complete only with the next revision.
+                    register.news += u64::from(sets.len() > 1);
+                    register.voters = Vec::from_iter(sets.pop());
                     register.one_of_two_will_do = register.head.one_of_two_will_do;
                     register.safe_number = register.head.number;
                     register.safe_runs.clone_from(&register.head.running);

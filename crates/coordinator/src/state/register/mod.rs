@@ -103,7 +103,7 @@ pub(crate) struct Register {
     /// The latest step of each job in the revisions that did not come from the store. One of those can have a lower
     /// number than the head and still know more, if the numbers began again when the store was lost.
     heard: JobList,
-    /// Counts the changes of records that clients must not see before a revision lists them.
+    /// Counts the changes of records and of voters that clients must not see before a revision lists them.
     pub news: u64,
     /// How many of those are on the hosts' disks.
     news_spread: u64,

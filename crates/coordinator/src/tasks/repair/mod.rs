@@ -38,7 +38,7 @@ use crate::inventory::{FailedRoutes, Inventory};
 use crate::record::{DesiredState, JobRecord, Saved};
 use crate::state::register::{Change, register_id};
 use crate::state::repair::queue::Urgency;
-use crate::state::{Event, JobEntry, Pin};
+use crate::state::{Event, JobEntry, Pin, State};
 use crate::tasks::jobs::fence::fence_idle_jobs;
 use crate::tasks::jobs::loadable::read_manifest;
 use crate::tasks::jobs::records::confirm_last_writes;
@@ -58,6 +58,10 @@ const PASS_EVERY_WHILE_UNSAFE: Duration = Duration::from_secs(1);
 const PAUSE_BEFORE_PASS: Duration = Duration::from_millis(700);
 /// So do hosts that leave or arrive, but their copies cannot wait. One that arrives may be the first in a second rack.
 const PAUSE_BEFORE_URGENT_PASS: Duration = Duration::from_millis(100);
+/// In a large pool some host is always coming or going, so the repairer rests after a pass for about three times what that costs.
+const REST_PER_HOST: Duration = Duration::from_micros(400);
+const REST_PER_COPY: Duration = Duration::from_micros(15);
+const REST_MAX: Duration = Duration::from_secs(3);
 const OLD_REVISIONS_AWAITED_FOR: Duration = Duration::from_secs(2);
 /// After this long without a step a job's records are read from the disks, so old jobs cost no memory.
 const RECORDS_CACHED_FOR: Duration = Duration::from_secs(3600);
@@ -103,6 +107,14 @@ fn queue_repairs<'a>(
     term.copier.replace(repairs, inventory);
 }
 
+fn rest(state: &State) -> Duration {
+    let (hosts, copies) =
+        (state.hosts.len() as u32, state.hosts.values().map(|host| host.file_count).sum::<u64>());
+    // A small pool seldom changes, so however many files it has, it need not rest for long.
+    let for_copies = REST_PER_COPY.mul_f64(copies as f64).min(2 * REST_PER_HOST * hosts);
+    REST_MAX.min(REST_PER_HOST * hosts + for_copies)
+}
+
 pub(crate) struct Repairer {
     term: Arc<Term>,
     /// The manifests that the last pass read. They never change.
@@ -139,6 +151,7 @@ impl Repairer {
         loop {
             let (mut changes, before) = (term.changes(), sessions());
             let pause = if self.pass().await? { PASS_EVERY } else { PASS_EVERY_WHILE_UNSAFE };
+            let rests_until = Instant::now() + rest(&term.state());
             let is_due = async {
                 let _ = timeout(pause, term.repair.notified()).await;
                 sleep(PAUSE_BEFORE_PASS - PAUSE_BEFORE_URGENT_PASS).await;
@@ -150,7 +163,7 @@ impl Repairer {
                 () = term.copier.has_finished.notified() => {}
                 () = is_due => {}
             }
-            sleep(PAUSE_BEFORE_URGENT_PASS).await;
+            sleep(PAUSE_BEFORE_URGENT_PASS.max(rests_until - Instant::now())).await;
         }
     }
 

@@ -1,9 +1,11 @@
 //! Runs one round of probes.
 //!
-//! Invariant: a dead link is reported only if both of its ends kept their sessions throughout. A host that crashed or
-//! froze meanwhile says nothing about the network.
+//! Invariants:
+//! - A dead link is reported only if both of its ends kept their sessions throughout. A host that crashed or
+//!   froze meanwhile says nothing about the network.
+//! - A round grows no faster than its hosts. A large one probes a sample, which finds any host or rack that many cannot reach. A
+//!   single dead link that it misses ends a generation, whose hosts then name it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -13,6 +15,11 @@ use trimtab_protocol::probe;
 use crate::state::health::links::cover::DeadLinks;
 use crate::state::health::links::round::{ProbeRound, Probed};
 use crate::tasks::term::Term;
+
+/// A round makes so many probes for each of its hosts at most.
+const PROBES_PER_HOST: usize = 1024;
+/// So many of the other hosts at most are asked to probe the subjects, since the leader has to call each.
+const OTHERS_ASKED_MAX: usize = 128;
 
 /// How long a probe may take, in heartbeat timeouts, which operators raise on crowded machines.
 #[derive(Clone, Copy, PartialEq)]
@@ -38,26 +45,63 @@ impl ProbeRound {
         round
     }
 
-    /// Probes every pair from both ends. A host that does not answer the leader counts as reaching nobody.
+    /// Probes the pairs from both ends. A host that does not answer the leader counts as reaching nobody.
     pub(super) async fn run(&self, term: &Term, timeout: Timeout) -> DeadLinks {
         let limit = self.heartbeat_timeout.mul_f64(if timeout == Timeout::Short { 0.75 } else { 2.5 });
-        let everyone: Arc<[Arc<str>]> = self.hosts.iter().map(|host| host.address.clone()).collect();
-        let subjects: Arc<[Arc<str>]> = everyone[..self.subject_count].into();
-        let answers = join_all(self.hosts.iter().enumerate().map(async |(index, host)| {
-            let peers = if self.is_subject(index) { &everyone } else { &subjects };
-            let ask =
-                probe::unreachable_from(&term.config.endpoint, &host.address, peers.clone(), index, limit);
-            let answer = host.gone.run_until_cancelled(ask).await.flatten();
-            answer.unwrap_or_else(|| (0..peers.len()).collect())
+        let answers = join_all(pairs(self.subject_count, self.hosts.len()).map(async |(index, peers)| {
+            let (host, addresses) =
+                (&self.hosts[index], peers.iter().map(|&peer| self.hosts[peer].address.clone()));
+            let ask = probe::unreachable_from(
+                &term.config.endpoint,
+                &host.address,
+                addresses.collect(),
+                index,
+                limit,
+            );
+            match host.gone.run_until_cancelled(ask).await.flatten() {
+                Some(places) => {
+                    (index, places.into_iter().filter_map(|place| peers.get(place).copied()).collect())
+                }
+                None => (index, peers),
+            }
         }))
         .await;
 
         let stayed: Vec<bool> = self.hosts.iter().map(|host| !host.gone.is_cancelled()).collect();
         let mut dead = DeadLinks::default();
-        for (host, unreachable) in answers.into_iter().enumerate().filter(|(host, _)| stayed[*host]) {
+        for (host, unreachable) in answers.into_iter().filter(|(host, _)| stayed[*host]) {
             let peers = unreachable.into_iter().filter(|&peer| stayed.get(peer) == Some(&true));
             dead.extend(peers.map(|peer| (host, peer)));
         }
         dead
+    }
+}
+
+/// Each host that is asked, with those that it is to probe.
+fn pairs(subjects: usize, hosts: usize) -> impl Iterator<Item = (usize, Vec<usize>)> {
+    // At most `count` evenly spaced numbers below `end`.
+    let sample = |end: usize, count: usize, first: usize| {
+        let count = count.min(end);
+        (0..count).map(move |place| if count == end { place } else { (first + place * end / count) % end })
+    };
+    let of_subjects = (0..subjects)
+        .map(move |host| (host, sample(hosts, PROBES_PER_HOST * hosts / subjects, host + 1).collect()));
+    let others = sample(hosts - subjects, OTHERS_ASKED_MAX, 0);
+    of_subjects.chain(others.map(move |other| (subjects + other, (0..subjects).collect())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_round_is_a_sample_in_which_every_host_is_probed_alike() {
+        let mut times_probed = vec![0; 4000];
+        pairs(4000, 4000).flat_map(|(_, peers)| peers).for_each(|peer| times_probed[peer] += 1);
+        assert_eq!(times_probed, [PROBES_PER_HOST; 4000]);
+
+        let joining = Vec::from_iter(pairs(1, 4000));
+        assert_eq!((joining.len(), joining[0].1.len()), (1 + OTHERS_ASKED_MAX, 4000));
+        assert_eq!(Vec::from_iter(pairs(1, 3)), [(0, vec![0, 1, 2]), (1, vec![0]), (2, vec![0])]);
     }
 }
