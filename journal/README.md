@@ -131,6 +131,8 @@ when the code moves on, so their figures belong to the commits that they name, a
 | [scheduling](scheduling.md) | Preempt freely, but never twice in a hurry. |
 | [a-new-leader](a-new-leader.md) | One record hands all grants and each user's recent use to the next leader. |
 | [adopting-generations](adopting-generations.md) | A new leader lets running generations go on, and learns which hosts were set aside. |
+| [four-thousand-hosts](four-thousand-hosts.md) | What grew with the square of the hosts on the leader, and what replaced it. |
+| [rolling-upgrades](rolling-upgrades.md) | A design for upgrading across a change of protocol. It is not built. |
 | [users-budgets](users-budgets.md) | Each costly request has a thread of its own, and each user a few turns. |
 | [exports-and-lost-data](exports-and-lost-data.md) | Downloads are limited for each user, and lost data is named. **Partly gone:** `init.job`. |
 | [job-logs-and-trackers](job-logs-and-trackers.md) | A job's log is one bounded record in the metadata store. |

@@ -151,11 +151,14 @@ fn a_stable_host_with_a_notice_leaves_no_file_on_spot_hosts_alone() {
         assert!(cluster.order(Order::Pause, 5000));
         cluster.wait(60_000);
         let of_spot_hosts = Vec::from_iter((3..6).flat_map(|host| shards(cluster, host)));
+        let leaver = (0..3).find(|&host| shards(cluster, host).contains(&of_spot_hosts[0])).unwrap();
         let are_safe = |it: &Scripted<'_>| {
-            of_spot_hosts.iter().all(|shard| (0..2).any(|host| shards(it, host).contains(shard)))
+            of_spot_hosts
+                .iter()
+                .all(|shard| (0..3).any(|host| host != leaver && shards(it, host).contains(shard)))
         };
-        assert!(!are_safe(cluster) && cluster.give_notice(2, NOTICE_MS));
-        cluster.poll_until("it exits", 1, |it| it.has_exited(2));
+        assert!(!are_safe(cluster) && cluster.give_notice(leaver, NOTICE_MS));
+        cluster.poll_until("it exits", 1, |it| it.has_exited(leaver));
         assert!(are_safe(cluster));
     });
 }

@@ -316,7 +316,7 @@ async fn follow_orders(
             biased;
             order = orders.next() => match order {
                 None => return false,
-                Some(Err((id, fault))) => drop(reports.send((id, Report::Failed(fault))).await),
+                Some(Err(failure)) => drop(reports.send(failure).await),
                 Some(Ok(Order::Leave)) => return true,
                 Some(Ok(Order::CallStandbys)) => _ = roll_call.send_replace(Instant::now() + CALL_STANDBYS_FOR),
                 Some(Ok(Order::Adopt(id, saved_step))) => {

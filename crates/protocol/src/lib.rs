@@ -14,8 +14,8 @@ pub mod probe;
 mod python;
 pub mod recompute;
 pub mod replay;
-mod successor;
 pub mod roster;
+mod successor;
 pub mod vitals;
 
 pub use messages::*;

@@ -20,7 +20,7 @@ use trimtab_checkpoint::files::Peer;
 use trimtab_job::placement::Placement;
 use trimtab_net::{Connection, Endpoint, Purpose, Receiver};
 
-use crate::{Fault, GenerationId, MESSAGE_BYTES_MAX, Order};
+use crate::{Fault, GenerationId, MESSAGE_BYTES_MAX, Order, Report};
 
 /// So many ranks get the roster from the leader, and so many more from each rank.
 const FAN_OUT: usize = 32;
@@ -29,8 +29,8 @@ const ROSTERS_KEPT: usize = 2;
 
 type Roster = (Arc<[Peer]>, Arc<Placement>);
 
-/// An order, or why it cannot be obeyed.
-pub type Completed = Result<Order, (GenerationId, Fault)>;
+/// An order, or the report that it cannot be obeyed.
+pub type Completed = Result<Order, (GenerationId, Report)>;
 
 /// An order as it travels.
 #[derive(Serialize, Deserialize)]
@@ -59,6 +59,13 @@ impl Order {
                 rank: assignment.rank,
                 members: &mut assignment.members,
                 placement: &mut assignment.placement,
+            }),
+            Self::Prepare(preparation) => preparation.role.as_mut().map(|role| Seat {
+                generation: &preparation.predecessor,
+                mesh_id: role.mesh_id,
+                rank: role.rank,
+                members: &mut role.members,
+                placement: &mut role.placement,
             }),
             _ => None,
         }
@@ -123,6 +130,7 @@ impl Rosters {
     }
 
     async fn complete(self, ToHost { mut order, sources }: ToHost) -> Completed {
+        let is_start = matches!(order, Order::Start(_));
         let Some(Seat { generation, mesh_id, members, placement, .. }) = order.seat() else {
             return Ok(order);
         };
@@ -131,7 +139,13 @@ impl Rosters {
             return Ok(order);
         }
         if let Some(parent) = sources.first() {
-            let cut = || (generation.clone(), Fault::Cut(parent.id.clone()));
+            let fault = Fault::Cut(parent.id.clone());
+            let cut = || {
+                (
+                    generation.clone(),
+                    if is_start { Report::Failed(fault) } else { Report::Ready(mesh_id, Err(fault)) },
+                )
+            };
             (*members, *placement) = self.fetch(mesh_id, &sources).await.ok_or_else(cut)?;
         }
         self.known.send_modify(|known| {

@@ -1,6 +1,7 @@
 //! A stand-in for a host. All that passes between it and the leader is real, and goes over TCP.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -104,7 +105,12 @@ async fn follow(
         let (mut work, mut orders) = (JoinSet::new(), Orders::new(receiver, rosters.clone()));
         loop {
             match orders.next().await.ok_or("the leader has hung up")? {
-                Err((id, fault)) => outbox.send(FromHost::Report(id, Report::Failed(fault)))?,
+                Err((id, failure)) => outbox.send(FromHost::Report(id, failure))?,
+                Ok(Order::Prepare(it)) => {
+                    outbox.send(FromHost::Report(it.predecessor, Report::Ready(it.mesh_id, Ok(()))))?
+                }
+                Ok(Order::EndAfterStep(id)) => crowd.ending_generation.store(id.number, Relaxed),
+                Ok(Order::Abandon(_)) => crowd.ending_generation.store(0, Relaxed),
                 Ok(Order::Start(assignment)) => {
                     work = JoinSet::new();
                     work.spawn(send_vitals(&assignment, outbox.clone()));

@@ -48,6 +48,8 @@ struct Crowd {
     copysets: Mutex<BTreeMap<HostId, Vec<Peer>>>,
     saved_step: watch::Sender<u64>,
     generation: AtomicU64,
+    /// The one that has been told to hand over.
+    ending_generation: AtomicU64,
     /// The hosts that have lost their leader.
     dropped: AtomicU64,
 }
@@ -122,7 +124,7 @@ async fn measure([hosts, stable, notice, step, seconds, every]: [u64; 6]) -> Out
         .spawn()?;
     let (secret, mut input) = (Secret::generate(), leader.stdin.take().ok_or("no input")?);
     writeln!(input, "{}", secret.expose())?;
-    let (disks, copysets, saved_step, generation, dropped) = Default::default();
+    let (disks, copysets, saved_step, generation, ending_generation, dropped) = Default::default();
     let crowd = Arc::new(Crowd {
         leader: BufReader::new(leader.stdout.take().ok_or("no output")?)
             .lines()
@@ -135,6 +137,7 @@ async fn measure([hosts, stable, notice, step, seconds, every]: [u64; 6]) -> Out
         copysets,
         saved_step,
         generation,
+        ending_generation,
         dropped,
     });
     let mut notices = VecDeque::new();

@@ -39,6 +39,10 @@ pub async fn take_part(
     };
     for step in assignment.saved_step + 1.. {
         sleep(crowd.step_time).await;
+        let is_last = crowd.ending_generation.load(Relaxed) == id.number;
+        if is_last {
+            let _ = outbox.send(FromHost::Report(id.clone(), Report::LastStep(step)));
+        }
         let (mut by_owner, mut hashes, mut shards) = (BTreeMap::<u32, Vec<_>>::new(), Vec::new(), Vec::new());
         for (index, &owner) in (0..).zip(&placement.owners) {
             let content = Bytes::from(format!("{step} {index}"));
@@ -62,6 +66,9 @@ pub async fn take_part(
             Report::Prepared { manifest: entry.manifest.id().clone(), records_json: entry.records_json };
         let _ = outbox.send(FromHost::Report(id.clone(), prepared));
         let _ = crowd.saved_step.subscribe().wait_for(|saved| *saved >= step).await;
+        if is_last {
+            return;
+        }
     }
 }
 
