@@ -5,6 +5,9 @@ its goodput, although no host had failed. The leader does nothing in a step but 
 
 **The rule** is in [the architecture](../docs/architecture.md#a-new-leader).
 
+**The result.** With `leader:3` on four hosts and steps of 5.5 s, three seeds kept 90%, 92% and 103% of a clean run's goodput, with its digests. All stayed in their first generation through four
+kills. The runs were only twelve steps long and shared a machine, so the figures are noisy. The earlier program kept 67% with the first seed.
+
 ## Who describes the generation
 
 Only the last was built.

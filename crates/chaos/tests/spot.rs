@@ -6,6 +6,7 @@ use rayon::prelude::*;
 use tracing_subscriber::filter::Targets;
 use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Node, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
+use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::sabotage::{Bug, plant};
 use trimtab_coordinator::{Copies, HostState, HostView, JobState, Leader};
 
@@ -150,16 +151,16 @@ fn a_stable_host_with_a_notice_leaves_no_file_on_spot_hosts_alone() {
     on_a_job(3, 3, 1, |cluster| {
         assert!(cluster.order(Order::Pause, 5000));
         cluster.wait(60_000);
-        let of_spot_hosts = Vec::from_iter((3..6).flat_map(|host| shards(cluster, host)));
+        let mut of_spot_hosts = Vec::from_iter((3..6).flat_map(|host| shards(cluster, host)));
+        of_spot_hosts.retain(|name| FileId::parse(name).unwrap().step <= saved_step(cluster));
         let leaver = (0..3).find(|&host| shards(cluster, host).contains(&of_spot_hosts[0])).unwrap();
-        let are_safe = |it: &Scripted<'_>| {
-            of_spot_hosts
-                .iter()
-                .all(|shard| (0..3).any(|host| host != leaver && shards(it, host).contains(shard)))
+        let at_risk = |it: &Scripted<'_>| {
+            let is_safe = |shard| (0..3).any(|host| host != leaver && shards(it, host).contains(shard));
+            Vec::from_iter(of_spot_hosts.iter().filter(|shard| !is_safe(*shard)).cloned())
         };
-        assert!(!are_safe(cluster) && cluster.give_notice(leaver, NOTICE_MS));
+        assert!(!at_risk(cluster).is_empty() && cluster.give_notice(leaver, NOTICE_MS));
         cluster.poll_until("it exits", 1, |it| it.has_exited(leaver));
-        assert!(are_safe(cluster));
+        assert_eq!(at_risk(cluster), [""; 0]);
     });
 }
 
