@@ -90,7 +90,7 @@ fn on_any_number_of_hosts_no_group_is_overloaded_and_each_holds_every_expert_eve
         (0..9).for_each(|_| {
             speeds.observe(&Vec::from_iter((0..hosts).map(|rank| 50 + rank as i64 / 8 % 5 * 25)), 0.5)
         });
-        let schedule = Schedule::new(&layout, LoadModel::of(&job.spec), groups, &speeds, 1);
+        let schedule = Schedule::new(&layout, |_| LoadModel::of(&job.spec), groups, &speeds, 1);
         for (group, ranks) in groups.iter().enumerate() {
             let load = (schedule.microbatches_of[group].len() * hosts) as f64
                 / (ranks.len() * layout.microbatches) as f64;
@@ -110,8 +110,13 @@ fn over_a_hundred_steps_no_group_gets_earlier_microbatches_than_the_rest() {
     for groups in [vec![vec![0], vec![1, 2]], vec![vec![0], vec![1], vec![2, 3]]] {
         let (hosts, mut kept) = (groups.concat().len(), vec![0.0; groups.len()]);
         for step in 1..=100 {
-            let schedule =
-                Schedule::new(&layout, LoadModel::of(&spec), &groups, &Speeds::new(&vec![1; hosts]), step);
+            let schedule = Schedule::new(
+                &layout,
+                |_| LoadModel::of(&spec),
+                &groups,
+                &Speeds::new(&vec![1; hosts]),
+                step,
+            );
             schedule.group_of[..layout.microbatches / 2].iter().for_each(|&group| kept[group] += 1.0);
         }
         let mean = kept.iter().sum::<f64>() / hosts as f64;
@@ -133,7 +138,7 @@ fn a_job_without_steering_is_level_in_each_step_that_keeps_half() {
         for (hosts, step) in sizes.flat_map(|hosts| (1..20).map(move |step| (hosts, step))) {
             let groups = Parallelism::choose(&job, &HostShape::uniform(hosts, 1, 1)).groups;
             let speeds = Speeds::new(&vec![1; hosts]);
-            let schedule = Schedule::new(&layout, LoadModel::of(&job.spec), &groups, &speeds, step);
+            let schedule = Schedule::new(&layout, |_| LoadModel::of(&job.spec), &groups, &speeds, step);
             for kept in layout.microbatches.div_ceil(2)..=layout.microbatches {
                 for (ranks, microbatches) in groups.iter().zip(&schedule.microbatches_of) {
                     let mine = microbatches.iter().filter(|&&microbatch| microbatch < kept).count();

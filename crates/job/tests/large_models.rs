@@ -73,7 +73,11 @@ fn no_pipeline_breaks_the_load_promise() {
         let job = job(ERNIE_21B, 16, &[&["model.layers=4"], asked].concat());
         let placement = Placement::fresh(&job, machines(16));
         let holders = Holders::new(&placement, &Chunks::of(&job), &Speeds::of_placement(&placement));
-        assert!(holders.busiest_load() <= 1.25, "{:?}", placement.parallelism);
+        assert!(
+            (0..placement.parallelism.groups.len()).all(|group| holders.busiest_load(group) <= 1.25),
+            "{:?}",
+            placement.parallelism
+        );
     }
     let deep = job(ERNIE_21B, 64, &["parallelism.pipeline_stages=16"]);
     assert_eq!(Parallelism::choose(&deep, &machines(64)).pipeline_stages, 16);

@@ -25,7 +25,7 @@ fn busiest(job: &Job, hosts: usize) -> f64 {
         |expert: usize| if spec.balance.steers_unhindered() { 1.0 } else { 1.0 / (expert + top_k) as f64 };
     let all: f64 = (0..experts).map(popularity).sum();
     for step in 1..=100 {
-        let schedule = Schedule::new(&layout, LoadModel::of(spec), groups, &speeds, step);
+        let schedule = Schedule::new(&layout, |_| LoadModel::of(spec), groups, &speeds, step);
         let room = capacity(spec.balance.capacity_factor, layout.tokens() as u64, top_k, experts);
         let mut room_e = vec![room; experts];
         for (microbatch, &group) in schedule.group_of.iter().enumerate() {
@@ -119,4 +119,32 @@ fn random_jobs() {
 fn a_new_job_may_not_insist_on_more_hosts_than_it_has_expert_chunks() {
     let refusal = job("tokens_per_step=32 model.experts=4 model.top_k=1 min_hosts=9").spec.check_cost();
     assert!(refusal.unwrap_err().to_string().contains("among 8 hosts at most"));
+}
+
+/// With so few experts, a cut that follows the speeds can move a third of a host's load.
+#[test]
+fn pipelines_on_unequal_hosts_are_level() {
+    let job = job("tokens_per_step=12288 model.layers=4 model.experts=6 parallelism.microbatch_tokens=512 \
+         parallelism.partition_tokens=1024 parallelism.expert_parallel_size=2 parallelism.pipeline_stages=3 \
+         model.hidden=64 model.expert_width=512");
+    let (layout, mut with_pipelines) = (job.batch_layout(), 0);
+    for seed in 0..100 {
+        let mut hosts = HostShape::uniform(6 + seed as usize % 5, 1, 1);
+        (0..)
+            .zip(&mut hosts)
+            .for_each(|(rank, it)| it.threads += (Random::new(seed, "threads").bits(rank) % 3) as u32);
+        let placement = Placement::fresh(&job, hosts);
+        let (plan, speeds) = (&placement.parallelism, Speeds::of_placement(&placement));
+        let holders = Holders::new(&placement, &Chunks::of(&job), &speeds);
+        let load =
+            |group| LoadModel::of(&job.spec).in_pipelines(plan.pipeline_stages, holders.busiest_load(group));
+        let schedule = Schedule::new(&layout, load, &plan.groups, &speeds, 1);
+        for (group, ranks) in plan.groups.iter().enumerate() {
+            let share = (schedule.microbatches_of[group].len() * placement.hosts.len()) as f64
+                / (ranks.len() * layout.microbatches) as f64;
+            assert!(share * holders.busiest_load(group) <= 1.251, "seed {seed}: {plan:?}");
+        }
+        with_pipelines += usize::from(plan.pipeline_stages > 1);
+    }
+    assert!(with_pipelines >= 20, "{with_pipelines}");
 }

@@ -47,8 +47,10 @@ impl Trainer {
         let sampler = || training.map(|_| Sampler::new(&context.checks, one_in, peers.pass()));
         let sampling = |_| Sampling::new(sampler(), context.checks.tamper, context.rank);
         let (samplings, samples) = context.holders.spans.iter().map(sampling).unzip();
-        let load = LoadModel::of(&context.job.spec)
-            .in_pipelines(parallelism.pipeline_stages, context.holders.busiest_load());
+        let load = |group| {
+            LoadModel::of(&context.job.spec)
+                .in_pipelines(parallelism.pipeline_stages, context.holders.busiest_load(group))
+        };
         let schedule = match carried.done.microbatches.is_empty() {
             true => Schedule::new(&layout, load, &parallelism.groups, &self.speeds, step),
             false => Schedule::of_rest(&layout, load, &parallelism.groups, &self.speeds, &carried.done),

@@ -136,7 +136,7 @@ impl<'a> CostModel<'a> {
             |ranks: &[u32]| ranks.iter().map(|rank| host(rank).threads.max(1) as usize).sum::<usize>();
         let sizes = Vec::from_iter(groups.iter().map(Vec::len));
         let speeds = Vec::from_iter(groups.iter().map(|ranks| threads(ranks) as f64));
-        let counts = microbatch_counts(layout, LoadModel::of(&job.spec), &sizes, &speeds);
+        let counts = microbatch_counts(layout, |_| LoadModel::of(&job.spec), &sizes, &speeds);
         let kind = |(ranks, microbatches): (&Vec<u32>, usize)| GroupKind {
             spans_machines: ranks.iter().any(|rank| host(rank).machine != host(&ranks[0]).machine),
             threads: threads(ranks),
@@ -191,11 +191,17 @@ impl<'a> CostModel<'a> {
         });
         let loaded = kinds().map(|(kind, shape)| (shape, kind.microbatches));
         let Evenness { breaks_promise, overload } = Evenness::of(job, self.hosts.len(), groups, loaded);
+        // Any group must then be able to take an even share of the microbatches, rounded up.
+        let even_share = |size: usize| (layout.microbatches * size) as f64 / self.hosts.len() as f64;
+        let room = super::candidates::PLANNED_LOAD_MAX
+            / shapes.keys().map(|&size| even_share(size).ceil() / even_share(size)).fold(1.0, f64::max);
+        let stage_load_max = if shapes.values().all(|shape| shape.stage_load <= room) { room } else { 1.0 };
         let (groups, work) = (grouping.groups.clone(), work(memory));
         Candidate {
             parallelism: Parallelism {
                 groups,
                 pipeline_stages,
+                stage_load_max,
                 memory,
                 memory_bytes,
                 token_bytes,

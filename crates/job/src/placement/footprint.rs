@@ -118,7 +118,7 @@ fn equal_groups(job: &Job, hosts: usize, groups: usize) -> BTreeSet<(usize, usiz
     }
     let sizes = Vec::from_iter((0..groups).map(|it| (it + 1) * hosts / groups - it * hosts / groups));
     let speeds = Vec::from_iter(sizes.iter().map(|&size| size as f64));
-    let counts = microbatch_counts(&layout, LoadModel::of(&job.spec), &sizes, &speeds);
+    let counts = microbatch_counts(&layout, |_| LoadModel::of(&job.spec), &sizes, &speeds);
     sizes.into_iter().zip(counts).collect()
 }
 

@@ -63,8 +63,12 @@ impl Holders {
         let owners = &placement.owners[..model.moe_layers() * model.experts];
         let owners: Vec<Coordinates> = owners.iter().map(|&owner| coordinates[owner as usize]).collect();
         let of_group = |(group, ranks): (usize, &Vec<u32>)| {
-            let pipeline =
-                Pipeline::new(model, &speeds.of_each(ranks), placement.parallelism.pipeline_stages);
+            let pipeline = Pipeline::within(
+                model,
+                &speeds.of_each(ranks),
+                placement.parallelism.pipeline_stages,
+                placement.parallelism.stage_load_max,
+            );
             let layers = owners.chunks(model.experts).enumerate();
             let ep_ranks =
                 layers.flat_map(|(layer, owners)| spread(owners, group, &pipeline, layer)).collect();
@@ -83,7 +87,8 @@ impl Holders {
             let time = |pipeline: &Pipeline| {
                 pipeline.work(model).iter().zip(&speeds).map(|(work, speed)| work / speed).fold(0.0, f64::max)
             };
-            time(&Pipeline::new(model, &speeds, stages)) < (1.0 - RECUT_GAIN_MIN) * time(&group.pipeline)
+            time(&Pipeline::within(model, &speeds, stages, placement.parallelism.stage_load_max))
+                < (1.0 - RECUT_GAIN_MIN) * time(&group.pipeline)
         };
         stages > 1 && self.groups.iter().any(would_gain)
     }
@@ -137,9 +142,9 @@ impl Holders {
         self.spans.partition_point(|span| span.layers.end <= layer)
     }
 
-    /// The greatest [`Pipeline::busiest_load`] of any group.
-    pub fn busiest_load(&self) -> f64 {
-        self.groups.iter().map(|group| group.pipeline.busiest_load()).fold(1.0, f64::max)
+    /// The [`Pipeline::busiest_load`] of a group.
+    pub fn busiest_load(&self, group: usize) -> f64 {
+        self.groups[group].pipeline.busiest_load()
     }
 
     /// Each host's share of a layer's expert work, by `ep_rank` and in any unit. None is 0.

@@ -68,6 +68,8 @@ pub struct Parallelism {
     pub groups: Vec<Vec<u32>>,
     /// Into how many stages each group is cut, if it has so many hosts.
     pub pipeline_stages: usize,
+    /// The greatest [`Pipeline::busiest_load`] that the load promise leaves to cuts which follow the hosts' speeds.
+    pub stage_load_max: f64,
     /// How a host trades memory for speed.
     pub memory: MemoryPlan,
     /// The estimated peak memory of the fullest host.

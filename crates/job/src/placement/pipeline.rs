@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use trimtab_model::ModelDescription;
 
-use super::schedule::LOAD_MAX;
+use super::candidates::PLANNED_LOAD_MAX;
 use super::stragglers::LIMITED_TOKEN_SHARE;
 
 /// A cut moves to the end of a layer if that changes no interval by more than this part. A sliver of a layer would cost
@@ -49,7 +49,7 @@ impl Pipeline {
         // A host whose interval is all of the layer that is richest in experts has the greatest load for its length.
         let richest = costs.iter().map(|[dense, experts]| experts / (dense + experts)).fold(0.0, f64::max);
         let load = richest * length / costs.iter().map(|[_, experts]| experts).sum::<f64>();
-        let shares = limited_shares(speeds, (LOAD_MAX / load).clamp(1.0, LIMITED_TOKEN_SHARE));
+        let shares = limited_shares(speeds, (PLANNED_LOAD_MAX / load).clamp(1.0, LIMITED_TOKEN_SHARE));
         let lengths = (0..stages).map(|it| shares[positions(it)].iter().sum::<f64>() * length / hosts as f64);
         let cuts = without_slivers(&running_sums(lengths), &ends);
 
@@ -60,6 +60,21 @@ impl Pipeline {
             share_layer(overlapping.map(reach), costs[layer], model.experts)
         };
         Self { parts: (0..costs.len()).map(of_layer).collect() }
+    }
+
+    /// Follows `speeds` as far as its [`Self::busiest_load`] stays within `load_max`, or within that of even cuts.
+    pub fn within(model: &ModelDescription, speeds: &[f64], stages: usize, load_max: f64) -> Self {
+        let following = |part: f64| {
+            let mean = speeds.iter().sum::<f64>() / speeds.len() as f64;
+            Self::new(
+                model,
+                &Vec::from_iter(speeds.iter().map(|speed| 1.0 + part * (speed / mean - 1.0))),
+                stages,
+            )
+        };
+        let even = following(0.0);
+        let load_max = load_max.max(even.busiest_load());
+        [1.0, 0.5, 0.25].into_iter().map(following).find(|it| it.busiest_load() <= load_max).unwrap_or(even)
     }
 
     /// In the order of their positions.

@@ -53,10 +53,10 @@ pub struct TokenHolders {
 }
 
 impl Schedule {
-    /// Shares out the batch of `step` by the hosts' speeds.
+    /// Shares out the batch of `step` by the hosts' speeds. `load` is by group.
     pub fn new(
         layout: &BatchLayout,
-        load: LoadModel,
+        load: impl Fn(usize) -> LoadModel,
         groups: &[Vec<u32>],
         speeds: &Speeds,
         step: u64,
@@ -70,7 +70,7 @@ impl Schedule {
     /// Shares out what is not `done`, by the hosts' speeds and as far as the load promise allows.
     pub fn of_rest(
         layout: &BatchLayout,
-        load: LoadModel,
+        load: impl Fn(usize) -> LoadModel,
         groups: &[Vec<u32>],
         speeds: &Speeds,
         done: &Done,
@@ -158,7 +158,7 @@ impl TokenHolders {
 /// How many microbatches each group takes, so that the last finishes as early as the load promise allows.
 pub(super) fn microbatch_counts(
     layout: &BatchLayout,
-    model: LoadModel,
+    model: impl Fn(usize) -> LoadModel,
     sizes: &[usize],
     speeds: &[f64],
 ) -> Vec<usize> {
@@ -169,15 +169,16 @@ pub(super) fn microbatch_counts(
 }
 
 /// The most microbatches that the load promise allows each group.
-fn count_limits(layout: &BatchLayout, model: LoadModel, sizes: &[usize]) -> Vec<usize> {
+fn count_limits(layout: &BatchLayout, model: impl Fn(usize) -> LoadModel, sizes: &[usize]) -> Vec<usize> {
     let hosts = sizes.iter().sum();
-    let loads: Vec<f64> = sizes.iter().map(|&size| model.per_microbatch(layout, size, hosts)).collect();
+    let loads: Vec<f64> =
+        (0..sizes.len()).map(|group| model(group).per_microbatch(layout, sizes[group], hosts)).collect();
     // If the promise cannot be kept, the limit is the least load at which all microbatches find a group.
     let mut by_load = Dealer::new(&Vec::from_iter(loads.iter().map(|load| 1.0 / load)));
     let mut limits = vec![0; sizes.len()];
     (0..layout.microbatches).for_each(|_| limits[by_load.deal(|_, _| true)] += 1);
-    for (limit, load) in limits.iter_mut().zip(loads) {
-        *limit = usize::max(*limit, model.count_within(LOAD_MAX / load));
+    for (group, (limit, load)) in limits.iter_mut().zip(loads).enumerate() {
+        *limit = usize::max(*limit, model(group).count_within(LOAD_MAX / load));
     }
     limits
 }

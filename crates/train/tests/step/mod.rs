@@ -121,7 +121,8 @@ impl Fixture {
         let mut placement = Placement::fresh(&self.planned, hosts);
         // The planner would give most of these tiny models fewer stages, to keep their hosts level.
         if let Some(stages) = self.job.spec.parallelism.pipeline_stages {
-            placement.parallelism.pipeline_stages = stages;
+            (placement.parallelism.pipeline_stages, placement.parallelism.stage_load_max) =
+                (stages, f64::INFINITY);
         }
         let placement = Arc::new(placement);
         let start = |communicator| {
