@@ -1,0 +1,53 @@
+# A lost host costs one group's part of a step
+
+## The problem
+
+Any lost host discarded the step on all hosts. With a loss every three steps, a job kept about half of its goodput. With one every 0.75 steps it kept 13%,
+and a job whose steps outlast the gaps never saves. Yet the groups never exchange tokens, and their sums are integers, so the other groups' work is good.
+
+## The options
+
+| Option | What is lost | Why not |
+|---|---|---|
+| Views within a generation, and lots that owners hold aside until rank 0 counts them | The group's unfinished lot | It needs a second membership protocol. A lost owner takes all groups' delivered sums with it, so senders must keep them anyway, and its partner needs the total before any update. Rank 0 remains a single point. |
+| Stop everyone at once, and keep the finished microbatches | That, all microbatches in flight, and the time of the restart | ocean has all eight of its microbatches in flight at once, so nothing would be finished. Those in flight have also added to the sums already. |
+| Let the other groups run to their end, and only then share out the rest | The group's whole share, during which its replacement idles | With two to four groups that is 25 to 50% of a step. |
+| **Let them go on until the next generation is ready, and carry their sums into it** | The group's work so far, and forward passes that waited for it | It was built. |
+
+Only the last was built. The others were weighed on paper.
+
+It needs no new safety argument. The next generation is an ordinary one, with its own fence, its own owners and its own compare-and-swap, and it merely
+finds some of its microbatches computed. Any host may be lost, rank 0 too, any number of times in one step. Its groups need not be the old ones: a host gives its
+sums to whichever hosts of its new group hold those chunks.
+
+## What made it simple
+
+**A microbatch that waits for another group has added nothing.** All that crosses between groups within a pass is routing, and a microbatch is routed in
+every layer before it reaches the head. So a group can give such microbatches up and keep clean sums, without a second set of sums. There is a narrow race,
+in which one token holder has its last plan and another has not. The hosts' lists then disagree, and the lot is void.
+
+**Parts stay where they were computed.** Delivered to the owners, they would all be void after the next loss of any owner. Kept at their hosts, a loss voids only
+the lots that this host had a part in. The price is 1.2 to 2 bytes for each parameter that a host holds, from the end of a pass until its commit. Those are the same
+bytes that it sends, so they are packed once. Older parts may take a 32nd of its memory.
+
+**Keeping them until the commit covers the save too.** A host that dies with an update that is not yet durable forces the step to be taken again. That was
+going to need the partner to hold the total before any update. Now the other groups' lots of that step are simply still there.
+
+**The mesh still fails once and for good.** A member names a circle, whose links outlast a failure that began outside it. A mesh that tolerates the loss of any one
+peer would let intact groups go on routing for each other, but every wait between groups would then need its own way to learn that it is hopeless.
+
+## Guards
+
+- A lot names its step, its attempt, its capacity and the hash of the controllers. Each sum names the checksum of the working copy that it was computed with.
+- The token accounting is the same as ever, and covers the carried counts. It cannot see sums that are added twice or left out, so the simulator plants both,
+  and the digests catch them.
+- A lot is not used if any host has seen two results differ, if its host has never had a sample checked, or if the leader ended the generation for any cause
+  but who is there. Samples that cannot leave a group that is cut off go unchecked, which is why lots are off where every unit must be checked.
+- Carried work counts toward a host's load, so the rest goes first to the groups that have room under the 1.3x promise.
+
+## What is missing
+
+- A job with one group gains nothing, and with few groups and long steps a loss still costs much. Parts are plain bytes, so a lot could be closed several times
+  in a step and copied to another group. A host whose notice is shorter than the step could hand in its part in the same way.
+- While a step applies the capacity, every microbatch waits for all earlier ones, so only those that have been routed go on.
+- A pipeline drains before the next generation fills it again.
