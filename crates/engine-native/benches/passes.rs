@@ -1,6 +1,6 @@
 //! Nanoseconds a token in each call to the engine, on one core, with no routing decisions and no exchange.
 //!
-//! `cargo bench -p trimtab-engine-native -- [tide|tide-128|tide-1000|reef|large|vocab-150k] [bf16|f32|int8|int7] [logits] [sampled] [muon] [recompute]`.
+//! `cargo bench -p trimtab-engine-native -- [tide|tide-128|tide-1000|reef|large|vocab-150k] [bf16|f32|int8|int7] [logits] [sampled] [muon] [recompute] [unkept]`.
 //! `TRIMTAB_SIMD` picks the path. The calls come in the order of a real step and every expert has its own weights and
 //! sums, so the caches are as cold as they would be there, and a profile of this program has a real step's proportions.
 
@@ -63,7 +63,8 @@ fn main() {
         seed: 1,
     };
     let (engine, mut timer) = (NativeEngine::new(job), Timer::default());
-    let held = Held::load(&engine, &mut timer);
+    let held =
+        Held::load(&engine, if given("unkept") { Directions::Neither } else { Directions::Both }, &mut timer);
     timer.print(&format!("ONCE A STEP, spread over {STEP_TOKENS} tokens"), STEP_TOKENS);
     let options = |unit| PassOptions {
         unit,
@@ -119,7 +120,7 @@ struct Held {
 }
 
 impl Held {
-    fn load(engine: &dyn Engine, timer: &mut Timer) -> Self {
+    fn load(engine: &dyn Engine, kept: Directions, timer: &mut Timer) -> Self {
         let description = engine.description();
         let initial = |chunk| {
             let mut weights = vec![0.0; description.size_of(chunk).parameters];
@@ -137,9 +138,8 @@ impl Held {
         for (stage, Stage { chunks, .. }) in description.stages.iter().enumerate() {
             let values = (0..chunks.len()).flat_map(|index| initial(ChunkId::Dense { stage, index }));
             let parameters = &Parameters::exact(&Vec::from_iter(values));
-            held.stages.push(
-                timer.time("load_stage", || engine.load_stage(stage, parameters, Directions::Both).unwrap()),
-            );
+            held.stages
+                .push(timer.time("load_stage", || engine.load_stage(stage, parameters, kept).unwrap()));
             held.stage_sums.push(sums(chunks));
             timer.time("checksum", || held.stages[stage].checksum());
         }
