@@ -53,6 +53,7 @@ when the code moves on, so their figures belong to the commits that they name, a
 | [kernels](kernels.md) | The kernels are our own, tiled for small matrices. |
 | [integer-products](integer-products.md) | Products with weights take scaled 16-bit integers. |
 | [products-of-bytes](products-of-bytes.md) | Backward products can take rotated factors of 7 bits. |
+| [arranging-weights](arranging-weights.md) | The engine reads the working copies directly, so a replica can take six bytes a parameter. |
 | [forward-products-of-bytes](forward-products-of-bytes.md) | The layers' forward products keep 16 bits, and the head may take bytes. |
 | [native-engine-speed](native-engine-speed.md) | For large models, keep the innermost loop and change what surrounds it. |
 | [speed](speed.md) | Outside the kernels, time went to page faults and the page cache. |
