@@ -52,6 +52,15 @@ fn ernie_is_admitted_to_64_disks_of_24_gigabytes() {
     assert!(footprint(&job(ERNIE_21B, 64, &[]), 64).disk_bytes <= 24_000_000_000);
 }
 
+/// The pairs of a chain are slow, and a host of a wide stage has many peers.
+#[test]
+fn ernie_gets_a_few_wide_stages() {
+    for hosts in [64, 128] {
+        let plan = Parallelism::choose(&job(ERNIE_21B, hosts, &[]), &machines(hosts));
+        assert!(plan.pipeline_stages > 1 && plan.groups[0].len() >= 8 * plan.pipeline_stages, "{plan:?}");
+    }
+}
+
 #[test]
 fn whatever_is_admitted_has_a_plan_within_that_memory() {
     for (model, hosts) in

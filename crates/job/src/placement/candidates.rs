@@ -15,6 +15,8 @@ const CROWDED_LOAD_MAX: f64 = 1.1;
 /// A smaller model gets a pipeline only if it asks for one. A whole replica of it costs a host little.
 const PIPELINE_PARAMETERS_MIN: u64 = 1 << 26;
 
+const WIDE_STAGE_COUNTS: [usize; 2] = [4, 8];
+
 pub(super) fn groups_max(job: &Job, hosts: usize) -> usize {
     // Without spill, an expert has only one replica.
     let most = if job.spec.balance.spill { hosts.min(job.batch_layout().microbatches) } else { 1 };
@@ -48,7 +50,9 @@ pub(super) fn stage_counts(
         None if model.expert_parameters() < PIPELINE_PARAMETERS_MIN && is_small() => vec![1],
         // With fewer microbatches than it is deep, most of a pipeline would always be idle.
         None => {
-            ascending(halves(size).filter(|&stages| stages.min(model.stages.len()) <= microbatches.max(1)))
+            // After a loss, a few wide stages should stay nearly as wide as they were.
+            let counts = halves(size).chain(WIDE_STAGE_COUNTS.into_iter().filter(|&count| count < size));
+            ascending(counts.filter(|&stages| stages.min(model.stages.len()) <= microbatches.max(1)))
         }
     };
     // Only spill levels the hosts within a stage.
@@ -84,7 +88,14 @@ impl Evenness {
         for (shape, count) in loaded {
             let loads = loads.in_pipelines(shape.holdings.len(), shape.stage_load);
             let weight = if groups > 1 { loads.with_drops(count as f64 + extra) } else { count as f64 };
-            load = load.max(weight * loads.per_microbatch(&layout, shape.size, hosts));
+            let mut each = loads.per_microbatch(&layout, shape.size, hosts);
+            // Level experts do not leave one host a whole expert chunk above its share in every layer and microbatch.
+            if shape.is_pipeline() && job.spec.balance.steers_unhindered() {
+                let by_experts =
+                    shape.lasting_load * hosts as f64 / (shape.size * layout.microbatches) as f64;
+                each = each.min(by_experts);
+            }
+            load = load.max(weight * each);
             let share = (count * hosts) as f64 / (shape.size * layout.microbatches) as f64;
             mean_load = mean_load.max(share * shape.lasting_load);
         }

@@ -34,6 +34,8 @@ const TOKEN_S_PER_LAYER: f64 = 3e-6;
 const UPDATE_S_PER_PARAMETER: f64 = 20e-9;
 /// What recomputing activations adds to the dense work.
 const RECOMPUTE_COST: f64 = 1.3;
+/// What it adds that all threads work on one token chunk. It falls with the root of the chunks that they share.
+const SHARING_COST: f64 = 0.25;
 /// Arranging an expert for one use, and checking it afterwards.
 const ARRANGE_S_PER_PARAMETER: f64 = 1e-9;
 /// A lent expert's whole weights and its gradient, on the wire.
@@ -260,7 +262,9 @@ impl<'a> CostModel<'a> {
         // In each layer a token chunk has one host, and in the PyTorch engine one thread.
         let chunk_threads = if self.memory.shares_chunks() { threads / size } else { 1.0 };
         let takers = threads / chunk_threads / shape.depth();
-        let dense_cost = if plan.recompute { RECOMPUTE_COST } else { 1.0 };
+        let at_once = plan.chunks_at_once as f64;
+        let sharing_cost = if at_once < chunk_threads { SHARING_COST / at_once.sqrt() } else { 0.0 };
+        let dense_cost = (1.0 + sharing_cost) * if plan.recompute { RECOMPUTE_COST } else { 1.0 };
         let dense_macs = (chunks / takers).ceil() * takers * chunk_tokens * model.dense_macs_per_token as f64;
         let rows = chunks * chunk_tokens * (model.top_k * model.moe_layers()) as f64;
         let macs = dense_macs * dense_cost + rows * model.expert_macs_per_row as f64;
@@ -277,8 +281,9 @@ impl<'a> CostModel<'a> {
         let lone_chunks = (layout.chunks_in(0) as f64 / shape.layer_hosts).ceil();
         let dense_threads = (lone_chunks * chunk_threads).min(threads / size);
         let hand_off_bytes = shape.hand_offs * lone_chunks * chunk_tokens * self.hand_off_bytes_per_token();
-        let link_bytes = shape.lone_rows_sent * *row_bytes as f64 * slowdown(shape.layer_hosts - 1.0)
-            + hand_off_bytes * slowdown(lone_chunks.min(shape.layer_hosts));
+        // A lone microbatch adds up the times of all its pairs, so the slowest of a chain matters less.
+        let link_bytes = shape.lone_rows_sent * *row_bytes as f64 * slowdown(shape.layer_hosts - 1.0, false)
+            + hand_off_bytes * slowdown(lone_chunks.min(shape.layer_hosts), false);
         let passage = Passage {
             thread_flop: 2.0
                 * (shape.lone_macs[0] * dense_cost / dense_threads + shape.lone_macs[1] * size / threads),
@@ -313,10 +318,13 @@ impl<'a> CostModel<'a> {
     }
 
     fn tokens(&self, kind: GroupKind, shape: &GroupShape) -> Traffic {
-        let MemoryModel { model, layout, row_bytes, .. } = &self.memory;
+        let MemoryModel { job, model, layout, row_bytes, .. } = &self.memory;
         let token_bytes =
             shape.rows_sent * *row_bytes as f64 + shape.hand_offs * self.hand_off_bytes_per_token();
         let lent_bytes = shape.experts_lent * model.expert.parameters as f64 * LENT_BYTES_PER_PARAMETER;
+        // A sample of an expert's forward or backward pass takes its weights along to the host that checks it.
+        let samples = if kind.size > 1 { 2.0 / job.spec.checks.one_in as f64 } else { 0.0 };
+        let lent_bytes = lent_bytes + samples * (size_of::<i16>() as u64 * model.expert_parameters()) as f64;
         let microbatches = kind.microbatches as f64 / kind.size as f64;
         Traffic {
             bytes: microbatches

@@ -6,6 +6,10 @@ use super::{HostShape, StepWork};
 
 /// The slowest pair of machines, which an exchange waits for, gets only this part of a link.
 const PAIR_LINK_SHARE: f64 = 0.15;
+/// The same in a pipeline, where every microbatch passes the slowest of all its pairs.
+const CHAIN_LINK_SHARE: f64 = 0.07;
+/// What the hosts of the next layers add to a host's peers. A pipeline's pairs carry unequal parts, so it is fitted to a run.
+const NEIGHBOURS: f64 = 0.5;
 /// A rack's uplink carries this part of what its machines' links could.
 const RACK_UPLINK_SHARE: f64 = 0.25;
 /// The processor time that a machine's network stack takes, for each byte sent and one received.
@@ -21,8 +25,9 @@ pub(super) struct Traffic {
 }
 
 /// How many times longer bytes take if they go to only so many other machines.
-pub(super) fn slowdown(peers: f64) -> f64 {
-    1.0 / (PAIR_LINK_SHARE * peers.max(1.0)).min(1.0)
+pub(super) fn slowdown(peers: f64, is_pipeline: bool) -> f64 {
+    let share = if is_pipeline { CHAIN_LINK_SHARE } else { PAIR_LINK_SHARE };
+    1.0 / (share * peers.max(1.0)).min(1.0)
 }
 
 /// Where the hosts of some groups are.
@@ -84,12 +89,13 @@ impl<'a> Links<'a> {
     pub fn work(&self, sent: &[[Traffic; 2]], layer_hosts: Option<f64>) -> StepWork {
         let machines = self.machines.len();
         // In a pipeline, tokens go only to the hosts of the same layer and to their neighbours, and weights go anywhere.
-        let reach = layer_hosts.map_or(f64::INFINITY, |hosts| hosts + 2.0);
+        let reach = layer_hosts.map_or(f64::INFINITY, |hosts| hosts + NEIGHBOURS);
         let token_peers =
             |all: usize| (all as f64).min(reach * machines as f64 / self.hosts.len() as f64) - 1.0;
-        let token_slowdown = self.group_machines_min.map_or(1.0, |all| slowdown(token_peers(all)));
+        let token_slowdown =
+            self.group_machines_min.map_or(1.0, |all| slowdown(token_peers(all), layer_hosts.is_some()));
         let traders = if self.sizes.len() > 1 && layer_hosts.is_none() { self.sizes.len() } else { machines };
-        let weight_slowdown = slowdown(traders.min(machines) as f64 - 1.0);
+        let weight_slowdown = slowdown(traders.min(machines) as f64 - 1.0, false);
 
         let mut work = StepWork::default();
         for machine in &self.machines {

@@ -322,7 +322,8 @@ fn describe_plan(plan: &ParallelPlan) -> String {
         stages => format!(" and {stages} pipeline stages"),
     };
     format!(
-        "{groups} expert-parallel groups of up to {size} hosts{stages}, with {} in flight in each{}",
+        "{groups} replica group{} of up to {size} hosts{stages}, with {} in flight in each{}",
+        if *groups == 1 { "" } else { "s" },
         plan.microbatches_in_flight,
         if plan.recompute { ", recomputing activations" } else { "" }
     )

@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::state::health::vitals::Work;
 
+/// A host that draws, reads or writes its state at less than this rate holds up its job.
+const STATE_BYTES_PER_S_MIN: u64 = 25_000_000;
+
 /// The step that a job's hosts are computing.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Computing {
@@ -32,6 +35,15 @@ pub(super) fn is_filling_or_draining(hosts: &[Work]) -> bool {
     hosts.iter().any(is_at_an_end) && hosts.iter().any(|work| work.uses_processor)
 }
 
+/// The part of its wait that counts against a job whose steps have not been timed. A large job's first step may take any
+/// time, so only the time counts in which it has not advanced, beyond what its state needs.
+pub(super) fn untimed_wait_s(waited_s: f64, unadvanced_s: f64, state_bytes_per_host: u64) -> f64 {
+    match state_bytes_per_host / STATE_BYTES_PER_S_MIN {
+        0 => waited_s,
+        state_s => waited_s.min(unadvanced_s) - state_s as f64,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use trimtab_job::StepProgress;
@@ -53,6 +65,13 @@ mod tests {
         let shown = computing(&hosts(&[(7, 10), (8, 5)], false, true));
         assert_eq!(shown, Some(Computing { step: 8, share_done: 0.25 }));
         assert_eq!(computing(&[Work::default()]), None);
+    }
+
+    #[test]
+    fn a_large_jobs_first_step_is_not_late_while_it_advances() {
+        assert!(untimed_wait_s(900.0, 10.0, 3_000_000_000) <= 0.0);
+        assert_eq!(untimed_wait_s(900.0, 200.0, 3_000_000_000), 80.0);
+        assert_eq!(untimed_wait_s(900.0, 10.0, 1_000_000), 900.0);
     }
 
     #[test]

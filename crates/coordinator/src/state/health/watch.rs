@@ -28,8 +28,6 @@ use crate::state::{HostEntry, JobEntry, Order, State, Task};
 /// Regrouping costs this much, and the time to move a host's state at this rate, or else one step.
 const REGROUP_MIN_S: f64 = 4.0;
 const STATE_BYTES_PER_S: f64 = 200e6;
-/// A host that draws, reads or writes its state at less than this rate holds up its job.
-const STATE_BYTES_PER_S_MIN: f64 = 25e6;
 /// Weights and AdamW's two moments.
 const STATE_BYTES_PER_PARAMETER: u64 = 12;
 /// After a trial that gained nothing, a job must be this much slower again before it next suspects those hosts.
@@ -55,6 +53,8 @@ pub(crate) struct JobHealth {
     commits_since_look: u32,
     /// Since its last saved step, or since it got hosts. It counts looks, so the leader's own pauses are left out.
     waited_s: f64,
+    /// How far its hosts had come within their step at the last look, and for how long that had not changed.
+    last_progress: (Option<Computing>, f64),
     times_stuck: u32,
     pub(super) suspects: BTreeMap<HostId, Suspect>,
     harmless: Harmless,
@@ -202,6 +202,10 @@ fn look_at(state: &mut State, job: &JobId, now: Instant) {
         return;
     }
     live.health.waited_s += VITALS_EVERY.as_secs_f64();
+    let (progress, (last, unchanged_s)) = (live.health.computing(), live.health.last_progress);
+    let has_advanced = progress.is_some() && progress != last;
+    live.health.last_progress =
+        (progress, if has_advanced { 0.0 } else { unchanged_s + VITALS_EVERY.as_secs_f64() });
     if !live.health.work.is_empty() {
         let cost_s = charge_suspects(state, job, now, VITALS_EVERY.as_secs_f64());
         outside_holders::test_links(state, job, now);
@@ -464,7 +468,6 @@ fn stall(JobEntry { record, live }: &JobEntry, now: Instant) -> Option<Stall> {
     if usual_s.is_some() {
         return Some(stall);
     }
-    // A job that has not been timed also gets the time that its state needs.
     let state_bytes = state_bytes_per_host(&record.submission.job, live.grant.len());
-    waiting(waited_s - (state_bytes as f64 / STATE_BYTES_PER_S_MIN).floor()).stall()
+    waiting(progress::untimed_wait_s(*waited_s, live.health.last_progress.1, state_bytes)).stall()
 }
