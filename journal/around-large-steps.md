@@ -30,9 +30,10 @@ It recomputed a step on one host, and skipped that for a large model.
 
 ## Deadlines
 
-These were found by reading. Their rules have unit tests, and none was seen in a run.
+All but the second were found by reading. Their rules have unit tests.
 
 - A first step was `stalled` after 60 s if any task had lasted 2 s. A large model's tasks do. It now takes a task of 30 s, and the job also gets time for its state.
+- That was not enough: on 16 machines a healthy first step was called stalled after 232 s, probably for one host's symptom. A large job's wait now counts only from its last progress. That has not been run on machines.
 - With steps of ten minutes, a deadlock lasted 30 minutes and an endless task 15. Both now end after 3.
 - While a pipeline fills, most hosts wait and their links are idle. That is the picture of a job which stands still for one slow link, and a healthy host would have been left out after 8 s.
 

@@ -18,18 +18,27 @@ The time model had no term for idle hosts either. It rated one microbatch in fli
 
 The update is now a phase of its own, whose peak is not added to that of the passes.
 
-These are modelled seconds for that shape on 128 machines, at 210 GFLOP/s a thread and 285 MB/s. **No pipeline's time has been measured on machines,** so the factors 1.4 for queueing and 1.08 for uneven stages are assumptions.
+## Wide stages
 
-| Stages | Groups | In flight | Seconds |
-|---|---|---|---|
-| 1 | 1 | 1 | It does not fit. |
-| 2 | 2 | 12 | 2,686 |
-| 8 | 8 | 11 | 1,532 |
-| 32 | 2 | 81 | 977 |
-| 64 | 1 | 185 | 930 |
-| **128** | **1** | **185** | **889** |
+The first model priced a pair at 15% of a link, and chose one stage for each host. Then 16 machines showed a chain's pairs to carry 17 to 194 MB/s, with a median of 71.
+Six layers of that shape, in two groups of 8 stages, took 209 s for their first step, of which 127 were waiting. The model had said 118.
 
-ocean keeps one stage on 16, 128 and 1,000 hosts, since its head is too large a part of its work. A whole dry run of the large shape takes 0.3 s for 1,000 hosts.
+- A pipeline's pair now counts as 7% of a link, and a host's peers are little more than its own layer's hosts. That gives 174 s for the run, to which it was fitted.
+- Hosts sent 6.8 GB where 4.6 were planned. The cross-check's samples carry whole experts, and with them the plan is 5.0. The rest is not explained.
+- Wide stages still lost, because the load's bound put a host one expert chunk above its share in every layer and microbatch. A steered job is now judged by the experts that a host holds.
+- Eight threads on one token chunk took 1.27 times as long as on eight, and on two 1.19 times. The model now has that too.
+
+These are modelled seconds for the whole shape on 64 machines, at 210 GFLOP/s a thread and 285 MB/s. The factors 1.4 for queueing and 1.08 for uneven stages are assumptions.
+
+| Stages | In flight | Seconds |
+|---|---|---|
+| 1 or 2 | | They do not fit. |
+| 4 | 44 | 990 |
+| **8** | **58** | **984** |
+| 16 | 68 | 1,127 |
+| 64 | 77 | 1,494, and 963 in the first model |
+
+ocean kept one stage on 16, 128 and 1,000 hosts, since its head is too large a part of its work. A whole dry run of the large shape takes 0.4 s for 1,000 hosts.
 
 ## Memory against runs
 
