@@ -58,6 +58,13 @@ struct OpenLoop {
     helpers: Arc<AtomicUsize>,
 }
 
+impl OpenLoop {
+    /// The lowest gets the next helper. Outer loops come first, since their pieces have less memory in common.
+    fn rank(&self) -> (Priority, bool, usize) {
+        (self.owner.task.priority, self.owner.within.is_some(), self.helpers.load(SeqCst))
+    }
+}
+
 /// What a thread is working on.
 #[derive(Clone, Copy)]
 struct Position {
@@ -99,6 +106,13 @@ impl State {
         self.first_priority().is_some_and(|first| first < Priority::WhenIdle || first <= priority)
             || self.loops_with_pieces().any(|(_, it)| it.owner.task.priority < priority)
     }
+
+    /// Helpers also spread evenly over loops, since the threads of one loop may wait for each other's turns.
+    fn should_leave(&self, id: u64) -> bool {
+        let (priority, is_inner, helpers) = self.loops[&id].rank();
+        self.outranks_helping(priority)
+            || self.loops_with_pieces().any(|(_, it)| it.rank() < (priority, is_inner, helpers - 1))
+    }
 }
 
 /// Counts a thread among a loop's helpers.
@@ -113,8 +127,7 @@ impl Helper {
     fn help(&self) {
         let Self { queue, id, .. } = self;
         let OpenLoop { pieces, owner: Position { task, .. }, .. } = queue.state.lock().loops[id];
-        let run_pieces =
-            || while pieces.run_piece() && !queue.state.lock().outranks_helping(task.priority) {};
+        let run_pieces = || while pieces.run_piece() && !queue.state.lock().should_leave(*id) {};
         work_at(task, Some(*id), || queue.timer.time(task, run_pieces));
     }
 }
@@ -206,12 +219,11 @@ impl Queue {
         state.token_chunks -= 1;
     }
 
-    /// Outer loops come before inner ones, since their pieces have less memory in common.
     fn join_loop(self: &Arc<Self>, state: &State, is_wanted: impl Fn(Position) -> bool) -> Option<Work> {
-        let (&id, open) =
-            (state.loops_with_pieces().filter(|(_, it)| is_wanted(it.owner))).min_by_key(|(_, it)| {
-                (it.owner.task.priority, it.owner.within.is_some(), it.helpers.load(SeqCst))
-            })?;
+        let (&id, open) = state
+            .loops_with_pieces()
+            .filter(|(_, it)| is_wanted(it.owner))
+            .min_by_key(|(_, it)| it.rank())?;
         open.helpers.fetch_add(1, SeqCst);
         let helper = Helper { queue: self.clone(), helpers: open.helpers.clone(), id };
         Some(Box::new(move || helper.help()))
