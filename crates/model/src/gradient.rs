@@ -11,7 +11,6 @@
 //!   nothing has wrapped. It depends on the units alone, so whether a step overflows does not depend on the hosts.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
@@ -90,50 +89,6 @@ pub struct UnitGradient<'a> {
     path: Path,
     /// Of the tiles so far, while [`Self::with_checksum`] runs.
     checksum: Option<AtomicU64>,
-    /// While [`Self::postponing`] runs.
-    allowance: Option<Arc<Allowance>>,
-    postponed: Mutex<Vec<(Addition, Claim)>>,
-}
-
-type Addition = Box<dyn FnOnce(&UnitGradient) + Send>;
-
-/// The bytes that postponed additions may still hold.
-pub struct Allowance(AtomicU64);
-
-impl Allowance {
-    /// With 0, nothing is postponed.
-    pub fn new(bytes: u64) -> Arc<Self> {
-        Arc::new(Self(bytes.into()))
-    }
-
-    fn claim(self: &Arc<Self>, bytes: u64) -> Option<Claim> {
-        self.0.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(bytes)).ok()?;
-        Some(Claim(self.clone(), bytes))
-    }
-}
-
-struct Claim(Arc<Allowance>, u64);
-
-impl Drop for Claim {
-    fn drop(&mut self) {
-        self.0.0.fetch_add(self.1, Relaxed);
-    }
-}
-
-/// The part of a unit's gradient that its call to the engine left for later.
-pub struct Postponed {
-    dither: f32,
-    largest: Vec<Vec<u64>>,
-    additions: Vec<(Addition, Claim)>,
-}
-
-impl Postponed {
-    /// Takes the same `vectors` as that call.
-    pub fn add_to(self, vectors: &[&GradientSums]) {
-        let mut gradient = UnitGradient::new(vectors, 0);
-        (gradient.dither, gradient.largest) = (self.dither, Mutex::new(self.largest));
-        self.additions.into_iter().for_each(|(add, _claim)| add(&gradient));
-    }
 }
 
 impl<'a> UnitGradient<'a> {
@@ -147,8 +102,6 @@ impl<'a> UnitGradient<'a> {
             largest: Mutex::new(vec![Vec::new(); vectors.len()]),
             path: Path::chosen(),
             checksum: None,
-            allowance: None,
-            postponed: Mutex::default(),
         }
     }
 
@@ -161,35 +114,6 @@ impl<'a> UnitGradient<'a> {
     pub fn with_checksum<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> (T, u64) {
         self.checksum = Some(AtomicU64::new(0));
         (work(self), self.checksum.take().unwrap_or_default().into_inner())
-    }
-
-    /// Lets `work` postpone additions, as far as `allowance` reaches, and returns those too.
-    pub fn postponing<T>(
-        mut self,
-        allowance: &Arc<Allowance>,
-        work: impl FnOnce(&mut Self) -> T,
-    ) -> (T, Option<Postponed>) {
-        self.allowance = Some(allowance.clone());
-        let (output, additions) = (work(&mut self), std::mem::take(self.postponed.get_mut()));
-        let postponed = (!additions.is_empty()).then(|| Postponed {
-            dither: self.dither,
-            largest: std::mem::take(self.largest.get_mut()),
-            additions,
-        });
-        (output, postponed)
-    }
-
-    /// Calls `add`, which holds so many bytes, now or after this call to the engine has returned.
-    pub fn now_or_later(&self, bytes: usize, add: impl FnOnce(&UnitGradient) + Send + 'static) {
-        match self
-            .allowance
-            .as_ref()
-            .filter(|_| self.checksum.is_none())
-            .and_then(|it| it.claim(bytes as u64))
-        {
-            Some(claim) => self.postponed.lock().push((Box::new(add), claim)),
-            None => add(self),
-        }
     }
 
     /// Notes that the unit has a gradient for a tensor of one of a vector's chunks, if there is such a chunk.

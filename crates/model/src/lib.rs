@@ -40,9 +40,7 @@ pub use engine::{
     chosen_scores,
 };
 pub use families::Family;
-pub use gradient::{
-    Allowance, ChunkGradient, GradientSums, Postponed, SCALE_BLOCK, UnitGradient, comparable_bits,
-};
+pub use gradient::{ChunkGradient, GradientSums, SCALE_BLOCK, UnitGradient, comparable_bits};
 pub use layout::{
     BottleneckOffsets, ExpansionOffsets, LayerOffsets, Layout, ModelLayout, ProjectionOffsets, QkvOffsets,
     Role, Tensor, TensorPart,

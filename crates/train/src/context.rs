@@ -25,8 +25,6 @@ pub(crate) struct Context {
     pub rank: usize,
     pub checks: Checks,
     pub pool: ComputePool,
-    /// For the gradients of weights that wait for an idle thread.
-    pub postponable: Arc<trimtab_model::Allowance>,
     pub serving: Serving,
     pub keeper: Option<Keeper>,
 }

@@ -70,9 +70,6 @@ impl Trainer {
             holders,
             rank: communicator.rank(),
             pool: ComputePool::new(compute).map_err(TrainError::Threads)?,
-            postponable: trimtab_model::Allowance::new(
-                std::env::var("TRIMTAB_POSTPONED_MIB").map_or(0, |it| it.parse::<u64>().unwrap_or(0) << 20),
-            ),
             checks: Checks::default(),
             keeper: None,
             job: job.clone(),

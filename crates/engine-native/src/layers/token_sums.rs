@@ -4,13 +4,10 @@
 //! of the tokens.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use trimtab_model::{UnitGradient, preemption_point};
-use trimtab_numerics::{
-    Matrix, Products, Right, Vector, View, add_scaled, dispatch, share, tiles, with_room,
-};
+use trimtab_numerics::{Matrix, Right, Vector, View, add_scaled, dispatch, share, tiles, with_room};
 
 use super::linear::Place;
 use super::norm;
@@ -23,8 +20,8 @@ const BLOCK: [usize; 2] = [128, 512];
 pub(super) const LEAD_TILES: usize = 32;
 
 /// One factor of a matrix's gradient, with a packed matrix for each sequence.
-#[derive(Clone, Default)]
-pub(super) struct Columns(Arc<Vec<RwLock<Right>>>);
+#[derive(Default)]
+pub(super) struct Columns(Vec<RwLock<Right>>);
 
 impl Columns {
     /// Sets the shape, for a linear layer's inputs.
@@ -38,13 +35,8 @@ impl Columns {
     }
 
     fn resized(&mut self, sequences: usize) -> impl Iterator<Item = &mut Right> {
-        // A postponed gradient may still hold the last ones.
-        if Arc::get_mut(&mut self.0).is_none() {
-            *self = Self::default();
-        }
-        let matrices = Arc::get_mut(&mut self.0).expect("nobody else holds them");
-        matrices.resize_with(sequences, Default::default);
-        matrices.iter_mut().map(RwLock::get_mut)
+        self.0.resize_with(sequences, Default::default);
+        self.0.iter_mut().map(RwLock::get_mut)
     }
 
     pub fn pack(&self, model: &Model, tile: &Tile, rows: View) {
@@ -72,20 +64,8 @@ impl<'a> MatrixSum<'a> {
 }
 
 impl Model {
-    /// Computes `sums` over so many tokens, and adds them to `gradient`, now or later.
+    /// Computes `sums` over so many tokens, and adds them to `gradient`.
     pub(super) fn add_matrix_sums(&self, sums: &[MatrixSum], tokens: usize, gradient: &UnitGradient) {
-        let factors = sums.iter().flat_map(|sum| [sum.d_outputs, sum.inputs].into_iter().zip(sum.shape()));
-        let widths = BTreeMap::from_iter(factors.map(|(columns, width)| (Arc::as_ptr(&columns.0), width)));
-        let sums = Vec::from_iter(sums.iter().map(|it| (it.d_outputs.clone(), it.inputs.clone(), it.place)));
-        let products = self.backward;
-        gradient.now_or_later(Right::bytes(products, tokens, widths.values().sum()), move |gradient| {
-            let sums =
-                sums.iter().map(|(d_outputs, inputs, place)| MatrixSum { d_outputs, inputs, place: *place });
-            Self::add_by_blocks(products, &Vec::from_iter(sums), tokens, gradient);
-        });
-    }
-
-    fn add_by_blocks(products: Products, sums: &[MatrixSum], tokens: usize, gradient: &UnitGradient) {
         let (mut blocks, mut macs) = (Vec::new(), 0);
         for sum in sums {
             let [height, width] = sum.shape();
@@ -98,10 +78,10 @@ impl Model {
             with_room(|room: &mut Matrix| {
                 preemption_point();
                 let mut block = room.shaped(rows.len(), columns.len());
-                for (sequence, (d_outputs, inputs)) in d_outputs.0.iter().zip(&*inputs.0).enumerate() {
+                for (sequence, (d_outputs, inputs)) in d_outputs.0.iter().zip(&inputs.0).enumerate() {
                     let (d_outputs, inputs) = (d_outputs.read(), inputs.read());
                     let left = d_outputs.columns(rows.clone()).transposed();
-                    products.accumulate(
+                    self.backward.accumulate(
                         left,
                         inputs.columns(columns.clone()),
                         block.view_mut(),

@@ -22,7 +22,6 @@ use trimtab_numerics::{Random, prefetch};
 
 use super::{GATE_BYTES, Header};
 use crate::TrainError;
-use crate::backlog::Backlog;
 use crate::batch::{Batch, Direction, Microbatch};
 use crate::error::{TaskError, garbled};
 use crate::exec::{Address, Phase, Place};
@@ -135,8 +134,8 @@ impl Experts {
     }
 
     /// Receives the output gradients, and sends the input gradients back. Afterwards the sums of the experts that this
-    /// host holds include all of this microbatch, wherever it was computed, but for what is in `backlog`.
-    pub async fn backward(self, batch: &Batch<'_>, backlog: Arc<Backlog>) -> Result<(), TrainError> {
+    /// host holds include all of this microbatch, wherever it was computed.
+    pub async fn backward(self, batch: &Batch<'_>) -> Result<(), TrainError> {
         let (work, at) = (self.work.clone(), self.place());
         let receive = async |inbound: &Inbound| {
             if inbound.header.runs.is_empty() {
@@ -157,9 +156,8 @@ impl Experts {
         let mut receiving = Vec::new();
         self.work.inbound.iter().for_each(|inbound| receiving.push(receive(inbound)));
         let gradients = try_join_all(receiving).await?;
-        let processed = self
-            .run(batch, Direction::Backward, move |segment| work.backward(&segment, &gradients, &backlog))
-            .await?;
+        let processed =
+            self.run(batch, Direction::Backward, move |segment| work.backward(&segment, &gradients)).await?;
         batch.lot.accounts(at.microbatch).layers[self.layer].assignments.backward.merge(processed);
         self.return_shadow_gradients(batch).await
     }
@@ -353,7 +351,6 @@ impl Work {
         &self,
         segment: &Segment,
         gradients: &[InboundGradients],
-        backlog: &Backlog,
     ) -> Result<(Bytes, AssignmentSum), TaskError> {
         let (rows, row_bytes) = (self.rows_of(segment), self.format.bytes() + GATE_BYTES);
         let gate = |row: &Row| {
@@ -376,8 +373,6 @@ impl Work {
                         d_rows_rd,
                         &mut gates_r,
                         encoded,
-                        // A lender waits for its gradient.
-                        segment.lender.is_none().then_some(backlog),
                     )?;
                     self.encode(rows, d_rows_rd, replies);
                     for (reply, d_gate) in replies.chunks_exact_mut(row_bytes).zip(gates_r) {

@@ -46,8 +46,11 @@ pub(crate) struct Task {
 impl Task {
     /// Whether it runs a dense stage on a token chunk, and so holds working memory for all of the chunk's tokens.
     pub(super) fn computes_token_chunk(self) -> bool {
-        matches!(self.phase, Phase::Dense | Phase::Evaluation | Phase::Checking)
-            && (Priority::Dense(0)..Priority::WhenIdle).contains(&self.priority)
+        match self.phase {
+            Phase::Dense | Phase::Evaluation => !self.priority.preempts(),
+            Phase::Checking => matches!(self.priority, Priority::Dense(_)),
+            _ => false,
+        }
     }
 }
 

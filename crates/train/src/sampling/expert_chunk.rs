@@ -8,12 +8,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
-use trimtab_job::placement::Bucket;
 use trimtab_model::{Engine, EngineError, UnitGradient, Weights};
 use trimtab_numerics::wire::RowFormat;
 
 use super::{ResultChecksum, Results, Sample, Sampling, Unit, UnitKind, from_bytes, to_bytes};
-use crate::backlog::Backlog;
 use crate::exec::encode;
 use crate::replicas::LoadedExpert;
 
@@ -67,18 +65,11 @@ impl ExpertChunk<'_> {
         d_rows_rd: &mut [f32],
         gates_r: &mut [f32],
         encoded: impl FnOnce() -> [Bytes; 2],
-        backlog: Option<&Backlog>,
     ) -> Result<(), EngineError> {
         let sums = [&*self.expert.sums];
         let gradient = &mut UnitGradient::new(&sums, self.unit);
         if !self.sampling.picks_next(UnitKind::ExpertChunk) {
-            let mut backward =
-                |gradient: &mut UnitGradient| self.call().backward(inputs_rd, d_rows_rd, gates_r, gradient);
-            let (bucket, sums) = (Bucket::Experts(self.layer), std::slice::from_ref(&self.expert.sums));
-            return match backlog {
-                Some(backlog) => backlog.with_gradient(bucket, sums, self.unit, backward),
-                None => backward(gradient),
-            };
+            return self.call().backward(inputs_rd, d_rows_rd, gates_r, gradient);
         }
         let ([inputs, d_outputs], gates) = (encoded(), to_bytes(gates_r));
         let result = self.call().checked_backward(inputs_rd, d_rows_rd, gates_r, gradient)?;
