@@ -32,6 +32,9 @@ when the code moves on, so their figures belong to the commits that they name, a
 | [hosts-for-each-layer](hosts-for-each-layer.md) | One step for every placement: groups, layers with their own hosts, and generations as views. |
 | [lots](lots.md) | A lost host costs its own group's part of a step. The others' work is carried into the next generation. |
 | [hiding-the-exchange](hiding-the-exchange.md) | Tasks that other hosts wait for preempt the long dense stages. |
+| [sharing-a-token-chunk](sharing-a-token-chunk.md) | Idle threads take pieces of a task's loops, and every sum keeps its order. |
+| [postponed-gradients](postponed-gradients.md) | **Gone.** Leaving the weights' gradients for idle threads showed no gain. |
+| [keeping-freed-memory](keeping-freed-memory.md) | A large job keeps freed memory while it is far from its limit. |
 | [idle-time](idle-time.md) | Where cores still idle on separate machines, and which remedies were kept. |
 | [a-thousand-hosts](a-thousand-hosts.md) | What 1,000 hosts and 100,000 seeds showed, and what to try next. |
 | [planning-for-memory](planning-for-memory.md) | Plan for 95% of the memory limit, and fall back to the leanest plan. |
