@@ -36,6 +36,8 @@ when the code moves on, so their figures belong to the commits that they name, a
 | [postponed-gradients](postponed-gradients.md) | **Gone.** Leaving the weights' gradients for idle threads showed no gain. |
 | [keeping-freed-memory](keeping-freed-memory.md) | A large job keeps freed memory while it is far from its limit. |
 | [idle-time](idle-time.md) | Where cores still idle on separate machines, and which remedies were kept. |
+| [priorities](priorities.md) | Messages leave by priority, and their queue forms in the host. |
+| [the-worst-of-many](the-worst-of-many.md) | A mild symptom must lie beyond the spread of the pool's machines. |
 | [a-thousand-hosts](a-thousand-hosts.md) | What 1,000 hosts and 100,000 seeds showed, and what to try next. |
 | [planning-for-memory](planning-for-memory.md) | Plan for 95% of the memory limit, and fall back to the leanest plan. |
 | [planning-pipelines](planning-pipelines.md) | One model of memory and time for groups and stages, and owners that are level in all layers together. |
