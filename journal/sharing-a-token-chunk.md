@@ -42,8 +42,12 @@ in milliseconds for a chunk. The rows took turns.
 | Attention itself | 156, 164 | 79, 116 |
 | Projections, with their weights | 121, 131 | 73, 95 |
 
-The kernels' shares of the profile hardly differ, so attention's threads were waiting for their turns. Helpers stayed with the first group of heads that opened
-its loop, and five threads on one group wait far more than two do. They now spread evenly over the open loops. That has not been timed.
+The kernels' shares of the profile hardly differ, so attention's threads were probably waiting for their turns. Our guess was that all helpers stayed with the first
+group of heads that opened its loop, so they now spread evenly over the open loops. In three rounds attention then took 172, 153 and 156, against 191, 209 and 174.
+But the other loops were faster in those runs too, so only about 7% is the change's own, and with eight chunks attention took 99 to 109. The guess was mostly wrong.
+
+One chunk now takes **1.27, 1.20 and 1.11** times as long as one of eight, and one of two 1.20, 1.20 and 1.12 times. The next thing to try is attention without turns:
+keep a band of queries' probabilities, and share its keys' gradients by blocks.
 
 ## One thread
 
