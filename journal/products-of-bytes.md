@@ -65,6 +65,10 @@ These compare 7 bits and a sampled head with the previous release, on two hosts,
 | reef | 8 and 32,768 | 0.95, 0.98, 1.12 |
 | That ocean on AVX2, after [the change to loading](arranging-weights.md) | 2 and 16,384 | 1.31 |
 | reef on AVX2, likewise | 2 and 16,384 | 1.43 |
+| reef on AVX-512, likewise, with the same digest | 2 and 16,384 | 1.25, 0.82, 1.02 |
+| Likewise a shape on which nothing was tuned: 3 layers, hidden 768, top-4 of 24 experts of width 448, sequences of 2,048 | 8 and 32,768 | 1.08, 1.30, 1.35 |
+
+In a profile of such a reef job of three steps, the 16-bit kernel took 22%, that of bytes 9% and the operating system 16%. So further gains must come mostly from outside the products.
 
 ## What went wrong
 
