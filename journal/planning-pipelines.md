@@ -24,6 +24,7 @@ The first model priced a pair at 15% of a link, and chose one stage for each hos
 Six layers of that shape, in two groups of 8 stages, took 209 s for their first step, of which 127 were waiting. The model had said 118.
 
 - A pipeline's pair now counts as 7% of a link, and a host's peers are little more than its own layer's hosts. That gives 174 s for the run, to which it was fitted.
+- In two groups of 2 stages the job took 164 s a step, where the model says about 100. So it is still too kind to stages of four hosts. Their memory peaked at 19.9 GiB, as planned.
 - Hosts sent 6.8 GB where 4.6 were planned. The cross-check's samples carry whole experts, and with them the plan is 5.0. The rest is not explained.
 - Wide stages still lost, because the load's bound put a host one expert chunk above its share in every layer and microbatch. A steered job is now judged by the experts that a host holds.
 - Eight threads on one token chunk took 1.27 times as long as on eight, and on two 1.19 times. The model now has that too.
@@ -62,6 +63,8 @@ That host has fewer in some layer, so both limits always hold. Experts that must
 
 Admission asked 29.6 GB on 64 hosts, for a peak of 22.1 GB and a third more. That peak occurs only while a last step is stored whole, when the job may use the disk's reserve. The margin now applies to what a running job holds, which gives 22.2 GB.
 Snapshots every four steps would have saved only 3%. On such disks the room does not suffice for kept steps, and may not for a last step after a loss.
+
+A small job without a gradient log once held 6% more after a loss than was estimated. Its disk had four new steps beside the two old ones, which a repair pass allows by pinning the step at which it began. The estimate after a loss now counts that step.
 
 ## Wrong guesses
 

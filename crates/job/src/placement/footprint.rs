@@ -175,7 +175,8 @@ fn state_disk_bytes(spec: &JobSpec, state: &StateSizes, hosts: usize) -> [u64; 3
     .map(|bytes| bytes.saturating_mul(saved_steps.saturating_add(1)));
     // The survivors may write all that they would hold anyway before the repairer's next pass. Beside that lie either the
     // lost generation's files with its unfinished step, or the steps that were repaired once those had been removed.
-    let written_since = (SAVED_STEPS_HELD + 1) * next;
+    // A pass also pins the step at which it began, so that stays while the step after the next two is written.
+    let written_since = (SAVED_STEPS_HELD + 2) * next;
     let earlier = held.max(fullest).max(repaired.max(next).saturating_mul(saved_steps));
     [usual, fullest, earlier.saturating_add(written_since)]
 }
