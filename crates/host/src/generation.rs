@@ -85,7 +85,8 @@ struct Begun {
     /// With a gradient log, the saver may need those chunks themselves.
     lent: Vec<HashedChunk>,
     late: Arc<LateChunks>,
-    experts_served: BoxFuture<'static, ()>,
+    /// Fails if the trainer ends before that, as when its first step diverges.
+    experts_served: oneshot::Receiver<()>,
 }
 
 /// Does this host's part, and then waits to be dropped.
@@ -197,9 +198,10 @@ impl Generation {
             begun.check_against(assignment)?;
             deliver(host, assignment, begun.late).await?;
             // Until then the links are needed for the lost experts.
-            begun.experts_served.await;
-            reporter.report(Report::Serving).await;
-            saver.restore_copies(begun.lent).await?;
+            if begun.experts_served.await.is_ok() {
+                reporter.report(Report::Serving).await;
+                saver.restore_copies(begun.lent).await?;
+            }
             while let Some((output, permit)) = to_save.recv().await {
                 let commit_ack = saver.save(output?, leader).await?;
                 drop(permit);
@@ -363,14 +365,15 @@ async fn train(training: Training, compute: Compute) -> Result<(), Fault> {
     if logs_gradients {
         trainer.log_gradients();
     }
-    let first = trainer.last_step();
+    let (first, (served, experts_served)) = (trainer.last_step(), oneshot::channel());
+    let _serving = AbortOnDropHandle::new(tokio::spawn(trainer.experts_served().map(|()| served.send(()))));
     // If the saver has ended, this future is about to be dropped.
     let _ = begun.send(Begun {
         step: first,
         hashes: trainer.chunk_hashes().clone(),
         lent: if logs_gradients && first > 0 { trainer.lend_chunks() } else { Vec::new() },
         late: Arc::new(trainer.late_chunks()),
-        experts_served: trainer.experts_served().boxed(),
+        experts_served,
     });
 
     // The last step's output, until the saver may have it.
