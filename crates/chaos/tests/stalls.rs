@@ -124,6 +124,17 @@ fn a_link_that_died_while_idle_costs_no_more_than_one_in_use() {
 }
 
 #[test]
+fn a_job_whose_ranks_pass_on_the_roster_is_handed_over_without_waste() {
+    on_a_running_job(40, &["tokens_per_step=2048"], |cluster| {
+        await_a_step_on(cluster, 40);
+        cluster.take_waste();
+        assert!(cluster.give_notice(0, 25_000));
+        await_a_step_on(cluster, 39);
+        assert_eq!(cluster.take_waste(), Default::default());
+    });
+}
+
+#[test]
 fn status_gives_the_time_between_saved_steps_whoever_leads() {
     on_a_running_job(HOSTS, &[], |cluster| {
         cluster.disrupt(&[3], Disruption::Freeze);
