@@ -7,9 +7,10 @@ fell so far behind that it dropped healthy hosts. Its profile had mostly work th
 |---|---|---|---|---|
 | Before | 2.43 | 2.98 | 13.6 MB/s | 259 |
 | After | 1.53 | 1.90 | 0.8 MB/s | 0 |
+| After, with hand-overs between steps | 1.39 | 1.59 | 2.3 MB/s | 0 |
 
-Each is one run of a development build, with the coordinator at `opt-level = 1`, on eight cores that the stand-ins share. Both were made while every change still restarted the job, and
-each saved only one step. So they show what the leader costs, and nothing about goodput.
+Each is one run of a development build, with the coordinator at `opt-level = 1`, on eight cores that the stand-ins share. In the first two every change restarted the job.
+They saved one, one and three steps, so they show what the leader costs, and little about goodput. The example needs its cores to itself: on an overloaded machine, two runs saved no first step within 70 s.
 
 ## Getting the placement to every rank
 
