@@ -20,6 +20,25 @@ Before changes waited for a saved step at all, `bench/pool/churn.py` had kept 50
 
 A late chunk must also yield the very working copy that the step has used. Otherwise a wrong parcel would have given wrong gradients for right weights.
 
+## Measurements
+
+These are shares of a clean run's goodput, from `churn.py` with a development build, over 12 to 18 step times. The machine was busy, and its speed drifted by a fifth between
+runs, so the figure in brackets is scaled by what a step's layers cost. The digests of the first eight or ten steps were compared with a clean run's, and all were equal.
+
+| Hosts and step | Scenario | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|---|
+| 16 on eight cores, 5 to 7 s | `term:3` | 89%, and 95% (98%) | | |
+| | `drain:3` | | 96% (98%) | |
+| | `kill:3`, with `--gap-min 8` | 82% | | |
+| 8 on one core, 13 s | `term:3` | 101% (92%) | 81% (98%) | 87% (84%) |
+| | `drain:3` | 98% (92%) | 106% (99%) | 86% (86%) |
+
+**On one core the worst seed misses 90%.** With `term:3`, one notice came just after a step's end, and its 20 s for work were too few for the next step and its save, so the job restarted.
+That was the only restart among 25 changes. With `drain:3` nothing restarted, but repair copied 1.3 GiB on the core that all hosts shared. We did not separate that from the cost of sending whole replicas.
+Loopback hides the time for which the working copies are on a link. We compute about 1 s for a host of ocean on 16 machines.
+
+With `kill:3`, a loss discards half a step on average, which alone leaves 83%. The first step gave way to repair for about 0.5 s.
+
 ## What we got wrong
 
 - **A change may come during a hand-over.** Left for the next one, a notice could need two steps and a save, which is more than 25 s often allow. So the last step is announced
@@ -28,3 +47,4 @@ A late chunk must also yield the very working copy that the step has used. Other
   test, a job waited 35 s for a disk on which no save could end. A hand-over now needs a step that was saved in spite of the host, in less than twice what a restart costs.
 - **A newcomer's loss counted for nothing,** since no generation ended. In one simulated run the same stuttering host was so taken three times in a row. It now gets the usual backoff.
 - **Ten minutes were too short.** That limit on a planned change would have discarded a step of fourteen minutes for a mere join.
+- **The saver waited for the experts to serve, even after the trainer had ended.** A job that diverged in a generation's first step then hung.
