@@ -267,9 +267,19 @@ fn one_fault_of_a_disk_does_not_keep_its_rack_without_copies_for_minutes() {
     assert_all_pass([862_854], Scenario::of);
 }
 
-/// Known issue L13. These jobs save every 7 to 13 s, and a seed demands two saved steps within 30 s of a fault.
+/// Known issue L13.
 #[test]
 #[should_panic(expected = "no progress for 30 s")]
+fn jobs_with_still_longer_steps_save_twice_within_30_s() {
+    assert_all_pass([1_207_621, 1_500_076], |seed| {
+        let mut scenario = Scenario::with_slow_parts(seed).with_gradient_log(seed);
+        scenario.weather.phase_ms_max *= 2;
+        scenario
+    });
+}
+
+/// These jobs save every 7 to 13 s, and a seed demands two saved steps within 30 s of a fault.
+#[test]
 fn jobs_with_long_steps_save_twice_within_30_s() {
     assert_all_pass([1_207_621, 1_208_381, 1_500_076], |seed| match seed {
         1_208_381 => Scenario::with_dead_links(seed).with_gradient_log(seed),
