@@ -65,3 +65,32 @@ What made it costly was that nothing outlived it, and that it began only when th
 On one machine a cut costs a copy. Between machines, the model expects a line of abyss to need 45 MB/s each way between neighbours, and slow pairs are what
 it has been most wrong about. Does a chain of 8-core machines sustain that, or must stages be wider? The smallest cluster that tells has two groups with
 about one host for each layer of abyss's width: 16 machines, with abyss cut to six layers.
+
+**It does not.** Each of 16 Zen 5 VMs sent bare TCP to both of its neighbours for 6 s, once.
+
+| Streams a pair | Slowest of 30 directions | Median | Fastest |
+|---|---|---|---|
+| 1 | 17 MB/s | 71 | 194 |
+| 4 | 29 MB/s | 101 | 235 |
+
+A line runs at its slowest pair. The job had 4.85 billion parameters, 32,768 words and 262,144 tokens a step, in two groups of eight, with `int16` arithmetic
+and encrypted links. Each row is one run, and both gave the same first digest. The second also had [priorities on the wire](priorities.md), so the rows differ in two things.
+
+| Stages | Step | Seconds | Dense | Experts | Other tasks | Kernel | Waiting | Fullest host, and its plan |
+|---|---|---|---|---|---|---|---|---|
+| 8, of one host | 1 | 209 | 26 | 31 | 12 | 14 | 127 | 18.2 and 20.6 GiB |
+| 2, of four hosts | 1 | 174 | 26 | 32 | 15 | 16 | 85 | |
+| The same | 2 | 145, and 164 between the saves | 25 | 31 | 7 | 13 | 70 | 19.9 and 19.9 GiB |
+
+The planner now prices a pair at 20 MB/s, and so chooses wide stages. Arithmetic is still only 39% of that step, where abyss needs 65%. A host sent 6.8 GB a step,
+where the line's plan had 4.6. Spill and the cross-check both send whole experts of 12 million weights, and are the likely cause; that was not traced.
+
+The same machines then ran ocean-16, once for each row. These are the seconds between the saves of steps 2 to 6.
+
+| Program | Steps | Mean | Waiting |
+|---|---|---|---|
+| `14289529`, not encrypted | 30.7, 23.4, 26.9, 26.2, 23.7 | 26.2 | 9.5 |
+| `b13b3d2f`, with the same digests | 31.8, 31.2, 23.4, 28.4, 22.1 | 27.4 | 9.3 |
+| That with the sampled head and `int7` backward | 27.5, 21.7, 22.7, 18.1, 20.0 | 22.0 | 7.6 |
+
+So the structure and the priorities together gain nothing there yet. A host sends 160 MB to each of its 15 peers in a step, which takes the slowest pair about as long as the hosts wait.
