@@ -60,6 +60,7 @@ PARTS: dict[str, Keys] = {
         "optimizer.warmup_steps": 5,
         "optimizer.decay_share": 0.4,
         "eval.tokens": 1536,
+        "save.every": 10,
         "save.snapshot_every": 1,
         "data.path": Path("smol-data"),
         "init.path": Path("smol-moe"),
