@@ -21,3 +21,14 @@ The sizes follow from a budget of 25 core-hours. So the first model is narrow, t
 ## Results
 
 The runs have not all ended, so both changes are still off by default.
+
+These are the pairs that have been scored, with standard errors. The last column is the source with the highest mean cost.
+
+| Part | Optimizer | Arm | Seeds | Loss of int16 | Cost, % | In the worst source, % |
+|---|---|---|---|---|---|---|
+| scratch | adamw | sampled | 2 | 3.8665 | -0.686 ± 0.020 | -0.616 ± 0.037 |
+| scratch | adamw | sampled+back7 | 6 | 3.8555 | -0.415 ± 0.090 | -0.274 ± 0.118 |
+| scratch | muon | sampled | 1 | 3.4532 | -0.297 | -0.127 |
+
+The long runs are unfinished. `sampled` was 0.25% below `int16` at step 50. `steer` was 0.29% above `aux` at step 50, 0.33% below it at step 100, and 0.02% above it at step 150.
+That says nothing about K10 yet, whose gap opened only later in earlier runs. No tuning run has ended.
