@@ -1,4 +1,4 @@
-"""The timetables of the pools that have expert-parallel groups and power switches. Each acts, and yields the second at which to go on.
+"""The timetables of the pools that have replica groups and power switches. Each acts, and yields the second at which to go on.
 
 Victims are chosen by the part that `trimtab hosts` gives them at that moment. Each `fault` in the record names the hosts that
 must be found `silent`, and those that must be `spared`. As in local.py, what may take every copy away is an outage.

@@ -4,7 +4,7 @@
 
 **Cause.** The member's wrapper notes the Raft index only twice a second, from outside etcd, and the files' dates say nothing within 5 s of a kill.
 
-**Fix.** A check that depends on no time ([`log_marker.rs`](../crates/cli/src/launcher/etcd/log_marker.rs)). The wrapper puts a marker file beside etcd's log, so every backup of that folder has it. Outside `data/` it notes the marker's inode and
+**Fix.** A check that depends on no time ([`log_marker.rs`](../crates/launcher/src/etcd/log_marker.rs)). The wrapper puts a marker file beside etcd's log, so every backup of that folder has it. Outside `data/` it notes the marker's inode and
 change time, and the inodes of the log's files. `cp` and `tar` replace the marker, and rsync, which skips it, replaces an inode. The disk is then of unknown age, and the member has no vote until it has caught up.
 
 **Tests.** `a_backup_of_a_members_last_moment_cannot_outvote_a_confirmed_write`, on real members, and `a_log_that_is_put_back_is_noticed_however_soon_and_one_that_etcd_has_changed_is_not`. The case that first showed it holds.

@@ -74,7 +74,7 @@ The times miss a plain `cp` under the running member, or within 5 s of its end. 
 | After any restart, wait for every member and restore the newest disk | With one machine down, restarting a second member would stop the pool until the first came back. Not built. |
 | Write a marker key, and look for it in a private start | It misses an old log beside current keys, and it is the log that votes. Not built. |
 | Compare `Status` just after the real start | etcd answers no client until it has a leader, so the member would have voted by then. Not built. |
-| **Note the commit index from `Status`, and compare it in a private start of a copy** | Built ([`raft_index.rs`](../crates/cli/src/launcher/etcd/raft_index.rs)). It does not depend on the tool or on the clock. |
+| **Note the commit index from `Status`, and compare it in a private start of a copy** | Built ([`raft_index.rs`](../crates/launcher/src/etcd/raft_index.rs)). It does not depend on the tool or on the clock. |
 | **Mark the moment at which the wrapper saw etcd end** | Built. It replaces the 5 s of slack by none, unless the wrapper was killed too. |
 
 The index is noted only after a further write through the same member, because etcd does not sync its commit index by itself. Without that write a sound disk would

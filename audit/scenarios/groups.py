@@ -1,4 +1,4 @@
-"""Jobs in several expert-parallel groups lose hosts.
+"""Jobs in several replica groups lose hosts.
 
 The workloads' jobs of these shapes were written for several groups, and the planner now gives them one. Here each has the
 settings that bring its groups back, and first demands them, so that no change to the planner can take them away unnoticed.

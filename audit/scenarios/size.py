@@ -1,4 +1,4 @@
-"""What only a large pool or job does by default, asked for in a small one: several expert-parallel groups."""
+"""What only a large pool or job does by default, asked for in a small one: several replica groups."""
 
 import math
 import os
@@ -112,7 +112,7 @@ def bytes_between(cluster):
 
 
 def rows_stay_in_groups(cluster):
-    """Rows far outweigh these experts, so the heavy links show the expert-parallel groups."""
+    """Rows far outweigh these experts, so the heavy links show the replica groups."""
     grow(cluster)
     settings = [
         *ENDLESS,
@@ -163,7 +163,7 @@ def rows_stay_in_groups(cluster):
 
 
 def every_group_size(cluster):
-    """From one expert-parallel group to one for each host. Two hosts are killed in each run."""
+    """From one replica group to one for each host. Two hosts are killed in each run."""
 
     def harm(step, processes):
         if step in (3, 7):
