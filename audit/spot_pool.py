@@ -142,7 +142,7 @@ class SpotPool(Pool):
             process.terminate()
         return [None, *digests]
 
-    def judge(self) -> Verdicts:
+    def judge(self, clean: list[str | None] | None = None) -> Verdicts:
         seen = self.sightings[:]
         yield not self.denials, f"no confirmed job was denied or called lost {self.denials[:2]}"
         newest: Counter[str] = Counter()
@@ -154,6 +154,6 @@ class SpotPool(Pool):
             elif it.step < newest[it.job]:
                 stale.append((it, newest[it.job]))
         yield not stale, f"no step went back in {len(seen)} answers {stale[:2]}"
-        clean = self.clean_digests(max(newest.values(), default=0))
+        clean = clean or self.clean_digests(max(newest.values(), default=0))
         wrong = [it for it in seen if it.step and it.digest != clean[it.step]]
         yield not wrong, f"every digest up to step {len(clean) - 1} is a clean run's {wrong[:2]}"
