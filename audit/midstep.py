@@ -73,6 +73,7 @@ def draw_job(has_code: bool) -> dict[str, object]:
         "optimizer.kind": ["adamw", "muon"],
         "numerics.head_samples": [0, 16],
         "numerics.backward_factors": ["int16", "int7", "int8"],
+        "numerics.logit_factors": ["int16", "int7"],
         "save.snapshot_every": [1, 4],
         "parallelism.pipeline_stages": [1, 2, 3],
         "parallelism.recompute": [False, True],
