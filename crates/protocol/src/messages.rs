@@ -202,7 +202,7 @@ pub struct Assignment {
     /// Where links in the job's data and initial weights may lead.
     pub data_roots: DataRoots,
     pub members: Arc<[Peer]>,
-    /// The expert-parallel groups, and the owner of each chunk.
+    /// The replica groups, and the owner of each chunk.
     pub placement: Arc<Placement>,
     pub rank: usize,
     pub save_plan: SavePlan,
