@@ -70,7 +70,7 @@ about one host for each layer of abyss's width: 16 machines, with abyss cut to s
 
 | Streams a pair | Slowest of 30 directions | Median | Fastest |
 |---|---|---|---|
-| 1 | 17 MB/s | 71 | 194 |
+| 1 | 17 MB/s | 77 | 194 |
 | 4 | 29 MB/s | 101 | 235 |
 
 A line runs at its slowest pair. The job had 4.85 billion parameters, 32,768 words and 262,144 tokens a step, in two groups of eight, with `int16` arithmetic
