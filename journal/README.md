@@ -154,6 +154,7 @@ when the code moves on, so their figures belong to the commits that they name, a
 |---|---|
 | [fault-testing](fault-testing.md) | A simulator with one runtime for each process, and the bugs that it found. |
 | [one-fault-rig](one-fault-rig.md) | All real faults go through the rig in `audit/`. |
+| [audit-of-faults-within-a-step](audit-of-faults-within-a-step.md) | The audit draws jobs and unequal hosts, and lets several faults fall inside one step. |
 | [tests-replaced](tests-replaced.md) | Each fault test that was replaced or removed, and what covers its promise. |
 | [testing-against-the-old-version](testing-against-the-old-version.md) | The test of a fix must fail on the version before it. |
 | [ordering-the-python-tests](ordering-the-python-tests.md) | Slow files begin first, and the longest are divided to fill the end. |
