@@ -94,3 +94,16 @@ The same machines then ran ocean-16, once for each row. These are the seconds be
 | That with the sampled head and `int7` backward | 27.5, 21.7, 22.7, 18.1, 20.0 | 22.0 | 7.6 |
 
 So the structure and the priorities together gain nothing there yet. A host sends 160 MB to each of its 15 peers in a step, which takes the slowest pair about as long as the hosts wait.
+
+## One quiet machine
+
+Release builds of `14289529` and `ccee7ff6` took turns on 32 cores, as four hosts with 131,072 tokens a step, `int16` arithmetic and this repository's text. These are
+seconds between saves in each of three rounds.
+
+| Job | `14289529` | `ccee7ff6` |
+|---|---|---|
+| reef | 18.3, 16.6, 17.4 | 16.5, 17.6, 16.7 |
+| ocean with two layers | 20.1, 15.9, 14.4 | 18.3, 14.8, 16.4 |
+
+They do not differ beyond the noise. The script was poor: it cut each run off after 100 s and printed one late digest without its step. Nine of the twelve digests agree within
+their job. The other three, two of them the old program's, are from the fastest or the slowest runs, and so probably of other steps. Its runs of tide and of the cheaper arithmetic gave no result.

@@ -50,4 +50,6 @@ peer would let intact groups go on routing for each other, but every wait betwee
 - A job with one group gains nothing, and with few groups and long steps a loss still costs much. Parts are plain bytes, so a lot could be closed several times
   in a step and copied to another group. A host whose notice is shorter than the step could hand in its part in the same way.
 - While a step applies the capacity, every microbatch waits for all earlier ones, so only those that have been routed go on.
+- Sharing out the rest cannot always level the step, for example if the job has grown, or if each new group mixes hosts with and without parts. Seven of 1,600 fresh
+  simulator seeds, whose jobs have about 24 steps, then passed 1.3 times the mean. Dropping such lots would keep that figure by computing the same work twice. It is the known issue K15.
 - A pipeline drains before the next generation fills it again.

@@ -164,3 +164,16 @@ async fn nothing_is_carried_over_once_a_host_has_seen_wrong_arithmetic() {
     pool.lots[0] = Lots::default();
     assert_eq!(pool.finish(&first).await, (fixture.digests(1).await.remove(1), 0));
 }
+
+/// Known issue K15.
+#[tokio::test]
+#[should_panic(expected = "the busiest host has")]
+async fn hosts_are_level_in_a_step_that_carries_work_over() {
+    let fixture = in_groups(&["balance.capacity_factor=inf"]);
+    let mut pool = Pool::new(&fixture, 6);
+    let first = pool.start(None).await.0.step().await.unwrap();
+    pool.lose(&first, Loss { victim: 0, messages: usize::MAX, is_called_in: false }).await;
+    pool.lots.resize_with(10, Lots::default);
+    let load = pool.start(Some(&first)).await.0.step().await.unwrap().record.busiest_host();
+    assert!(load <= 1.3, "the busiest host has {load} times the mean");
+}
