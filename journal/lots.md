@@ -45,11 +45,14 @@ peer would let intact groups go on routing for each other, but every wait betwee
   but who is there. Samples that cannot leave a group that is cut off go unchecked, which is why lots are off where every unit must be checked.
 - Carried work counts toward a host's load, so the rest goes first to the groups that have room under the 1.3x promise.
 
+A host now reports a lost peer before its trainer ends, so reports had to be limited to one. The first version marked a report as made before it had waited for
+the generation's start. A successor's report could be cancelled there, nobody made another, and the job hung. One of 2,336 fresh seeds found that.
+
 ## What is missing
 
 - A job with one group gains nothing, and with few groups and long steps a loss still costs much. Parts are plain bytes, so a lot could be closed several times
   in a step and copied to another group. A host whose notice is shorter than the step could hand in its part in the same way.
 - While a step applies the capacity, every microbatch waits for all earlier ones, so only those that have been routed go on.
-- Sharing out the rest cannot always level the step, for example if the job has grown, or if each new group mixes hosts with and without parts. Seven of 1,600 fresh
+- Sharing out the rest cannot always level the step, for example if the job has grown, or if each new group mixes hosts with and without parts. Ten of 2,336 fresh
   simulator seeds, whose jobs have about 24 steps, then passed 1.3 times the mean. Dropping such lots would keep that figure by computing the same work twice. It is the known issue K15.
 - A pipeline drains before the next generation fills it again.

@@ -46,13 +46,18 @@ impl Reporter {
         self.send(predecessor, Report::Ready(mesh_id, outcome)).await;
     }
 
-    /// Only the first is passed on.
+    /// Only the first is passed on. Cancel safe: a successor may wait here long for its start.
     pub async fn report_failure(&self, fault: Fault) {
-        if self.has_failed.set(()).is_err() {
+        if self.has_failed.initialized() {
             return;
         }
         self.report_readiness(Err(fault.clone())).await;
-        self.report(Report::Failed(fault)).await;
+        let generation = self.assignment.wait().await.generation.clone();
+        if let Ok(permit) = self.reports.reserve().await
+            && self.has_failed.set(()).is_ok()
+        {
+            permit.send((generation, Report::Failed(fault)));
+        }
     }
 
     /// Passes on what the job's own code has printed. The leader shows it once `step` is saved, so no later step may have begun.
@@ -66,5 +71,20 @@ impl Reporter {
     async fn send(&self, generation: GenerationId, report: Report) {
         // If the host is gone, this generation is about to be dropped.
         let _ = self.reports.send((generation, report)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_failure_whose_report_was_cancelled_does_not_count_as_reported() {
+        let (reports, _reported) = mpsc::channel(1);
+        let reporter = Reporter::new(reports);
+        assert!(reporter.report_failure(Fault::Panicked).now_or_never().is_none());
+        assert!(!reporter.has_failed.initialized());
     }
 }
