@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use trimtab_model::ModelDescription;
 
-use super::candidates::PLANNED_LOAD_MAX;
+use super::schedule::LOAD_MAX;
 use super::stragglers::LIMITED_TOKEN_SHARE;
 
 /// A cut moves to the end of a layer if that changes no interval by more than this part. A sliver of a layer would cost
@@ -49,7 +49,7 @@ impl Pipeline {
         // A host whose interval is all of the layer that is richest in experts has the greatest load for its length.
         let richest = costs.iter().map(|[dense, experts]| experts / (dense + experts)).fold(0.0, f64::max);
         let load = richest * length / costs.iter().map(|[_, experts]| experts).sum::<f64>();
-        let shares = limited_shares(speeds, (PLANNED_LOAD_MAX / load).clamp(1.0, LIMITED_TOKEN_SHARE));
+        let shares = limited_shares(speeds, (LOAD_MAX / load).clamp(1.0, LIMITED_TOKEN_SHARE));
         let lengths = (0..stages).map(|it| shares[positions(it)].iter().sum::<f64>() * length / hosts as f64);
         let cuts = without_slivers(&running_sums(lengths), &ends);
 
