@@ -73,7 +73,7 @@ run_python() {
     return $status
 }
 
-# The cases of the README's known issues, which are expected to fail.
+# The cases of the known issues, which are expected to fail.
 build_known() { build_python; }
 run_known() { python audit/run_known_issues.py "$venv/bin/trimtab"; }
 

@@ -11,7 +11,7 @@ from promises import PROMISES, busiest_hosts, stalls
 
 
 def swinging_experts(job, records):
-    """As docs/balance.md counts them: above 3 and below 0.2 times their share within 10 steps, once settled."""
+    """As docs/guide/balance.md counts them: above 3 and below 0.2 times their share within 10 steps, once settled."""
     shifts = [phase["from_step"] for phase in SPECS[job]["data"].get("mixture", [])]
     extremes, swinging = {}, set()
     for record in records[50:]:

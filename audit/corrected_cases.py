@@ -1,4 +1,4 @@
-"""Runs the four cases of the review of 4fcd48e that are faulty as written, in the forms of journal/tests-replaced.md.
+"""Runs the four cases of the review of 4fcd48e that are faulty as written, in the forms of journal/decisions/project/tests-replaced.md.
 
     python3 audit/corrected_cases.py PROGRAM REVIEW_FOLDER [CASE...]
 

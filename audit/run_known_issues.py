@@ -1,4 +1,4 @@
-"""Runs the test of each bug under "Known issues" in the README, and expects it to fail.
+"""Runs the test of each bug in docs/known-issues.md, and expects it to fail.
 
     python3 audit/run_known_issues.py PROGRAM [ID|CASE...]
 
@@ -50,8 +50,7 @@ def find_cases():
 
 def known_issues():
     """Each item's ids, and the names that it has in backquotes."""
-    section = re.search(r"^## Known issues\n(.*?)(?=^## |\Z)", (ROOT / "README.md").read_text(), re.M | re.S)
-    for item in re.split(r"^- ", section[1], flags=re.M)[1:]:
+    for item in re.split(r"^- ", (ROOT / "docs/known-issues.md").read_text(), flags=re.M)[1:]:
         ids = re.match(rf"\*\*({BUG_ID}(?:, {BUG_ID})*)\b", item)
         if not ids:
             sys.exit(f"this known issue does not begin with its id in bold: {item}")
@@ -132,7 +131,7 @@ def run_all(cases, program, lanes, seconds):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("program", type=os.path.abspath)
-    parser.add_argument("names", nargs="*", help="ids or cases to run, in place of the README's")
+    parser.add_argument("names", nargs="*", help="ids or cases to run, in place of all")
     parser.add_argument("--cores", type=int, default=max(2, len(os.sched_getaffinity(0)) // 4))
     parser.add_argument("--seconds", type=float, default=660, help="racy cases are ended after this time")
     options = parser.parse_intermixed_args()
@@ -156,7 +155,7 @@ def main():
         elif any(case.is_racy for case in own):
             print(f"{label} did not show this time, which a racy case need not")
         else:
-            failures.append(f"{label} did not show; if it is fixed, take it out of the README")
+            failures.append(f"{label} did not show; if it is fixed, take it out of docs/known-issues.md")
     print(*(f"FAILED: {failure}" for failure in failures), f"{len(issues)} known issues", sep="\n")
     return bool(failures)
 

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Reruns the study of docs/balance.md with `trimtab run`, then writes its tables and draws its plots.
+"""Reruns the study of docs/guide/balance.md with `trimtab run`, then writes its tables and draws its plots.
 
     bench/balance_study.py                     everything: about two hours on 12 cores
     bench/balance_study.py failures ranges     these parts alone
-    bench/balance_study.py --missing           only runs that docs/balance/runs.jsonl.gz lacks
+    bench/balance_study.py --missing           only runs that docs/reference/balance/runs.jsonl.gz lacks
 
 The plots need matplotlib. A run's result depends on its job alone, so the number of cores changes no figure
 but those of host load.

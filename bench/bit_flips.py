@@ -9,7 +9,7 @@ rounded copies that a step computes with. It flips one random bit there through 
 The run must then end `done`, with the digests of a clean run at every step.
 
 The first layer's input consists of rows of the embedding, so a row's bytes also occur among the activations. Those are
-not weights, and no checksum covers them (docs/integrity.md), so a value of the embedding is flipped only in its table.
+not weights, and no checksum covers them (docs/operations/integrity.md), so a value of the embedding is flipped only in its table.
 
 Memory also holds dead copies of a checkpoint, such as freed buffers, and a flip there does nothing. So trials continue
 until --flips of them have been caught. It needs permission to trace the hosts: root, or kernel.yama.ptrace_scope=0.

@@ -24,7 +24,7 @@ COPY --from=build /wheels /wheels
 RUN python3 -m venv /opt/trimtab && pip install --no-cache-dir --only-binary :all: /wheels/*.whl
 # With "torch transformers" here, the image can run jobs' own models. It is empty because those and a compiler
 # add to an image of 644 MB; how much was not measured. Set it if any job has `model.code`. No journal entry
-# weighs it; journal/deployment.md has the image.
+# weighs it; journal/decisions/launcher/deployment.md has the image.
 ARG PYTHON_PACKAGES=""
 # torch.compile needs the compiler and Python's headers.
 RUN if [ -n "$PYTHON_PACKAGES" ]; then \

@@ -24,10 +24,10 @@ def blocks_run_as_written_in_a_small_pool(cluster):
     shutil.copytree("/usr/share/common-licenses", cluster.folder / "books")
     environment = os.environ | {"PATH": f"{cluster.pool}:{os.environ['PATH']}", "HOME": str(cluster.folder)}
     environment |= {"TRIMTAB_BIN": str(cluster.pool / "trimtab"), "TRIMTAB_THREADS": "1"}
-    for page in "README", "docs/tutorial", "docs/own-model-tutorial", "docs/python":
+    for page in "README", "docs/guide/tutorial", "docs/guide/own-model-tutorial", "docs/guide/python":
         text = (REPOSITORY / f"{page}.md").read_text().split("## Your own text")[-1]
         blocks = re.findall(r"^```(sh|python)\n(.*?)^```", text, re.MULTILINE | re.DOTALL)
-        if page == "docs/python":
+        if page == "docs/guide/python":
             blocks = [("python", "\n".join(code for _, code in blocks))]
         (folder := cluster.folder / Path(page).name).mkdir()
         failures = []
@@ -94,7 +94,7 @@ def listed_classes_train_in_a_small_pool(cluster):
     """It takes about half an hour. `AUDIT_CLASSES` is a pattern for those to try."""
     rows = re.findall(
         r"^\| (\w+) \| ((?:Yes|Refused).*?) \| (.*?) ?\|$",
-        (REPOSITORY / "docs/classes.md").read_text(),
+        (REPOSITORY / "docs/reference/classes.md").read_text(),
         re.MULTILINE,
     )
     rows.append(("Olmoe", "Yes", "`steer`", "torch.compile = true"))

@@ -236,7 +236,7 @@ data.packing=wrapped numerics.logit_factors=int7"""
 
 def documented_keys():
     """Each key of the page, and whether it has a dagger."""
-    page = (REPOSITORY / "docs/job-file.md").read_text()
+    page = (REPOSITORY / "docs/reference/job-file.md").read_text()
     return {key: bool(mark) for key, mark in re.findall(r"^\| `([a-z_.]+)`( †)? \|", page, re.MULTILINE)}
 
 

@@ -392,7 +392,8 @@ def torch_weights_flip_in_memory(cluster):
     )
     assert cluster("export", "job", cluster.folder / "later")[0] == 0
     yield limits.fragments(cluster.folder / "later") == wanted, "the weights have stood still"
-    # docs/integrity.md lets such a job fail as not reproducible once a second host has differed, and for no other reason.
+    # docs/operations/integrity.md lets such a job fail as not reproducible once a second host has differed, and for no
+    # other reason.
     blamed = re.match(
         r"on (\w+), [^;]+ failed its checksum; the model is probably not reproducible", status["reason"] or ""
     )

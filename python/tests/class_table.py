@@ -1,4 +1,4 @@
-"""Tries every MoE class of transformers as a job, and writes docs/classes.md. It takes about an hour of one core.
+"""Tries every MoE class of transformers as a job, and writes docs/reference/classes.md. It takes about an hour of one core.
 
     python python/tests/class_table.py [--jobs N] [FAMILY...]
 
@@ -35,8 +35,8 @@ TIE = 1e-5
 STOCK, STEERED, LOADER = "the stock class", "the stock class with `steer`", "`trimtab.torch.from_pretrained`"
 PAGE = """# Classes of transformers
 
-[`class_table.py`](../python/tests/class_table.py) wrote this page, with transformers {transformers} and torch {torch}. It tried each
-MoE causal language model in a [tiny configuration](../python/tests/tiny_classes.py), and again with the routing of its published
+[`class_table.py`](../../python/tests/class_table.py) wrote this page, with transformers {transformers} and torch {torch}. It tried each
+MoE causal language model in a [tiny configuration](../../python/tests/tiny_classes.py), and again with the routing of its published
 models where that differs. **{passed} of {tried} pass all three tests:**
 
 1. Three steps of a job, from the folder that the class saved, give the losses and the weights of a plain PyTorch loop.
@@ -44,7 +44,7 @@ models where that differs. **{passed} of {tried} pass all three tests:**
 2. Three steered steps give the same digests on one host and on three.
 3. Their export gives the job's held-out loss, and the same logits in the stock class, after `steer` if that has no bias of its own.
 
-trimtab has no list of classes. It recognises layers by their structure, and [checks every job](own-models.md#the-check-against-plain-pytorch).
+trimtab has no list of classes. It recognises layers by their structure, and [checks every job](../guide/own-models.md#the-check-against-plain-pytorch).
 A † marks a class that rearranges its weights when it saves them. For `init.path`, save it with `save_original_format=False`.
 
 | Class | Trains | The export is the same model in |
@@ -195,7 +195,7 @@ def row(family):
 
 def read_rows():
     """The page's table: for each family, whether it trains and what loads its export."""
-    lines = (ROOT / "docs" / "classes.md").read_text().partition("|---|---|---|\n")[2].splitlines()
+    lines = (ROOT / "docs/reference/classes.md").read_text().partition("|---|---|---|\n")[2].splitlines()
     cells = ([cell.strip() for cell in line[1:-1].split("|")] for line in lines)
     return {family: outcome for family, *outcome in cells}
 
@@ -204,7 +204,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--jobs", type=int, default=2)
     parser.add_argument("families", nargs="*")
-    args, page = parser.parse_args(), ROOT / "docs" / "classes.md"
+    args, page = parser.parse_args(), ROOT / "docs/reference/classes.md"
     rows = read_rows() if args.families else {}
     with concurrent.futures.ProcessPoolExecutor(args.jobs, multiprocessing.get_context("fork")) as workers:
         for family, *outcome in workers.map(row, args.families or families()):

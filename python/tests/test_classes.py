@@ -1,4 +1,4 @@
-"""A sample of the classes in docs/classes.md, each of which is unlike the families that other tests train."""
+"""A sample of the classes in docs/reference/classes.md, each of which is unlike the families that other tests train."""
 
 import pytest
 from class_table import STEERED, STOCK, read_rows, try_family

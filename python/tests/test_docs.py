@@ -8,12 +8,12 @@ from pathlib import Path
 import pytest
 from fixed_text import fixed_text
 
-DOCS = Path(__file__).parents[2] / "docs"
+GUIDE = Path(__file__).parents[2] / "docs" / "guide"
 INTERPRETERS = {"sh": ["bash", "-euo", "pipefail", "-c"], "python": [sys.executable, "-c"]}
 
 
 def blocks(page):
-    found = re.findall(r"^```(\w*)\n(.*?)^```$", (DOCS / page).read_text(), re.MULTILINE | re.DOTALL)
+    found = re.findall(r"^```(\w*)\n(.*?)^```$", (GUIDE / page).read_text(), re.MULTILINE | re.DOTALL)
     return [(language, code) for language, code in found if language != "console"]
 
 
@@ -45,7 +45,7 @@ def test_the_router_by_itself_runs_as_the_guide_shows(tmp_path, shell_env):
 
 
 def test_the_readme_goes_from_your_own_text_to_an_export(tmp_path, shell_env):
-    (block,) = [code for _, code in blocks("../README.md") if "$HOME/books" in code]
+    (block,) = [code for _, code in blocks("../../README.md") if "$HOME/books" in code]
     (tmp_path / "books").symlink_to(fixed_text())
     installed = re.sub(r"^cargo install .*\n", "", block)
     run("sh", installed.replace("steps = 200", "steps = 3"), tmp_path, {**shell_env, "HOME": str(tmp_path)})

@@ -117,7 +117,7 @@ def failure_of(job):
 
 
 def pack(source):
-    """The form that docs/api.md describes."""
+    """The form that docs/reference/api.md describes."""
 
     def with_length(data):
         length, prefix = len(data), b""

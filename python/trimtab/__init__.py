@@ -1,4 +1,4 @@
-"""Train sparse mixture-of-experts models on many hosts. docs/python.md is the guide.
+"""Train sparse mixture-of-experts models on many hosts. docs/guide/python.md is the guide.
 
 `trimtab.torch`, the steering router for PyTorch, is imported on its own, so torch stays optional.
 """

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 const COUNT_LAG_MAX: u32 = 64;
 /// The most routing rounds in a step. Each costs an exchange of messages in every layer.
 const ROUNDS_MAX: usize = 1024;
-/// By default, rounds times sequences reach this. `journal/controller.md` has the measurements.
+/// By default, rounds times sequences reach this. `journal/decisions/balance/controller.md` has the measurements.
 const ROUNDS_TIMES_SEQUENCES: usize = 288;
 const DEFAULT_ROUNDS_MAX: usize = 48;
 const LATE_GROUP_TOKENS_MAX: usize = 32_768;
@@ -27,7 +27,7 @@ pub struct BalanceConfig {
     /// Steps by which global counts reach the controller late.
     // It shows how the controller bears late counts. It gains nothing itself: the lower loss that was seen with it came
     // from the groups that it turns on. It is off because it raised the drops of 512 experts from 0.001% to 0.036% at a
-    // lag of 2 (docs/balance.md). Set it only to study delay. See journal/controller.md.
+    // lag of 2 (docs/guide/balance.md). Set it only to study delay. See journal/decisions/balance/controller.md.
     pub count_lag: CountLag,
     /// Routing rounds in each batch partition; see [`BalanceConfig::rounds_wanted`].
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -35,7 +35,8 @@ pub struct BalanceConfig {
     /// Tokens that steer together; see [`BalanceConfig::group_tokens_wanted`].
     // With 512 experts and an abrupt change of mixture, groups ended 1.2 to 3.1% lower in held-out loss, and with 128
     // experts 0.1 to 0.3%. They are off because they drop more, 0.03 to 0.06% against 0.002% or less, and send more
-    // bytes. Try them for a job with hundreds of experts and such a change. See journal/controller.md.
+    // bytes. Try them for a job with hundreds of experts and such a change. See
+    // journal/decisions/balance/controller.md.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub group_tokens: Option<usize>,
     /// Whether hosts may take over expert chunks from a busier host.
@@ -61,7 +62,7 @@ pub enum Overflow {
     /// It is dropped.
     // Dropping saves the experts' work on what overflows, which made steps of the baseline controllers up to 40%
     // longer. It is off because rerouting's loss was no worse for any of them. Choose it to compare controllers by
-    // their drops. See journal/rerouting.md.
+    // their drops. See journal/decisions/balance/rerouting.md.
     Drop,
 }
 
@@ -73,9 +74,10 @@ pub enum ControllerKind {
     Steer,
     /// PID on the load's error, once a step (after arXiv 2609.39137).
     // This and the rules below are baselines. They are off because, with 512 experts, `quantile`, `pid`, `sign` and
-    // `aux` dropped 12 to 24% where `steer` dropped 0.009% (docs/balance.md). Choose one to compare with it. The one
-    // measured gain is that of `aux` without a capacity, whose held-out loss can be up to 3% lower; choose that if loss
-    // matters more than even load. See journal/controller.md and journal/bug-k10-loss-above-an-auxiliary-loss.md.
+    // `aux` dropped 12 to 24% where `steer` dropped 0.009% (docs/guide/balance.md). Choose one to compare with it. The
+    // one measured gain is that of `aux` without a capacity, whose held-out loss can be up to 3% lower; choose that if
+    // loss matters more than even load. See journal/decisions/balance/controller.md and
+    // journal/bugs/balance/k10-loss-above-an-auxiliary-loss.md.
     Pid,
     /// A fixed step against the sign of the error, once a step (arXiv 2408.15664).
     Sign,
@@ -111,7 +113,7 @@ pub struct SteerConfig {
 pub struct PidGains {
     /// Proportional gain.
     // It reacts to the latest error. No gain is recorded for it, and it is 0 in the gains that were tuned for drops
-    // (docs/balance.md). Set it only to study the rule. No journal entry covers it.
+    // (docs/guide/balance.md). Set it only to study the rule. No journal entry covers it.
     pub kp: f64,
     /// Integral gain.
     pub ki: f64,
@@ -144,7 +146,7 @@ pub enum Cutoff {
     /// Midway from there to the last one chosen, so that two experts that trade a token each move
     /// half the way. This is what `steer` uses.
     // For `quantile`, no gain of it is recorded. It is off there so that the baseline is the published rule. Choose it
-    // to tell how much of `steer`'s lead comes from the cutoff. See journal/controller.md.
+    // to tell how much of `steer`'s lead comes from the cutoff. See journal/decisions/balance/controller.md.
     Midway,
 }
 

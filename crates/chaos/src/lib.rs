@@ -1,4 +1,4 @@
-//! The simulator, the nemesis and the history checker. `docs/testing.md` says how to run them.
+//! The simulator, the nemesis and the history checker. `docs/internals/testing.md` says how to run them.
 //!
 //! The [`nemesis`] injects faults into a cluster, which is either [`sim`]ulated or made of [`remote`] processes.
 //! Clients write down a [`history`], which is then checked against the promises.

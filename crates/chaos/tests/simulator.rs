@@ -10,7 +10,8 @@ use trimtab_chaos::sim::{Outcome, Scenario, Simulator};
 use trimtab_checkpoint::sabotage::{Bug, plant};
 
 const SEEDS: u64 = 100;
-/// Seeds that once failed, or that fail when a fix is taken out. `journal/fault-testing.md` tells their stories.
+/// Seeds that once failed, or that fail when a fix is taken out. `journal/decisions/project/fault-testing.md` tells
+/// their stories.
 const REGRESSIONS: [u64; 6] = [116, 2137, 19_722, 1_000_958, 1_002_162, 1_006_060];
 /// Likewise, from before `LeaderLinkCutOneWay`.
 const SECOND_REGRESSIONS: [u64; 6] = [1479, 1975, 4097, 7172, 1_000_069, 1_000_814];

@@ -60,7 +60,7 @@ mod tests {
     #[test]
     fn every_command_is_well_formed_and_documented() {
         Cli::command().debug_assert();
-        let page = include_str!("../../../docs/commands.md");
+        let page = include_str!("../../../docs/reference/commands.md");
         for command in Cli::command().get_subcommands().filter(|command| !command.is_hide_set()) {
             assert!(page.contains(&format!("`{}", command.get_name())), "{}", command.get_name());
         }

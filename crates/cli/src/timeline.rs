@@ -22,7 +22,7 @@ use trimtab_train::{Clocks, TIMELINE_TARGET};
 pub fn from_environment<S: Subscriber + for<'a> LookupSpan<'a>>() -> Option<impl Layer<S>> {
     // The trace shows where a step's time goes. It is off because its file grows with every task and message; its cost
     // in time was not measured. Turn it on for a few steps of a job that is slower than it should be. See
-    // journal/checking-the-tools.md.
+    // journal/decisions/project/checking-the-tools.md.
     let path = std::env::var_os("TRIMTAB_TRACE").filter(|path| !path.is_empty())?;
     let timeline = Timeline::open(path.as_ref())
         .inspect_err(|error| eprintln!("warning: no trace: cannot write {}: {error}", path.display()));

@@ -40,7 +40,7 @@ pub enum Packing {
     /// Conversations lie end to end, and are cut wherever a sequence ends.
     // It needs no padding, which is usually a few percent, and leaves out no token. It is off because it trains many
     // answers without their prompts. Choose it to repeat the batches of a job that has it, or for conversations
-    // that are far longer than any sequence can be. See journal/packing-conversations.md.
+    // that are far longer than any sequence can be. See journal/decisions/data/packing-conversations.md.
     Wrapped,
 }
 

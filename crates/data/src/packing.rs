@@ -1,4 +1,4 @@
-//! Which conversations make up each sequence of a chat source. See journal/packing-conversations.md.
+//! Which conversations make up each sequence of a chat source. See journal/decisions/data/packing-conversations.md.
 //!
 //! - The layout is a pure function of the conversations' lengths and of `seq_len`. Every constant here except
 //!   [`KEPT_CONVERSATIONS_MAX`] and [`ENTRIES_AT_ONCE`] is part of the result of saved jobs.

@@ -4,7 +4,7 @@
 //! - `NAME.sums` holds a short checksum of each page, keyed by the hash of the whole file and the
 //!   page's place. A page or a checksum from anywhere else fails, yet opening reads nothing.
 //! - Every read copies its pages and checks the copy, so a file that changes while a job runs
-//!   gives an error, never a wrong token. See journal/checking-token-files.md.
+//!   gives an error, never a wrong token. See journal/decisions/data/checking-token-files.md.
 //! - No file is mapped into memory, since whoever cut it short would kill the process.
 
 use std::fs::File;

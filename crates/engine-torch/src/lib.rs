@@ -5,7 +5,8 @@
 //!
 //! - The host trusts nothing that a worker sends, and every wait for one has a time limit.
 //! - After any failure all the processes are killed, and every call returns that first error.
-//! - The Python side is `python/trimtab/torch/_worker`. journal/pytorch-engine.md gives the reasons for this design.
+//! - The Python side is `python/trimtab/torch/_worker`. journal/decisions/pytorch/pytorch-engine.md gives the reasons
+//!   for this design.
 
 mod connection;
 mod engine;

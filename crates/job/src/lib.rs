@@ -7,7 +7,7 @@
 //! [`placement`] spreads a job over hosts, a [`StepRecord`] is what a step reports, and [`export`] reads a saved step's
 //! weights. Nothing here computes a model.
 //!
-//! docs/job-file.md is the reference for its keys.
+//! docs/reference/job-file.md is the reference for its keys.
 
 mod batch_layout;
 mod data_keys;

@@ -205,7 +205,7 @@ pub struct ParallelismConfig {
     /// Whether activations are recomputed in the backward pass.
     // It saves the memory of the activations, and costs a second forward pass. Neither was measured for this key alone.
     // It is off unless the job would not fit otherwise. Set it if a host runs out of memory although the estimate fits.
-    // No journal entry weighs the key; journal/planning-for-memory.md has the plans.
+    // No journal entry weighs the key; journal/decisions/step/planning-for-memory.md has the plans.
     pub recompute: Option<bool>,
 }
 
@@ -216,26 +216,26 @@ pub struct NumericsConfig {
     /// Overrides [`JobSpec::factors`].
     // `bf16` is faster on the portable path, and `f32` rounds nothing. They are off because integers made the passes
     // 1.36 times as fast as bfloat16 on a Zen 3, and are more exact than that. Choose `bf16` on ARM or without AVX2,
-    // and `f32` to compare with another trainer. See journal/integer-products.md.
+    // and `f32` to compare with another trainer. See journal/decisions/arithmetic/integer-products.md.
     pub factors: Option<Precision>,
     /// The factors of both backward products of attention's projections, the MLPs and the experts.
     // `int7` makes those products about 1.7 times as fast. It is off until the study of its loss has ended. Turn it on for
-    // a `model.hidden` of 256 or more. See journal/products-of-bytes.md.
+    // a `model.hidden` of 256 or more. See journal/decisions/arithmetic/products-of-bytes.md.
     pub backward_factors: Option<IntegerFactors>,
     /// The factors of the head's forward product.
     // `int7` makes that product about 1.7 times as fast. It is off because no study has trained with it, and it raises the
     // loss that a trained model reports by about 0.2%. Turn it on where the vocabulary is large for the model, and compare
-    // the exports. See journal/forward-products-of-bytes.md.
+    // the exports. See journal/decisions/arithmetic/forward-products-of-bytes.md.
     pub logit_factors: Option<IntegerFactors>,
     /// Whether gradients far below the usual ones get finer integers. [`Job::bind`](crate::Job::bind) sets it for a new job
     /// whose weights may be small. A job that was saved without it keeps its bits.
     // Without it, Muon's second update of attention's queries was 20 to 60% off from weights of 0.002 or less. It is off
     // for other jobs so that they keep their bits; its cost in time was not measured. Turn it on by hand for a fork of an
-    // older job with such weights. See journal/bug-n265-gradients-below-the-floor.md.
+    // older job with such weights. See journal/bugs/arithmetic/n265-gradients-below-the-floor.md.
     pub tiny_gradients: Option<bool>,
     /// About how many words of each token the head's backward pass takes. With 0 it takes them all.
     // With 256 the head is over twice as fast. It is off until the study of its loss has ended. Turn it on where the
-    // vocabulary is large for the model. See journal/sampled-head.md.
+    // vocabulary is large for the model. See journal/decisions/arithmetic/sampled-head.md.
     pub head_samples: Option<usize>,
 }
 
@@ -248,18 +248,18 @@ pub struct SaveConfig {
     /// The job stalls while the hosts that could keep its copies are in fewer racks than this.
     // No saved step is then lost with one rack, even just after another has returned. It is off because a pool of one rack
     // could run nothing, and one of two would stand still whenever either is away. Set it to 2 where racks are lost with
-    // their disks. See journal/repair-at-once.md.
+    // their disks. See journal/decisions/saving/repair-at-once.md.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_racks: Option<usize>,
     /// Save every step that is a multiple of this, every kept step, and the last.
     // Skipping saves gains what saving costs, which was nothing measurable for tide at 262,144 tokens a step, and 35%
     // and 57% of the processor time of two jobs with small batches. It is off because a fault then costs up to this
-    // many steps. Raise it when `--dry-run` advises that. See journal/save-interval.md.
+    // many steps. Raise it when `--dry-run` advises that. See journal/decisions/saving/save-interval.md.
     pub every: u64,
     /// Also keep every step that is a multiple of this, for export; 0 keeps only the newest.
     // Kept steps can be exported and forked later. That is no gain in speed, and none was measured. It is off because
     // each takes a whole checkpoint's disk space until the job is deleted. Set it if you may want to go back. No
-    // journal entry weighs it; journal/forks.md says how such steps are used.
+    // journal entry weighs it; journal/decisions/saving/forks.md says how such steps are used.
     pub keep_every: u64,
     /// Saves from one snapshot of a chunk to the next. Those between store only its gradients, so 1 keeps no log.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -325,7 +325,7 @@ pub struct ChecksConfig {
     /// One unit of work in so many is computed again on another host.
     // With 1, every error within a unit is found, also outside the integer products and in a user's own model. That is
     // off because it doubles the arithmetic. Turn it on for machines that you have reason to distrust. See
-    // journal/silent-data-corruption.md.
+    // journal/decisions/arithmetic/silent-data-corruption.md.
     pub one_in: u64,
 }
 

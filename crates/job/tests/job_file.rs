@@ -254,7 +254,7 @@ proptest! {
 
 #[test]
 fn the_reference_has_every_key_with_its_default_and_its_examples_parse() {
-    const REFERENCE: &str = include_str!("../../../docs/job-file.md");
+    const REFERENCE: &str = include_str!("../../../docs/reference/job-file.md");
     let defaults: toml::Table = parse(LEAST, &[]).unwrap().to_toml().parse().unwrap();
     let mut keys: Vec<(String, toml::Value)> = defaults.into_iter().collect();
     while let Some((key, value)) = keys.pop() {
@@ -263,12 +263,13 @@ fn the_reference_has_every_key_with_its_default_and_its_examples_parse() {
             continue;
         }
         let row = REFERENCE.lines().find(|line| line.starts_with(&format!("| `{key}`")));
-        let row =
-            row.unwrap_or_else(|| panic!("docs/job-file.md needs a row for `{key}`, by default {value}"));
+        let row = row.unwrap_or_else(|| {
+            panic!("docs/reference/job-file.md needs a row for `{key}`, by default {value}")
+        });
         let documented = row.split('|').nth(2).unwrap().trim_matches([' ', '`']);
         assert!(
             documented == "required" || documented.parse() == Ok(value.clone()),
-            "docs/job-file.md: `{key}` is {value}"
+            "docs/reference/job-file.md: `{key}` is {value}"
         );
     }
     for example in REFERENCE.split("```toml\n").skip(1) {

@@ -2,7 +2,8 @@
 //!
 //! Nearly every token's input has the same component along the batch's mean, so a router's weights in that direction act
 //! as a bias on its logits. Each update adds a share of `bias / p` to them, where `p` is the mean score of a token's
-//! weakest choice, and the controller gives up the same share. `journal/absorbing-the-bias.md` has the measurements.
+//! weakest choice, and the controller gives up the same share. `journal/decisions/models/absorbing-the-bias.md` has the
+//! measurements.
 //!
 //! Invariant: all that an update needs is added up as a part of the gradient. So it is the same on any hosts, and the
 //! gradient log replays it.

@@ -41,7 +41,7 @@ pub struct ModelConfig {
     /// Experts that every token passes through, on its own host.
     // Shared experts learn what all tokens need, and no token travels to them. The gain in loss was not measured. There
     // are none by default, since each adds work for every token. Add them to match a published model. No journal entry
-    // weighs them; journal/reproducible-arithmetic.md checks their arithmetic.
+    // weighs them; journal/decisions/arithmetic/reproducible-arithmetic.md checks their arithmetic.
     pub shared_experts: usize,
     /// How the router's logits become scores.
     pub gate: Gate,
@@ -51,7 +51,7 @@ pub struct ModelConfig {
     pub init_std: f64,
     /// Key and value heads, for grouped-query attention. They divide `heads`.
     // Fewer heads make the keys and values smaller. The gain was not measured. It is off so that earlier jobs keep
-    // their results. Set it to match a published model. See journal/published-models-and-muon.md.
+    // their results. Set it to match a published model. See journal/decisions/models/published-models-and-muon.md.
     pub kv_heads: Option<usize>,
     /// Width of a head, if it is not `hidden / heads`.
     pub head_dim: Option<usize>,
@@ -64,12 +64,12 @@ pub struct ModelConfig {
     /// Whether queries and keys go through an RMSNorm before RoPE.
     // It bounds attention's logits, and lets a model that has the norm be loaded. Its effect on the loss was not
     // measured. It is off because the default family lacks it, and it costs two more projections in the backward pass. Turn it
-    // on to match such a model, or if the logits grow. See journal/published-models-and-muon.md.
+    // on to match such a model, or if the logits grow. See journal/decisions/models/published-models-and-muon.md.
     pub qk_norm: bool,
     /// Whether the query, key and value projections have biases.
     // It lets a model that has these biases be loaded. No other gain was measured. It is off because it needs sigmoid
     // gates, and so that earlier jobs keep their results. Turn it on to match such a model. See
-    // journal/published-models-and-muon.md.
+    // journal/decisions/models/published-models-and-muon.md.
     pub attention_bias: bool,
     /// The base of RoPE's frequencies.
     pub rope_theta: f64,
@@ -79,12 +79,12 @@ pub struct ModelConfig {
     pub rope_interleave: Option<bool>,
     /// The values of a head that RoPE turns.
     // It lets a model with partial rotation be loaded. No other gain was measured. It is off because it needs sigmoid
-    // gates. Set it to match such a model. See journal/published-models-and-muon.md.
+    // gates. Set it to match such a model. See journal/decisions/models/published-models-and-muon.md.
     pub rotary_dim: Option<usize>,
     /// The first layers, which have an MLP in place of experts.
     // Such layers route nothing, and many published models begin with some. The gain was not measured. There are none
     // by default, so that earlier jobs keep their results. Set it to match such a model. See
-    // journal/published-models-and-muon.md.
+    // journal/decisions/models/published-models-and-muon.md.
     pub dense_layers: usize,
     /// Inner width of those MLPs, if it is not four times `hidden`.
     pub dense_width: Option<usize>,
@@ -107,18 +107,19 @@ pub struct ModelConfig {
     /// Trains as if the routed experts' gates were multiplied by this. The factor is kept in their `down_proj`, which
     /// starts and moves so many times as far, so the model is the stock one at every step.
     // A factor above 1 makes up for the small gates of a top-1 softmax, and a new job file of that kind gets one;
-    // journal/router-projection.md has the losses. It is off for other jobs, for which no gain is recorded, and with
-    // `[init]`, whose weights are trained already. Set it if a job's gates are very small.
+    // journal/decisions/balance/router-projection.md has the losses. It is off for other jobs, for which no gain is
+    // recorded, and with `[init]`, whose weights are trained already. Set it if a job's gates are very small.
     pub gate_scale: f64,
     /// Whether each update leaves the routers blind to the mean of their input.
-    // It speeds up the router's early learning; journal/router-projection.md has the losses. A new job file turns it
-    // on. It is off here so that saved jobs keep their results, and off with `[init]`, whose routers are trained
-    // already; the gain there was not measured. Turn it on for such a job if its routers are to be learned anew.
+    // It speeds up the router's early learning; journal/decisions/balance/router-projection.md has the losses. A new
+    // job file turns it on. It is off here so that saved jobs keep their results, and off with `[init]`, whose routers
+    // are trained already; the gain there was not measured. Turn it on for such a job if its routers are to be learned
+    // anew.
     pub router_projection: bool,
     /// Whether the output projection is the embedding matrix.
     // It saves one matrix of `vocab` by `hidden`, with its optimizer state. Its effect on the loss was not measured. It
     // is off so that earlier jobs keep their results. Turn it on to match a published model, or if the vocabulary is
-    // most of a small one. See journal/published-models-and-muon.md.
+    // most of a small one. See journal/decisions/models/published-models-and-muon.md.
     pub tie_embeddings: bool,
     /// Added to the mean square in every RMSNorm.
     pub norm_eps: f64,
@@ -128,7 +129,7 @@ pub struct ModelConfig {
     // With it, no document of a packed sequence changes a bit of the next. Its effect on the loss was not measured, and
     // it saves no time. It is off so that earlier jobs keep their results, and because the data needs an end-of-text
     // token. Turn it on if a sequence holds many unrelated documents or conversations. See
-    // journal/published-models-and-muon.md.
+    // journal/decisions/models/published-models-and-muon.md.
     pub document_mask: bool,
     /// The token that ends a document. Binding a job with `document_mask` takes it from the data.
     pub end_of_text: Option<u32>,
@@ -452,7 +453,7 @@ impl ModelConfig {
     }
 
     /// Standard deviation of the initial routers. A softmax router starts as PyTorch's linear layers do, which gives
-    /// its logits the same spread at every width. `journal/softmax-gates.md` has the measurements.
+    /// its logits the same spread at every width. `journal/decisions/balance/softmax-gates.md` has the measurements.
     pub fn router_init_std(&self) -> f64 {
         match self.gate {
             Gate::Softmax => 1.0 / (3.0 * self.hidden as f64).sqrt(),

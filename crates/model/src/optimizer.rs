@@ -15,8 +15,9 @@ pub enum OptimizerKind {
     AdamW,
     /// `torch.optim.Muon`, with `adjust_lr_fn="match_rms_adamw"`.
     // Muon orthogonalises each matrix's update. Its gain over AdamW was not measured for a whole model, only for
-    // routers (journal/router-projection.md). It is off so that earlier jobs keep their results, and because one matrix
-    // is then one thread's work. Choose it to follow a recipe that uses it. See journal/published-models-and-muon.md.
+    // routers (journal/decisions/balance/router-projection.md). It is off so that earlier jobs keep their results, and
+    // because one matrix is then one thread's work. Choose it to follow a recipe that uses it. See
+    // journal/decisions/models/published-models-and-muon.md.
     Muon,
 }
 

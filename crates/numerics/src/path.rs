@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 
 // Forcing a path lets one machine test or time the kernels of another. It changes no result, and no gain in speed was
 // measured. It is off because the program picks the fastest path itself. Set it for such tests. See
-// journal/native-engine-speed.md and journal/reproducible-arithmetic.md.
+// journal/decisions/arithmetic/native-engine-speed.md and journal/decisions/arithmetic/reproducible-arithmetic.md.
 const VARIABLE: &str = "TRIMTAB_SIMD";
 
 /// A set of instructions that this processor has.

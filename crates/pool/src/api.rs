@@ -199,7 +199,7 @@ pub struct Submission {
     /// The job file's TOML. A relative `data.path` is looked up under the pool's data roots.
     #[schema(example = "steps = 10\ndata.path = \"reference\"")]
     pub job_file: String,
-    /// The folder that `model.code` names, as `trimtab submit` packs it; see docs/api.md.
+    /// The folder that `model.code` names, as `trimtab submit` packs it; see docs/reference/api.md.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub code: Option<String>,
     /// The shape of the model in that code, as `trimtab submit` finds it.

@@ -1,4 +1,5 @@
-//! A dry run's figures against measured ones, which `journal/dry-run.md` has. Sizes may miss by 20%, and times by 30%.
+//! A dry run's figures against measured ones, which `journal/decisions/step/dry-run.md` has. Sizes may miss by 20%, and
+//! times by 30%.
 
 use trimtab_job::placement::{HostShape, MachineSpeeds};
 use trimtab_job::{Job, JobSpec};

@@ -1,4 +1,4 @@
-# docs/deployment.md explains these.
+# docs/operations/deployment.md explains these.
 
 image:
   # Required: where you pushed the image of deploy/Dockerfile.
@@ -22,7 +22,7 @@ hosts:
   # Lets hosts make the namespaces that isolate a job's own code. Without it only administrators may submit code.
   # It needs user namespaces for pods, and a namespace whose policy allows unconfined seccomp and AppArmor profiles.
   # That is why it is off. There is no gain to measure. Turn it on if other users bring their own models. See
-  # journal/sandbox.md.
+  # journal/decisions/pytorch/sandbox.md.
   sandbox: false
   # How long a pod that is stopped may take to have finished work saved.
   noticeSeconds: 25
@@ -74,7 +74,7 @@ s3:
 # An s3://BUCKET/PREFIX to which kept and last steps are copied. Run `trimtab archive init` on it first.
 # With an archive, kept and last steps outlast the loss of the whole pool. Its cost was not measured. It is
 # off because it needs a place that only the operator can name. Set it for results that you cannot afford to
-# train again. See journal/append-only-archive.md.
+# train again. See journal/decisions/archive/append-only-archive.md.
 archive: ""
 
 # Whether to encrypt the connections of hosts. The API and etcd always use TLS.

@@ -61,7 +61,7 @@ class Experts(nn.Module):
 
     # Groups limit each token to a few sets of experts, as DeepSeek-V3 does. No gain was measured. They are
     # off because they make steering harder. Set them for a model that routes so. See
-    # journal/group-limited-routing.md.
+    # journal/decisions/balance/group-limited-routing.md.
     def __init__(
         self, make: Callable[[], nn.Module], count: int, top_k: int, *, groups: int = 1, top_groups: int = 1
     ) -> None:

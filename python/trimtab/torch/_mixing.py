@@ -20,7 +20,7 @@ from ._ranks import Ranks
 _BUCKETS = 61
 # The host reads the device once in this many steps.
 _WINDOW_STEPS = 16
-# Mixed batches give about 1. journal/steering-in-pytorch.md has the measurements.
+# Mixed batches give about 1. journal/decisions/balance/steering-in-pytorch.md has the measurements.
 _RATIO_WARNED = 3.0
 
 

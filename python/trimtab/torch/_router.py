@@ -71,15 +71,15 @@ class Router(nn.Module):
         *,
         # Groups limit each token to a few sets of experts, as DeepSeek-V3 does. No gain was measured. They
         # are off because they make steering harder. Set them for a model that routes so. See
-        # journal/group-limited-routing.md.
+        # journal/decisions/balance/group-limited-routing.md.
         groups: int = 1,
         top_groups: int = 1,
         bias: bool = True,
         group: Group = None,
         # With "rank", a step needs one all-reduce in place of one a round, and a rank's overflow at a factor
-        # of 1.25 fell from 2.76% to 0.03% (docs/other-trainers.md). It is off because the whole batch is then
+        # of 1.25 fell from 2.76% to 0.03% (docs/guide/other-trainers.md). It is off because the whole batch is then
         # less even: 0.01% in place of 0.00%. Choose it if your trainer drops tokens on each rank. See
-        # journal/router-for-other-trainers.md.
+        # journal/decisions/balance/router-for-other-trainers.md.
         balance_group: Group | Literal["rank"] = None,
         micro_batches: int = 1,
         slices: int | None = None,

@@ -29,9 +29,9 @@ def steer(
     *,
     group: Group = None,
     # With "rank", a step needs one all-reduce in place of one a round, and a rank's overflow at a factor of
-    # 1.25 fell from 2.76% to 0.03% (docs/other-trainers.md). It is off because the whole batch is then less
+    # 1.25 fell from 2.76% to 0.03% (docs/guide/other-trainers.md). It is off because the whole batch is then less
     # even: 0.01% in place of 0.00%. Choose it if your trainer drops tokens on each rank. See
-    # journal/router-for-other-trainers.md.
+    # journal/decisions/balance/router-for-other-trainers.md.
     balance_group: Group | Literal["rank"] = None,
     micro_batches: int = 1,
     slices: int | None = None,

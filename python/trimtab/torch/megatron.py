@@ -1,4 +1,4 @@
-"""The steering router in Megatron-Core's `MoELayer`. docs/other-trainers.md is the guide.
+"""The steering router in Megatron-Core's `MoELayer`. docs/guide/other-trainers.md is the guide.
 
 Megatron's own `routing` runs, with its z-loss, its gates and its dropping. Only its top-k is answered from outside,
 through the hook that it has for replaying routes.

@@ -1,4 +1,4 @@
-"""The steering router in torchtitan's `MoE` layer. docs/other-trainers.md is the guide.
+"""The steering router in torchtitan's `MoE` layer. docs/guide/other-trainers.md is the guide.
 
 Only the router's `_select_experts` is replaced, so its scores and gates stay torchtitan's own. The data-parallel
 ranks of the current SPMD mesh are evened together, and all ranks of that mesh share the bias.

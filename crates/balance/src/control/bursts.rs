@@ -2,7 +2,7 @@
 //!
 //! Under a lag, the gain of `dither_gain.rs` comes steps after the bursts. This one needs only a group's own counts.
 //! Dither costs accuracy, so it stays at 1 until some expert has been at either end of a swing, and a job with prompt
-//! counts does not have it. `journal/bug-t5-swings.md` has the measurements.
+//! counts does not have it. `journal/bugs/balance/t5-swings.md` has the measurements.
 
 use super::update_rule::Round;
 

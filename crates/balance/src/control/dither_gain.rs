@@ -2,7 +2,7 @@
 //!
 //! Many tokens with nearly equal scores move from expert to expert as one, whatever the bias does, and only dither
 //! splits them. But dither costs accuracy. So a layer gets more than the least only for as long as it overflows.
-//! `journal/rerouting.md` has the measurements.
+//! `journal/decisions/balance/rerouting.md` has the measurements.
 
 /// Overflow is demand beyond this many shares. It is not the job's capacity, since a tight one must not bring more dither.
 const OVERFLOW_SHARES: f64 = 1.25;

@@ -1,7 +1,7 @@
 //! Faults that make the metadata store, or a member of it, forget.
 //!
 //! They overlap with all others, but for one case that no system could tell from a healthy one: the store goes back
-//! to a time since which half the hosts have heard nothing. `journal/an-old-store.md` has the argument.
+//! to a time since which half the hosts have heard nothing. `journal/decisions/store/an-old-store.md` has the argument.
 
 use serde::Deserialize;
 use trimtab_checkpoint::files::{FileId, Kind};

@@ -1,4 +1,4 @@
-//! Histories in which a leader is still deceived, or withholds a job for no need. Each test is expected to fail; see the README's known issues.
+//! Histories in which a leader is still deceived, or withholds a job for no need. Each test is expected to fail; see the known issues.
 
 use super::*;
 

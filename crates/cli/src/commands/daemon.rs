@@ -36,8 +36,8 @@ pub struct Daemon {
     /// After a change of the secret, the id that the pool had before, which its folders still name. With `none`, a folder that names no pool is this pool's
     // It lets a process take a folder that names another pool, or none. There is no gain to measure. It is off because
     // a wrong folder brings its pool's users and jobs along. Give it once, after a change of the secret or when the
-    // refusal of your own folder asks for it. See journal/bug-d3-d7-k2-whose-a-folder-is.md and
-    // journal/bug-n110-an-unmarked-folder-of-another-pool.md.
+    // refusal of your own folder asks for it. See journal/bugs/store/d3-d7-k2-whose-a-folder-is.md and
+    // journal/bugs/store/n110-an-unmarked-folder-of-another-pool.md.
     #[arg(long, value_name = "ID,...", value_delimiter = ',')]
     former_pool: Vec<String>,
     /// Sign in with a cluster's folder, so that it runs one such process and `cluster down` finds it

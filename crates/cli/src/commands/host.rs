@@ -44,7 +44,8 @@ pub struct Args {
     rack: Option<String>,
     /// This machine and its disk can vanish. Stable hosts keep a copy of all that it saves, and it has no vote
     // With it, no saved step is lost when any number of such machines go at once. It is off because a job then needs stable
-    // hosts with room for a whole copy. Turn it on for every machine that can be taken back. See journal/spot-hosts.md.
+    // hosts with room for a whole copy. Turn it on for every machine that can be taken back. See
+    // journal/decisions/scheduling/spot-hosts.md.
     #[arg(long)]
     spot: bool,
     /// After SIGTERM, take at most this long to have finished work saved and to hand over last copies. A second signal ends it at once
@@ -56,7 +57,8 @@ pub struct Args {
     /// Train at this much lower a priority than talking to the pool; for machines with many more hosts than cores
     // It lets heartbeats go before training. Alone it did not help in the one trial, so no gain was measured. It is off
     // because a host with cores of its own does not need it, and because such a host does not watch its folder for
-    // restored files. The launcher sets it from 16 threads a core; do the same by hand. See journal/crowding.md.
+    // restored files. The launcher sets it from 16 threads a core; do the same by hand. See
+    // journal/decisions/step/crowding.md.
     #[arg(long, value_name = "0..19", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..20))]
     nice: u8,
     /// Count as lost after this long without a heartbeat. Raise it on crowded machines, for all hosts alike
@@ -75,24 +77,24 @@ pub struct Args {
     memory_mib: Option<u64>,
     /// Tell the servers of far more memory than that, to test what happens when a job's estimate is wrong
     // It gains nothing for a user, and is off because it gets a host jobs that do not fit. Only tests of the memory
-    // limit turn it on. journal/job-limits.md has that limit.
+    // limit turn it on. journal/decisions/scheduling/job-limits.md has that limit.
     #[arg(long, hide = true)]
     overstate_memory: bool,
     /// The disk space that all jobs' files may use here [default: all that is free]
     // It leaves room on a disk that other programs use too. There is no gain to measure. It is off because a host is
-    // taken to have its disk to itself. Set it if that is not so. See journal/job-limits.md.
+    // taken to have its disk to itself. Set it if that is not so. See journal/decisions/scheduling/job-limits.md.
     #[arg(long, value_name = "N")]
     disk_mib: Option<u64>,
     /// Serve and repair the files on this disk, but train nothing
     // It adds a disk for copies, such as in another rack, without taking its machine's cores. The gain was not
     // measured. It is off because hosts are there to train. Turn it on for a machine that should not, as the launcher
-    // does for the spare disks of a cluster that has shrunk. See journal/bug-d2-copies-in-one-rack.md.
+    // does for the spare disks of a cluster that has shrunk. See journal/bugs/saving/d2-copies-in-one-rack.md.
     #[arg(long)]
     storage_only: bool,
     /// Exit instead of starting for the first time on a machine to which an absent host of --register is bound
     // It keeps Slurm or Ray from giving a new host the room of one whose disk is there. There is no gain to measure. It is
     // off because hosts that are placed by hand take nobody's room. The launcher turns it on with --host-disks on those
-    // two. See journal/bug-n810-a-new-host-takes-anothers-room.md.
+    // two. See journal/bugs/launcher/n810-a-new-host-takes-anothers-room.md.
     #[arg(long, hide = true)]
     yield_machine: bool,
     #[command(flatten)]
@@ -103,7 +105,7 @@ pub struct Args {
     /// Run no job's own code
     // With it, no user's code runs on this machine, so nothing rests on the sandbox. There is no gain to measure. It is
     // off because jobs with their own model then cannot use the host. Turn it on if the pool needs only the built-in
-    // model. No journal entry covers the flag; journal/sandbox.md has the sandbox.
+    // model. No journal entry covers the flag; journal/decisions/pytorch/sandbox.md has the sandbox.
     #[arg(long, conflicts_with = "python")]
     no_python: bool,
 }

@@ -41,7 +41,7 @@ pub struct Args {
     /// `embedded`, in --dir, for a pool with one server; or etcd's client URLs
     // With etcd, and more than one server, the pool outlasts the loss of a server's machine. It is off because the
     // embedded store needs no other program, and commits in 3.9 ms against 5.4. Choose it when no single machine may
-    // matter. journal/store.md compares the two.
+    // matter. journal/decisions/store/store.md compares the two.
     #[arg(long, value_name = "embedded|URL,...", default_value = "embedded")]
     store: Store,
     /// The prefix of this pool's keys in etcd
@@ -50,13 +50,13 @@ pub struct Args {
     /// Jobs may read only under these folders, which have the same paths on every machine, or s3:// prefixes
     // Roots keep users' jobs from reading whatever else the pool's account can. Their cost was not measured. There are
     // none by default, since only the operator knows where data lies. Name them in any pool that has other users. See
-    // journal/bug-x6-x14-check-the-open-file.md.
+    // journal/bugs/api/x6-x14-check-the-open-file.md.
     #[arg(long = "data-root", value_name = "FOLDER")]
     data_roots: Vec<PathBuf>,
     /// Copy each job here after every kept step and when it ends. S3 takes the usual AWS_* variables
     // With an archive, kept and last steps outlast the loss of the whole pool. Its cost was not measured. It is off
     // because it needs a place that only the operator can name. Set it for results that you cannot afford to train
-    // again. See journal/append-only-archive.md.
+    // again. See journal/decisions/archive/append-only-archive.md.
     #[arg(long, value_name = "FOLDER|s3://BUCKET/PREFIX")]
     archive: Option<String>,
     /// Required: how many hosts the pool has. A server whose store is empty cannot otherwise tell a new pool from a lost store
@@ -76,7 +76,7 @@ pub struct Args {
     // It lets a browser or a script reach the API without trusting a private authority. There is no gain to measure. It
     // is off because a token that is sent in plain HTTP goes to whoever has the port. The launcher turns it on for a
     // local cluster; do so yourself only on a machine whose accounts you trust. See
-    // journal/bug-c2-token-to-a-squatter.md.
+    // journal/bugs/api/c2-token-to-a-squatter.md.
     #[arg(long, hide_short_help = true)]
     tls_optional: bool,
     #[command(flatten)]

@@ -21,7 +21,7 @@ pub fn sequencer(address: &str, token: &str) -> String {
     ask().unwrap_or("0-0".into())
 }
 
-/// Those of a request with this method, as docs/api.md asks for them.
+/// Those of a request with this method, as docs/reference/api.md asks for them.
 pub fn headers(address: &str, method: &str, token: &str) -> String {
     let headers = format!("Host: pool\r\nAuthorization: Bearer {token}\r\nContent-Type: application/json");
     if method == "GET" {

@@ -2,7 +2,7 @@
 //!
 //! - The kind with the most bytes decides. Files that by their names only describe a corpus do not count.
 //! - What lies beside a corpus never takes its place: if the corpus cannot be read, the source is refused.
-//! - Every file that is left out is reported. See journal/finding-the-corpus.md.
+//! - Every file that is left out is reported. See journal/decisions/data/finding-the-corpus.md.
 
 use std::path::Path;
 

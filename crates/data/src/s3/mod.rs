@@ -2,7 +2,7 @@
 //!
 //! - Nothing from the server or from the cache is used before it has matched the data set's checksums.
 //! - A data set that this machine has cached opens and reads with no server.
-//! - Every wait is bounded. See journal/data-on-s3.md.
+//! - Every wait is bounded. See journal/decisions/data/data-on-s3.md.
 
 #[cfg(feature = "prepare")]
 mod abandoned;

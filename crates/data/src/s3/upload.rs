@@ -1,4 +1,4 @@
-//! Putting a prepared data set on S3. See journal/resuming-uploads.md.
+//! Putting a prepared data set on S3. See journal/decisions/data/resuming-uploads.md.
 //!
 //! - The manifest goes last, so an interrupted upload leaves nothing that opens. The next run goes on with it.
 //! - A data set that is there already is never replaced, and nor is any other object. A writer puts a claim with its

@@ -2,8 +2,8 @@
 //!
 //! Most of the energy of a router's input soon lies in its mean over the batch. A router that reads it has a bias of its
 //! own, which AdamW moves far faster than any other direction, and which the controller must then cancel. So each update
-//! takes the mean's direction out of the router's gradient and out of its weights. `journal/router-projection.md` has
-//! the measurements.
+//! takes the mean's direction out of the router's gradient and out of its weights.
+//! `journal/decisions/balance/router-projection.md` has the measurements.
 //!
 //! Invariants:
 //! - The forward pass knows nothing of this, so the saved weights are those of the stock model.

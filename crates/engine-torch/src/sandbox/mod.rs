@@ -5,7 +5,8 @@
 //! - A [`Sandbox`] starts processes that see those two and nothing else of the machine, and kills them if together they
 //!   pass its [`Limits`]. Time limits are the caller's, since only it knows when an answer is due.
 //!
-//! docs/security.md says what this defends against, and journal/sandbox.md why it is built this way.
+//! docs/operations/security.md says what this defends against, and journal/decisions/pytorch/sandbox.md why it is built
+//! this way.
 
 mod bubblewrap;
 mod environment;

@@ -4,7 +4,8 @@
 //! runs of whole machines, and with each number of stages. Keeping the load promise comes first, then fitting the memory,
 //! then speed.
 //!
-//! The constants describe ordinary virtual machines (`journal/placement.md`, `journal/planning-pipelines.md`).
+//! The constants describe ordinary virtual machines (`journal/decisions/step/placement.md`,
+//! `journal/decisions/step/planning-pipelines.md`).
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

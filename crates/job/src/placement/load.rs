@@ -11,7 +11,8 @@ use crate::{BatchLayout, JobSpec};
 
 /// With at least this capacity factor, steering drops too little to matter.
 const STEERED_CAPACITY_FACTOR_MIN: f64 = 1.1;
-/// The share of what would fit that is kept, by steering with less room and by the other controllers (docs/balance.md).
+/// The share of what would fit that is kept, by steering with less room and by the other controllers
+/// (docs/guide/balance.md).
 const STEERED_KEPT_SHARE: f64 = 0.9;
 const UNSTEERED_KEPT_SHARE: f64 = 0.5;
 

@@ -11,7 +11,7 @@ const HOST_PROCESS_BYTES: u64 = 40 << 20;
 const HOST_BUFFER_BYTES_MAX: u64 = 128 << 20;
 /// The allocator keeps freed memory for a minute if the job uses less than this, and may use twice as much.
 const SMALL_JOB_BYTES: u64 = 512 << 20;
-/// What it then holds beyond the job's allocations, which `journal/dry-run.md` measures.
+/// What it then holds beyond the job's allocations, which `journal/decisions/step/dry-run.md` measures.
 const KEPT_SHARE: f64 = 0.25;
 
 /// The resident size of a host and its job's process, if `job` runs on `hosts` hosts and allocates `planned_bytes` of `limit_bytes` on each.

@@ -1,6 +1,6 @@
 //! How a job's state is saved: whole, or as a gradient log after rotating snapshots, and on how many partners.
 //!
-//! `journal/gradient-log.md` has the measurements behind the constants.
+//! `journal/decisions/saving/gradient-log.md` has the measurements behind the constants.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,6 +1,7 @@
 //! How long a step takes, from what its busiest thread computes and its busiest link carries. Pure.
 //!
-//! The constants describe ordinary virtual machines. `journal/hiding-the-exchange.md` compares the result with them.
+//! The constants describe ordinary virtual machines. `journal/decisions/step/hiding-the-exchange.md` compares the
+//! result with them.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +12,8 @@ const EXPOSED_TOKEN_SHARE: f64 = 0.5;
 /// The forward pass has half of the tokens' traffic and about a fifth of the arithmetic, so the link then limits it.
 const BUSY_LINK_SHARE: f64 = 0.25;
 
-/// The standard deviation of a machine's busy time from step to step, over its mean (`journal/idle-time.md`).
+/// The standard deviation of a machine's busy time from step to step, over its mean
+/// (`journal/decisions/step/idle-time.md`).
 const BUSY_TIME_DEVIATION: f64 = 0.1;
 
 /// In a pipeline, a microbatch also waits behind others while some host is idle, and so takes this much longer than alone.

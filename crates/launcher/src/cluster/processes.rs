@@ -17,7 +17,7 @@ use super::layout::{Layout, Lifetime};
 use super::settings::{Backend, Store};
 
 /// With this many threads on each core, a process may wait seconds to run, and must not be taken for dead.
-/// See journal/crowding.md.
+/// See journal/decisions/step/crowding.md.
 const CROWDED_THREADS_PER_CORE: usize = 16;
 const CROWDED_NICE: u8 = 10;
 const CROWDED_HEARTBEAT_TIMEOUT_MAX_S: usize = 60;

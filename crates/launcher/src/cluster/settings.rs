@@ -17,14 +17,14 @@ pub struct LocalSettings {
     /// servers), or the URLs of your own etcd [default: what the folder used before, or embedded]
     // With etcd, and more than one server, the pool outlasts the loss of a server's machine. It is off because the
     // embedded store needs no other program, and commits in 3.9 ms against 5.4. Choose it when no single machine may
-    // matter. journal/store.md compares the two.
+    // matter. journal/decisions/store/store.md compares the two.
     #[arg(long, value_name = "embedded|etcd|URL,...")]
     pub store: Option<Store>,
 
     /// Leave a process that dies dead
     // It lets you see how the pool bears a loss that lasts. There is no gain to measure. It is off because a cluster
-    // should heal by itself. Turn it on for fault tests, or to restart processes by hand. journal/launching.md has the
-    // supervisor.
+    // should heal by itself. Turn it on for fault tests, or to restart processes by hand.
+    // journal/decisions/launcher/launching.md has the supervisor.
     #[arg(long)]
     pub no_restart: bool,
 
@@ -58,13 +58,15 @@ pub struct LocalSettings {
 pub struct Encryption {
     /// Encrypt the hosts' traffic even on loopback [default: on any other address]
     // On loopback it gains nothing, unless a tunnel carries the traffic on or another account may capture packets. Turn it
-    // on then. It costs about 0.65 s of processor time for each gigabyte. See journal/safe-defaults.md.
+    // on then. It costs about 0.65 s of processor time for each gigabyte. See
+    // journal/decisions/launcher/safe-defaults.md.
     #[arg(long)]
     encrypt: bool,
 
     /// Do not encrypt it, in a network that nobody else can read or write to
     // It took a step's exchanges from 104 to 78 ms at 8 processes. It is off because whoever is on the network could then
-    // read and alter weights and tokens. Turn it on in a network of your own. See journal/safe-defaults.md.
+    // read and alter weights and tokens. Turn it on in a network of your own. See
+    // journal/decisions/launcher/safe-defaults.md.
     #[arg(long, conflicts_with = "encrypt")]
     no_encrypt: bool,
 }
@@ -126,14 +128,14 @@ pub struct Settings {
     /// Jobs may read only under these folders
     // Roots keep users' jobs from reading whatever else the pool's account can. Their cost was not measured. There are
     // none by default, since only the operator knows where data lies. Name them in any pool that has other users. See
-    // journal/bug-x6-x14-check-the-open-file.md.
+    // journal/bugs/api/x6-x14-check-the-open-file.md.
     #[arg(long = "data-root", value_name = "FOLDER")]
     pub data_roots: Vec<PathBuf>,
 
     /// Copy each job here after every kept step and when it ends. S3 takes the usual AWS_* variables
     // With an archive, kept and last steps outlast the loss of the whole pool. Its cost was not measured. It is off
     // because it needs a place that only the operator can name. Set it for results that you cannot afford to train
-    // again. See journal/append-only-archive.md.
+    // again. See journal/decisions/archive/append-only-archive.md.
     #[arg(long, value_name = "FOLDER|s3://BUCKET/PREFIX", value_parser = url_or_absolute)]
     pub archive: Option<String>,
 
@@ -149,13 +151,13 @@ pub struct Settings {
     /// restarts on the machine where it began
     // It puts each host's copies on a disk of its own, in place of a shared file system. The gain was not measured. It
     // is off because only the operator can name the folder. Slurm and Ray need it, or --shared-disks.
-    // No journal entry weighs it; journal/bug-c1-c5-copied-clusters.md covers such disks.
+    // No journal entry weighs it; journal/bugs/launcher/c1-c5-copied-clusters.md covers such disks.
     #[arg(long, value_name = "FOLDER", help_heading = "Many machines")]
     pub host_disks: Option<PathBuf>,
 
     /// On Slurm or Ray, keep every host's disk in DIR, although the loss of that file system loses every job
     // It lets hosts start on any machine, and needs no local disk. It is off because all copies of a step are then on one
-    // file system. Turn it on if that is replicated itself. See journal/safe-defaults.md.
+    // file system. Turn it on if that is replicated itself. See journal/decisions/launcher/safe-defaults.md.
     #[arg(long, conflicts_with = "host_disks", help_heading = "Many machines")]
     pub shared_disks: bool,
 
@@ -174,7 +176,8 @@ pub struct Settings {
 
     /// Have one srun start up to so many hosts, which then wait, and are preempted, together [default: as before, or 1]
     // With 64, a pool of 4,000 hosts is 63 Slurm jobs and as many sruns on this machine, and not 4,000. It is off because a step
-    // starts only once there is room for all its hosts. Turn it on from some hundreds of hosts. See journal/four-thousand-hosts.md.
+    // starts only once there is room for all its hosts. Turn it on from some hundreds of hosts. See
+    // journal/decisions/scheduling/four-thousand-hosts.md.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256), help_heading = "Many machines")]
     pub hosts_per_step: Option<u16>,
 
@@ -255,7 +258,7 @@ pub struct EtcdTlsArgs {
     /// The authority that signed etcd's certificates (PEM)
     // TLS keeps others from reading or changing the metadata store. Its cost was not measured. It is off because it
     // needs your certificates; `--store etcd` makes its own. Give all three for an etcd of your own that others can
-    // reach. No journal entry weighs it; see docs/security.md.
+    // reach. No journal entry weighs it; see docs/operations/security.md.
     #[arg(long, value_name = "FILE", help_heading = "TLS for etcd")]
     pub etcd_ca: Option<PathBuf>,
 
@@ -285,7 +288,8 @@ impl EtcdTlsArgs {
 pub struct ApiTlsArgs {
     /// The API's certificate, then any intermediate ones (PEM)
     // TLS protects tokens on their way. Its cost was not measured. It is off because it needs your certificate, and the
-    // API is on loopback by default. Any other address requires it. No journal entry weighs it; see docs/security.md.
+    // API is on loopback by default. Any other address requires it. No journal entry weighs it; see
+    // docs/operations/security.md.
     #[arg(long, value_name = "FILE", help_heading = "TLS for the API")]
     pub tls_certificate: Option<PathBuf>,
 

@@ -16,7 +16,7 @@ pub struct TorchConfig {
     /// Whether the dense layers and the loss go through `torch.compile`.
     // It fuses the dense layers' operations. The gain was not measured: there is no clean timing. It is off because
     // hosts need a C++ compiler, and compile again after each restart, for a minute or more. Turn it on for a long job
-    // with few faults. See journal/pytorch-engine.md.
+    // with few faults. See journal/decisions/pytorch/pytorch-engine.md.
     pub compile: bool,
     /// About how many tokens go through the dense layers together.
     pub chunk_tokens: usize,
@@ -27,7 +27,7 @@ pub struct TorchConfig {
     /// The owner's consent to go on with a job whose trial has left its guard blind to some changes.
     // It lets a job of an early release go on, and gains nothing else. It is off because such a job can differ from plain
     // PyTorch unnoticed. Turn it on if the job's code changes no global state while it trains. See
-    // journal/bug-n720-n721-the-guard-in-earlier-jobs.md.
+    // journal/bugs/upgrades/n720-n721-the-guard-in-earlier-jobs.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub allow_weaker_guard: bool,
     /// The keys of each table within `model.args` as they were written, or nothing if all were sorted. The client fills it in.
@@ -47,7 +47,7 @@ pub enum Kernels {
     // This and `Portable` let hosts with different processors share a job. Neither was timed on a whole job. They are
     // off because they give up the fastest kernels: on a Zen 5, products ran at 104 to 187 GFLOP/s with the native
     // ones, and at 41 to 71 with MKL's for AVX2. Choose one if the pool's processors differ. See
-    // journal/pytorch-engine.md.
+    // journal/decisions/pytorch/pytorch-engine.md.
     Avx2,
     /// Those for AVX2, with the matrix products that MKL keeps equal between Intel and AMD.
     Portable,

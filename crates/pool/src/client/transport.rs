@@ -50,7 +50,7 @@ pub struct ClientConfig {
     pub authority: Option<PathBuf>,
     /// Whether a server with an `http://` URL is sent the token without TLS.
     // It lets requests pass a proxy on loopback that reads HTTP. It is off because the token would go to whoever has the
-    // port. Turn it on only for such a proxy. See journal/tokens-only-over-tls.md.
+    // port. Turn it on only for such a proxy. See journal/decisions/api/tokens-only-over-tls.md.
     pub sends_plain_http: bool,
 }
 

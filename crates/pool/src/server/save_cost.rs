@@ -1,7 +1,8 @@
 //! What saving would cost a job, roughly, and the `save.every` that makes it cheap. Pure.
 //!
 //! Saving takes processor time from training. And the next update must wait until the state has left memory, so a save
-//! that outlasts a step stalls the job for the difference. `journal/save-interval.md` has the measurements.
+//! that outlasts a step stalls the job for the difference. `journal/decisions/saving/save-interval.md` has the
+//! measurements.
 
 use trimtab_job::Job;
 use trimtab_job::placement::SavePlan;

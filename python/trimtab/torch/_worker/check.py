@@ -1010,5 +1010,5 @@ def _refusing(when: str, hint: str = "") -> Iterator[None]:
     except _Differs as difference:
         raise UnsupportedModel(
             f"a job would not compute what this model does in plain PyTorch. In {when} of a trial, {difference}{hint}. "
-            "docs/own-models.md lists the usual causes"
+            "docs/guide/own-models.md lists the usual causes"
         ) from None

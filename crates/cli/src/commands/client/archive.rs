@@ -130,7 +130,7 @@ pub struct RestoreArgs {
     /// Leave out the archived files that are damaged or gone, and give up the steps or the history in them
     // It brings back the whole steps of an archive that has lost a file. It is off because a restore must not give less
     // than was archived unasked. Turn it on once a plain restore has named the damage, and no better copy of the archive
-    // exists. See journal/bug-n951-n953-one-damaged-file-in-an-archive.md.
+    // exists. See journal/bugs/archive/n951-n953-one-damaged-file-in-an-archive.md.
     #[arg(long)]
     skip_damaged: bool,
     /// Restore it as it was at this step, such as a kept one [default: the newest]

@@ -35,7 +35,7 @@ pub struct Args {
     id: Option<String>,
     /// Fork even if the step's records or drops are on no host, so that the fork lacks them for good
     // It keeps a sound step within reach when that history is really lost. It is off because the file may only be on a disk
-    // that is not mounted yet. See journal/bug-n1183-n1184-a-fork-while-history-is-away.md.
+    // that is not mounted yet. See journal/bugs/saving/n1183-n1184-a-fork-while-history-is-away.md.
     #[arg(long)]
     skip_damaged: bool,
 }

@@ -22,7 +22,7 @@ use crate::session::Session;
 /// A job file, and changes to it.
 #[derive(Default, clap::Args)]
 pub struct JobFile {
-    /// The job file; docs/job-file.md lists its keys
+    /// The job file; docs/reference/job-file.md lists its keys
     #[arg(value_name = "JOB.toml")]
     pub path: PathBuf,
     /// How many hosts to train on, in place of the job's `hosts`

@@ -1,0 +1,16 @@
+# Arithmetic: bugs
+
+| Ids | What went wrong |
+|---|---|
+| [K11](k11-one-wrong-result.md) | A processor that computes wrongly can get a wrong step saved. |
+| [N130](n130-muon-small-gradients.md) | Muon's updates were still made of rounding where gradients are very small. |
+| [N131](n131-own-optimizer-rounding.md) | Muon as a model's own optimizer still got gradients that were rounded for AdamW. |
+| [N151](n151-gradient-rounded-by-its-neighbour.md) | A small tensor's gradient was rounded by the size of its neighbour's. |
+| [N260](n260-tiny-gradients.md) | Tiny gradients were still rounded away where the optimizer scales them up. |
+| [N265](n265-gradients-below-the-floor.md) | Muon magnified the rounding of gradients that are near the floor. |
+| [N500, N640, N641](n500-small-weights-that-no-key-announces.md) | Muon was fed rounding by small weights that no key announces. |
+| [N642](n642-unlike-tensors-share-a-block.md) | Muon was fed rounding where two unlike tensors of an own model shared a block. |
+| [T1](t1-few-targets.md) | On chat data with short answers, rounding swamped the gradient. |
+| [T3](t3-muon-rounding.md) | Muon's updates were largely made of rounding noise. |
+| [T4](t4-numerics-version.md) | Bits changed under one version of the arithmetic. |
+| [T8](t8-stale-scales.md) | After the gradient had fallen, old scales inflated its norm. |

@@ -1,0 +1,39 @@
+# Data: bugs
+
+| Ids | What went wrong |
+|---|---|
+| [C3](c3-prepare-overwrites-on-s3.md) | `data prepare` to S3 overwrote the user's objects, and could ruin a finished data set. |
+| [C4](c4-data-that-has-moved.md) | No command could read a folder whose data had moved. |
+| [C8](c8-not-utf8.md) | Text that was not UTF-8 was silently replaced with U+FFFD. |
+| [C9](c9-parquet-key-order.md) | Conversations from Parquet had their keys sorted. |
+| [C10](c10-space-at-each-cut.md) | A tokenizer in the style of Llama 2 got a space every 64 KiB. |
+| [C12](c12-end-of-turn.md) | With OLMo 3's chat template, the end of every answer but the last had no loss. |
+| [C13](c13-templates-as-in-python.md) | Chat templates were rendered otherwise than by transformers. |
+| [C18](c18-damaged-input.md) | Damaged input files were passed over or taken in without a word. |
+| [C19](c19-resume-while-s3-is-down.md) | `run` could not resume while the S3 server was down, although the cache was full. |
+| [N133](n133-null-keys-and-reasoning.md) | Null keys and reasoning reached a chat template otherwise than in transformers. |
+| [N262](n262-text-in-templates.md) | A chat template treated some text otherwise than Python does. |
+| [N263](n263-tokens-and-templates-of-a-tokenizer.md) | A tokenizer's template for tools, and most of its special tokens, were ignored. |
+| [N264](n264-rare-values-in-templates.md) | A chat template still gave another text than in Python. |
+| [N421](n421-more-text-and-tokens-in-templates.md) | A chat template still differed from transformers in a few filters and tokens. |
+| [N602](n602-tokens-beside-the-tokenizer.md) | `data prepare` ignored tokens that only the files beside a `tokenizer.json` declare. |
+| [N606](n606-outage-in-a-listing.md) | `data prepare` gave up after 3 s if S3 went down while it listed a later source. |
+| [N607](n607-s3-after-a-fork.md) | `Batches` on S3 could not be read in a worker of a `DataLoader`. |
+| [N682](n682-templates-that-abort-or-hang.md) | Some templates aborted `data prepare`, or took very long. |
+| [N711 and N712](n711-n712-special-tokens-split-or-listed-twice.md) | Other tokens than in transformers, where special tokens are split or listed twice. |
+| [N727 and N732](n727-n732-tokens-unlike-those-of-transformers.md) | `data prepare` gave other tokens than transformers for Llama 2's layout, and in long Chinese documents. |
+| [N735](n735-a-cut-within-a-token.md) | `data prepare` could cut a long document within a token. |
+| [N736 and N737](n736-n737-llamas-class-of-tokenizer.md) | Folders that name Llama's class of tokenizer. |
+| [N743 and N744](n743-n744-tokens-that-are-spelled-or-declared.md) | An end of a turn that the template spells, and added tokens beside `tokenizer.json`. |
+| [N861](n861-batches-of-a-fork.md) | `Batches` refused the job file of a fork. |
+| [N971](n971-long-numbers-and-other-classes.md) | `data prepare` differed from transformers in long numbers, and for four more classes. |
+| [N975](n975-megatrons-cached-indices.md) | `data prepare` took Megatron's cached indices for tokens. |
+| [N979](n979-rarer-classes-of-tokenizer.md) | Rarer classes of tokenizer split text otherwise than `data prepare` did. |
+| [N980](n980-types-whose-folders-name-a-wrong-class.md) | A Qwen3.5 folder got Qwen2's rules for splitting text. |
+| [N1124](n1124-messages-and-tools-as-json-text.md) | `data prepare` took tools and messages that were JSON text for other things. |
+| [N1127](n1127-answers-that-nothing-closes.md) | With GLM's template, nothing that ends a tool call or an earlier answer had a loss. |
+| [N1230](n1230-messages-beside-a-text.md) | `data prepare` dropped a conversation whose record had a null `text`. |
+| [N1231](n1231-tools-that-no-template-prints.md) | The fix of N1124 refused tools that were text although the template printed none. |
+| [N1232](n1232-rstrip-and-added-white-space.md) | A token with `rstrip` swallowed an added token of white space. |
+| [N1233](n1233-blocks-that-open-the-next-turn.md) | With GLM's `{% generation %}` templates, an export ran on past a tool call. |
+| [N1250](n1250-documents-beside-a-chat-source.md) | The fix of N1230 refused documents beside a source of conversations. |

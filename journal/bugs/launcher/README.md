@@ -1,0 +1,35 @@
+# The launcher and etcd: bugs
+
+| Ids | What went wrong |
+|---|---|
+| [C1, C5](c1-c5-copied-clusters.md) | A copy of a cluster's folder was that cluster, and a folder without its layout was not. |
+| [C7](c7-pids-of-another-namespace.md) | `cluster down` signalled the pids of another namespace. |
+| [K3](k3-recent-backup-of-a-member.md) | A backup of an etcd member's last two seconds could vote (fixed for folders; single files remain). |
+| [L15](l15-founding-member-killed.md) | Killing the member that began a new store wedged the pool. |
+| [L16](l16-clock-set-back.md) | After the clock was set back, etcd's members took their own disks for copies. |
+| [N520](n520-member-exits-while-it-joins.md) | `trimtab etcd` exited if it could not reach the others while it joined. |
+| [N620](n620-a-failed-slurm-node.md) | On Slurm, a host whose machine failed was never started again. |
+| [N621, N622](n621-n622-a-start-without-one-machine.md) | One dead machine kept a pool from starting. |
+| [N623](n623-a-setting-that-etcd-rejects.md) | A setting that etcd rejects made every member give up its disk. |
+| [N624](n624-members-that-are-no-longer-listed.md) | Members that were taken out of `--members` kept their votes. |
+| [N626, N627](n626-n627-a-stopped-cluster-on-a-full-disk.md) | A stopped cluster on a full disk could not be read or freed. |
+| [N628](n628-run-after-delete.md) | After `delete`, the folder of a `run` took no job again. |
+| [N700, N701](n700-n701-etcd-settings-and-the-check-of-a-disk.md) | The operator's etcd settings reached the check of a disk. |
+| [N702, N703](n702-n703-a-released-host.md) | A released host took another's machine. |
+| [N750](n750-a-nearly-full-disk-cost-etcd-its-majority.md) | A start on a nearly full disk cost etcd its majority. |
+| [N751](n751-lost-machines-and-a-start-without-its-backend.md) | With `control/live` lost, a start without `--on` took the hosts from their machines. |
+| [N752, N753, N754](n752-n753-n754-the-ballast-of-a-grown-etcd.md) | The ballast was too small once etcd had grown, or was gone after a restart. |
+| [N755](n755-a-lost-layout-and-a-start-without-host-disks.md) | With the layout lost, a start without `--host-disks` bound the pool to empty disks. |
+| [N810](n810-a-new-host-takes-anothers-room.md) | A new host took the room of a host that is bound to its machine. |
+| [N823](n823-a-copy-with-links-to-the-disks.md) | A copy of a cluster shared the disks that its links led to. |
+| [N841](n841-a-start-without-its-backend.md) | A start without `--on` took the hosts from their machines. |
+| [N846](n846-a-link-to-etcds-data.md) | The check of an etcd member's disk ran on the disk itself, through a link. |
+| [N847](n847-the-machines-of-a-pool-that-lost-control.md) | After `control/` was lost, hosts started on other machines. |
+| [N863](n863-two-requests-for-recovery.md) | The second of two `recover-etcd` commands reported a majority that did not exist. |
+| [N864](n864-a-run-dropped-the-archive.md) | `trimtab run` in a pool's folder turned its archive off. |
+| [N865](n865-stale-seals-on-a-full-disk.md) | An etcd member on a full disk stopped renewing its seals. |
+| [N945](n945-a-copy-whose-original-was-moved.md) | A copy of a cluster took the disks of an original that had been moved. |
+| [N990](n990-other-disks-after-a-lost-layout.md) | With the layout lost, a wrong `--host-disks` bound the pool to empty disks. |
+| [N991, N992](n991-n992-a-run-in-a-pools-folder.md) | `trimtab run` in a pool's folder dropped its data roots, and did not archive its last step. |
+| [N1002](n1002-a-renewed-certificate-for-etcd-was-never-read.md) | A renewed certificate for etcd was never read. |
+| [N1062](n1062-hard-links-to-a-moved-original.md) | A copy of hard links started once its original had been moved. |

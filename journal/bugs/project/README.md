@@ -1,0 +1,9 @@
+# Testing and the shape of the code: bugs
+
+| Ids | What went wrong |
+|---|---|
+| [K7](k7-checks-that-excused-too-much.md) | Two checks of the audit excused what they should find. |
+| [K8](k8-fault-tests-in-one-group.md) | Some fault tests no longer exercised what they were written for. |
+| [K12](k12-tests-train-on-the-journal.md) | Nine Python tests trained on the journal, so each new entry changed their workload. |
+| [K13](k13-verdicts-for-older-commits.md) | The documents contradicted each other, and called broken promises held. |
+| [N480](n480-the-benchmark-of-a-long-history.md) | The benchmark of a long history waited for ever. |

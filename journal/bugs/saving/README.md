@@ -1,0 +1,73 @@
+# Saving, repair and forks: bugs
+
+| Ids | What went wrong |
+|---|---|
+| [C15](c15-repeating-a-fork.md) | Once its parent had trained on, a fork's own command made a second fork. |
+| [C17](c17-fork-on-one-host.md) | `fork --hosts 1` in the folder of a `run` waited for ever. |
+| [D1, G1, G5](d1-g1-g5-equal-files.md) | A host removed both copies of a file that the saved step still needed. |
+| [D2, D2b](d2-copies-in-one-rack.md) | After a rack had been away, a running job kept both copies in the other rack for good. |
+| [D8](d8-drain-during-an-import.md) | `drain` let hosts go that had every copy of a restore in progress. |
+| [D9](d9-kept-step-with-a-log.md) | A kept step with a gradient log was garbage collected while two hosts were late. |
+| [D10](d10-keep-every-raised.md) | Raising `save.keep_every` removed the newest step that the old value had kept. |
+| [D12](d12-page-cache.md) | `verify` and the scrubber read the page cache, and passed a copy that was damaged on the disk. |
+| [D13](d13-a-gap-in-the-history.md) | A job that had lost one file of its history could be neither archived nor forked. |
+| [D14](d14-disk-that-cannot-sync.md) | Manifests and history were never copied off a disk that could be read but not synced. |
+| [D15](d15-surplus-copies.md) | A rolling restart filled the disks with surplus copies for good. |
+| [D17](d17-submitting-a-fork-again.md) | No fork could be submitted again, so a restored one could not be pointed at its data. |
+| [D18](d18-delete-in-a-stopped-folder.md) | `delete` in a stopped folder freed nothing. |
+| [G3, G4](g3-g4-long-entries.md) | With a gradient log and a high `save.every`, a large job never saved a step. |
+| [K1](k1-late-removal.md) | A late removal took the files of a fork that was confirmed. |
+| [K2](k2-restore-and-power-cut.md) | Files that a restore has put back are lost in a power cut (narrowed, and then closed by refusing it). |
+| [N71](n71-unwitnessed-commit-hides-the-job.md) | A job had no status if the disks filled during its commit. |
+| [N80](n80-export-of-lost-weights.md) | An export of lost shards waited for a minute, and blamed the connection. |
+| [N120](n120-a-small-disk-in-another-rack.md) | A small disk in another rack ended a job's generation every few seconds, for good. |
+| [N123](n123-history-too-long-to-send.md) | A file of the history above 2 GiB was taken for a cut link. |
+| [N124](n124-rack-lost-as-another-returns.md) | A job was lost with its rack during the first seconds after another rack had returned. |
+| [N581](n581-a-deleted-job-blocks-a-drain.md) | A deleted job kept hosts from being drained for good. |
+| [N584](n584-a-forks-first-step.md) | A fork lost the kept step that it had started from. |
+| [N585](n585-a-drain-that-was-undone-meanwhile.md) | `drain` let hosts go that had every copy of a job. |
+| [N591](n591-a-fork-with-more-copies.md) | A fork was confirmed with fewer copies than it had asked for. |
+| [N592](n592-a-job-that-no-longer-fits.md) | A job was refused for the disk space that it had taken itself. |
+| [N593, N594](n593-n594-an-id-with-later-files.md) | A restored job or a fork had no status for good. |
+| [N597](n597-a-job-at-rest-on-a-step-that-was-saved-twice.md) | A job at rest lost a step that had been saved twice. |
+| [N598](n598-a-damaged-shard-of-an-uncommitted-step.md) | A damaged shard of a step that was never committed left a job without a status. |
+| [N599](n599-syncs-of-ten-seconds.md) | A job waited while the hosts with both copies of a file took 8 to 18 s for a sync. |
+| [N663](n663-no-status-on-full-disks-after-a-restart.md) | With full disks, a restart of the server left a stalled job without a status. |
+| [N803, N804](n803-n804-syncs-of-ten-seconds-by-two-more-routes.md) | A job still waited for two hosts whose syncs take 10 s. |
+| [N811](n811-kept-steps-behind-a-lost-one.md) | Whole kept steps could not be read once the job's newest step was lost. |
+| [N816](n816-a-fork-of-a-damaged-record.md) | A fork took over the damage of its parent's record. |
+| [N824](n824-disks-that-cannot-sync.md) | Jobs were called lost while their disks only refused to sync. |
+| [N825](n825-kept-steps-behind-a-lost-manifest-are-not-repaired.md) | The kept steps behind a lost manifest were never repaired. |
+| [N826](n826-kept-steps-behind-a-damaged-manifest.md) | Kept steps could not be read if every copy of the newest manifest was damaged. |
+| [N828](n828-a-kept-step-that-no-file-proves.md) | A job hung for good if a kept step was the newest that was left of it. |
+| [N840](n840-a-late-resume-removes-new-files.md) | A late `resume` removed the files of a running job. |
+| [N845](n845-a-disk-returns-with-a-step-that-was-given-up.md) | A disk that returned with a part of a lost step stalled a healthy job. |
+| [N848](n848-a-pool-with-many-files.md) | With a quarter of a million files, repair stopped and the leader lost its hosts. |
+| [N851 to N853](n851-n852-n853-a-lost-step-returns.md) | More ways in which a lost step returned and harmed the job. |
+| [N854](n854-a-run-that-no-revision-can-end.md) | A job that was running when the disks filled up had no status after a restart. |
+| [N856](n856-a-log-without-any-copy.md) | A finished job's log that had lost both copies was never copied again. |
+| [N857, N858](n857-n858-kept-steps-and-a-restore-after-a-loss.md) | The fix of N851 could cost a job a kept step, or its newest one. |
+| [N901](n901-disks-that-fill-up-one-after-another.md) | A job had no status after a restart if the disks had filled up one after another. |
+| [N921](n921-a-finished-job-with-too-many-copies.md) | A finished job that asked for more copies than the pool had hosts kept all of them from being drained. |
+| [N943, N955](n943-listings-that-pile-up.md) | With very many files, listings piled up and forks never ended. |
+| [N946, N947](n946-n947-lines-that-a-log-lacked.md) | A job's log lacked who had submitted it, and its copies stayed behind. |
+| [N993, N994](n993-n994-the-last-disk-with-room.md) | When only one disk had room, a job lost its status, and versions of its log filled that disk. |
+| [N995, N996, N998](n995-n996-n998-repair-that-cannot-succeed.md) | Repairs that could not succeed kept the repairer from making missing copies. |
+| [N999](n999-hung-reads-hold-up-a-pass.md) | A host whose reads hung held the repairer in one pass for minutes. |
+| [N1026](n1026-a-resume-that-removed-nothing.md) | `resume` succeeded, and the job stayed stalled on the parts of its lost step. |
+| [N1027](n1027-old-marks-of-damage-give-up-a-step.md) | A whole step was given up because its files had once given read errors. |
+| [N1041](n1041-a-scan-that-hangs.md) | One hung scan kept a host from ever listing its files. |
+| [N1072](n1072-missing-copies-starve-a-second-rack.md) | Missing copies that could not be made kept other jobs from a second rack. |
+| [N1122, N1123](n1122-n1123-forks-that-wait-or-share-a-name.md) | A fork waited for hosts that could not come, and forks that were made at once shared a name. |
+| [N1144](n1144-whole-forms-hold-up-repair.md) | Storing the whole forms of a paused job held up all repair. |
+| [N1145](n1145-a-hung-listing-is-not-named.md) | A job that waited for a host whose listing hung did not name that host. |
+| [N1180, N1181](n1180-n1181-two-more-queues-that-starve.md) | Copies that could not succeed held up those of a lost job, and the removal of surplus copies. |
+| [N1183, N1184](n1183-n1184-a-fork-while-history-is-away.md) | A fork that was made while some history was only away lacked it for good. |
+| [N1185](n1185-a-fork-while-disks-are-full.md) | `fork` said that data was lost when it could only not be stored. |
+| [N1190, N1191](n1190-n1191-two-ways-into-the-reserve.md) | A pause, or a second submission, took a disk's whole reserve. |
+| [N1194](n1194-kept-steps-on-fewer-hosts.md) | A job that asked for more hosts than there are kept its steps in the disks' reserve. |
+| [N1196](n1196-a-fork-whose-manifest-is-away.md) | A deleted parent's returning history was removed while the fork's manifest was away. |
+| [N1260](n1260-one-fault-counted-many-times.md) | One fault of a disk kept its rack without copies for over five minutes. |
+| [S11](s11-older-step-without-notice.md) | A job went on from an older step with no notice. |
+| [S13](s13-sweep-of-a-fork.md) | The sweep removed the files of a fork whose record was just being written. |
+| [S14, L19](s14-l19-short-lived-in-one-rack.md) | The step before the newest was lost with a rack, seconds after the other rack had returned. |

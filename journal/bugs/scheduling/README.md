@@ -1,0 +1,50 @@
+# Health, scheduling and leadership: bugs
+
+| Ids | What went wrong |
+|---|---|
+| [A7](a7-a-leader-without-hosts.md) | A leader that was cut off from the hosts, but not from the store, led for ever. |
+| [K6](k6-a-lossy-host.md) | A host that lost a quarter of its packets could stall a job for 40 s. |
+| [K9](k9-memory-of-a-killed-process.md) | A killed job's memory was not counted while a hung mount kept it. |
+| [L1, L5, L9](l1-l5-l9-which-hosts-suit-a-job.md) | Which hosts suit a job was decided in several places, and partly for the whole pool. |
+| [L2](l2-a-dropped-report.md) | A job that printed hung for good after a short pause of the server. |
+| [L3](l3-a-large-job-starves.md) | A large job starved among smaller jobs with slow steps. |
+| [L4](l4-preempted-before-a-saved-step.md) | Jobs that needed over 30 minutes to save a step preempted each other for ever. |
+| [L6](l6-a-python-that-does-not-start.md) | A host whose Python did not start stalled a PyTorch job for good. |
+| [L8](l8-data-on-a-few-hosts.md) | A job whose data was on a few hosts of many never found them. |
+| [L10](l10-one-host-keeps-killing.md) | A PyTorch job failed because one machine kept killing its process. |
+| [L11](l11-a-lost-host-waits-for-another-job.md) | A job that could not shrink waited minutes for a lost host. |
+| [L12](l12-a-bystander-is-set-aside.md) | A healthy host was set aside in place of the sick one, which the job then had to use. |
+| [L13](l13-long-steps.md) | With steps of several seconds, a slow part or a dead link uses up the 30 s. |
+| [L14](l14-a-link-narrow-from-the-start.md) | A narrow link to a host that only kept copies was never found if it was narrow from the job's start. |
+| [L17](l17-blamed-for-a-shared-slowdown.md) | A healthy machine was left out when all hosts slowed down alike. |
+| [L18](l18-the-time-without-experts.md) | `status` understated how long experts were out of service. |
+| [N6](n6-healed-processor-stays-out.md) | A healed host stayed out if all machines had become slower meanwhile. |
+| [N11](n11-changing-places-with-a-full-disk.md) | A job that had filled its disks took another job's hosts, and that job was moved onto the full disks. |
+| [N12](n12-disks-slow-alike.md) | When all disks were slow alike, the host with the most to write was set aside. |
+| [N170](n170-the-wrong-server-leads.md) | A server that lacked hosts which a job needed led for as long as the cut lasted. |
+| [N171](n171-a-new-leader-dates-the-fault.md) | After a change of leader, `serving_seconds` left out the time that the change took. |
+| [N322](n322-no-fast-third-disk.md) | A job on two hosts is slow if every other disk is. |
+| [N400 and N401](n400-n401-needless-changes-of-leader.md) | A host that died or lost packets changed the leader. |
+| [N402](n402-standing-still-for-disks-that-are-slow-alike.md) | Healthy hosts were left out when a job stood still for disks that were slow alike. |
+| [N461](n461-two-faults-and-two-pauses.md) | A PyTorch job saved nothing for 30.8 s after two faults at once. |
+| [N482](n482-a-slow-host-while-a-model-loads.md) | A job waited for a slow host that was loading its PyTorch model. |
+| [N521 and N522](n521-n522-listings-of-hosts-in-backoff.md) | A job did not start while it needed a slow host in backoff. |
+| [N523](n523-an-early-save-set-the-pace.md) | A save that came early set a job's pace, and a healthy host was left out. |
+| [N547](n547-as-many-hosts-but-others.md) | A leader stayed although only a standby with as many hosts could run a job. |
+| [N566](n566-a-host-that-thaws-changes-the-leader.md) | A host that thawed could change the leader. |
+| [N596](n596-forgetting-a-host-that-has-just-stopped.md) | `drain --forget` refused a host that had just been stopped. |
+| [N780](n780-a-disk-with-more-to-do.md) | A disk that had more to do was left out while all syncs took seconds. |
+| [N781](n781-hosts-stay-with-a-deposed-leader.md) | Hosts stayed for seconds with a leader that had lost its lease. |
+| [N782 and N783](n782-n783-a-slow-host-hides-dead-links.md) | A slow host made dead links cost further restarts. |
+| [N805, N806](n805-n806-the-leader-and-a-jobs-files.md) | The choice of a leader ignored where a job's files are. |
+| [N862](n862-a-host-with-many-files-misses-its-heartbeats.md) | A host with many files missed its heartbeats. |
+| [N920](n920-a-model-that-starves-its-own-host.md) | A healthy host was left out because the model that it loaded had many threads. |
+| [N1080](n1080-a-job-hops-between-disks-that-tire.md) | A job hopped between disks that are slow only under load. |
+| [N1160](n1160-two-servers-with-one-id.md) | Two servers with one id took the lease from each other for ever. |
+| [N1186](n1186-a-full-disk-in-the-shares.md) | One full disk starved a job, while another user's job took all the good hosts. |
+| [N1189](n1189-a-new-leader-forgets-slow-hosts.md) | A new leader forgets which hosts were set aside as slow. |
+| [N1195](n1195-forwarding-to-an-old-address.md) | A server forwarded requests to the address in a lease that nobody renewed. |
+| [N1197](n1197-a-full-disk-that-no-job-tries.md) | A full disk still starved a job while a small job ran elsewhere. |
+| [N1198](n1198-one-disk-too-slow-to-bear.md) | A job bore a disk with syncs of 7 s because its other disk was faster. |
+| [N1199](n1199-forwarding-to-another-pool.md) | A standby that was cut off from etcd forwarded requests to another pool. |
+| [N1261](n1261-full-disks-that-a-third-job-holds.md) | A healthy job was moved onto full disks that a third job held. |

@@ -1,0 +1,18 @@
+# Health, scheduling and leadership: decisions
+
+| Entry | Decision |
+|---|---|
+| [job-limits](job-limits.md) | Memory and disk are enforced, so that a job with a wrong estimate stops alone. **Partly gone:** stopping threads in the allocator, and the writers' credits. |
+| [slow-hosts](slow-hosts.md) | Hosts measure their processor, disk, link and process, and the leader compares them. |
+| [spot-hosts](spot-hosts.md) | One copy of every step lies on hosts that cannot be taken back. |
+| [hand-overs](hand-overs.md) | Joins, drains and notices are prepared in the background, and take effect between two steps. |
+| [planned-changes](planned-changes.md) | A join, drain, pause, preemption or SIGTERM saves a step first. |
+| [dead-links](dead-links.md) | Hosts probe each other, so that testing a link does not stop a job. |
+| [job-process](job-process.md) | A job runs in a child process, which its host can kill. |
+| [removing-the-sentries](removing-the-sentries.md) | Every host sends its heartbeats to the leader itself. |
+| [heartbeats](heartbeats.md) | **Gone.** Sentries that relayed the heartbeats of a large pool. |
+| [hung-hosts](hung-hosts.md) | **Gone.** A watchdog for compute threads that hang. |
+| [scheduling](scheduling.md) | Preempt freely, but never twice in a hurry. |
+| [a-new-leader](a-new-leader.md) | One record hands all grants and each user's recent use to the next leader. |
+| [adopting-generations](adopting-generations.md) | A new leader lets running generations go on, and learns which hosts were set aside. |
+| [four-thousand-hosts](four-thousand-hosts.md) | What grew with the square of the hosts on the leader, and what replaced it. |

@@ -1,0 +1,31 @@
+# The step: decisions
+
+| Entry | Decision |
+|---|---|
+| [streaming-step](streaming-step.md) | A step is a pipeline of microbatches over named messages. |
+| [placement](placement.md) | The expert-parallel groups are those with the least estimated step time. |
+| [short-weights-and-gradients](short-weights-and-gradients.md) | Gradients are 32-bit integers with a scale for each block, taken from the optimizer's state. |
+| [rows](rows.md) | Activations can travel in eight bits, which has since become the default. |
+| [following-speed](following-speed.md) | Tokens and expert work follow each host's measured speed. |
+| [hosts-for-each-layer](hosts-for-each-layer.md) | One step for every placement: groups, layers with their own hosts, and generations as views. |
+| [lots](lots.md) | A lost host costs its own group's part of a step. The others' work is carried into the next generation. |
+| [hiding-the-exchange](hiding-the-exchange.md) | Tasks that other hosts wait for preempt the long dense stages. |
+| [sharing-a-token-chunk](sharing-a-token-chunk.md) | Idle threads take pieces of a task's loops, and every sum keeps its order. |
+| [postponed-gradients](postponed-gradients.md) | **Gone.** Leaving the weights' gradients for idle threads showed no gain. |
+| [keeping-freed-memory](keeping-freed-memory.md) | A large job keeps freed memory while it is far from its limit. |
+| [idle-time](idle-time.md) | Where cores still idle on separate machines, and which remedies were kept. |
+| [priorities](priorities.md) | Messages leave by priority, and their queue forms in the host. |
+| [the-worst-of-many](the-worst-of-many.md) | A mild symptom must lie beyond the spread of the pool's machines. |
+| [a-thousand-hosts](a-thousand-hosts.md) | What 1,000 hosts and 100,000 seeds showed, and what to try next. |
+| [planning-for-memory](planning-for-memory.md) | Plan for 95% of the memory limit, and fall back to the leanest plan. |
+| [planning-pipelines](planning-pipelines.md) | One model of memory and time for groups and stages, and owners that are level in all layers together. |
+| [around-large-steps](around-large-steps.md) | Experts of gigabytes, `verify` on a team of hosts, and deadlines and progress for steps of ten minutes. |
+| [exchange](exchange.md) | How hosts connect, add up and notice a dead link. **Partly gone:** the routes of the all-to-all. |
+| [the-step](the-step.md) | **Gone.** The first step, a fixed sequence of collectives over the whole batch. |
+| [waves](waves.md) | **Gone.** Running that step in two or three overlapping parts. |
+| [zones](zones.md) | **Gone.** Keeping its tokens within groups of hosts. |
+| [real-machines](real-machines.md) | **Gone.** What limited that step on up to 872 machines. |
+| [crowding](crowding.md) | **Gone.** That step with 1,000 hosts on one machine. |
+| [performance-of-the-first-step](performance-of-the-first-step.md) | **Gone.** Its performance page. |
+| [dry-run](dry-run.md) | A dry run adds the host's own memory, the wait for the slowest machine and every source's records. |
+| [memory-of-threads](memory-of-threads.md) | Admission counts every thread, and hosts learn their limits from cgroups, Slurm and Ray. |
