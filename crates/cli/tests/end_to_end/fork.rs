@@ -249,3 +249,16 @@ fn a_fork_that_was_made_without_finer_integers_is_found_by_its_command() {
     let refused = workspace.try_run(&format!("{fork} --set numerics.tiny_gradients=true"));
     assert!(refused.stderr.contains("belongs to another job"), "{refused:?}");
 }
+
+#[test]
+fn a_fork_is_refused_with_the_cause_while_too_few_hosts_are_in_service() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("submit job.toml --dir pool --id parent");
+    workspace.run("drain h1 --no-wait --dir pool");
+    assert_eq!(fork_parent_once(&workspace, &json!({})), 409);
+    let refused = workspace.try_run("fork parent --dir pool --id fork");
+    assert!(refused.stderr.contains("only 1 can take files (host h1 is draining)"), "{refused:?}");
+    workspace.run("drain h1 --undo --dir pool");
+    workspace.run("fork parent --dir pool --id fork");
+}

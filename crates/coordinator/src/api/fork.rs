@@ -137,9 +137,11 @@ impl Fork {
         records::check_room(&leader.term, &id, &Submission::new(user, job.clone(), 0.0))?;
         let _reservation = leader.reserve_id(&id, point.step).await?;
         leader.check_may_fork(&id, user)?;
+        let copies = job.spec.save.copies;
+        // Links take no room.
+        leader.check_can_import(&id, 0, copies).await?;
         let _importing = leader.begin_import(&id).await?;
         leader.forkers.lock().insert(id.clone(), user.into());
-        let copies = job.spec.save.copies;
         let copier = Copier { saved: &saved, names: Names { job: &id, step: saved.manifest().step }, copies };
         let (mut manifest, lost) = copier.copy_step(&job).await?;
 
