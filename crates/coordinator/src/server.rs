@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use tokio::sync::watch;
+use trimtab_checkpoint::format::LaterFormat;
 use trimtab_metastore::MetaStoreError;
 use trimtab_net::Acceptor;
 
@@ -37,24 +38,31 @@ pub enum Role {
 }
 
 /// Runs for election and leads whenever it wins, until the future is dropped. Hosts connect to `acceptor`.
+///
+/// It ends only if a later release has led the pool.
 #[inline(never)] // Like the box, this keeps callers from compiling the future again.
 pub fn serve(
     config: CoordinatorConfig,
     acceptor: Acceptor,
     role: watch::Sender<Role>,
-) -> futures::future::BoxFuture<'static, ()> {
+) -> futures::future::BoxFuture<'static, LaterFormat> {
     Box::pin(run(config, acceptor, role))
 }
 
-async fn run(config: CoordinatorConfig, mut acceptor: Acceptor, role: watch::Sender<Role>) {
+async fn run(config: CoordinatorConfig, mut acceptor: Acceptor, role: watch::Sender<Role>) -> LaterFormat {
     let (config, memory) = (Arc::new(config), Memory::default());
-    for round in 0_u64.. {
+    let mut round = 0_u64;
+    loop {
         let term_id = u128::from(config.nonce) << 64 | u128::from(round);
+        round += 1;
         let callers = Callers::default();
         let follow = |api_url| drop(role.send_replace(Role::Following { api_url }));
         let lease = tokio::select! {
             biased;
-            lease = election::win(&config, term_id, &callers, follow) => lease,
+            lease = election::win(&config, term_id, &callers, follow) => match lease {
+                Ok(lease) => lease,
+                Err(later) => return later,
+            },
             never = callers.turn_away(&mut acceptor) => match never {},
             never = register::observe(&*config.store, &memory) => match never {},
         };

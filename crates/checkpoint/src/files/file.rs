@@ -81,6 +81,16 @@ pub struct FileId {
     skipped_steps: u64,
 }
 
+/// A [`FileId`] as manifests of format 2 store it.
+#[derive(Deserialize)]
+pub(crate) struct FileIdV2(JobId, u64, u64, Kind, u64, [u8; 32]);
+
+impl From<FileIdV2> for FileId {
+    fn from(FileIdV2(job, step, generation, kind, bytes, hash): FileIdV2) -> Self {
+        Self { job, step, generation, kind, bytes, hash, skipped_steps: 0 }
+    }
+}
+
 /// In a name, stands between the step and the previous saved step, unless they are neighbours.
 const AFTER: &str = "_after_";
 pub(super) const PARTIAL_SUFFIX: &str = ".partial";

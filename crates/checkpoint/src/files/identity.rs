@@ -6,7 +6,7 @@
 //! compared, so a clock that is set does no harm.
 //!
 //! Invariants:
-//! - A folder whose identity names another pool or owner is never changed.
+//! - A folder whose identity names another pool or owner, or whose format is a later one, is never changed.
 //! - A folder with no identity, or a damaged one, is not sealed.
 //! - Files in a folder that names no pool may be another pool's, so a host takes them only if it is told to. It writes none
 //!   of its own without an identity.
@@ -27,6 +27,7 @@ use trimtab_net::Secret;
 
 use super::FileId;
 use crate::HostId;
+use crate::format::{LaterFormat, POOL_FORMAT, format_of, stamp};
 
 /// Among the former pools, this declares that a folder with no identity is this pool's.
 pub const NO_POOL: &str = "none";
@@ -105,6 +106,9 @@ pub enum IdentityError {
         /// The host that it names.
         host: String,
     },
+    /// A later release has used it.
+    #[error(transparent)]
+    LaterFormat(#[from] LaterFormat),
     /// Another process has it.
     #[error("{} is in use by another host; stop that, or give another --dir", .0.display())]
     InUse(PathBuf),
@@ -138,6 +142,7 @@ impl Identity {
         identity.check()?;
         identity.lock_folder()?;
         identity.check()?;
+        let format = format_of(folder)?;
         if identity.may_be_another_pools()? {
             return Err(IdentityError::NoPool(folder.to_owned()));
         }
@@ -145,6 +150,7 @@ impl Identity {
         if let Err(error) = if was_sealed { identity.seal() } else { identity.write_identity() } {
             tracing::warn!("cannot write the identity of {}: {error}", folder.display());
         }
+        stamp(folder, format, POOL_FORMAT);
         Ok(identity)
     }
 
@@ -154,6 +160,7 @@ impl Identity {
             return Ok(());
         }
         let _writing = self.writing.lock();
+        stamp(&self.folder, format_of(&self.folder).map_err(io::Error::other)?, POOL_FORMAT);
         self.write_identity()
     }
 

@@ -26,6 +26,7 @@ pub use changes::KnownFiles;
 pub use client::{FileClient, FileError};
 pub use disk::{Disk, DiskEntry, LocalDisk};
 pub use disk_limit::{DiskLimit, NoRoom, disk_margin, disk_reserve};
+pub(crate) use file::FileIdV2;
 pub use file::{File, FileId, Kind};
 pub use identity::{Identity, IdentityError, NO_POOL, Owner, SEAL_RENEWAL, pool_id};
 pub use large::files_at_once;

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     GradientLog, Segment, drop_log,
-    format_3::ManifestV3,
     history::{self, CHAIN_START},
+    legacy,
 };
 use crate::{
     HostId, JobId,
@@ -89,11 +89,6 @@ pub struct Manifest {
 /// A manifest that this version cannot read.
 #[derive(Debug, thiserror::Error)]
 pub enum ManifestError {
-    /// Its format is that of commit `ea8e7e9`.
-    #[error(
-        "{0} was saved in a format that is no longer read; trimtab at commit a3b4286 can export or fork it"
-    )]
-    TooOld(String),
     /// A later version may have written it.
     #[error(
         "{0} was saved in a format that this version of trimtab cannot read; use the version that wrote it"
@@ -131,12 +126,9 @@ impl Manifest {
     /// Reads what `to_file` wrote.
     pub fn from_file(file: &File) -> Result<Self, ManifestError> {
         let manifest = match postcard::take_from_bytes(file.bytes()) {
-            Ok((2, _)) => return Err(ManifestError::TooOld(file.id().to_string())),
             Ok((FORMAT, rest)) => postcard::from_bytes::<Self>(rest).ok(),
-            // It lacks only the last field, and one zero encodes that as empty.
-            Ok((4, rest)) => postcard::from_bytes::<Self>(&[rest, &[0]].concat()).ok(),
-            Ok((3, rest)) => postcard::from_bytes::<ManifestV3>(rest).ok().map(Self::from),
-            _ => None,
+            Ok((earlier, rest)) => legacy::decode(earlier, rest),
+            Err(_) => None,
         };
         manifest
             .filter(|it| it.step == file.id().step)

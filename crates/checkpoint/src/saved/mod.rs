@@ -6,9 +6,9 @@ mod copies;
 pub mod drop_log;
 mod evidence;
 pub mod fork;
-mod format_3;
 mod gradient_log;
 pub mod history;
+mod legacy;
 mod manifest;
 mod shards;
 

@@ -137,9 +137,10 @@ pub async fn keep_folder(identity: Arc<Identity>, while_unsealed: impl AsyncFn()
 /// A lock may be that of a process which is dying, so it is no reason to stop restarting this one.
 fn refusal(error: IdentityError) -> Failure {
     match error {
-        IdentityError::OtherPool { .. } | IdentityError::NoPool(_) | IdentityError::OtherHost { .. } => {
-            Failure::BadInput(error.into())
-        }
+        IdentityError::OtherPool { .. }
+        | IdentityError::NoPool(_)
+        | IdentityError::OtherHost { .. }
+        | IdentityError::LaterFormat(_) => Failure::BadInput(error.into()),
         IdentityError::InUse(_) | IdentityError::Io(..) => error.into(),
     }
 }

@@ -150,7 +150,7 @@ async fn serve(args: Args) -> Outcome {
             Err(ServeError::Settings(message)) => Err(Failure::bad_input(message)),
             other => Ok(other?),
         },
-        outcome = tokio::spawn(coordinator::serve(coordinator, acceptor, role)) => Ok(outcome?),
+        outcome = tokio::spawn(coordinator::serve(coordinator, acceptor, role)) => Err(outcome?).bad_input(),
         outcome = keeper => outcome,
     }
 }

@@ -3,6 +3,7 @@
 use std::fs;
 
 use rustix::fs::inotify;
+use trimtab_metastore::{Embedded, MetaStore};
 
 use crate::support::{Background, PROGRAM, Process, Workspace, digests, wait_for, wait_until};
 
@@ -25,6 +26,42 @@ fn assert_refuses(workspace: &Workspace, mut process: Background, why: &str) {
         process.0.try_wait().unwrap()
     });
     assert!(status.code() == Some(2) && log().contains(why), "{status}: {}", log());
+}
+
+#[test]
+fn no_part_of_a_pool_with_a_later_format_is_used() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 1");
+    let [host, server] = ["h0", "s0"].map(|id| workspace.process("pool", id));
+    workspace.run("cluster down --dir pool");
+    let why = "has format 2, and this trimtab knows formats up to 1";
+    for (folder, process) in [("control", None), ("hosts/h0", Some(&host)), ("servers/s0", Some(&server))] {
+        let [ours, later] = [1, 2].map(|format| workspace.path(&format!("pool/{folder}/_format-{format}")));
+        fs::rename(&ours, &later).unwrap();
+        match process {
+            Some(process) => assert_refuses(&workspace, start_changed(&workspace, process, &[]), why),
+            None => {
+                for command in ["cluster up --hosts 1", "queue", "run job.toml"] {
+                    let ended = workspace.try_run(&format!("{command} --dir pool"));
+                    assert!(ended.status == Some(2) && ended.stderr.contains(why), "{ended:?}");
+                }
+            }
+        }
+        assert!(!ours.exists());
+        fs::rename(later, ours).unwrap();
+    }
+
+    // A store in etcd has no folder of ours, so its lease alone must tell.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let store = Embedded::open(&server.dir).unwrap();
+        let lease = store.get("leader").await.unwrap().unwrap();
+        assert_eq!(serde_json::from_slice::<serde_json::Value>(&lease).unwrap()["format"], 1);
+        assert!(store.swap("leader", Some(&lease), Some(br#"{"format":2}"#)).await.unwrap());
+    });
+    let mut refused = start_changed(&workspace, &server, &[]);
+    let status = wait_for("the server to end", || refused.0.try_wait().unwrap());
+    let log = fs::read_to_string(workspace.path("changed.log")).unwrap();
+    assert!(status.code() == Some(2) && log.contains(&format!("the metadata store {why}")), "{log}");
 }
 
 #[test]
@@ -73,9 +110,13 @@ fn a_copy_of_a_cluster_has_its_jobs_and_shares_nothing_with_it() {
     copy(&workspace, "run", "copy");
     copy(&workspace, "run", "older");
     // As an earlier version left it.
-    for file in
-        ["control/identity.json", "hosts/h0/_identity", "hosts/h1/_identity", "servers/s0/_store-identity"]
-    {
+    for file in [
+        "control/_format-1",
+        "control/identity.json",
+        "hosts/h0/_identity",
+        "hosts/h1/_identity",
+        "servers/s0/_store-identity",
+    ] {
         let _ = fs::remove_file(workspace.path("older").join(file));
     }
     let read =
@@ -257,6 +298,7 @@ fn the_job_of_an_earlier_versions_run_can_be_forked_after_the_data_has_moved() {
     *roots = serde_json::json!([workspace.path("data").canonicalize().unwrap()]);
     fs::write(file, layout.to_string()).unwrap();
     fs::remove_file(workspace.path("run/control/identity.json")).unwrap();
+    fs::remove_file(workspace.path("run/control/_format-1")).unwrap();
 
     fs::rename(workspace.path("data"), workspace.path("moved")).unwrap();
     let moved = workspace.path("moved");

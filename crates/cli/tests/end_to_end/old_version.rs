@@ -4,12 +4,15 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
+use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_checkpoint::saved::Manifest;
 
 use crate::fork::suggested_fork;
-use crate::support::{Workspace, wait_until};
+use crate::support::{Workspace, digests, wait_until};
 
 /// The saved files name this folder, and their hashes cover the name.
 const DATA: &str = "/tmp/trimtab-ea8e7e9-data";
+const FORMATS_2_AND_3: [&str; 2] = ["ea8e7e9", "e16754d"];
 
 fn fixture(commit: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/saved_by_{commit}"))
@@ -52,7 +55,11 @@ fn assert_exports_the_old_weights(workspace: &Workspace, job: &str, step: u64) {
 
 #[test]
 fn it_is_listed_verified_and_exported_but_never_resumed() {
-    let (workspace, step) = with_the_old_job("e16754d");
+    FORMATS_2_AND_3.into_iter().for_each(read_without_resuming);
+}
+
+fn read_without_resuming(commit: &str) {
+    let (workspace, step) = with_the_old_job(commit);
     assert_eq!(workspace.run("steps old --dir run").len() as u64, step);
     let verified = &workspace.run("verify old --dir run")[0];
     assert_eq!((&verified["problems"], &verified["recomputed"]), (&json!([]), &json!(false)));
@@ -70,7 +77,11 @@ fn it_is_listed_verified_and_exported_but_never_resumed() {
 
 #[test]
 fn a_fork_carries_it_over_to_this_version() {
-    let (workspace, step) = with_the_old_job("e16754d");
+    FORMATS_2_AND_3.into_iter().for_each(fork_to_this_version);
+}
+
+fn fork_to_this_version(commit: &str) {
+    let (workspace, step) = with_the_old_job(commit);
     let last = step + 4;
     let command = suggested_fork(&workspace, &format!("run old/job.toml --dir run --set steps={last}"));
     let records = workspace.run(&format!("{command} --set save.keep_every=1"));
@@ -100,18 +111,83 @@ fn a_job_of_the_last_arithmetic_is_exported_and_forked_from_its_gradient_log_but
     assert_eq!((&verified["problems"], &verified["recomputed"]), (&json!([]), &json!(true)));
 }
 
+/// The weights and each of their two moments end to end, and the controllers, of every manifest of `step` on the host `h0`.
+fn states_at(workspace: &Workspace, step: u64) -> Vec<(usize, [Vec<u8>; 4])> {
+    let disk = workspace.path("run/hosts/h0");
+    let read = |id: &FileId| File::checked(id, fs::read(disk.join(id.to_string())).unwrap().into()).unwrap();
+    let state = |id: FileId| {
+        let sources = Manifest::from_file(&read(&id)).unwrap().sources(|_| true, |_| Vec::new());
+        let mut vectors: [Vec<u8>; 4] = Default::default();
+        for (index, source) in sources.iter().enumerate() {
+            let (shard, range) = (read(&source.snapshot.file), &source.snapshot.range);
+            let chunk = &shard.bytes()[range.start as usize..range.end as usize];
+            let into = if index < sources.len() - 2 { &mut vectors[..3] } else { &mut vectors[3..] };
+            chunk.chunks(chunk.len() / into.len()).zip(into).for_each(|(run, vector)| vector.extend(run));
+        }
+        (sources.len(), vectors)
+    };
+    let ids = fs::read_dir(&disk).unwrap().flatten().filter_map(|it| FileId::parse(it.file_name().to_str()?));
+    ids.filter(|id| id.kind == Kind::Manifest && id.step == step).map(state).collect()
+}
+
 #[test]
-fn a_format_that_is_no_longer_read_names_the_commit_that_reads_it_and_keeps_its_files() {
+fn every_weight_and_moment_of_flat_chunks_reaches_its_place_in_a_fork() {
+    let (workspace, step) = with_the_old_job("ea8e7e9_wide");
+    assert_exports_the_old_weights(&workspace, "old", step);
+    workspace.run(&format!("fork old --set steps={} --dir run", step + 1));
+    assert_exports_the_old_weights(&workspace, "old-fork1", step);
+    let [(chunks, state), (other_chunks, other_state)] = states_at(&workspace, step).try_into().unwrap();
+    assert!(chunks != other_chunks && state == other_state);
+    let verified = &workspace.run("verify old-fork1 --dir run")[0];
+    assert_eq!((&verified["problems"], &verified["recomputed"]), (&json!([]), &json!(true)));
+}
+
+#[test]
+fn a_step_of_format_2_passes_through_an_archive() {
+    let (workspace, step) = with_the_old_job("ea8e7e9_wide");
+    workspace.run("archive init archive");
+    workspace.run("cluster up --dir run --hosts 2 --archive archive");
+    workspace.run("archive old --dir run");
+    workspace.run("cluster down --dir run");
+    fs::remove_dir_all(workspace.path("run")).unwrap();
+    workspace.run("cluster up --dir run --hosts 2 --archive archive");
+    workspace.run("restore run-c7c66ae7b9 --dir run");
+    assert_exports_the_old_weights(&workspace, "old", step);
+}
+
+#[test]
+fn conversations_of_format_2_give_the_same_step_again() {
+    let workspace = Workspace::new();
+    copy_folder(&fixture("14289529_on_chat"), &workspace.path("old"));
+    let (then, data) = (workspace.run("steps old --dir old/run"), workspace.path("old/data"));
+    let now = workspace.run(&format!("fork old --step 3 --set data.path={} --dir old/run", data.display()));
+    assert_eq!((digests(&now), then.len()), (digests(&then), 4));
+}
+
+#[test]
+fn a_migration_that_was_interrupted_is_finished_by_the_next_start_and_never_repeated() {
+    let (workspace, step) = with_the_old_job("ea8e7e9_wide");
+    let path = |name: &str| workspace.path("run").join(name);
+    for folder in ["control", "hosts/h0", "hosts/h1", "servers/s0"] {
+        assert!(path(folder).join("_format-1").exists() && !path(folder).join("_format-0").exists());
+    }
+    // It had got as far as the first disk.
+    workspace.run("cluster down --dir run");
+    fs::rename(path("control/_format-1"), path("control/_format-0")).unwrap();
+    fs::remove_file(path("hosts/h1/_identity")).unwrap();
+    assert_exports_the_old_weights(&workspace, "old", step);
+    assert!(path("control/_format-1").exists() && path("hosts/h1/_identity").exists());
+
+    workspace.run("cluster down --dir run");
+    fs::remove_file(path("hosts/h1/_identity")).unwrap();
+    let ended = workspace.try_run("cluster up --dir run --hosts 2");
+    assert!(ended.stderr.contains("--former-pool none") && !path("hosts/h1/_identity").exists(), "{ended:?}");
+}
+
+#[test]
+fn a_pool_keeps_the_files_and_the_retired_keys_of_a_job_that_it_cannot_resume() {
     let (workspace, _) = with_the_old_job("ea8e7e9");
     workspace.run("cluster up --dir run --hosts 1");
-    let names_the_commit = |text: &str| text.contains("commit a3b4286 can export");
-    for command in ["export old exported", "fork old"] {
-        let ended = workspace.try_run(&format!("{command} --dir run"));
-        assert!(names_the_commit(&ended.stderr), "{ended:?}");
-    }
-    wait_until("it to stall", || {
-        workspace.run("status old --dir run")[0]["reason"].as_str().is_some_and(names_the_commit)
-    });
     workspace.run("submit job.toml --hosts 1 --set save.copies=1 --dir run");
     workspace.run("cluster down --dir run");
     let names = |run: PathBuf| -> Vec<String> {

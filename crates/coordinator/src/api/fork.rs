@@ -9,7 +9,7 @@
 //!   repairer links if the parent's returns. A part of a file cannot return so, and is given up only on request.
 //!
 //! The hosts that hold the parent's files link them under the fork's id, or replay its gradient log, so no
-//! state passes through the server unless they cannot store it.
+//! state passes through the server unless they cannot store it, or an earlier release cut it into other chunks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -218,7 +218,10 @@ impl Copier<'_> {
             links.push((std::mem::replace(file, new.clone()), new));
         };
         self.replay_logs().await?;
-        manifest.shards.iter_mut().for_each(|shard| rename(&mut shard.file));
+        match self.saved.flat_cut() {
+            Some(cut) => manifest.shards = Box::pin(cut.store(self.saved, &self.names, self.copies)).await?,
+            None => manifest.shards.iter_mut().for_each(|shard| rename(&mut shard.file)),
+        }
         let files: Vec<&mut FileId> = manifest.history_files_mut().collect();
         for (file, share) in files.into_iter().zip(shares) {
             // A copy that is marked as damaged may still be readable.

@@ -18,6 +18,7 @@ use trimtab_job::Job;
 use trimtab_protocol::replay::encode_job;
 
 use crate::api::leader::{Leader, no_such_job};
+use crate::api::legacy::flat_chunks::FlatCut;
 use crate::cause::name_some;
 use crate::error::LeaderError;
 use crate::inventory::Inventory;
@@ -43,6 +44,7 @@ pub struct SavedStep {
     encoded_job: OnceLock<Bytes>,
     /// Of its chunks, once one has been asked for.
     sources: OnceLock<Vec<Source>>,
+    flat_cut: OnceLock<Option<FlatCut>>,
     pin: Option<Pin>,
 }
 
@@ -119,6 +121,19 @@ impl SavedStep {
 
     /// One chunk of the state, numbered as in [`trimtab_job::placement::Chunks`].
     pub async fn chunk(&self, index: u32) -> Result<Bytes, LeaderError> {
+        match self.flat_cut() {
+            Some(cut) => Box::pin(cut.chunk(self, index)).await,
+            None => self.stored_chunk(index).await,
+        }
+    }
+
+    /// How the step was cut into chunks, if that was otherwise than today.
+    pub(super) fn flat_cut(&self) -> Option<&FlatCut> {
+        self.flat_cut.get_or_init(|| FlatCut::under(self.manifest.numerics, self.job())).as_ref()
+    }
+
+    /// One chunk of the state, numbered as in the manifest.
+    pub(super) async fn stored_chunk(&self, index: u32) -> Result<Bytes, LeaderError> {
         let sources = self.sources.get_or_init(|| self.sources_of(&self.id, &self.manifest));
         let missing = || format!("there is no {}", describe_chunks(self.job(), self.id.step, vec![index]));
         let source = sources.get(index as usize).ok_or_else(|| LeaderError::NotFound(missing()))?;
@@ -330,8 +345,8 @@ impl Leader {
     }
 
     fn unpinned(&self, (inventory, id, manifest): Opened, submission: Submission) -> SavedStep {
-        let (leader, (newest, encoded_job, sources, pin)) = (self.clone(), Default::default());
-        SavedStep { leader, inventory, submission, id, manifest, newest, encoded_job, sources, pin }
+        let (leader, (newest, encoded_job, sources, flat_cut, pin)) = (self.clone(), Default::default());
+        SavedStep { leader, inventory, submission, id, manifest, newest, encoded_job, sources, flat_cut, pin }
     }
 
     /// Runs `read` on some saved step whose history reaches `step`.

@@ -208,7 +208,7 @@ async fn check_history(
         last_digest = record.digest;
         tokio::task::coop::consume_budget().await;
     }
-    // A fork may have cut an older version's state into other chunks, which changes the digest of that one step.
+    // A fork may have cut flat chunks anew, which changes the digest of that one step.
     let leads_to_state = last_digest == manifest.digest().to_string() || is_inherited(saved);
     if last == manifest.step && (first == 1 && chain != manifest.chain || !leads_to_state) {
         found.problems.push("the history does not lead to the saved step: its hash chain is broken".into());

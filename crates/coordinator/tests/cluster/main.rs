@@ -104,7 +104,10 @@ impl Cluster {
             seal_bytes: Machine::REAL.seal_bytes,
         };
         let (role, roles) = watch::channel(Role::Electing);
-        self.processes.push(AbortOnDropHandle::new(tokio::spawn(coordinator::serve(config, acceptor, role))));
+        self.processes.push(AbortOnDropHandle::new(tokio::spawn(futures::FutureExt::map(
+            coordinator::serve(config, acceptor, role),
+            drop,
+        ))));
         roles
     }
 

@@ -16,7 +16,7 @@ use super::home::Home;
 use super::layout::{Layout, Lifetime};
 use super::processes::Role;
 use super::settings::Store;
-use super::{ballast, certificates};
+use super::{ballast, certificates, legacy};
 use crate::failure::{Failure, Outcome};
 use crate::process::presence::{self, Claim, Presence};
 use crate::process::{exists, machine_name, signal};
@@ -91,7 +91,7 @@ impl ClusterLock {
         self.stop()?;
         ballast::release_if_needed(&folder, &layout);
         let is_untried = !folder.layout().exists();
-        home.settle(&folder, &mut layout)?;
+        legacy::settle_and_migrate(home, &folder, &mut layout)?;
         let _ = fs::remove_file(folder.listing());
         certificates::ensure(&certificates::api_files(&folder))?;
         if layout.store() == Store::Etcd {

@@ -13,7 +13,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use trimtab_checkpoint::files::{Identity, NO_POOL, Owner, pool_id};
+use trimtab_checkpoint::files::{Identity, Owner, pool_id};
 use trimtab_net::Secret;
 
 use super::certificates;
@@ -120,7 +120,6 @@ impl Home {
     pub fn settle(mut self, folder: &Folder, layout: &mut Layout) -> Outcome {
         let is_elsewhere = !self.path.as_deref().is_some_and(|path| folder.is_at(path));
         let is_copy = self.original(folder, &layout.name).is_some();
-        let is_first_start = self.name.is_empty() || self.pools.is_empty();
         let outside = layout.settings.host_disks.as_ref().map(|root| root.join(&layout.name));
         let disks = outside.unwrap_or_else(|| folder.hosts());
         self.pools.extend(secret(folder).as_ref().map(pool_id));
@@ -150,9 +149,6 @@ impl Home {
             write_private(&folder.token(), format!("tt_admin_{}", Secret::generate().expose()))?;
         }
         self.pools.extend(secret(folder).as_ref().map(pool_id));
-        if let Some(secret) = secret(folder).filter(|_| is_first_start) {
-            claim_disks(&disks, &secret);
-        }
         if let Some(inode) = inode_of_control(folder)
             && fs::read_to_string(folder.inode()).ok().as_ref() != Some(&inode)
         {
@@ -193,19 +189,8 @@ fn inode_of_control(folder: &Folder) -> Option<String> {
     Some(fs::metadata(folder.inode().parent()?).ok()?.ino().to_string())
 }
 
-fn secret(folder: &Folder) -> Option<Secret> {
+pub(super) fn secret(folder: &Folder) -> Option<Secret> {
     fs::read_to_string(folder.secret()).ok()?.parse().ok()
-}
-
-/// The disks that an earlier version left in a cluster are that cluster's, even if its store is lost.
-fn claim_disks(disks: &Path, secret: &Secret) {
-    for disk in fs::read_dir(disks).into_iter().flatten().flatten() {
-        let owner = disk.file_name().to_str().and_then(|name| name.parse().ok()).map(Owner::Host);
-        if let Some(owner) = owner.filter(|owner| Identity::pool_of(&disk.path(), owner).is_none()) {
-            // If this fails, the host says what to do.
-            let _ = Identity::claim(&disk.path(), owner, pool_id(secret), vec![NO_POOL.into()]);
-        }
-    }
 }
 
 /// The pool of the store and the hosts' `disks` of a folder that has lost `control/`, unless they are of several.

@@ -9,11 +9,11 @@ use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
 use serde::{Deserialize, Serialize};
-use trimtab_job::Job;
 use trimtab_metastore::EtcdMember;
 
 use super::folder::{Folder, write_private};
 use super::home::Home;
+use super::legacy;
 use super::listing::Listing;
 use super::processes::Role;
 use super::settings::{Backend, Settings, Store};
@@ -70,6 +70,7 @@ pub struct Layout {
 impl Layout {
     /// The saved layout, or one that fits whatever disks the folder holds.
     pub fn read(folder: &Folder) -> Outcome<Self> {
+        let format = legacy::format(folder)?;
         let mut layout = match fs::read(folder.layout()) {
             Ok(text) => serde_json::from_slice(&text).map_err(|error| {
                 let file = folder.layout();
@@ -90,9 +91,7 @@ impl Layout {
             }
         };
         layout.disks = layout.disks.max(disks_in(&folder.hosts()));
-        if layout.lifetime != Lifetime::UntilDown && has_only_its_jobs_roots(folder, &layout.settings) {
-            layout.settings.data_roots.clear();
-        }
+        legacy::convert_layout(folder, format, &mut layout);
         layout.leave_out_hosts_without_disks(folder);
         Ok(layout)
     }
@@ -346,15 +345,6 @@ impl Layout {
             Backend::Ray => require_program("ray", "--on ray", "pip install ray"),
         }
     }
-}
-
-/// Earlier versions of `trimtab run` made roots of their job's own paths, which may have moved since.
-fn has_only_its_jobs_roots(folder: &Folder, settings: &Settings) -> bool {
-    let recorded_job = || serde_json::from_slice(&fs::read(folder.job()).ok()?).ok();
-    let is_earlier = !settings.data_roots.is_empty() && !folder.identity().exists();
-    let Some(Job { mut spec, .. }) = is_earlier.then(recorded_job).flatten() else { return false };
-    // The path of `[init]` may be spelt otherwise, since links in it were not resolved.
-    settings.data_roots[0] == spec.data.path && settings.data_roots.len() == spec.paths_mut().count()
 }
 
 /// Whether the presence files of an earlier start are there. One of these two processes is the first of every start.

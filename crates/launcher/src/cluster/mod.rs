@@ -13,6 +13,7 @@ mod flags;
 mod folder;
 mod home;
 mod layout;
+mod legacy;
 mod listing;
 mod ports;
 mod processes;

@@ -4,6 +4,8 @@
 //! changed for `LAPSE` on that server's own clock, so no two clocks are ever compared. Two servers may
 //! briefly both believe that they lead. That is harmless, because every write is a compare-and-swap: see
 //! [`store`].
+//!
+//! The lease also carries the pool's format. So the swap that takes it proves that no later release has led the pool.
 
 pub(crate) mod reach;
 mod standing;
@@ -14,6 +16,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
+use trimtab_checkpoint::format::{LaterFormat, POOL_FORMAT};
 use trimtab_metastore::{MetaStore, decode, encode};
 
 use crate::config::{CoordinatorConfig, LAPSE};
@@ -39,6 +42,22 @@ pub(crate) struct Lease {
     /// How many hosts must call a standby to which the holder gives way for being slow.
     #[serde(default)]
     hosts_required: usize,
+    #[serde(default)]
+    format: u32,
+}
+
+/// Fails if a later release wrote this lease, whatever other fields it has.
+fn check_format(lease: Option<&[u8]>) -> Result<(), LaterFormat> {
+    #[derive(Deserialize)]
+    struct Numbered {
+        format: u32,
+    }
+    match decode(lease) {
+        Some(Numbered { format }) if format > POOL_FORMAT => {
+            Err(LaterFormat { place: "the metadata store".into(), format })
+        }
+        _ => Ok(()),
+    }
 }
 
 impl Lease {
@@ -85,7 +104,7 @@ pub(crate) async fn win(
     term_id: u128,
     callers: &Callers,
     on_rival: impl Fn(String),
-) -> Lease {
+) -> Result<Lease, LaterFormat> {
     let mut mine = Lease {
         server_id: config.server_id.clone(),
         api_url: config.api_url.clone(),
@@ -94,11 +113,13 @@ pub(crate) async fn win(
         is_slow: false,
         few_hosts: None,
         hosts_required: 0,
+        format: POOL_FORMAT,
     };
     let (mut standby, mut has_warned) = (Standby::default(), false);
     let (mut last_change, mut has_read, mut has_changed) = ((None, Instant::now()), false, false);
     loop {
         if let Ok(current) = config.store.get(KEY).await {
+            check_format(current.as_deref())?;
             if current != last_change.0 {
                 (last_change, has_changed) = ((current.clone(), Instant::now()), has_read);
             }
@@ -127,7 +148,7 @@ pub(crate) async fn win(
                     // It differs from the lease that a leader has handed over, so the others' wait for a lapse starts again.
                     let taken = Lease { beat: 1, ..mine.clone() };
                     if config.store.swap(KEY, current.as_deref(), Some(&encode(&taken))).await == Ok(true) {
-                        return taken;
+                        return Ok(taken);
                     }
                 }
             }

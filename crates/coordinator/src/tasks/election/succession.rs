@@ -156,6 +156,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let store = Embedded::open(folder.path()).unwrap();
         let lease = |server_id: &str| Lease {
+            format: 1,
             server_id: server_id.into(),
             api_url: String::new(),
             term_id: 7,

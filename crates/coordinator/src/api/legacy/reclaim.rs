@@ -33,7 +33,12 @@ impl Leader {
 
     /// Succeeds only if there are no such steps. If they are those of `job`, this puts its submission beside them. Only the
     /// repairer may make a record of that, since a pass which is under way would take a new record for current.
-    pub(super) async fn reclaim(&self, id: &JobId, user: &str, job: &Arc<Job>) -> Result<(), LeaderError> {
+    pub(in crate::api) async fn reclaim(
+        &self,
+        id: &JobId,
+        user: &str,
+        job: &Arc<Job>,
+    ) -> Result<(), LeaderError> {
         if !self.has_steps_without_a_job(id) {
             return Ok(());
         }
