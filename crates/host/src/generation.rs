@@ -258,7 +258,7 @@ async fn load_saved_step(
     communicator: &Communicator,
     leader: &mut LeaderLink,
 ) -> Result<Origin, Fault> {
-    let Assignment { job, saved_step: step, sources, awaits_repair_for, .. } = assignment;
+    let Assignment { role: Role { job, .. }, saved_step: step, sources, awaits_repair_for, .. } = assignment;
     tracing::debug!(target: "phase", step, rank = assignment.rank, phase = "recover");
     let (resident, awaits_repair_until) = (Resident::default(), Instant::now() + *awaits_repair_for);
     let mut in_memory = std::mem::replace(&mut *host.resident.lock(), resident.clone()).take();

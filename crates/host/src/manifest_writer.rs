@@ -52,7 +52,7 @@ pub struct ManifestWriter {
 impl ManifestWriter {
     /// Continues the history from the saved step, with the hosts of `assignment` among its contributors.
     pub async fn resume(assignment: &Assignment, files: &FileClient, machine: Machine) -> Self {
-        let Assignment { job, generation, head, copyset, .. } = assignment;
+        let (Assignment { generation, head, copyset, .. }, job) = (assignment, &assignment.job);
         let mut writer = Self::new(job, generation, head.as_ref(), copyset, files, machine).await;
         for (member, &times_quarantined) in assignment.members.iter().zip(&assignment.times_quarantined) {
             let joined = Contribution { after_step: writer.manifest.step, times_quarantined };

@@ -240,7 +240,7 @@ impl<'a> Saver<'a> {
         summary: StepSummary,
         acknowledgements: &[Bytes],
     ) -> Result<Vec<HostFiles>, Fault> {
-        let Assignment { job, members, .. } = self.assignment;
+        let (job, members) = (&self.assignment.job, &self.assignment.members);
         let (mut reports, mut parts, mut chunk_hashes) = (Vec::new(), Vec::new(), Vec::new());
         let mut all_files = Vec::new();
         for bytes in acknowledgements {

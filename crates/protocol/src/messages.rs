@@ -7,7 +7,7 @@
 //!   from one host and answers it. Besides, each host sends its heartbeats and its vitals.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -15,13 +15,13 @@ use tokio::sync::mpsc;
 use trimtab_checkpoint::files::{FileId, Peer, Source};
 use trimtab_checkpoint::saved::{Manifest, Site};
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_job::placement::{Placement, SavePlan};
-use trimtab_job::{DataRoots, Job, SelfTest};
+use trimtab_job::placement::SavePlan;
+use trimtab_job::{DataRoots, SelfTest};
 use trimtab_net::Sender;
 use trimtab_net::collectives::MeshOptions;
 
 use crate::vitals::Vitals;
-use crate::{Preparation, PythonInfo};
+use crate::{Preparation, PythonInfo, Role};
 
 pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
 /// The leader keeps about this many of a job's newest records in memory, and reads others from the disks.
@@ -195,16 +195,7 @@ pub struct CommitAck {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Assignment {
     pub generation: GenerationId,
-    /// Names the mesh. Unlike the generation's number, it is unique even after the metadata store was rolled
-    /// back.
-    pub mesh_id: u128,
-    pub job: Arc<Job>,
-    /// Where links in the job's data and initial weights may lead.
-    pub data_roots: DataRoots,
-    pub members: Arc<[Peer]>,
-    /// The replica groups, and the owner of each chunk.
-    pub placement: Arc<Placement>,
-    pub rank: usize,
+    pub role: Role,
     pub save_plan: SavePlan,
     /// The hosts that store this host's history, starting with itself.
     pub copyset: Vec<Peer>,
@@ -232,12 +223,14 @@ pub struct Assignment {
     pub awaits_repair_for: Duration,
     /// Whether a fault has interrupted the step after the saved one.
     pub follows_a_fault: bool,
-    /// A step in which every unit must be computed again on another host.
-    pub confirm_step: Option<u64>,
-    /// The ranks for whose units that holds in every step.
-    pub ranks_on_probation: Vec<usize>,
-    /// For a job with its own code, the self-test that the host must reproduce before it trains.
-    pub reference: Option<SelfTest>,
+}
+
+impl std::ops::Deref for Assignment {
+    type Target = Role;
+
+    fn deref(&self) -> &Role {
+        &self.role
+    }
 }
 
 impl Assignment {

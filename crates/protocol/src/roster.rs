@@ -20,7 +20,7 @@ use trimtab_checkpoint::files::Peer;
 use trimtab_job::placement::Placement;
 use trimtab_net::{Connection, Endpoint, Purpose, Receiver};
 
-use crate::{Fault, GenerationId, MESSAGE_BYTES_MAX, Order, Report};
+use crate::{Fault, GenerationId, MESSAGE_BYTES_MAX, Order, Report, Role};
 
 /// So many ranks get the roster from the leader, and so many more from each rank.
 const FAN_OUT: usize = 32;
@@ -40,33 +40,12 @@ pub struct ToHost {
     sources: Vec<Peer>,
 }
 
-/// The place in a mesh that an order gives its host.
-struct Seat<'a> {
-    /// Faults are reported in its name.
-    generation: &'a GenerationId,
-    mesh_id: u128,
-    rank: usize,
-    members: &'a mut Arc<[Peer]>,
-    placement: &'a mut Arc<Placement>,
-}
-
 impl Order {
-    fn seat(&mut self) -> Option<Seat<'_>> {
+    /// The role that it gives its host, and the generation in whose name faults are reported.
+    fn role(&mut self) -> Option<(&GenerationId, &mut Role)> {
         match self {
-            Self::Start(assignment) => Some(Seat {
-                generation: &assignment.generation,
-                mesh_id: assignment.mesh_id,
-                rank: assignment.rank,
-                members: &mut assignment.members,
-                placement: &mut assignment.placement,
-            }),
-            Self::Prepare(preparation) => preparation.role.as_mut().map(|role| Seat {
-                generation: &preparation.predecessor,
-                mesh_id: role.mesh_id,
-                rank: role.rank,
-                members: &mut role.members,
-                placement: &mut role.placement,
-            }),
+            Self::Start(assignment) => Some((&assignment.generation, &mut assignment.role)),
+            Self::Prepare(preparation) => Some((&preparation.predecessor, preparation.role.as_mut()?)),
             _ => None,
         }
     }
@@ -75,7 +54,8 @@ impl Order {
 impl From<Order> for ToHost {
     fn from(mut order: Order) -> Self {
         let mut sources = Vec::new();
-        if let Some(Seat { rank, members, placement, .. }) = order.seat().filter(|seat| seat.rank >= FAN_OUT)
+        if let Some((_, Role { rank, members, placement, .. })) = order.role()
+            && let rank @ FAN_OUT.. = *rank
         {
             let ranks = [rank / FAN_OUT - 1, rank % FAN_OUT, (rank + FAN_OUT / 2) % FAN_OUT];
             sources.extend(ranks.map(|rank| members[rank].clone()));
@@ -131,7 +111,8 @@ impl Rosters {
 
     async fn complete(self, ToHost { mut order, sources }: ToHost) -> Completed {
         let is_start = matches!(order, Order::Start(_));
-        let Some(Seat { generation, mesh_id, members, placement, .. }) = order.seat() else {
+        let Some((generation, &mut Role { mesh_id, ref mut members, ref mut placement, .. })) = order.role()
+        else {
             return Ok(order);
         };
         if let Some(known) = self.get(mesh_id) {
@@ -176,7 +157,7 @@ impl Orders {
             if self.first.is_none()
                 && let Some(mut next) = self.later.pop_front()
             {
-                let generation = next.order.seat().map(|seat| seat.generation.clone());
+                let generation = next.order.role().map(|(generation, _)| generation.clone());
                 self.first = Some((generation, self.rosters.clone().complete(next).boxed()));
             }
             tokio::select! {

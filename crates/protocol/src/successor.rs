@@ -9,38 +9,27 @@ use trimtab_checkpoint::files::Peer;
 use trimtab_job::placement::Placement;
 use trimtab_job::{DataRoots, Job, SelfTest};
 
-use crate::{Assignment, GenerationId};
+use crate::GenerationId;
 
-/// Those fields of an [`Assignment`] that a host needs to compute. None depends on a saved step.
+/// What a host needs in order to compute. None of it depends on a saved step.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Role {
+    /// Names the mesh. Unlike a generation's number, it is unique even after the metadata store was rolled back.
     pub mesh_id: u128,
     pub job: Arc<Job>,
+    /// Where links in the job's data and initial weights may lead.
     pub data_roots: DataRoots,
     pub members: Arc<[Peer]>,
+    /// The replica groups, and the owner of each chunk.
     pub placement: Arc<Placement>,
     pub rank: usize,
     pub logs_gradients: bool,
+    /// A step in which every unit must be computed again on another host.
     pub confirm_step: Option<u64>,
+    /// The ranks for whose units that holds in every step.
     pub ranks_on_probation: Vec<usize>,
+    /// For a job with its own code, the self-test that the host must reproduce before it trains.
     pub reference: Option<SelfTest>,
-}
-
-impl Assignment {
-    pub fn role(&self) -> Role {
-        Role {
-            mesh_id: self.mesh_id,
-            job: self.job.clone(),
-            data_roots: self.data_roots.clone(),
-            members: self.members.clone(),
-            placement: self.placement.clone(),
-            rank: self.rank,
-            logs_gradients: self.save_plan.has_log(),
-            confirm_step: self.confirm_step,
-            ranks_on_probation: self.ranks_on_probation.clone(),
-            reference: self.reference.clone(),
-        }
-    }
 }
 
 /// One host's part in a hand-over.

@@ -13,7 +13,7 @@ use trimtab_checkpoint::saved::pack_shards;
 use trimtab_host::{Machine, ManifestWriter};
 use trimtab_job::{LayerRecord, StepRecord};
 use trimtab_protocol::vitals::FromHost;
-use trimtab_protocol::{Assignment, Report};
+use trimtab_protocol::{Assignment, Report, Role};
 
 use crate::Crowd;
 
@@ -22,7 +22,8 @@ pub async fn take_part(
     assignment: Box<Assignment>,
     outbox: mpsc::UnboundedSender<FromHost>,
 ) {
-    let Assignment { generation: id, members, placement, rank, copyset, .. } = &*assignment;
+    let Assignment { generation: id, role: Role { members, placement, rank, .. }, copyset, .. } =
+        &*assignment;
     crowd.copysets.lock().insert(members[*rank].id.clone(), copyset.clone());
     if *rank > 0 {
         return;
@@ -73,7 +74,7 @@ pub async fn take_part(
 }
 
 /// It has the size of a real one.
-fn record(Assignment { job, members, .. }: &Assignment, step: u64) -> StepRecord {
+fn record(Role { job, members, .. }: &Role, step: u64) -> StepRecord {
     let hosts = || members.iter().map(|peer| peer.id.to_string());
     let layer = LayerRecord {
         demand: vec![100_000; job.spec.model.experts],

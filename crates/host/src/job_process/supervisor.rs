@@ -94,7 +94,7 @@ impl Supervisor {
         let successor = self.working().and_then(|working| Some(working.successor.as_ref()?.0));
         match &order {
             Order::Start(assignment) if successor != Some(assignment.mesh_id) => {
-                self.make_way_for(&assignment.generation, assignment.role());
+                self.make_way_for(&assignment.generation, assignment.role.clone());
             }
             Order::Prepare(preparation) if current.as_ref() != Some(&preparation.predecessor) => {
                 // Any other host has lost its process, and has said so.
@@ -132,7 +132,8 @@ impl Supervisor {
         let pass = |(mesh_id, rank)| process.pass_calls(&self.mesh_listener, mesh_id, rank);
         match &order {
             Order::Start(assignment) => {
-                let Assignment { generation, mesh_id, rank, members, placement, .. } = &**assignment;
+                let Assignment { generation, role: Role { mesh_id, rank, members, placement, .. }, .. } =
+                    &**assignment;
                 self.lender.set_training(Some(placement.parallelism.memory_bytes));
                 let calls = working
                     .successor

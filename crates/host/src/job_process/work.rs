@@ -107,7 +107,7 @@ impl Generations {
                         successor
                     }
                     None => self.spawn(|leader, will| {
-                        generation::run(host, assignment.role(), None, leader, will).boxed()
+                        generation::run(host, assignment.role.clone(), None, leader, will).boxed()
                     }),
                 };
                 self.current.insert(work).reporter.assignment.set(*assignment).ok()?;

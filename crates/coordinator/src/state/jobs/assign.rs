@@ -12,7 +12,7 @@ use trimtab_checkpoint::saved::{
 };
 use trimtab_job::Job;
 use trimtab_job::placement::{HostShape, OwnerHint, Placement, SavePlan};
-use trimtab_protocol::{Assignment, DropLogEnd, Head, HostInfo, LastRank};
+use trimtab_protocol::{Assignment, DropLogEnd, Head, HostInfo, LastRank, Role};
 
 use crate::inventory::{HostInventory, Inventory};
 use crate::record::JobRecord;
@@ -97,12 +97,18 @@ pub(crate) fn assignments(
     };
     let assign = |(rank, copysets): (usize, &Vec<Vec<usize>>)| Assignment {
         generation: generation.clone(),
-        mesh_id,
-        job: job.clone(),
-        data_roots: data_roots.clone(),
-        members: members.clone(),
-        placement: placement.clone(),
-        rank,
+        role: Role {
+            mesh_id,
+            job: job.clone(),
+            data_roots: data_roots.clone(),
+            members: members.clone(),
+            placement: placement.clone(),
+            rank,
+            logs_gradients: plan.has_log(),
+            confirm_step: None,
+            ranks_on_probation: Vec::new(),
+            reference: record.submission.reference.clone(),
+        },
         save_plan: plan,
         copyset: peers(&copysets[0]),
         state_copysets: copysets.iter().map(peers).collect(),
@@ -124,9 +130,6 @@ pub(crate) fn assignments(
         times_quarantined: Vec::new(),
         awaits_repair_for: Default::default(),
         follows_a_fault: false,
-        confirm_step: None,
-        ranks_on_probation: Vec::new(),
-        reference: record.submission.reference.clone(),
     };
     copysets.iter().enumerate().map(assign).collect()
 }

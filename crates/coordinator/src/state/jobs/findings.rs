@@ -56,7 +56,7 @@ impl State {
     pub(super) fn add_findings(&self, job: &JobId, members: &[HostId], assignments: &mut [Assignment]) {
         let (list, marks) = (self.register.quarantine(), &self.jobs[job].record.submission.marks);
         let ranks = self.ranks_on_probation(job, members);
-        assignments.iter_mut().for_each(|assignment| assignment.ranks_on_probation.clone_from(&ranks));
+        assignments.iter_mut().for_each(|assignment| assignment.role.ranks_on_probation.clone_from(&ranks));
         assignments[0].times_quarantined = members.iter().map(|id| list.count(id)).collect();
         if let Some(head) = assignments[0].head.as_mut().filter(|it| marks.is_foreign(it.manifest.step)) {
             head.manifest.contributors.clear();

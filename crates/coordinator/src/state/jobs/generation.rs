@@ -220,12 +220,12 @@ impl State {
         } = plan;
         let members = Vec::from_iter(trainers.into_iter().map(|(info, _)| info.peer.id));
         let planned_sessions = BTreeMap::from_iter(hosts);
-        assignments.iter_mut().for_each(|assignment| assignment.confirm_step = confirm_step);
+        assignments.iter_mut().for_each(|assignment| assignment.role.confirm_step = confirm_step);
         self.add_findings(&id.job, &members, &mut assignments);
         let involved = assignments.iter().flat_map(Assignment::holders);
         let sessions: BTreeMap<HostId, u64> =
             involved.filter_map(|peer| Some((peer.id.clone(), *planned_sessions.get(&peer.id)?))).collect();
-        let heir = self.jobs[&id.job].heir().filter(|it| it.role == assignments[0].role());
+        let heir = self.jobs[&id.job].heir().filter(|it| it.role == assignments[0].role);
         // A successor that has begun with such a host is better handed over again than stopped.
         let is_leaving = |id: &HostId| self.hosts[id].is_leaving() && !heir.is_some_and(|it| it.has(id));
         if self.jobs[&id.job].live.grant != grant
@@ -248,7 +248,8 @@ impl State {
             self.order([Order::Start(release)]);
         }
         let assignments = links::read_over_dead_links_last(self, assignments);
-        let Assignment { mesh_id, copyset, saved_step, job, reference, .. } = &assignments[0];
+        let Assignment { role: Role { mesh_id, job, reference, .. }, copyset, saved_step, .. } =
+            &assignments[0];
         let is_self_test = job.runs_code() && reference.is_none();
         let how = if prepared.is_some() { "handed over" } else { "starting" };
         tracing::info!(job = %id.job, generation = id.number, hosts = members.len(), "{how} after step {saved_step}");

@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 use tokio::time::Instant;
 use trimtab_checkpoint::files::Peer;
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_protocol::Assignment;
+use trimtab_protocol::{Assignment, Role};
 
 use crate::state::health::links::cover::Cover;
 use crate::state::health::links::round::ProbeRound;
@@ -100,7 +100,7 @@ fn leave_out(state: &mut State, round: &ProbeRound, cover: &Cover) {
 /// So may any reader of a host that has failed with several peers, even if it passes probes.
 pub(crate) fn read_over_dead_links_last(state: &State, mut assignments: Vec<Assignment>) -> Vec<Assignment> {
     let now = Instant::now();
-    for Assignment { members, rank, sources, .. } in &mut assignments {
+    for Assignment { role: Role { members, rank, .. }, sources, .. } in &mut assignments {
         let risk = |holder: &Peer| {
             state.hosts.get(&holder.id).map(|host| &host.backoff).map_or((false, false), |backoff| {
                 let is_suspect = backoff.active(now).is_some() && backoff.has_failed_with_two_peers(now);
