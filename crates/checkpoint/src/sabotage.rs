@@ -39,6 +39,8 @@ pub enum Bug {
     MovesWithoutCopying,
     /// Rank 0 waits for the commit of a step that it has not reported.
     PreparedStepIsNotReported,
+    /// Hosts take the order to start a generation, and then neither work nor report.
+    GenerationNeverBegins,
     /// A host removes a file once it is done with it, although the manifest still names it.
     RemovesOnOneHostsView,
     /// A generation places its copies as if spot hosts were stable.

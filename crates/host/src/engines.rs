@@ -55,6 +55,10 @@ impl Engines {
         Arc::strong_count(&self.inspecting) > 1
     }
 
+    pub fn is_building_model(&self) -> bool {
+        self.warm.lock().as_ref().is_some_and(|warm| warm.digest.peek().is_none())
+    }
+
     /// `None` for a job of the built-in model.
     pub async fn own_model(&self, config: &JobConfig, job: &Arc<Job>) -> Result<Option<OwnModel>, Fault> {
         let Some(torch) = &job.spec.torch else { return Ok(None) };

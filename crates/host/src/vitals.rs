@@ -44,6 +44,8 @@ pub(super) async fn report(
             disk: host.disk_meter.take(),
             is_poll_blocked,
             is_starting_python: host.engines.is_starting_python(),
+            is_building_model: host.engines.is_building_model(),
+            has_heard_files: host.files.take_has_heard(),
             progress: meter.progress.read(),
             round_trips: mesh.round_trips(round),
             outside_writes: host

@@ -208,7 +208,7 @@ impl Receiver {
     }
 
     /// Makes this receiver record its progress in `activity`.
-    pub(crate) fn report_to(&mut self, activity: Arc<Activity>) {
+    pub fn report_to(&mut self, activity: Arc<Activity>) {
         self.activity = activity;
     }
 

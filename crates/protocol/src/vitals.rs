@@ -55,6 +55,10 @@ pub struct Vitals {
     pub is_poll_blocked: bool,
     /// Whether it waits for its Python to say what is installed, which takes a fraction of a second on a healthy host.
     pub is_starting_python: bool,
+    /// Whether it builds or tests a job's own model.
+    pub is_building_model: bool,
+    /// Whether its requests for other hosts' files have advanced, if only by a part of one file.
+    pub has_heard_files: bool,
     pub progress: trimtab_job::StepProgress,
     /// Round trips to a few other ranks, over the links that the job uses.
     pub round_trips: Vec<(usize, Duration)>,

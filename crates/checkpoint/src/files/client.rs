@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use trimtab_net::collectives::Communicator;
-use trimtab_net::{Endpoint, Purpose, Receiver, Sender};
+use trimtab_net::{Activity, Endpoint, Purpose, Receiver, Sender};
 
 use super::{
     BlobStore, BlobStoreError, DiskLimit, DiskListing, Extent, File, FileId, KnownFiles, Source,
@@ -63,12 +63,19 @@ pub struct FileClient {
     gives_way_to: Option<Communicator>,
     idle: Arc<Mutex<BTreeMap<Peer, Vec<Link>>>>,
     hedging: Arc<Hedging>,
+    activity: Arc<Activity>,
 }
 
 impl FileClient {
     /// Creates a client. Requests for the local host go directly to `own`, without the network.
     pub fn new(endpoint: Endpoint, own: Option<BlobStore>) -> Self {
-        Self { endpoint, own, limit: None, gives_way_to: None, idle: Arc::default(), hedging: Arc::default() }
+        let (idle, hedging, activity) = Default::default();
+        Self { endpoint, own, limit: None, gives_way_to: None, idle, hedging, activity }
+    }
+
+    /// Whether any byte of an answer has reached this client or its clones since the last call.
+    pub fn take_has_heard(&self) -> bool {
+        self.activity.heard.swap(false, Relaxed)
     }
 
     /// The same client, but a disk refuses what it stores if that would take the file's job past `limit`.
@@ -301,6 +308,7 @@ impl FileClient {
         let (mut sender, mut receiver) = connection.split();
         sender.set_timeout(Some(PEER_TIMEOUT));
         receiver.set_timeout(Some(PEER_TIMEOUT));
+        receiver.report_to(self.activity.clone());
         Ok(Link { sender, receiver, used_at: Instant::now() })
     }
 

@@ -75,13 +75,12 @@ fn only_a_severe_symptom_makes_a_long_first_step_overdue() {
 }
 
 #[test]
-fn a_deadlock_needs_every_host_to_be_idle_and_waits_longer_for_one_that_loads() {
+fn a_deadlock_needs_every_host_to_be_idle_and_waits_longer_for_one_that_builds_a_model() {
     let is_deadlock = |hosts: &[(u32, bool)], times_stuck| {
-        let idle = |&(seconds, has_begun): &(u32, bool)| {
+        let idle = |&(seconds, has_model): &(u32, bool)| {
             let mut work = Work::default();
-            work.has_begun = has_begun;
-            (0..seconds)
-                .for_each(|_| work.note(Instant::now(), Vitals { elapsed: SECOND, ..Vitals::default() }));
+            let vitals = Vitals { elapsed: SECOND, is_building_model: !has_model, ..Vitals::default() };
+            (0..seconds).for_each(|_| work.note(Instant::now(), vitals.clone()));
             work
         };
         let patience = Patience { sees_processor_time: false, usual_s: Some(1.0), times_stuck };
@@ -90,6 +89,22 @@ fn a_deadlock_needs_every_host_to_be_idle_and_waits_longer_for_one_that_loads() 
     assert!(is_deadlock(&[(60, true), (70, true)], 0) && !is_deadlock(&[(60, true), (70, true)], 1));
     assert!(!is_deadlock(&[(5000, true), (3, true)], 0));
     assert!(!is_deadlock(&[(599, true), (599, false)], 0) && is_deadlock(&[(600, true), (600, false)], 0));
+}
+
+/// Ten gigabytes take 500 s at 20 MB/s.
+#[test]
+fn a_load_may_take_as_long_as_its_bytes_keep_coming() {
+    for read_s in [0, 500, 5000] {
+        let patience = Patience { sees_processor_time: true, usual_s: None, times_stuck: 0 };
+        let mut hosts = [Work::default(), Work::default()];
+        let is_ended = |&second: &u32| {
+            for (host, has_heard_files) in hosts.iter_mut().zip([false, second <= read_s]) {
+                host.note(Instant::now(), Vitals { elapsed: SECOND, has_heard_files, ..Vitals::default() });
+            }
+            deadlock(&hosts, &patience, 600 * SECOND).is_some()
+        };
+        assert_eq!((1..10_000).find(is_ended), Some(read_s + 60));
+    }
 }
 
 #[test]

@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use trimtab_checkpoint::files::{BlobStore, FileClient, Peer};
+use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_net::collectives::{Mesh, MeshListener};
 use trimtab_protocol::{BEATS_PER_TIMEOUT, CommitAck, Fault, GenerationId, OUTBOX_MESSAGES, Order, Report};
 use trimtab_train::{Compute, Lots, Resident};
@@ -95,6 +96,7 @@ impl Generations {
     fn obey(&mut self, order: Order) -> Option<()> {
         let host = self.host.clone();
         match order {
+            Order::Start(_) if planted(Bug::GenerationNeverBegins) => {}
             Order::Start(assignment) => {
                 host.winding_up
                     .lock()

@@ -32,8 +32,6 @@ const UNFINISHED_IN_LONG_STEPS_S: f64 = 180.0;
 const IDLE_MAX: Duration = Duration::from_secs(60);
 /// However long a job's steps are, its hosts never all idle for this long.
 const IDLE_IN_LONG_STEPS_MAX: Duration = Duration::from_secs(180);
-/// Hosts do not measure their reads from other hosts, so one that loads may look idle for this long.
-const LOADING_MAX: Duration = Duration::from_secs(300);
 /// A job's own model is built, and then tested twice.
 const CALLS_TO_LOAD: u32 = 3;
 /// Hosts that got stuck together report at different moments.
@@ -158,12 +156,13 @@ impl Patience {
 pub(super) fn deadlock(hosts: &[Work], patience: &Patience, call_max: Duration) -> Option<String> {
     let learned = Duration::from_secs_f64(USUAL_STEPS_ALLOWED * patience.usual_s.unwrap_or(0.0));
     let mut limit = learned.clamp(IDLE_MAX, IDLE_IN_LONG_STEPS_MAX);
-    if hosts.iter().any(|work| !work.has_begun) {
-        limit = limit.max(LOADING_MAX + CALLS_TO_LOAD * call_max);
+    if hosts.iter().any(|work| work.is_building_model) {
+        limit += CALLS_TO_LOAD * call_max;
     }
-    let idle_for = hosts.iter().map(|work| work.idle_for).min()?;
-    (idle_for >= limit * patience.doubling())
-        .then(|| format!("none of its hosts has computed or written anything for {} s", idle_for.as_secs()))
+    let idle_for = hosts.iter().map(Work::without_progress_for).min()?;
+    (idle_for >= limit * patience.doubling()).then(|| {
+        format!("none of its hosts has computed, loaded or written anything for {} s", idle_for.as_secs())
+    })
 }
 
 /// The ranks that are stuck, and the words for each.

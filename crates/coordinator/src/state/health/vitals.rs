@@ -140,6 +140,11 @@ pub(super) struct Work {
     pub python_blocked_for: Duration,
     /// For how long it has neither computed, nor used its disk, nor written to a host outside the job.
     pub idle_for: Duration,
+    /// Likewise, and without hearing from the hosts whose files it reads or writes.
+    unmoved_for: Duration,
+    /// For how long it has sent no vitals. It counts looks, so the leader's own pauses are left out.
+    pub silent_for: Duration,
+    pub is_building_model: bool,
     /// Whether it computed during its latest measurement, and did not only pass messages.
     pub uses_processor: bool,
     pub progress: trimtab_job::StepProgress,
@@ -167,8 +172,18 @@ impl Work {
         let writes = vitals.outside_writes.iter().map(|(_, usage)| usage);
         let is_idle = [&compute, &vitals.disk].into_iter().chain(writes).all(|it| *it == Usage::default());
         self.idle_for = if is_idle { self.idle_for + ran_for } else { Duration::ZERO };
+        let has_built_model = std::mem::replace(&mut self.is_building_model, vitals.is_building_model)
+            && !vitals.is_building_model;
+        let has_moved = !is_idle || vitals.has_heard_files || has_built_model;
+        self.unmoved_for = if has_moved { Duration::ZERO } else { self.unmoved_for + ran_for };
+        self.silent_for = Duration::ZERO;
         self.disk_spells.note(now, elapsed, vitals.disk);
         self.recent.push(now, vitals);
+    }
+
+    /// For how long it has shown no progress of any kind. A host that says nothing shows none.
+    pub fn without_progress_for(&self) -> Duration {
+        self.unmoved_for + self.silent_for.saturating_sub(VITALS_EVERY)
     }
 
     pub fn compute(&self, now: Instant) -> Load {

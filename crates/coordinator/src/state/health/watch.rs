@@ -202,6 +202,7 @@ fn look_at(state: &mut State, job: &JobId, now: Instant) {
         return;
     }
     live.health.waited_s += VITALS_EVERY.as_secs_f64();
+    live.health.work.iter_mut().for_each(|work| work.silent_for += VITALS_EVERY);
     let (progress, (last, unchanged_s)) = (live.health.computing(), live.health.last_progress);
     let has_advanced = progress.is_some() && progress != last;
     live.health.last_progress =
