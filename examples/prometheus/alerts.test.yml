@@ -11,6 +11,10 @@ tests:
       - { series: 'trimtab_job_state{id="stuck", state="running"}', values: 1x20 }
       - { series: 'trimtab_job_saved_step{id="stuck"}', values: 7x20 }
       - { series: 'trimtab_job_files_short_of_copies{id="thin"}', values: 3x20 }
+      - { series: 'trimtab_job_loss_spiking{id="diverged"}', values: 1x20 }
+      - { series: 'trimtab_job_loss_spike_step{id="recovered"}', values: 0x10 140x9 }
+      - { series: 'trimtab_job_loss_spiking{id="healthy"}', values: 0x20 }
+      - { series: 'trimtab_job_loss_spike_step{id="healthy"}', values: 0x20 }
       - { series: 'trimtab_job_dropped_ratio{id="healthy"}', values: 0.001x20 }
       - { series: 'trimtab_job_rerouted_ratio{id="healthy"}', values: 0.02x20 }
       - { series: 'trimtab_job_busiest_host_ratio{id="healthy"}', values: 1.05x20 }
@@ -27,4 +31,6 @@ tests:
           - { labels: '{alertname="TrimtabHostsUneven", id="uneven"}', value: 1 }
           - { labels: '{alertname="TrimtabJobStalled", id="stalled"}', value: 1 }
           - { labels: '{alertname="TrimtabNoProgress", id="stuck"}', value: 1 }
+          - { labels: '{alertname="TrimtabLossSpike", id="diverged"}', value: 1 }
+          - { labels: '{alertname="TrimtabLossSpike", id="recovered"}', value: 1 }
           - { labels: '{alertname="TrimtabCopiesMissing", id="thin"}', value: 1 }

@@ -41,6 +41,13 @@ groups:
           summary: "Job {{ $labels.id }} has hosts but saves no step"
           remedy: "Look at the logs of the hosts that `trimtab status {{ $labels.id }}` lists."
 
+      - alert: TrimtabLossSpike
+        expr: trimtab_job_loss_spiking == 1 or changes(trimtab_job_loss_spike_step[30m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The loss of job {{ $labels.id }} has spiked"
+          remedy: "`trimtab status` names a step from before it, and the fork that goes back there."
+
       - alert: TrimtabCopiesMissing
         expr: trimtab_job_files_short_of_copies > 0
         for: 5m

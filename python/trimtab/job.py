@@ -45,6 +45,16 @@ class Computing(TypedDict):
     share_done: float
 
 
+class Spike(TypedDict):
+    """Steps whose loss was far above the usual, and a step from before them that `Job.fork` accepts."""
+
+    first_step: int
+    last_step: int | None
+    usual_loss: float
+    peak_loss: float
+    kept_step: int | None
+
+
 @dataclasses.dataclass(frozen=True)
 class Status:
     """Where a job is, and why."""
@@ -81,6 +91,14 @@ class Job:
         """The job's line in the queue."""
         line = self._run("status")[0]
         return Status(**{field.name: line.get(field.name) for field in dataclasses.fields(Status)})
+
+    def spike(self) -> Spike | None:
+        """The latest spike of the training loss, if there was one."""
+        line = self._run("status")[0]
+        if line["saved_step"] and not line.get("recent"):
+            raise TrimtabError(f"the newest steps of {line['name']} cannot be read")
+        spike: Spike | None = line["recent"]["spike"] if line["saved_step"] else None
+        return spike
 
     def wait(self, timeout: float | None = None) -> Self:
         """Returns once the last step is saved. Raises `JobFailed`, or `TimeoutError` after `timeout` seconds.

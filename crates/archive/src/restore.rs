@@ -309,6 +309,7 @@ impl Importer<'_> {
         manifest.shards.iter_mut().map(|shard| &mut shard.file).for_each(rename);
         manifest.history_files_mut().for_each(rename);
         manifest.previous.iter_mut().chain(&mut manifest.kept).for_each(rename);
+        manifest.rollback_steps.clear();
         manifest.submission = self.submission.for_first_manifests();
         let file = manifest.to_file(self.id.clone(), old.generation);
         self.leader.import_file_if_room(&file, self.copies).await?;

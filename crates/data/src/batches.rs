@@ -7,7 +7,7 @@ use trimtab_numerics::Random;
 use crate::mixture::{Draw, Mixture};
 use crate::shuffle::permute;
 use crate::split::Part;
-use crate::{DataConfig, DataError, Dataset, Order, PackedSource, Sequence};
+use crate::{DataConfig, DataError, Dataset, Order, PackedSource, Sequence, SkipSteps};
 
 /// The size of a step's batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,12 +21,16 @@ pub struct BatchShape {
 /// A job's training sequences.
 #[derive(Clone, Debug)]
 pub struct Batches {
-    data: Arc<Dataset>,
-    packed: Vec<Option<Arc<PackedSource>>>,
-    mixture: Mixture,
-    order: Order,
+    pub(crate) data: Arc<Dataset>,
+    pub(crate) packed: Vec<Option<Arc<PackedSource>>>,
+    /// By source, what keys its order.
+    pub(crate) keys: Vec<u32>,
+    pub(crate) mixture: Mixture,
+    pub(crate) skips: SkipSteps,
+    pub(crate) skipped_before: u64,
+    pub(crate) order: Order,
+    pub(crate) seq_len: usize,
     seed: u64,
-    shape: BatchShape,
 }
 
 impl Batches {
@@ -37,42 +41,85 @@ impl Batches {
         seed: u64,
         shape: BatchShape,
     ) -> Result<Self, DataError> {
-        let mixture = Mixture::resolve(config, &data, shape.sequences as u64)?;
-        data.start_caching();
-        let packed = config.packed_sources(&data, shape.seq_len)?;
-        Ok(Self { data, packed, mixture, order: config.order, seed, shape })
+        Self::planned(data, config, seed, shape.seq_len, &[(1, shape.sequences as u64)]).map(Self::cached)
+    }
+
+    /// The same for a `ramp`, which has the first batch and the sequences of each size. Data on S3 is not copied here.
+    pub fn planned(
+        data: Arc<Dataset>,
+        config: &DataConfig,
+        seed: u64,
+        seq_len: usize,
+        ramp: &[(u64, u64)],
+    ) -> Result<Self, DataError> {
+        let position = config.position.as_ref();
+        let key = |(number, name)| position.and_then(|it| it.sources.get(name)).map_or(number, |it| it.key);
+        Ok(Self {
+            mixture: Mixture::resolve(config, &data, ramp)?,
+            packed: config.packed_sources(&data, seq_len)?,
+            keys: (0..).zip(data.source_names()).map(key).collect(),
+            skips: config.skip_steps.clone(),
+            skipped_before: position.map_or(0, |it| it.skipped),
+            order: config.order,
+            data,
+            seq_len,
+            seed,
+        })
+    }
+
+    /// From now on, data on S3 is read through this machine's cache.
+    pub fn cached(self) -> Self {
+        self.data.start_caching();
+        self
+    }
+
+    /// The sequences in a step's batch.
+    pub fn sequences(&self, step: u64) -> usize {
+        self.mixture.sequences(self.batch_of(step)) as usize
     }
 
     /// One sequence of a step's batch. Steps count from 1.
     pub fn read(&self, step: u64, sequence: usize) -> Result<Sequence, DataError> {
-        assert!(sequence < self.shape.sequences);
-        let draw = self.mixture.draw(step, self.slot(step, sequence as u64));
+        assert!(sequence < self.sequences(step));
+        let batch = self.batch_of(step);
+        let draw = self.mixture.draw(batch, self.slot(batch, sequence as u64));
         match &self.packed[draw.source] {
             Some(packed) => packed.read(&self.data, Part::Train, self.pick(draw, packed.train_sequences())),
-            None => self.data.read_stream(draw.source, Part::Train, self.position(draw), self.shape.seq_len),
+            None => self.data.read_stream(draw.source, Part::Train, self.position(draw), self.seq_len),
         }
     }
 
     /// The share of each source at `step`, by number. They add up to 1.
     pub fn weights(&self, step: u64) -> Vec<f64> {
-        self.mixture.weights(step)
+        self.mixture.weights(self.batch_of(step))
+    }
+
+    /// The steps before a [`Position`](crate::Position) get the first batch after it.
+    fn batch_of(&self, step: u64) -> u64 {
+        self.skips.batch_of(step).max(self.mixture.first_step())
+    }
+
+    pub(crate) fn sequences_in_pass(&self, source: usize) -> u64 {
+        let in_stream = || self.data.train_tokens(source) / self.seq_len as u64;
+        self.packed[source].as_ref().map_or_else(in_stream, |packed| packed.train_sequences()).max(1)
     }
 
     /// Sources are scattered through the batch, so that no routing round, partition or host sees only one.
-    fn slot(&self, step: u64, sequence: u64) -> u64 {
-        if self.order == Order::Sequential && !self.mixture.is_mixed(step) {
+    fn slot(&self, batch: u64, sequence: u64) -> u64 {
+        if self.order == Order::Sequential && !self.mixture.is_mixed(batch) {
             return sequence;
         }
-        permute(Random::new(self.seed, "batch").fork(step), self.shape.sequences as u64, sequence)
+        let random = Random::new(self.seed, "batch").fork(batch + self.skipped_before);
+        permute(random, self.mixture.sequences(batch), sequence)
     }
 
     /// Where a draw starts in its source's training tokens.
     fn position(&self, draw @ Draw { source, number }: Draw) -> u64 {
-        let (tokens, seq_len) = (self.data.train_tokens(source), self.shape.seq_len as u64);
+        let (tokens, seq_len) = (self.data.train_tokens(source), self.seq_len as u64);
         match self.order {
             Order::Sequential => (u128::from(number) * u128::from(seq_len) % u128::from(tokens)) as u64,
             Order::Shuffled => {
-                let windows = (tokens / seq_len).max(1);
+                let windows = self.sequences_in_pass(source);
                 // Each pass cuts the source in new places, so no remainder is left out for good.
                 self.pass(draw, windows).below(0, tokens) + self.pick(draw, windows) * seq_len
             }
@@ -90,6 +137,6 @@ impl Batches {
     }
 
     fn pass(&self, Draw { source, number }: Draw, sequences: u64) -> Random {
-        Random::new(self.seed, "pass").fork(source as u64).fork(number / sequences)
+        Random::new(self.seed, "pass").fork(self.keys[source].into()).fork(number / sequences)
     }
 }

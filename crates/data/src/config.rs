@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DataError, Dataset, PackedSource};
+use crate::{DataError, Dataset, PackedSource, Position, SkipSteps};
 
 const PHASES_MAX: usize = 1024;
 
@@ -29,6 +29,11 @@ pub struct DataConfig {
     pub truncated_share: Option<f64>,
     /// Binding fills in the data set's [`Dataset::stop_tokens`], which its digest does not cover.
     pub stop_tokens: Option<Vec<u32>>,
+    /// The batches that are passed over. They count among the steps of the mixture's phases.
+    #[serde(default, skip_serializing_if = "SkipSteps::is_empty")]
+    pub skip_steps: SkipSteps,
+    /// Where a fork has taken up the data.
+    pub position: Option<Position>,
 }
 
 /// How conversations become sequences. Documents are always wrapped.
@@ -88,6 +93,14 @@ impl DataConfig {
             return Err(from_step("must rise from each phase to the next; reorder the phases"));
         }
         self.mixture.iter().try_for_each(Phase::validate)
+    }
+
+    /// Whether `step` is the first of a phase, so that its loss says nothing against that of the step before.
+    pub fn begins_phase(&self, step: u64) -> bool {
+        let batches = self.skip_steps.batch_of(step - 1) + 1..=self.skip_steps.batch_of(step);
+        let begins_fork = |it: &Position| u64::from(it.step) + 1 == step && it.batches_in_phase == 0;
+        self.mixture.iter().any(|phase| batches.contains(&phase.from_step))
+            || self.position.as_ref().is_some_and(begins_fork)
     }
 
     /// The phases, with the default one written out.

@@ -26,6 +26,7 @@ mod python;
 mod recompute;
 mod replay_service;
 mod retention;
+mod rollback;
 mod save_orders;
 mod saver;
 mod segments;

@@ -12,12 +12,13 @@ use trimtab_checkpoint::files::{File, FileClient, FileId, Kind, Peer};
 use trimtab_checkpoint::saved::{Contribution, Manifest, Shard, drop_log::StepDrops, history, state_digest};
 
 use trimtab_job::placement::Chunks;
-use trimtab_job::{Job, StepRecord};
+use trimtab_job::{Job, LossWatch, Spike, StepRecord};
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::{Assignment, Fault, GenerationId, Head};
 
 use crate::Machine;
 use crate::drop_log::Appended;
+use crate::rollback::Rollback;
 use crate::segments::Segments;
 
 /// The files that describe one saved step.
@@ -47,6 +48,8 @@ pub struct ManifestWriter {
     chunk_hashes: Vec<Hash>,
     /// The records that clients have seen of steps which are computed again.
     shown: Vec<(StepRecord, Bytes)>,
+    loss_watch: LossWatch,
+    rollback: Rollback,
 }
 
 impl ManifestWriter {
@@ -60,6 +63,7 @@ impl ManifestWriter {
             // A higher count is that of another pool's host of this name, and would hide a finding against this one.
             first.times_quarantined = first.times_quarantined.min(times_quarantined);
         }
+        writer.rollback.has_room = assignment.has_room_for_rollback;
         writer.manifest.submission = assignment.submission.clone();
         let parse = |json: &Bytes| Some((serde_json::from_slice(json).ok()?, json.clone()));
         writer.shown = assignment.shown_records.iter().filter_map(parse).collect();
@@ -80,6 +84,8 @@ impl ManifestWriter {
         let inherited = head.iter().flat_map(|head| head.open_segments.clone()).collect();
         Self {
             segments: Segments::resume(&manifest, inherited, copyset.to_vec(), files.clone(), machine).await,
+            loss_watch: postcard::from_bytes(&manifest.loss_watch).unwrap_or_default(),
+            rollback: Rollback::default(),
             job: job.clone(),
             generation: generation.clone(),
             manifest,
@@ -94,6 +100,11 @@ impl ManifestWriter {
     /// The files that the newest manifest names.
     pub fn named_files(&self) -> impl Iterator<Item = &FileId> {
         self.manifest.files()
+    }
+
+    /// Adds the steps whose files must stay for a rollback to those that readers have `pinned`.
+    pub fn pin_rollback_steps(&mut self, pinned: &mut Vec<u64>) {
+        self.rollback.pin(&self.manifest, pinned);
     }
 
     /// Takes in the next step, whose `saved_at` says when it was finished, and fills in its digest.
@@ -116,6 +127,8 @@ impl ManifestWriter {
         if self.shown.iter().any(|(shown, _)| shown.step == step && shown.digest != record.digest) {
             return Err(Fault::Refused(format!("step {step} was shown with another digest")));
         }
+        self.loss_watch.observe(step, record.loss, self.job.spec.data.begins_phase(step));
+        record.spike = self.loss_watch.spike;
         self.unsaved.push((record, drops.encode()));
         Ok(())
     }
@@ -125,8 +138,12 @@ impl ManifestWriter {
     pub async fn write(&mut self, shards: Vec<Shard>, drop_logs: Vec<Appended>) -> Entry {
         let (last, _) = self.unsaved.last().expect("a step was added");
         let (manifest, saved_at) = (&mut self.manifest, last.saved_at);
+        manifest.kept.extend(self.manifest_id.clone().filter(|_| self.is_kept));
+        let (newest, latest_spike) = ((&mut *manifest, self.manifest_id.as_ref()), last.spike);
+        let kept_step = self.rollback.advance(&self.job.spec, newest, last.step, latest_spike);
+        manifest.loss_watch =
+            postcard::to_stdvec(&self.loss_watch).expect("plain data always encodes").into();
         manifest.previous = self.manifest_id.take();
-        manifest.kept.extend(manifest.previous.clone().filter(|_| self.is_kept));
         (manifest.step, self.is_kept) = (last.step, self.job.spec.save.keeps(last.step));
         manifest.advance(shards, std::mem::take(&mut self.chunk_hashes));
         for (rank, appended) in drop_logs.into_iter().enumerate().filter(|(_, it)| !it.files.is_empty()) {
@@ -141,7 +158,11 @@ impl ManifestWriter {
                 // The records of many steps take long to encode, and this thread sends the heartbeats.
                 tokio::task::yield_now().await;
             }
-            let record = StepRecord { saved_at, save_delay_seconds: saved_at - record.saved_at, ..record };
+            let spike = record
+                .spike
+                .map(|it| Spike { kept_step: kept_step.filter(|&step| step < it.first_step), ..it });
+            let record =
+                StepRecord { saved_at, save_delay_seconds: saved_at - record.saved_at, spike, ..record };
             let record_json = match self.shown.iter().find(|(shown, _)| shown.step == record.step) {
                 Some((_, json)) => json.clone(),
                 None => Bytes::from(serde_json::to_vec(&record).expect("plain data always encodes")),

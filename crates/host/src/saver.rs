@@ -312,7 +312,8 @@ impl<'a> Saver<'a> {
         // This wait is bounded: the coordinator either answers, ends the generation, or misses its
         // heartbeats.
         let commit_ack = leader.commit_acks.recv().await;
-        let commit_ack = commit_ack.ok_or_else(|| Fault::Refused("the generation has ended".into()))?;
+        let mut commit_ack = commit_ack.ok_or_else(|| Fault::Refused("the generation has ended".into()))?;
+        self.manifest_writer.iter_mut().for_each(|writer| writer.pin_rollback_steps(&mut commit_ack.pinned));
         Ok(Committed { commit_ack, still_named })
     }
 

@@ -5,19 +5,23 @@
 //! - Each source goes on with the sequence that it would have given next, whatever the new mixture and batch are.
 //! - A fork that changes neither of those two reads exactly its parent's batches.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
-use trimtab_data::{Dataset, Phase};
+use trimtab_data::Dataset;
 
 use crate::parse::{apply_override, explain, parse_table};
 use crate::{Job, JobError, JobSpec, retired};
 
 /// Of the keys and sections that change the result, those that a fork may change.
-const CHANGEABLE: [&str; 8] = [
+const CHANGEABLE: &[&str] = &[
     "steps",
     "tokens_per_step",
     "optimizer",
     "data.mixture",
+    "data.skip_steps",
+    "spikes",
     "balance",
     "parallelism",
     "exchange",
@@ -87,6 +91,19 @@ impl JobSpec {
             );
             return Err(JobError::key("steps", problem));
         }
+        if let Some(position) = &self.data.position {
+            let step = u64::from(position.step);
+            if self.fork.is_none() || step > forked_at {
+                return Err(JobError::key("data.position", "is set by `trimtab fork` alone; leave it out"));
+            }
+            if let Some(first) = self.data.skip_steps.first().filter(|&first| first <= step) {
+                let problem = format!(
+                    "names step {first}, and the fork begins after step {step}; fork an earlier --step, or name only later \
+                     steps, since what the parent has skipped stays skipped"
+                );
+                return Err(JobError::key("data.skip_steps", problem));
+            }
+        }
         let phases = &self.data.mixture;
         let past =
             phases.iter().skip(1).take_while(|next| next.from_step <= forked_at.saturating_add(1)).count();
@@ -150,15 +167,11 @@ impl Job {
             spec.save.copies = 2;
         }
 
-        let data = open_data(&spec.data.path)?;
+        let data = Arc::new(open_data(&spec.data.path)?);
         self.check_data(&data)?;
-        let has_new_batch = spec.tokens_per_step != parent.tokens_per_step;
-        if has_new_batch || spec.data.mixture != parent.data.mixture {
-            let old_batch = has_new_batch.then(|| parent.batch_layout().sequences as u64);
-            spec.data.mixture =
-                splice(parent.data.phases(&data), spec.data.phases(&data), point.step, old_batch);
-        }
+        let step = point.step;
         spec.fork = Some(point);
+        spec.take_up_data(&parent, step, &data)?;
         // A fork that changes nothing has its parent's digests. Only one that makes small gradients count decides anew.
         let earlier = made.or(parent.small_gradients_count().then_some(self));
         Ok(Self { upload: self.upload.clone(), ..Self::bind_again(spec, &data, earlier)? })
@@ -175,23 +188,4 @@ fn refusal(Change { key, old, .. }: Change, ForkPoint { job, step }: &ForkPoint)
     };
     let old = old.map_or("unset".into(), |old| old.to_string());
     JobError::key(key, format!("is {old} in job {job}, and a fork cannot change it; {remedy}"))
-}
-
-/// The phases of `old` up to `step`, and those of `new` after it. `old_batch` is given if the batch changes there too.
-fn splice(old: Vec<Phase>, new: Vec<Phase>, step: u64, old_batch: Option<u64>) -> Vec<Phase> {
-    let (begun, future): (Vec<_>, Vec<_>) = new.into_iter().partition(|phase| phase.from_step <= step + 1);
-    let in_force = begun.last().or(old.iter().rfind(|phase| phase.from_step <= step + 1));
-    let in_force = in_force.expect("a checked mixture begins at step 1").clone();
-
-    let mut phases: Vec<Phase> = old.into_iter().filter(|phase| phase.from_step <= step).collect();
-    phases.iter_mut().for_each(|phase| phase.sequences_per_step = phase.sequences_per_step.or(old_batch));
-    // Quotas are rounded within a phase, so one that simply goes on must not be cut in two.
-    let goes_on = |last: &Phase| {
-        last.sequences_per_step.is_none() && last.weights == in_force.weights && in_force.from_step <= step
-    };
-    if !phases.last().is_some_and(goes_on) {
-        phases.push(Phase { from_step: step + 1, ..in_force });
-    }
-    phases.extend(future);
-    phases
 }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trimtab_data::{BatchShape, Batches, DataRoots, Dataset, Heldout, Packing};
+use trimtab_data::{Batches, DataRoots, Dataset, Heldout, Packing};
 use trimtab_model::torch::Probe;
 
 use crate::{BatchLayout, JobError, JobSpec, Upload};
@@ -165,13 +165,19 @@ impl Job {
     /// The job's training sequences. Fails if `data` is not the job's.
     pub fn batches(&self, data: Arc<Dataset>) -> Result<Batches, JobError> {
         self.check_data(&data)?;
-        let BatchLayout { sequences, seq_len, .. } = self.batch_layout();
-        Ok(Batches::new(data, &self.spec.data, self.spec.seed, BatchShape { sequences, seq_len })?)
+        self.spec.batches(data).map(Batches::cached)
     }
 
     /// The job's held-out sample.
     pub fn heldout(&self, data: Arc<Dataset>) -> Result<Heldout, JobError> {
         Ok(Heldout::new(data, &self.spec.data, self.spec.eval.tokens, self.spec.model.seq_len)?)
+    }
+}
+
+impl JobSpec {
+    pub(crate) fn batches(&self, data: Arc<Dataset>) -> Result<Batches, JobError> {
+        let ramp = [(1, self.batch_layout().sequences as u64)];
+        Ok(Batches::planned(data, &self.data, self.seed, self.model.seq_len, &ramp)?)
     }
 }
 

@@ -15,6 +15,7 @@ mod error;
 pub mod export;
 mod fingerprint;
 mod fork;
+mod fork_data;
 mod history_size;
 mod init;
 mod init_defaults;
@@ -30,6 +31,7 @@ mod record;
 mod retired;
 mod self_test;
 mod spec;
+mod spike;
 mod tensors;
 mod upload;
 
@@ -42,7 +44,9 @@ pub use record::{Breakdown, LayerRecord, SourceRecord, StepProgress, StepRecord}
 pub use self_test::SelfTest;
 pub use spec::{
     ChecksConfig, EvalConfig, ExchangeConfig, JobSpec, NumericsConfig, ParallelismConfig, SaveConfig,
+    SpikesConfig,
 };
+pub use spike::{LossWatch, Spike};
 pub use tensors::{Import, ImportSum};
 pub use trimtab_data::DataRoots;
 pub use upload::Upload;

@@ -121,10 +121,33 @@ impl JobSpec {
             within(key, hosts.unwrap_or(1) as u64, 1..=HOSTS_MAX)?;
         }
         self.check_head_samples()?;
+        self.check_spikes()?;
         self.check_fork()?;
         self.check_parallelism()?;
         self.check_batch()?;
         self.check_model_size(0)
+    }
+
+    /// What must hold before a fork's batches are worked out. Its mixture may begin at any step.
+    pub(crate) fn validate_batches(&self) -> Result<(), JobError> {
+        let mut spec = Self { fork: None, ..self.clone() };
+        spec.data.position = None;
+        spec.data.mixture.iter_mut().for_each(|phase| phase.sequences_per_step = None);
+        spec.data.mixture.iter_mut().take(1).for_each(|first| first.from_step = 1);
+        spec.validate()
+    }
+
+    fn check_spikes(&self) -> Result<(), JobError> {
+        if !(0.0..=1.0).contains(&self.save.rollback_share()) {
+            return Err(JobError::key("save.rollback_share", "must be from 0 to 1"));
+        }
+        if self.spikes.skip_above.is_some_and(|it| it.is_nan() || it < 1.0) {
+            return Err(JobError::key(
+                "spikes.skip_above",
+                "must be 1 or more, such as 6; inf skips nothing",
+            ));
+        }
+        Ok(())
     }
 
     fn check_head_samples(&self) -> Result<(), JobError> {

@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Spike;
+
 /// One saved step, as `run --json` and `steps --json` print it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct StepRecord {
@@ -47,6 +49,12 @@ pub struct StepRecord {
     /// Null if it is not finite.
     #[serde(default)]
     pub metrics: BTreeMap<String, Option<f64>>,
+    /// The latest spike of the loss, up to this step.
+    #[serde(default)]
+    pub spike: Option<Spike>,
+    /// Whether `spikes.skip_above` left the weights and the optimizer's state as they were.
+    #[serde(default)]
+    pub update_skipped: bool,
 }
 
 impl StepRecord {

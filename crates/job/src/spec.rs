@@ -65,6 +65,9 @@ pub struct JobSpec {
     /// How much of the work is computed twice.
     #[serde(default, skip_serializing_if = "ChecksConfig::is_default")]
     pub checks: ChecksConfig,
+    /// What is done about outliers among the steps.
+    #[serde(default, skip_serializing_if = "SpikesConfig::is_default")]
+    pub spikes: SpikesConfig,
     /// Weights to start from; without it, they are drawn from the seed.
     pub init: Option<InitConfig>,
     /// What that folder declared beside its weights, for exports. Binding fills it in, and forks inherit it.
@@ -264,9 +267,17 @@ pub struct SaveConfig {
     /// Saves from one snapshot of a chunk to the next. Those between store only its gradients, so 1 keeps no log.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub snapshot_every: Option<u64>,
+    /// Overrides [`SaveConfig::rollback_share`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rollback_share: Option<f64>,
 }
 
 impl SaveConfig {
+    /// The part of each disk's free space that may go to the steps which are kept in case the loss spikes.
+    pub fn rollback_share(&self) -> f64 {
+        self.rollback_share.unwrap_or(0.25)
+    }
+
     /// The first step after `step` that is saved, in a job of `steps`.
     pub fn next_after(&self, step: u64, steps: u64) -> u64 {
         let next_multiple = |interval| (step + 1).checked_next_multiple_of(interval).unwrap_or(steps);
@@ -291,7 +302,14 @@ impl SaveConfig {
 
 impl Default for SaveConfig {
     fn default() -> Self {
-        Self { copies: 2, min_racks: None, every: 1, keep_every: 0, snapshot_every: None }
+        Self {
+            copies: 2,
+            min_racks: None,
+            every: 1,
+            keep_every: 0,
+            snapshot_every: None,
+            rollback_share: None,
+        }
     }
 }
 
@@ -315,6 +333,22 @@ impl EvalConfig {
 impl Default for EvalConfig {
     fn default() -> Self {
         Self { every: 100, tokens: 65_536 }
+    }
+}
+
+/// The `[spikes]` section.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SpikesConfig {
+    /// A step makes no update if its loss or its gradient's norm is so many standard deviations above the recent ones.
+    // It keeps a bad batch out of the weights, with no rollback. It is off because it changes the result, and may skip a
+    // few sound steps. Set it to 6 for long runs on data that nobody has read. See journal/decisions/step/loss-spikes.md.
+    pub skip_above: Option<f64>,
+}
+
+impl SpikesConfig {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
     }
 }
 

@@ -27,10 +27,7 @@ fn fork(parent: &Job, step: u64, settings: &[&str]) -> Result<Job, JobError> {
 fn sequences(job: &Job, steps: RangeInclusive<u64>) -> Vec<(usize, Vec<u32>)> {
     let batches = job.batches(job.open_data(&Default::default()).unwrap()).unwrap();
     let read = |(step, sequence)| batches.read(step, sequence).map(|it| (it.source, it.tokens)).unwrap();
-    steps
-        .flat_map(|step| (0..job.batch_layout().sequences).map(move |index| (step, index)))
-        .map(read)
-        .collect()
+    steps.flat_map(|step| (0..batches.sequences(step)).map(move |index| (step, index))).map(read).collect()
 }
 
 #[test]
@@ -75,6 +72,23 @@ fn no_sequence_is_skipped_or_repeated_through_forks_that_change_the_batch_and_th
         let (_folder, one_by_one) = job(&[&only, "tokens_per_step=32"]);
         let expected = sequences(&one_by_one, 1..=given.len() as u64);
         assert_eq!(BTreeSet::from_iter(given), BTreeSet::from_iter(expected));
+    }
+}
+
+#[test]
+fn each_fork_skips_the_batches_that_its_parent_reads_at_the_steps_that_it_names() {
+    let mixture = "data.mixture=[{from_step=1, weights={a=3, b=2}}, {from_step=17, weights={a=1, b=4}}]";
+    let (_folder, parent) = job(&[mixture]);
+    let of_parent =
+        |steps: &[u64]| Vec::from_iter(steps.iter().flat_map(|&step| sequences(&parent, step..=step)));
+    let child = fork(&parent, 3, &["data.skip_steps=[5, [7, 8], 9, 19]"]).unwrap();
+    assert_eq!(sequences(&child, 4..=8), of_parent(&[4, 6, 10, 11, 12]));
+    assert_eq!(sequences(&fork(&child, 6, &["steps=30"]).unwrap(), 14..=15), of_parent(&[18, 20]));
+    let grandchild = fork(&child, 6, &["data.skip_steps=[[8, 11]]"]).unwrap();
+    assert_eq!(sequences(&grandchild, 7..=11), of_parent(&[11, 16, 17, 18, 19]));
+    for wrong in ["[6]", "[[9, 8]]", "[0]", "[[7, 8, 9]]", "['a']", "7"] {
+        let error = fork(&child, 6, &[&format!("data.skip_steps={wrong}")]).unwrap_err().to_string();
+        assert!(error.starts_with("`data.skip_steps"), "{error}");
     }
 }
 

@@ -198,10 +198,10 @@ export function jobPage(main, wake, id) {
   }
 
   let drawn = null;
-  async function drawHistory(job) {
+  async function drawHistory(job, spike) {
     const query = { layer: view.layer, ...view.range };
     const lastStep = Math.min(job.saved_step, query.to_step ?? Infinity);
-    const wanted = JSON.stringify([query, lastStep]);
+    const wanted = JSON.stringify([query, lastStep, spike]);
     if (wanted === drawn) return false;
     const timeline = await get(["jobs", byId(job.id), "timeline"], query);
     const hasMore = timeline.to_step < lastStep;
@@ -219,7 +219,7 @@ export function jobPage(main, wake, id) {
     while (layers.length < timeline.layers) layers.add(new Option(`Heat maps of layer ${layers.length}`));
     addSourcesPlot(heldoutSources(timeline.points));
     addMetricPlots(timeline.points);
-    plots.forEach((plot) => plot.draw({ ...timeline, parent: job.parent }));
+    plots.forEach((plot) => plot.draw({ ...timeline, parent: job.parent, spike }));
     return hasMore;
   }
 
@@ -252,7 +252,7 @@ export function jobPage(main, wake, id) {
     );
     show(tiles, figures(job, report));
     show(jobFile, report.job_file);
-    return drawHistory(job);
+    return drawHistory(job, report.recent?.spike);
   };
   return page;
 }

@@ -242,8 +242,17 @@ function drawOverlays(plot, timeline, overlay) {
     const x = plot.valToPos(step - 0.5, "x", true);
     dashedLine(plot.ctx, colour("warn"), [x, top], [x, top + height]);
   }
+  if (timeline.spike) drawSpike(plot, timeline.spike, timeline.to_step);
   if (timeline.parent) drawForkPoint(plot, timeline.parent);
   plot.ctx.restore();
+}
+
+function drawSpike(plot, { first_step, last_step }, newestStep) {
+  const [left, right] = [first_step - 0.5, (last_step ?? newestStep) + 0.5].map((step) =>
+    plot.valToPos(step, "x", true),
+  );
+  plot.ctx.fillStyle = `${colour("bad")}26`;
+  plot.ctx.fillRect(left, plot.bbox.top, Math.max(right - left, 3 * devicePixelRatio), plot.bbox.height);
 }
 
 /** The steps to the left of the line are the parent's. */

@@ -12,8 +12,8 @@ pub use trimtab_coordinator::{
     Computing, Copies, HostState, JobState, Recovering, Recovery, SuspectSteps, Verification,
 };
 use trimtab_job::JobSpec;
-pub use trimtab_job::StepRecord;
 use trimtab_job::placement::MachineSpeeds;
+pub use trimtab_job::{Spike, StepRecord};
 use trimtab_model::torch::{Code, Probe};
 use utoipa::{IntoParams, ToSchema};
 
@@ -186,6 +186,12 @@ pub struct Recent {
     pub dropped_share_by_layer: Vec<f64>,
     /// That share among the tokens of each data source.
     pub dropped_share_by_source: BTreeMap<String, f64>,
+    /// The job's latest spike of the loss, however long ago. A fork lacks one that was over before it began.
+    #[serde(default)]
+    pub spike: Option<Spike>,
+    /// How many of these steps made no update, because of `spikes.skip_above`.
+    #[serde(default)]
+    pub skipped_updates: usize,
 }
 
 /// A job to queue.

@@ -197,6 +197,8 @@ pub struct Assignment {
     pub generation: GenerationId,
     pub role: Role,
     pub save_plan: SavePlan,
+    /// Whether every disk can keep steps in case the loss spikes, within `save.rollback_share`.
+    pub has_room_for_rollback: bool,
     /// The hosts that store this host's history, starting with itself.
     pub copyset: Vec<Peer>,
     /// The copysets that its chunks are dealt to. The first is `copyset`.

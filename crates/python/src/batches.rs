@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use numpy::{PyArray1, PyArray2, PyArrayMethods};
 use pyo3::prelude::*;
-use trimtab_data::{BatchShape, Dataset, NO_LOSS, Sequence};
+use trimtab_data::{Dataset, NO_LOSS, Sequence};
 use trimtab_job::{Job, JobSpec};
 
 use crate::value_error;
@@ -71,16 +71,19 @@ impl Batches {
 impl Batches {
     /// The reader of `step`, and its number of sequences. A fork's steps up to its start have its parent's number.
     fn at(&self, step: u64) -> PyResult<(trimtab_data::Batches, usize)> {
-        let JobSpec { steps, data: config, seed, model, .. } = &self.job.spec;
+        let JobSpec { steps, data: config, .. } = &self.job.spec;
         if !(1..=*steps).contains(&step) {
             return Err(value_error(format!("the job has steps 1 to {steps}, and no step {step}")));
         }
-        let phase = config.mixture.iter().rfind(|phase| phase.from_step <= step);
-        let earlier = phase.and_then(|phase| phase.sequences_per_step);
-        let sequences = earlier.map_or(self.job.batch_layout().sequences, |it| it as usize);
-        let shape = BatchShape { sequences, seq_len: model.seq_len };
-        let batches = trimtab_data::Batches::new(self.data.clone(), config, *seed, shape);
-        Ok((batches.map_err(value_error)?, sequences))
+        if let Some(position) = config.position.as_ref().filter(|it| step <= it.step.into()) {
+            return Err(value_error(format!(
+                "the steps up to {} need the job file of the fork's parent",
+                position.step
+            )));
+        }
+        let batches = self.job.batches(self.data.clone()).map_err(value_error)?;
+        let sequences = batches.sequences(step);
+        Ok((batches, sequences))
     }
 
     fn tokens<'py>(&self, py: Python<'py>, step: Option<u64>) -> PyResult<Sequences<'py>> {

@@ -30,6 +30,7 @@ mod exec;
 mod hidden;
 mod lots;
 mod microbatch;
+mod outliers;
 mod pass;
 mod progress;
 mod replicas;

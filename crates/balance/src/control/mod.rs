@@ -20,6 +20,8 @@ use crate::{BalanceConfig, ControllerKind, GroupLimit, margins};
 const BIAS_MAX: f64 = 1.0;
 /// A guess at how far off the bias is before any step has measured it.
 const DRIFT_AT_START: f32 = 0.01;
+/// Begins a saved state that has an annex. Any other begins with its number of experts.
+const HAS_ANNEX: u8 = 0;
 
 /// What a controller needs to know of its layer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +51,8 @@ pub struct Controller {
     config: BalanceConfig,
     shape: Shape,
     state: State,
+    /// Other state that every host holds alike, and that is saved, compared and handed over with this controller's.
+    pub annex: Vec<u8>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -101,12 +105,16 @@ impl Controller {
             newest_step: 0,
             in_transit: Vec::new(),
         };
-        Self { config, shape, state }
+        Self { config, shape, state, annex: Vec::new() }
     }
 
     /// Restores what [`Controller::to_bytes`] saved.
     pub fn from_bytes(config: &BalanceConfig, shape: Shape, bytes: &[u8]) -> Result<Self, StateError> {
-        let fresh = Self::new(config, shape);
+        let (annex, bytes) = match bytes {
+            [HAS_ANNEX, rest @ ..] => postcard::take_from_bytes(rest).unwrap_or_default(),
+            _ => (Vec::new(), bytes),
+        };
+        let fresh = Self { annex, ..Self::new(config, shape) };
         let fits = |state: &State| {
             state.bias.len() == shape.experts
                 && state.errors.iter().all(|errors| errors.len() == fresh.state.errors[0].len())
@@ -139,6 +147,14 @@ impl Controller {
 
     /// The whole state, the same on every host.
     pub fn to_bytes(&self) -> Vec<u8> {
+        if self.annex.is_empty() {
+            return self.own_bytes();
+        }
+        [postcard::to_stdvec(&(HAS_ANNEX, &self.annex)).expect("bytes always encode"), self.own_bytes()]
+            .concat()
+    }
+
+    fn own_bytes(&self) -> Vec<u8> {
         let in_transit = self.state.in_transit.iter().map(|reading| reading.dither_gain);
         let gains = Vec::from_iter([self.state.dither_gain].into_iter().chain(in_transit));
         let extremes = Vec::from_iter(self.state.in_transit.iter().map(|reading| reading.is_extreme));
@@ -149,7 +165,7 @@ impl Controller {
         .expect("numbers always encode")
     }
 
-    /// The most that [`Controller::to_bytes`] can give for a layer of so many `experts`.
+    /// The most that [`Controller::to_bytes`] can give for a layer of so many `experts`, without an annex.
     pub fn saved_bytes_max(config: &BalanceConfig, experts: usize) -> u64 {
         /// The step, drift, gain and lengths that go with one value for each expert.
         const OTHER_BYTES: u64 = 32;

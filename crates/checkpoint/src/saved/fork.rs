@@ -90,7 +90,8 @@ pub fn inherit(step: &Manifest, newest: &Manifest) -> (Manifest, Vec<Share>) {
         }
         drop_logs.push(log);
     }
-    (Manifest { records, drops, drop_logs, previous: None, kept: Vec::new(), ..step.clone() }, shares)
+    let (previous, kept, rollback_steps) = Default::default();
+    (Manifest { records, drops, drop_logs, previous, kept, rollback_steps, ..step.clone() }, shares)
 }
 
 impl Manifest {

@@ -84,6 +84,10 @@ pub struct Manifest {
     /// The job's submission, with its bound job file and its code, as the leader encodes it. So a step is enough to go on
     /// from. It is empty before format 5.
     pub submission: Bytes,
+    /// The manifests of the earlier steps that stay for a while, in case the loss spikes. No archive has those steps.
+    pub rollback_steps: Vec<FileId>,
+    /// What rank 0 remembers of the losses so far, to find spikes.
+    pub loss_watch: Bytes,
 }
 
 /// A manifest that this version cannot read.
@@ -113,6 +117,8 @@ impl Manifest {
             contributors: BTreeMap::new(),
             drop_logs: Vec::new(),
             submission: Bytes::new(),
+            rollback_steps: Vec::new(),
+            loss_watch: Bytes::new(),
         }
     }
 
@@ -170,7 +176,12 @@ impl Manifest {
             .filter(|file| file.step < self.step)
     }
 
-    /// The manifests of the earlier steps whose state is retained.
+    /// The manifests of all earlier steps whose state is on the hosts' disks.
+    pub fn retained(&self) -> impl Iterator<Item = &FileId> {
+        self.rollback_steps.iter().filter(|step| self.previous.as_ref() != Some(step)).chain(self.earlier())
+    }
+
+    /// The same without the rollback steps.
     pub fn earlier(&self) -> impl Iterator<Item = &FileId> {
         self.kept.iter().chain(self.previous.iter().filter(|previous| self.kept.last() != Some(previous)))
     }

@@ -283,7 +283,8 @@ fn fork_command(folder: &Folder, saved: &JobSpec, changes: &[Change]) -> String 
         let value = match new {
             Some(toml::Value::String(word)) => word.clone(),
             Some(value) => value.to_string(),
-            None if key == "data.mixture" => "[]".into(),
+            None if key == "data.mixture" || key == "data.skip_steps" => "[]".into(),
+            None if key == "spikes" => "{}".into(),
             None => "VALUE".into(),
         };
         format!(" --set {}", for_shell(&format!("{key}={value}")))

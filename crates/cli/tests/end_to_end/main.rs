@@ -32,6 +32,7 @@ mod pool;
 mod run;
 mod save_every;
 mod security;
+mod spikes;
 mod spot;
 mod support;
 mod takeover;

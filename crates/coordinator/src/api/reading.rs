@@ -289,7 +289,7 @@ impl Leader {
         let mut newest = None;
         for later in names.iter().take_while(|later| later.step > step) {
             newest =
-                read_manifest(&inventory, later).await.ok().filter(|it| it.earlier().any(|it| it == name));
+                read_manifest(&inventory, later).await.ok().filter(|it| it.retained().any(|it| it == name));
             if newest.is_some() {
                 break;
             }
@@ -323,14 +323,18 @@ impl Leader {
         })?;
         let mut newest = None;
         if let Some(step) = step.filter(|&step| step != id.step) {
-            id = manifest.earlier().find(|earlier| earlier.step == step).cloned().ok_or_else(|| {
+            id = manifest.retained().find(|earlier| earlier.step == step).cloned().ok_or_else(|| {
                 let kept = manifest
                     .kept
                     .last()
                     .map_or("none is".into(), |kept| format!("step {} is the last", kept.step));
+                let for_rollback = manifest.rollback_steps.iter();
+                let for_rollback = String::from_iter(
+                    for_rollback.map(|it| format!("; step {} is kept for a rollback", it.step)),
+                );
                 LeaderError::NotFound(format!(
                     "the state of step {step} is not kept: the newest saved step is {}, and of those that \
-                     save.keep_every keeps, {kept}",
+                     save.keep_every keeps, {kept}{for_rollback}",
                     manifest.step
                 ))
             })?;

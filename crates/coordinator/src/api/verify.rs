@@ -122,7 +122,7 @@ async fn check_copies(saved: &SavedStep, found: &mut Verification) {
     let history = segments.map(|segment| &segment.file).chain(drop_logs);
     let mut files: Vec<FileId> = newest.shard_files().chain(history).cloned().collect();
     files.push(saved.manifest_id().clone());
-    for earlier in newest.earlier().cloned().collect::<Vec<_>>() {
+    for earlier in newest.retained().cloned().collect::<Vec<_>>() {
         files.extend(
             read_manifest(&saved.inventory, &earlier).await.iter().flat_map(Manifest::shard_files).cloned(),
         );

@@ -34,7 +34,7 @@ pub use memory::UNSETTLED_BYTES_MAX;
 pub use owners::OwnerHint;
 pub use pipeline::{Part, Pipeline};
 pub use resident::resident_bytes;
-pub use saving::{SavePlan, stable_disk_bytes};
+pub use saving::{ROLLBACK_STEPS_MAX, SavePlan, stable_disk_bytes};
 pub use schedule::{Done, Schedule, TokenHolder, TokenHolders};
 pub use step_time::{MachineSpeeds, StepWork};
 pub use stragglers::Speeds;

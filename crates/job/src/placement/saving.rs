@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Job, JobSpec};
 use trimtab_model::OptimizerKind;
 
+/// The most steps that a job keeps in case its loss spikes.
+pub const ROLLBACK_STEPS_MAX: u64 = 3;
 /// A host with less state saves it whole. That takes fewer files and requests, and its trainer never waits for it.
 const LOGGED_STATE_BYTES_MIN: u64 = 64 << 20;
 /// A longer log writes less, and takes more room and longer to replay.
@@ -112,6 +114,12 @@ impl SavePlan {
     /// What one save writes for one copy of a host's state.
     pub fn written_bytes(self) -> u64 {
         self.state_bytes / self.snapshot_every + self.logged_bytes
+    }
+
+    /// The most that the rollback steps of one host take on each disk of one of its copysets.
+    pub fn rollback_bytes(self) -> u64 {
+        ROLLBACK_STEPS_MAX * (self.state_bytes + self.logged_bytes * self.snapshot_every / 2)
+            / self.copysets as u64
     }
 
     /// The most that one copy of a host's state takes on a disk, beside kept steps. With a log, that is while a step is

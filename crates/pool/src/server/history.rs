@@ -18,7 +18,7 @@ use super::lookup::OwnJob;
 use super::recent::summarize;
 use crate::api::{
     DropsPage, DropsQuery, FieldsPage, FieldsQuery, JobReport, LogsPage, LogsQuery, Recent, ReroutedPage,
-    StepRecord, StepsPage, StepsQuery, SuspectSteps, Ticket, Verification, VerifyQuery,
+    Spike, StepRecord, StepsPage, StepsQuery, SuspectSteps, Ticket, Verification, VerifyQuery,
 };
 
 const WAIT_MS_MAX: u32 = 10_000;
@@ -77,6 +77,7 @@ pub(super) async fn report(
         None
     });
     warnings.extend(spec.truncation_warning());
+    warnings.extend(recent.iter().filter_map(|recent| recent.spike).map(|spike| spike_warning(&view, spike)));
     warnings.extend(recent.as_ref().and_then(|recent| drop_warning(&spec.balance, recent.dropped_share)));
     warnings.extend(recent.as_ref().and_then(|recent| reroute_warning(&spec.balance, recent.rerouted_share)));
     Ok(Json(JobReport {
@@ -89,6 +90,15 @@ pub(super) async fn report(
         suspect: suspect.ok(),
         warnings,
     }))
+}
+
+fn spike_warning(view: &JobView, spike: Spike) -> String {
+    let Some(kept_step) = spike.kept_step else { return format!("{spike}; see `save.rollback_share`") };
+    let change = match spike.last_step {
+        Some(last_step) => format!("'data.skip_steps=[[{}, {last_step}]]'", spike.first_step),
+        None => format!("optimizer.lr={}", view.submission.job.spec.optimizer.lr / 2.0),
+    };
+    format!("{spike}. To go back: trimtab fork {} --step {kept_step} --set {change}", view.shown_id)
 }
 
 async fn suspect_steps(leader: &Leader, view: &JobView) -> Result<Vec<SuspectSteps>, ApiError> {

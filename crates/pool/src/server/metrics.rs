@@ -36,10 +36,16 @@ const OF_A_JOB: [Figure<JobView>; 7] = [
     }),
 ];
 
-const OF_THE_NEWEST_STEP: [Figure<StepRecord>; 8] = [
+const OF_THE_NEWEST_STEP: [Figure<StepRecord>; 10] = [
     ("job_saved_timestamp_seconds", "When the newest step was saved.", |step| Some(step.saved_at)),
     ("job_step_tokens", "Tokens in a step.", |step| Some(step.tokens as f64)),
     ("job_loss", "Training loss of the newest saved step, in nats.", |step| Some(step.loss)),
+    ("job_loss_spiking", "1 while that loss is far above the usual.", |step| {
+        Some(step.spike.is_some_and(|spike| spike.last_step.is_none()).into())
+    }),
+    ("job_loss_spike_step", "The first step of the latest spike, or 0.", |step| {
+        Some(step.spike.map_or(0.0, |spike| spike.first_step as f64))
+    }),
     ("job_gradient_norm", "Its gradient's norm, before clipping.", |step| Some(step.gradient_norm)),
     ("job_dropped_ratio", "The share of its assignments that were dropped.", |step| {
         Some(step.dropped_share())

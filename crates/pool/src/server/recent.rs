@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::JobView;
 
-use crate::api::{Recent, StepRecord};
+use crate::api::{Recent, Spike, StepRecord};
 
 const CACHED_JOBS_MAX: usize = 4096;
 
@@ -60,7 +60,11 @@ pub(super) fn summarize(records: &[StepRecord], forked_at: u64) -> Option<Recent
         *dropped += source.dropped;
         *assignments += source.tokens * assignments_per_token;
     }
+    let spike = last.spike.filter(|spike| spike.last_step.is_none_or(|step| step > forked_at));
     Some(Recent {
+        // A fork has none of its parent's earlier steps.
+        spike: spike.map(|it| Spike { kept_step: it.kept_step.filter(|&step| step >= forked_at), ..it }),
+        skipped_updates: records.iter().filter(|record| record.update_skipped).count(),
         from_step: first.step,
         to_step: last.step,
         loss: last.loss,

@@ -20,6 +20,7 @@ use trimtab_model::ChunkGradient;
 
 pub use inheritance::{Inheritance, Parcel};
 pub use late::LateChunks;
+pub(crate) use owned::SKIPPED_UPDATE;
 pub use replay::{Replayer, Replaying};
 pub use resident::Resident;
 pub(crate) use scales::{GradientScales, Shift};

@@ -17,6 +17,8 @@ use super::late::Flaw;
 use super::scales::GradientScales;
 use crate::error::TaskError;
 
+/// In place of a gradient's factor, also in the log, this leaves the weights and the optimizer's state as they are.
+pub(crate) const SKIPPED_UPDATE: f64 = -1.0;
 const DAMAGED: TaskError = TaskError::Corrupt("the weights or the optimizer's state");
 
 pub(crate) struct OwnedChunk {
@@ -100,6 +102,8 @@ impl OwnedChunk {
         let Update { engine, scales, step, gradient_factor, is_logged, tamper } = update;
         let (exponents, parameters) = (self.working.gradient_exponents().to_vec(), self.working.parameters());
         let ChunkGradient { sums, trained, .. } = gradient;
+        let is_skipped = *gradient_factor == SKIPPED_UPDATE;
+        let sums = if is_skipped { Vec::new() } else { sums };
         let gradient = LoggedGradient { step: *step, factor: *gradient_factor, exponents, sums };
         let mean = mean_gradient(&gradient, parameters);
         self.working.check()?;
@@ -118,7 +122,10 @@ impl OwnedChunk {
         if checksum_of(&twin) != self.checksum {
             return Err(DAMAGED);
         }
-        let apply = |mean, state: &mut [f32]| engine.update_trained(self.id, *step, mean, &trained, state);
+        let apply = |mean, state: &mut [f32]| match is_skipped {
+            true => Ok(()),
+            false => engine.update_trained(self.id, *step, mean, &trained, state),
+        };
         let outcome = apply(logged_mean.as_ref().unwrap_or(&mean), &mut twin).and(apply(&mean, values));
 
         self.checksum = checksum_of(&twin);

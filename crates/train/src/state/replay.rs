@@ -10,7 +10,7 @@ use trimtab_job::placement::{Chunks, Content};
 use trimtab_model::{ChunkId, Engine};
 use trimtab_numerics::wire::LoggedGradient;
 
-use super::owned::{mean_gradient, share};
+use super::owned::{SKIPPED_UPDATE, mean_gradient, share};
 
 /// The optimizer of a job with the built-in model.
 pub struct Replayer {
@@ -51,6 +51,9 @@ impl Replaying<'_> {
         let parameters = self.engine.description().size_of(self.id).parameters;
         while !entry.is_empty() {
             let gradient = LoggedGradient::decode(&mut entry, parameters)?;
+            if gradient.factor == SKIPPED_UPDATE {
+                continue;
+            }
             let mean = mean_gradient(&gradient, parameters);
             self.engine.update(self.id, gradient.step, &mean, &mut self.values).ok()?;
         }

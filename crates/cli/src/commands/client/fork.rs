@@ -18,7 +18,7 @@ use crate::session;
 pub struct Args {
     #[command(flatten)]
     parent: Target,
-    /// A step that save.keep_every has kept [default: the newest saved step]
+    /// A step that save.keep_every has kept, or that is kept from before a loss spike [default: the newest saved step]
     #[arg(long, value_name = "N")]
     step: Option<u64>,
     /// Change a key of the job file from the next step on, as in steps=2000 or optimizer.lr=1e-3

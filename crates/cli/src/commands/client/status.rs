@@ -134,6 +134,9 @@ fn recent_lines(recent: &Recent) -> Vec<(&'static str, String)> {
         .map(|(source, &share)| format!("{source} {}", percent(share)))
         .collect();
     let mut lines = vec![("loss", format!("{:.4}{heldout}", recent.loss))];
+    if recent.skipped_updates > 0 {
+        lines.push(("", format!("{} outliers made no update {window}", recent.skipped_updates)));
+    }
     lines.extend(
         recent.tokens_per_second.map(|speed| ("speed", format!("{} tokens/s", HumanCount(speed as u64)))),
     );

@@ -80,6 +80,14 @@ pub(crate) fn assignments(
     let copysets = scattered_copysets(&sites, size, job.spec.save.copies, plan.copysets);
     let writable: BTreeMap<&Peer, Site<'_>> =
         copysets.iter().flatten().flatten().map(|&site| (&hosts[site].peer, sites[site])).collect();
+    let mut rollback_bytes = BTreeMap::<&Peer, u64>::new();
+    for &site in copysets.iter().flatten().flatten() {
+        *rollback_bytes.entry(&hosts[site].peer).or_default() += plan.rollback_bytes();
+    }
+    let has_room_for_rollback = inventory.hosts.iter().enumerate().all(|(index, host)| {
+        let share_bytes = job.spec.save.rollback_share() * inventory.room_bytes(index) as f64;
+        rollback_bytes.get(&host.peer).is_none_or(|&bytes| bytes as f64 <= share_bytes)
+    });
     let peers = |copyset: &Vec<usize>| copyset.iter().map(|&site| hosts[site].peer.clone()).collect();
     let mut head = record.saved.as_ref().zip(manifest.as_ref()).map(|(saved, manifest)| {
         let open =
@@ -110,6 +118,7 @@ pub(crate) fn assignments(
             reference: record.submission.reference.clone(),
         },
         save_plan: plan,
+        has_room_for_rollback,
         copyset: peers(&copysets[0]),
         state_copysets: copysets.iter().map(peers).collect(),
         log_holders: (sources[rank].iter().filter(|_| plan.has_log()))

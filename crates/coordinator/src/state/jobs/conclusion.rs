@@ -67,6 +67,11 @@ impl State {
             live.interruption = None;
             push_bounded(&mut live.recoveries, recovery, recoveries::REMEMBERED_MAX);
         }
+        log_spikes(
+            &generation.id.job,
+            live.recent.back().map_or(steps[0].step - 1, |last| last.step),
+            &steps,
+        );
         if live.recent.back().is_some_and(|last| last.step + 1 != steps[0].step) {
             live.recent.clear();
         }
@@ -239,5 +244,18 @@ impl State {
             failure.map_or((judgement.cause, judgement.is_fatal), |why| (why, true)),
             began_at,
         );
+    }
+}
+
+/// Logs what the newly committed `steps` show of spikes since `known_step`.
+fn log_spikes(job: &JobId, known_step: u64, steps: &[Arc<StepRecord>]) {
+    let spike = steps.last().and_then(|last| last.spike);
+    if let Some(spike) = spike.filter(|it| it.first_step > known_step || it.last_step >= Some(known_step)) {
+        tracing::warn!(%job, "{spike}");
+    }
+    for StepRecord { step, loss, gradient_norm, .. } in
+        steps.iter().map(|it| &**it).filter(|it| it.update_skipped)
+    {
+        tracing::info!(%job, "step {step} made no update: its loss is {loss:.2}, and its gradient's norm {gradient_norm:.2}");
     }
 }

@@ -390,7 +390,7 @@ impl Repairer {
             known => known,
         };
         let mut manifests = vec![(id.clone(), newest.clone())];
-        for id in newest.iter().flat_map(|newest| newest.earlier()) {
+        for id in newest.iter().flat_map(|newest| newest.retained()) {
             // Only the state of an earlier step matters, and keeping its lists would take quadratic memory.
             let (records, drops, kept, contributors, submission) = Default::default();
             let slim =

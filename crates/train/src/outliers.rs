@@ -1,0 +1,63 @@
+//! Whether a step's update is skipped, because its loss or its gradient's norm is far above those of the last steps.
+//!
+//! Invariants:
+//! - The last steps' figures are saved state, in the annex of the first controller. So every host decides alike, also after a fault.
+//! - Skipped steps count among them, so a lasting change stops the updates for half a window at most.
+
+use trimtab_job::JobSpec;
+
+const WINDOW_STEPS: usize = 64;
+/// With fewer steps to compare with, nothing is skipped.
+const KNOWN_STEPS_MIN: usize = 16;
+/// A normal distribution's standard deviation over its median absolute deviation.
+const DEVIATION_OVER_MEDIAN: f64 = 1.4826;
+/// The deviations of the loss and of the norm count as at least these parts of their medians.
+const DEVIATION_SHARES_MIN: [f64; 2] = [0.01, 0.25];
+
+/// Takes a step's loss and gradient norm into the `saved` figures, and says whether its update is skipped.
+pub(crate) fn skips_update(spec: &JobSpec, step: u64, figures: [f64; 2], saved: &mut Vec<u8>) -> bool {
+    let Some(deviations_max) = spec.spikes.skip_above else {
+        saved.clear();
+        return false;
+    };
+    let known = postcard::from_bytes(saved).ok().filter(|_| !spec.data.begins_phase(step));
+    let mut window: Vec<[f32; 2]> = known.unwrap_or_default();
+    let is_outlier = |kind: usize| {
+        let values = || window.iter().map(|figures| f64::from(figures[kind]));
+        let usual = median(values());
+        let deviation = DEVIATION_OVER_MEDIAN * median(values().map(|value| (value - usual).abs()));
+        figures[kind] > usual + deviations_max * deviation.max(DEVIATION_SHARES_MIN[kind] * usual)
+    };
+    let is_skipped = window.len() >= KNOWN_STEPS_MIN && (0..figures.len()).any(is_outlier);
+    // A step without targets has no loss.
+    if figures[0] != 0.0 {
+        window.push(figures.map(|figure| figure as f32));
+    }
+    let newest = &window[window.len().saturating_sub(WINDOW_STEPS)..];
+    *saved = postcard::to_stdvec(newest).expect("numbers always encode");
+    is_skipped
+}
+
+fn median(values: impl Iterator<Item = f64>) -> f64 {
+    let mut values = Vec::from_iter(values);
+    values.sort_by(f64::total_cmp);
+    values[values.len() / 2]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn skipped(figures: impl Fn(u64) -> [f64; 2]) -> Vec<u64> {
+        let spec = JobSpec::parse("steps = 300\ndata.path = 'data'\nspikes.skip_above = 6", &[]).unwrap();
+        let mut saved = Vec::new();
+        (1..=300).filter(|&step| skips_update(&spec, step, figures(step), &mut saved)).collect()
+    }
+
+    #[test]
+    fn a_run_of_outliers_is_skipped_whole_and_a_lasting_change_is_accepted() {
+        let of_loss = skipped(|step| [if (100..110).contains(&step) { 9.0 } else { 3.0 }, 1.0]);
+        assert_eq!(of_loss, Vec::from_iter(100..110));
+        assert_eq!(skipped(|step| [3.0, if step >= 100 { 9.0 } else { 1.0 }]), Vec::from_iter(100..132));
+    }
+}
