@@ -1,9 +1,9 @@
 """Runs the test of each bug in docs/known-issues.md, and expects it to fail.
 
-    python3 audit/run_known_issues.py PROGRAM [ID|CASE...]
+    python3 audit/run_known_issues.py PROGRAM [CASE...]
 
-Each item of that list begins with its ids in bold. An id's tests are the cases in known_issues/ that are named for it.
-An item may also name, in backquotes, a Rust test with `should_panic` or a Python test with a strict `xfail`, which the other
+Each item of that list begins with its symptom in bold, and names its tests in backquotes. A test is a case in
+known_issues/, or else a Rust test with `should_panic` or a Python test with a strict `xfail`, which the other
 parts of ./test.sh run. This exits with 1 if an item has no test, or if none of its cases shows the bug though none is `racy`.
 
 Run it with the Python of ./test.sh. Each case has its own network and process namespaces, so nothing outlives it, and all
@@ -49,12 +49,12 @@ def find_cases():
 
 
 def known_issues():
-    """Each item's ids, and the names that it has in backquotes."""
+    """Each item's symptom, and the names that it has in backquotes."""
     for item in re.split(r"^- ", (ROOT / "docs/known-issues.md").read_text(), flags=re.M)[1:]:
-        ids = re.match(rf"\*\*({BUG_ID}(?:, {BUG_ID})*)\b", item)
-        if not ids:
-            sys.exit(f"this known issue does not begin with its id in bold: {item}")
-        yield ids[1].split(", "), re.findall(r"`(\w+)`", item)
+        symptom = re.match(r"\*\*(.+?)\.?\*\*", item)
+        if not symptom:
+            sys.exit(f"this known issue does not begin with its symptom in bold: {item}")
+        yield f'"{symptom[1]}"', re.findall(r"`(\w+)`", item)
 
 
 def tests_expected_to_fail():
@@ -131,15 +131,15 @@ def run_all(cases, program, lanes, seconds):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("program", type=os.path.abspath)
-    parser.add_argument("names", nargs="*", help="ids or cases to run, in place of all")
+    parser.add_argument("names", nargs="*", help="cases to run, in place of all")
     parser.add_argument("--cores", type=int, default=max(2, len(os.sched_getaffinity(0)) // 4))
     parser.add_argument("--seconds", type=float, default=660, help="racy cases are ended after this time")
     options = parser.parse_intermixed_args()
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-options.cores :])
 
     cases, elsewhere = list(find_cases()), set(tests_expected_to_fail())
-    issues = [([name], []) for name in options.names] or list(known_issues())
-    chosen = {", ".join(ids): [it for it in cases if {it.name, it.bug} & set(ids)] for ids, _ in issues}
+    issues = [(name, [name]) for name in options.names] or list(known_issues())
+    chosen = {label: [it for it in cases if {it.name, it.bug} & set(names)] for label, names in issues}
     wanted = dict.fromkeys(case for own in chosen.values() for case in own)
     verdicts, failures = run_all(wanted, options.program, options.cores, options.seconds), []
     for (label, own), (_, names) in zip(chosen.items(), issues, strict=True):

@@ -5,7 +5,7 @@
     bench/accuracy_study.py --jobs wide --rules steer,balance.capacity_factor=1.05 aux=0.01 --seeds 1 2 3 4 5 6
     bench/accuracy_study.py --jobs long --rules e16754d --program OTHER/target/release/trimtab --commit e16754d --threads 8
     bench/accuracy_study.py                    only prints the table of records/accuracy.jsonl
-    bench/accuracy_study.py --plot docs/reference/balance/long.png        also draws the curves of `long`, with matplotlib
+    bench/accuracy_study.py --plot bench/records/balance/long.png   also draws the curves of `long`, with matplotlib
 
 A seed fixes the batches and the initial weights. A run's result does not depend on its cores. A run of `wide` takes
 about 17 core-minutes, one of `long` 5 core-hours, and one of `sharp` or `top-1` 2 core-minutes.

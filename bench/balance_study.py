@@ -3,7 +3,7 @@
 
     bench/balance_study.py                     everything: about two hours on 12 cores
     bench/balance_study.py failures ranges     these parts alone
-    bench/balance_study.py --missing           only runs that docs/reference/balance/runs.jsonl.gz lacks
+    bench/balance_study.py --missing           only runs that bench/records/balance/runs.jsonl.gz lacks
 
 The plots need matplotlib. A run's result depends on its job alone, so the number of cores changes no figure
 but those of host load.

@@ -6,7 +6,7 @@ from collections import defaultdict
 
 import workspace
 
-FOLDER = workspace.ROOT / "docs" / "reference" / "balance"
+FOLDER = workspace.ROOT / "bench" / "records" / "balance"
 FILE = FOLDER / "runs.jsonl.gz"
 HOST_WINDOW_STEPS = 100
 SWING_WINDOW_STEPS = 10

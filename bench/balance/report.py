@@ -44,7 +44,7 @@ def headline(result):
 
 def write(results):
     sections = [
-        "# Results of the balance study\n\nWritten by `bench/balance_study.py`; see [balance.md](../../guide/balance.md)."
+        "# Results of the balance study\n\nWritten by `bench/balance_study.py`; see [balance.md](../../../docs/guide/balance.md)."
     ]
     for part, runs in PARTS.items():
         done = [(run, results[run.key()]) for run in runs if run.key() in results]

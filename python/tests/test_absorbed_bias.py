@@ -74,7 +74,7 @@ def test_a_job_that_began_without_absorbing_keeps_its_bias_even_if_it_is_lost(tm
     lose_and_submit_again(tmp_path, keys, digests)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K14 in docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 @pytest.mark.filterwarnings("ignore:.*no place for the router's bias")
 def test_a_router_with_an_input_of_its_own_has_the_jobs_loss_in_transformers(root, pool, tmp_path):  # noqa: F811
     keys = job_of(root, "Olmoe", EXACT | {"model.code": MODELS / "stock", "model.args": tiny("Gemma4")})

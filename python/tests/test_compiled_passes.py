@@ -58,13 +58,13 @@ def test_experts_get_their_gradient_if_all_before_them_is_frozen(run):
     assert run(code, is_compiled=True)[1][-2:] == [("output_gradient", 1), ("output_gradient", 0)]
 
 
-@pytest.mark.xfail(strict=True, raises=UnsupportedModel, reason="N988 in docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=UnsupportedModel, reason="see docs/known-issues.md")
 def test_a_compiled_router_may_make_the_same_call_as_its_choice_in_only_some_passes(run):
     code = STACKED.format(before="if current_step() == 5: log_metric('best', scores.topk(2).values)", more="")
     run(code, is_compiled=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N1107 in docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_a_metric_with_an_infinite_slope_leaves_the_compiled_gradients_finite(run):
     code = """
         class MyMixer(Attention):

@@ -10,13 +10,13 @@ def test_what_the_trial_does_not_reach_matches_plain_pytorch_or_is_stopped(name,
     assert_matches_or_is_stopped(LATE[name], tmp_path, root, pool)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N241 in docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 @pytest.mark.parametrize("name", UNSEEN)
 def test_what_neither_the_trial_nor_the_guard_sees_matches_plain_pytorch(name, tmp_path, root, pool):
     assert_matches_or_is_stopped(Case(UNSEEN[name]), tmp_path, root, pool)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N681 in docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 @pytest.mark.parametrize("name", UNREAD)
 def test_a_change_that_no_later_pass_reads_does_not_fail_the_job(name, tmp_path, root, pool):
     assert_matches_or_is_stopped(UNREAD[name], tmp_path, root, pool)

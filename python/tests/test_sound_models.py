@@ -205,7 +205,7 @@ def test_a_cache_of_a_constant_that_is_loaded_unchanged_is_accepted(tmp_path, ro
     pool.submit(keys | {"init.path": start}).wait()
 
 
-@pytest.mark.xfail(strict=True, raises=trimtab.BadInput, reason="N987 in docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=trimtab.BadInput, reason="see docs/known-issues.md")
 def test_a_hook_on_stacked_experts_may_ask_for_the_step_to_print_it(tmp_path, root, pool):
     code = """
     def model(vocab):
@@ -222,7 +222,7 @@ BEFORE_THE_CHOICE = {
 }
 
 
-@pytest.mark.xfail(strict=True, raises=(trimtab.BadInput, trimtab.JobFailed), reason="N988 in docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=(trimtab.BadInput, trimtab.JobFailed), reason="see docs/known-issues.md")
 @pytest.mark.parametrize("name", BEFORE_THE_CHOICE)
 def test_a_router_may_make_the_same_call_as_its_choice_in_only_some_passes(name, tmp_path, root, pool):
     keys = keys_of(STACKED.format(before=BEFORE_THE_CHOICE[name], more=""), tmp_path, root)

@@ -406,7 +406,7 @@ def test_a_job_from_before_the_guard_keeps_the_layout_that_4fcd48e_found(code, l
     assert (old["chunks"], old["expert_optimizer_values"]) == layout and new["chunks"] != old["chunks"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N681 in docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_passes_that_take_turns_each_read_the_global_variable_that_they_assigned(tmp_path, monkeypatch):
     code = """
         from trimtab.torch import current_step

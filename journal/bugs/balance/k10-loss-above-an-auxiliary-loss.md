@@ -1,6 +1,6 @@
 # K10: held-out loss is up to 3% above that of an auxiliary loss
 
-**This is open.** [The balance page](../../../docs/guide/balance.md#loss-against-an-auxiliary-loss) has the measurements, also against no balancing and against an auxiliary loss at the same capacity.
+**This is open.** [The balance page](../../decisions/balance/measurements.md#loss-against-an-auxiliary-loss) has the measurements, also against no balancing and against an auxiliary loss at the same capacity.
 
 **The attempt.** Spill levels the hosts, so `steer` might let an expert keep any load below its capacity. In a trial build, each round moved an expert's bias to zero, or only as far from zero as kept its load within a band.
 Biases were not centred, and the routing bias made up for earlier rounds only where the step would otherwise end outside the band. The job was `top-1-fast` of `bench/accuracy_study.py`, which has the widest gap, over six paired seeds.

@@ -5,7 +5,7 @@
 **Cause.** Where the system fell short, a page had been given an exception, and the promise had been left as it was elsewhere.
 
 **Fix.** Most of those exceptions went with the bugs behind them, and what remains of them is under the README's known issues. The README states the conditions that are the user's choice.
-[The promises](../../../docs/reference/promises.md) now have a verdict for each of the 145, for one named commit, with the bugs that broke it.
+[The promises](../../decisions/project/audits.md) now have a verdict for each of the 145, for one named commit, with the bugs that broke it.
 
 **Test.** The case `K13` looked for a verdict for each promise, and for five pairs of sentences that contradicted each other. It showed the bug before this change and not after it, and went with the known issue. No test keeps the pages consistent.
 

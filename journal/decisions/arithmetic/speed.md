@@ -1,7 +1,7 @@
 # Speed outside the kernels
 
 [kernels.md](kernels.md) has the arithmetic. This is about the rest of a step. Figures are for tide-8 on an
-otherwise idle Zen 3 VM (AVX2) unless they say otherwise; results are in [docs/reference/performance.md](../../../docs/reference/performance.md).
+otherwise idle Zen 3 VM (AVX2) unless they say otherwise; results are in [docs/reference/performance.md](../step/performance-of-the-streaming-step.md).
 
 ## The baseline lost its time to page faults
 

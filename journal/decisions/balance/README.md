@@ -13,3 +13,4 @@
 | [router-projection](router-projection.md) | Each update projects the mean input out of the router, and top-1 gates are scaled. |
 | [router-for-other-trainers](router-for-other-trainers.md) | Other trainers get a `Router` that takes scores and returns indices. |
 | [steering-in-pytorch](steering-in-pytorch.md) | **Gone.** The first `steer(model)`, a hook for each family of models. |
+| [measurements](measurements.md) | Drops, loss, swings and hosts' loads, by commit. |

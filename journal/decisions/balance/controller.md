@@ -53,7 +53,7 @@ Percent dropped at capacity factor 1.25. Columns give experts and tokens a step.
   nothing with 8, and under a lag the rounds stay within a group. 32 would be a little better still for small jobs.
 - **32 bins, a power of two apart.** Twice as many gained a tenth, for twice the message.
 - **Margins, not counts, by default.** The `counts` nudge remains, because its message is one number an expert.
-  [The results](../../../docs/reference/balance/results.md) show what it costs.
+  [The results](../../../bench/records/balance/results.md) show what it costs.
 
 ## Groups and the loss
 
@@ -115,7 +115,7 @@ We expected that every round would have to sample all the sequences, which needs
 
 A balance group was about 32,768 tokens, so a job of under 49,152 tokens a step had one group. Under `count_lag` it still steered by its whole current batch, and
 our results for lags on such jobs meant little. A group is now at most an eighth of the batch. `balance.slices = 1` gives the other extreme, with no counts from the
-current step. [docs/guide/balance.md](../../../docs/guide/balance.md#late-counts) has both.
+current step. [docs/guide/balance.md](measurements.md#late-counts) has both.
 
 ## Speed
 

@@ -46,7 +46,7 @@ Seeds pair the batches, not the weights. So for each token trained, DeepSpeed wi
 assignments. Given the router that our model prescribes, it does about 2% worse than trimtab and drops 14%.
 
 That points to the router, softmax or its start, and away from the runtime: our gradients are tested against transformers', integer
-products [cost nothing](../arithmetic/integer-products.md), and `steer` is within 0.5% of [the other bias rules and ahead of `aux`](../../../docs/guide/balance.md#held-out-loss).
+products [cost nothing](../arithmetic/integer-products.md), and `steer` is within 0.5% of [the other bias rules and ahead of `aux`](measurements.md#held-out-loss).
 It is not proof. With seed 5 alone, DeepSpeed went from 2.736 to 2.759 with our initial weights, and to 2.817 with sigmoids too; trimtab had 2.793.
 The last row's drops harm it too, and its balance loss was not tuned again for sigmoids.
 
@@ -58,5 +58,5 @@ The model stays. Sigmoid gates are what lets an export load as a stock `Glm4MoeF
 
 Not tried, and the first thing to try: a larger initial router in trimtab, which exports would not notice. It was worth 0.5% to DeepSpeed at step 60.
 
-The peers' speeds in [docs/reference/performance.md](../../../docs/reference/performance.md) were taken before the change. Clipping gives them a little more to do, which was not timed.
+The peers' speeds in [docs/reference/performance.md](../step/performance-of-the-streaming-step.md) were taken before the change. Clipping gives them a little more to do, which was not timed.
 DeepSpeed's drops over tide-8's first 60 steps went from 9.6% to 8.7%.

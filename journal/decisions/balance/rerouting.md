@@ -60,4 +60,4 @@ a gain that followed the square root of the overflow, aiming at 1.5%, left 4.4% 
 
 The gain changed no bit of a job with sharp changes of mixture (four seeds). On a top-1 job on bytes it changed the held-out loss by +0.23% ± 0.10 at a rate of 0.003, and by +0.1% ± 0.5 at 0.01, over eight seeds.
 It acts a step late, and later under `count_lag`, so a job's first steps and sudden repetitive text still reroute much: up to 58% of one step in the published sweep.
-A gain that moves within the step was not tried. [docs/guide/balance.md](../../../docs/guide/balance.md#drops-and-rerouting) has that sweep, whose jobs also have the router's projection; the tables here are from before it.
+A gain that moves within the step was not tried. [docs/guide/balance.md](measurements.md#drops-and-rerouting) has that sweep, whose jobs also have the router's projection; the tables here are from before it.

@@ -90,7 +90,7 @@ With Muon too they reach 1.692 and 1.667. That start costs 1.1% at the default r
 
 ## The final runs
 
-[With the real program and seeds 1 to 6](../../../docs/guide/balance.md#loss-against-an-auxiliary-loss), `sharp` came within 0.5% of the rival, and `top-1` ahead of it. `wide` stayed 1.0% behind, `top-1-fast` 3.1%, and `long` 1.8%.
+[With the real program and seeds 1 to 6](measurements.md#loss-against-an-auxiliary-loss), `sharp` came within 0.5% of the rival, and `top-1` ahead of it. `wide` stayed 1.0% behind, `top-1-fast` 3.1%, and `long` 1.8%.
 
 We had expected `long` to keep some of `wide`'s 7% over `e16754d`. It kept none, on the one seed that we ran. On all four seeds, `steer` reaches the second fall later than the rival does.
 Seed 101 made us blame the projection, so we ran seeds 1 and 2 without it. At step 800 their mean was 1.761, against 1.764 with it and 1.726 for the rival. So the projection neither causes the gap nor helps by then.

@@ -16,3 +16,4 @@
 | [build-time](build-time.md) | Optimise each function once, and let the crates that no token passes through share their generic code. |
 | [crates-and-names](crates-and-names.md) | Names are the field's own. **Partly gone:** that split into crates, and the coordinator's one lock. |
 | [how-much-code](how-much-code.md) | How lines are counted, and why there came to be more. |
+| [audits](audits.md) | Every audit up to `ab8e1761`, each promise's verdict, and the misses. |

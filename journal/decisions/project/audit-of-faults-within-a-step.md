@@ -10,7 +10,7 @@ milliseconds for a step on four hosts, so its faults could seldom meet a lot or 
 | A script that draws the job and the hosts too | **Chosen:** [`midstep.py`](../../../audit/midstep.py). A seed takes one to five minutes, so it is no part of `./test.sh`. |
 
 It compares whole records and both logs of overflows with a clean run, because a lot carries accounts as well as gradients, and a digest covers only the state.
-[The output](../../../audit/results/repeated-on-b13b3d2f.txt) has each run, and [the promises](../../../docs/reference/promises.md#changes-within-a-step) have the verdicts.
+The output (`audit/results/repeated-on-b13b3d2f.txt` at `ab8e1761`) has each run, and [the promises](audits.md#changes-within-a-step) have the verdicts.
 
 ## What it found
 

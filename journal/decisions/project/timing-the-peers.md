@@ -2,7 +2,7 @@
 
 **The problem.** Our comparisons had two holes. No peer had been run on ocean's shape, where tokens must travel. And the peers computed in `f32`, while our products take 16-bit integers.
 On one core of a Zen 5, PyTorch multiplied `f32` matrices of ocean's sizes at 79 to 85 GFLOP/s, and bfloat16 ones at 330 to 370. So `f32` is not a peer's best setting on that processor.
-[The results](../../../docs/reference/performance.md#one-machine) are on the page about performance.
+[The results](../step/performance-of-the-streaming-step.md#one-machine) are on the page about performance.
 
 ## Precision
 

@@ -42,7 +42,7 @@ We did not time three small changes by themselves: the host rounds gradients in 
 | 128 by 128, on 2 cores | 2,452; 2,724; 3,672 | 4,937; 3,220; 4,060 |
 
 Other programs also ran on those two cores, and the second row shows no gain beyond that noise. The dense layers did not change, and so serve as a clock: there the experts went from 0.85 to 0.69 of their time in every round.
-[The page on performance](../../../docs/reference/performance.md#the-pytorch-engine) has the comparison with DDP, whose batches were random sequences of the same data. With native kernels the earlier build already had 1.16x of plain DDP in one round, and 1.00x of DDP with oneDNN.
+[The page on performance](../step/performance-of-the-streaming-step.md#the-pytorch-engine) has the comparison with DDP, whose batches were random sequences of the same data. With native kernels the earlier build already had 1.16x of plain DDP in one round, and 1.00x of DDP with oneDNN.
 
 ## What did not help
 

@@ -75,7 +75,7 @@ A job of this engine therefore has larger chunks than a small native job.
 - A restarted host spent 16 CPU seconds before it could train: 5.5 on imports, 2.7 on building and tracing the model, and 7.6 on two self-tests.
   The trace and the self-tests now use a sequence of 64 tokens, if the probe has found that the model accepts one.
 
-[The results](../../../docs/reference/performance.md#the-pytorch-engine) are on the page about performance. We expected the compiled, expert-parallel peer to be the fastest plain PyTorch, as it is
+[The results](../step/performance-of-the-streaming-step.md#the-pytorch-engine) are on the page about performance. We expected the compiled, expert-parallel peer to be the fastest plain PyTorch, as it is
 among the native engine's peers. The stock model under DDP, which we added only for completeness, was faster. Giving the compiled peer our choice of
 oneDNN made no visible difference on Zen 3.
 

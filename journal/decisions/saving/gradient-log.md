@@ -42,7 +42,7 @@ We kept one idea from it. A snapshot has to be compared with a replay anyway, so
 Every 12 steps would write 4.3 bytes, and take 0.6 GB more of each disk. Muon's 4 steps follow from counting its operations, and were not timed.
 
 **Saving still cost 14 to 26% of this job's step, and 12 to 17% of its processor time,** against that one run. The job has half of ocean-16's expert layers for the same state on each host, so the share is larger than ocean-16's.
-The race ran before saves were moved behind the forward pass. [The page on performance](../../../docs/reference/performance.md) has ocean-16 itself.
+The race ran before saves were moved behind the forward pass. [The page on performance](../step/performance-of-the-streaming-step.md) has ocean-16 itself.
 
 ## Where the copies go
 
@@ -84,7 +84,7 @@ It took 16 s after a pause, and raised the disk from 8 to 12.3 GB. Forks and the
 
 One run each; the step itself became faster between the two. The busiest host had 1.02 times the mean load.
 
-On 16 machines, [ocean-16 itself](../../../docs/reference/performance.md#faults) had every expert serving 10.3 s after a kill, and 15.6 s after a machine was destroyed.
+On 16 machines, [ocean-16 itself](../step/performance-of-the-streaming-step.md#faults) had every expert serving 10.3 s after a kill, and 15.6 s after a machine was destroyed.
 With 3 layers, it saved its next step 20 s after all machines had lost power.
 
 We timed the parts of a second such recovery, at `a759e5a`, which took 13.3 s. The heartbeats' timeout was 4.1 s, reading and replaying the lost chunks 2.3 s, restoring them and the first stage 1.3 s, and the forward pass 5.5 s.

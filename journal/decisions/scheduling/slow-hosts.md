@@ -43,7 +43,7 @@ A standby could simply take the lease from a leader whose renewals are late. But
 
 ## What real machines showed
 
-[The figures](../../../docs/reference/performance.md#sick-machines) are for tide-128 on 16 machines. Under the same faults `e16754d` kept 47 to 66% of its goodput with a delay, 10% loss or
+[The figures](../step/performance-of-the-streaming-step.md#sick-machines) are for tide-128 on 16 machines. Under the same faults `e16754d` kept 47 to 66% of its goodput with a delay, 10% loss or
 a competing program, 8% with the slow disk, and none with the narrow link. Every fault in the simulator's tests is gross, and they all passed before these defects were found.
 
 | What happened | Cause | Correction |

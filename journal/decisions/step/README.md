@@ -30,3 +30,4 @@
 | [dry-run](dry-run.md) | A dry run adds the host's own memory, the wait for the slowest machine and every source's records. |
 | [memory-of-threads](memory-of-threads.md) | Admission counts every thread, and hosts learn their limits from cgroups, Slurm and Ray. |
 | [loss-spikes](loss-spikes.md) | Rank 0 finds spikes, and saved steps are deleted late in case of one. Outliers are judged by the median. |
+| [performance-of-the-streaming-step](performance-of-the-streaming-step.md) | Every timing before pipelines, by round and by commit. |

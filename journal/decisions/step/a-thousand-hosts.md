@@ -1,7 +1,7 @@
 # The run on 1,000 hosts, and what 100,000 seeds found
 
 **Problem.** The aim was tide's model on 1,000 separate machines. They were asked for once and could not be had, for the third time. So it ran as 1,000 hosts on 125 machines of 8 cores, at `c4a84d4`.
-[The performance page](../../../docs/reference/performance.md#from-8-to-1000-hosts) has the figures. Its digests were right, and it missed its target for speed.
+[The performance page](performance-of-the-streaming-step.md#from-8-to-1000-hosts) has the figures. Its digests were right, and it missed its target for speed.
 
 ## What the run showed
 
@@ -16,9 +16,9 @@
 | Charge a regrouping with its measured cost, which was about 7 s here and is assumed to be 4 | Likewise. |
 | Take back together the hosts that were left out together | Likewise. It would have saved several restarts. |
 
-**A wrong guess.** The rules for slow hosts were tuned on 16 machines, where [wrong suspicions cost 0.5%](../../../docs/reference/performance.md#sick-machines). We assumed that a comparison with the median would hold at any size.
+**A wrong guess.** The rules for slow hosts were tuned on 16 machines, where [wrong suspicions cost 0.5%](performance-of-the-streaming-step.md#sick-machines). We assumed that a comparison with the median would hold at any size.
 
 ## The seeds
 
 Each of this round's changes had passed up to 10,000 seeds. Of 100,000 on `c4a84d4`, fifteen failed, and nine of those were among the 15,000 harsh ones. Three failures were wrong answers or lost files, and the rest were stalls or jobs that did not end.
-So **a few thousand seeds say little about these rules**, and the harsh ones are the cheapest way to find what is left. [The promises](../../../docs/reference/promises.md#the-simulator) list the seeds that still fail.
+So **a few thousand seeds say little about these rules**, and the harsh ones are the cheapest way to find what is left. [The promises](../project/audits.md#the-simulator) list the seeds that still fail.

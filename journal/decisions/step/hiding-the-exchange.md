@@ -2,7 +2,7 @@
 
 **Problem.** ocean's experts fit on no one machine, so each of 16 hosts sends 2.1 GB of tokens in a step. With nothing saved, `e16754d` took 31 s for a
 step in which the cores were busy for 18 s. A bare all-to-all of the same bytes takes 8.5 s on those machines, and keeps two of their eight cores busy.
-[The performance page](../../../docs/reference/performance.md#ocean) has the final timings. All figures here are from 16 shared VMs of 8 cores, whose speed drifts by a tenth
+[The performance page](performance-of-the-streaming-step.md#ocean) has the final timings. All figures here are from 16 shared VMs of 8 cores, whose speed drifts by a tenth
 within minutes, so most variants were switched from step to step inside one run.
 
 ## What the trace showed

@@ -1,6 +1,6 @@
 # Performance of the first step
 
-This was the performance page up to `ea8e7e9`, before [the step was rebuilt](streaming-step.md). [docs/reference/performance.md](../../../docs/reference/performance.md) has the current figures.
+This was the performance page up to `ea8e7e9`, before [the step was rebuilt](streaming-step.md). [docs/reference/performance.md](performance-of-the-streaming-step.md) has the current figures.
 
 Goodput is tokens in saved steps × (1 − share dropped) per wall-clock second.
 
@@ -29,7 +29,7 @@ now do; how much of DeepSpeed's slowing is that, and how much drift, was not mea
 gave at worst 3.93x, 2.19x and 43%.
 
 In longer runs trimtab's held-out loss is level with DeepSpeed's: 0.13% ± 0.27 above it, over eight seeds of a smaller job
-([balance](../../../docs/guide/balance.md#held-out-loss)). With sigmoid gates it was 1% above.
+([balance](../balance/measurements.md#held-out-loss)). With sigmoid gates it was 1% above.
 
 | Target | Worst run (tide-8; tide-16) | |
 |---|---|---|

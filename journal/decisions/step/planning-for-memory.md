@@ -13,7 +13,7 @@ The machine that we watched was idle for 65% of the time and held 1.9 GiB, where
 |---|---|---|
 | 1 in flight, recomputing (`a759e5a`'s choice) | About 240, from the bytes sent in 90 s of a cancelled step | 2.8 and 1.9 GiB, before any save |
 | 4 in flight, asked for in the job file | 160 to 189 | 3.35 and at most 2.94 GiB, with the host's own process |
-| **3 in flight, today's choice** | 186 to 206 in its first five steps | 2.84 GiB; [the measured peak](../../../docs/reference/performance.md#ocean-128) |
+| **3 in flight, today's choice** | 186 to 206 in its first five steps | 2.84 GiB; [the measured peak](performance-of-the-streaming-step.md#ocean-128) |
 
 The last row ran on other machines, and partly beside a job of 1,000 hosts. So it is not shown how much of its loss against the second row is the plan's.
 

@@ -26,7 +26,7 @@ exchange. Routing a slice and writing rows go out of turn, since all other hosts
 
 ## On one machine
 
-tide-8 on a Zen 5 VM with other work on its other cores; two runs of 24 steps each. [docs/reference/performance.md](../../../docs/reference/performance.md)
+tide-8 on a Zen 5 VM with other work on its other cores; two runs of 24 steps each. [docs/reference/performance.md](performance-of-the-streaming-step.md)
 has an idle machine.
 
 | Waves | Median step, ms | Waiting, ms |

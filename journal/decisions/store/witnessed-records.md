@@ -43,7 +43,7 @@ go on when only its files are left. It is witnessed like any other change before
 
 ## What it costs
 
-- One more round of syncs in each saved step; see [the measurements](../../../docs/reference/performance.md#what-the-fixes-cost). A pool that has too few hosts for witnesses writes a revision for each.
+- One more round of syncs in each saved step; see [the measurements](../step/performance-of-the-streaming-step.md#what-the-fixes-cost). A pool that has too few hosts for witnesses writes a revision for each.
 - An order gets 503 unless two hosts can store it.
 - The protocol's version is 10, so hosts and servers must be upgraded together. A job that was running under an older version waits for both holders of its manifests.
 
