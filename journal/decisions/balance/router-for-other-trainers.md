@@ -51,3 +51,31 @@ The Triton kernel reroutes a tile of tokens at once, and keeps the result up to 
   would have flattered us, so it now has the attention of torchtitan's model.
 - torchtitan 0.5.0's FSDP needs a newer torch than the tests have, so its model is tested with expert and tensor parallelism alone.
 - The engine finds a router's top-k by tracing a pass (`_top_k.py`), and `steer` by the model's structure (`_routers.py`), because it has no batch to trace. They could share more.
+
+## All results
+
+`bench/other_trainers/train.py` trains each trainer's model for 300 steps on two ranks: 2 layers, hidden 64, 32 experts, top-2, sigmoid
+scores, and 16 sequences of 256 tokens a step. Each expert's share on a rank is 128 assignments. The table has the means of three paired seeds. Nothing is dropped or
+rerouted in these runs, so overflow is the percentage of assignments that the capacity factor *would* have dropped.
+
+| Trainer | Rule | Held-out loss | Over 1.25, batch | Over 1.05, batch | Over 1.25, rank | Over 1.05, rank |
+|---|---|---|---|---|---|---|
+| torchtitan | Its bias rule, rate 0.01 | 3.562 | 11.87 | 17.45 | 14.98 | 20.86 |
+| | Its auxiliary loss, weight 0.1 | 3.545 | 12.08 | 17.91 | 14.14 | 19.98 |
+| | Ours | 3.543 | 0.00 | 0.05 | 2.76 | 7.98 |
+| | Ours, `balance_group="rank"` | 3.549 | 0.01 | 0.12 | 0.03 | 0.23 |
+| Megatron-Core | Its bias rule, rate 0.01 | 3.574 | 13.11 | 18.64 | 16.18 | 22.01 |
+| | Its auxiliary loss, weight 0.1 | 3.604 | 13.52 | 19.45 | 15.59 | 21.51 |
+| | Ours | 3.554 | 0.00 | 0.07 | 2.76 | 7.98 |
+| | Ours, `balance_group="rank"` | 3.567 | 0.01 | 0.13 | 0.03 | 0.24 |
+
+- In the scope that it evens, our router has about a hundredth of the trainers' overflow, or less. That also holds over the last 100 steps, where theirs is 6 to 11% at 1.25.
+- The loss is no worse, as far as three seeds can tell. Against each trainer's better rule it is −0.1% ± 0.6 in torchtitan and −0.6% ± 0.6 in Megatron, and
+  by rank +0.1% ± 0.5 and −0.2% ± 0.3 (standard errors).
+- At `moe_expert_capacity_factor=1.05`, Megatron drops 24% of assignments under its bias rule. With our router it drops none, and 0.34% are rerouted. The losses are
+  alike, 3.589 and 3.587, so a model this small shows no gain in loss from that.
+- With our router, a run that was resumed from each trainer's checkpoint at step 150 ended with the same bits (one seed).
+
+The trainers' rules have the setting with the least overflow on one seed, of rates 0.001, 0.01 and 0.03 and of weights 0.01 and 0.1. Their default rate, 0.001,
+left 43% over 1.25. This is one small shape and a short run.
+`bench/records/other-trainers.jsonl` has the runs. They are of `b624432`, before the dither had a gain.

@@ -43,7 +43,7 @@ Both showed on a machine with a load of about 90. No assertion changed.
 - The tests deleted a member's folder as soon as etcd was dead, while its wrapper could still write a seal there, so the deletion failed. They now wait for the wrapper.
 - `recovery_restores_the_newest_disk...` asserts that the surviving disk lacks nothing. In three runs by hand, the leader recorded the job's end twice before the test's last
   write and once 0.6 s after it. Such a late write may reach only the two members whose disks are then wiped. In the failed run the store lacked its fifth and last revision, and the leader
-  restored it, as [documented](../../../docs/operations/pools.md#recovering-a-lost-majority). The servers are now paused from the last read of the survivor until the two are wiped.
+  restored it, as [documented](../../../docs/operations/etcd.md#recovering-a-lost-majority). The servers are now paused from the last read of the survivor until the two are wiped.
   That made the test weaker, so two others lose the disks under live servers: `two_disks_that_are_lost_under_live_servers_and_a_live_member_lose_nothing` is the old timetable, and
   `steps_that_only_two_lost_disks_had_committed_are_restored_under_live_servers` makes sure that the survivor is behind. Both allow the repair, and no step that is lost, changed or shown lower.
 

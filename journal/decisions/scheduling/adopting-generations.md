@@ -3,7 +3,7 @@
 **The problem.** A host gave up its generation with its connection to the leader. `bench/pool/churn.py` showed the cost: with the leader killed every three steps, a job kept 47% of
 its goodput, although no host had failed. The leader does nothing in a step but commit it, and an election is shorter than a step.
 
-**The rule** is in [the architecture](../../../docs/internals/architecture.md#a-new-leader).
+**The rule** is in [the architecture](../../../docs/internals/recovery.md#a-new-leader).
 
 **The result.** With `leader:3` on four hosts and steps of 5.5 s, three seeds kept 90%, 92% and 103% of a clean run's goodput, with its digests. All stayed in their first generation through four
 kills. The runs were only twelve steps long and shared a machine, so the figures are noisy. The earlier program kept 67% with the first seed.

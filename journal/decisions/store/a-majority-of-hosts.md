@@ -4,7 +4,7 @@
 ([N1](../../bugs/store/n1-n2-n3-outside-the-fault-model.md)), and a server that was cut off with its store took revoked tokens ([N1182](../../bugs/store/n1182-two-stores-at-once.md)). Four tests showed it.
 Both entries called this unfixable, because a majority stalls a pool that has lost most of its hosts. But a stall is allowed, and a wrong answer is not. One lost host, or one rack of three, must still cost under 30 s.
 
-**The rule** is in [the architecture](../../../docs/internals/architecture.md#losing-the-metadata-store). Each revision names its voters, and a change of them is joint, as in Raft.
+**The rule** is in [the architecture](../../../docs/internals/recovery.md#losing-the-metadata-store). Each revision names its voters, and a change of them is joint, as in Raft.
 
 ## Who votes
 

@@ -5,7 +5,7 @@
 
 **The rule.** No client, host or repairer learns of a change to a job's record until it is on disks that every later leader must hear.
 `records::update` swaps, then witnesses, and only then changes the record in memory, which everything else reads.
-[The architecture](../../../docs/internals/architecture.md#losing-the-metadata-store) describes it, and states the fault model.
+[The architecture](../../../docs/internals/recovery.md#losing-the-metadata-store) describes it, and states the fault model.
 
 ## Options
 
