@@ -124,6 +124,30 @@ fn a_step_that_is_begun_after_an_entry_was_torn_or_removed_has_all_its_copies() 
 }
 
 #[test]
+fn frozen_weights_are_saved_once_and_again_only_where_a_copy_is_lost() {
+    // Each of the 60 experts has a frozen chunk, and then one of adapters.
+    let saved_at = |cluster: &Scripted<'_>| {
+        Vec::from_iter(chunks(cluster).iter().step_by(2).take(60).map(|(it, _)| it.snapshot.file.step))
+    };
+    for snapshot_every in [1, 4] {
+        run_with(&["lora.rank=2", "save.keep_every=4"], HOSTS, 2, snapshot_every, |cluster| {
+            assert!(cluster.order(Order::Pause, 30_000) && cluster.order(Order::Resume, 30_000));
+            save_more(cluster, 4);
+            assert_eq!(saved_at(cluster), [1; 60]);
+
+            spoil(cluster, 1, ".shard", |_| None);
+            save_more(cluster, 2);
+            assert_eq!(fewest_holders(cluster), 2);
+            assert!(saved_at(cluster).contains(&1));
+            // The kept steps still name the first files.
+            save_more(cluster, 6);
+            cluster.wait(30_000);
+            cluster.verify("job");
+        });
+    }
+}
+
+#[test]
 fn an_entry_that_has_rotted_is_found_and_its_chunk_is_saved_again() {
     run(HOSTS, 2, LONG_LOG, |cluster| {
         let began = cluster.committed_step().unwrap();

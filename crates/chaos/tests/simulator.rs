@@ -94,6 +94,19 @@ fn pipelines_pass() {
     assert!((0..24u64).into_par_iter().filter(|&seed| run(seed)).count() >= 18);
 }
 
+#[test]
+fn jobs_with_frozen_weights_pass() {
+    assert_all_pass(0..24u64, |seed| {
+        let scenario = match seed / 2 % 4 {
+            0 => Scenario::of(seed),
+            1 => with_gradient_log(seed),
+            2 => Scenario::of(seed).and_spot_hosts(seed),
+            _ => Scenario::with_faulty_hardware(seed),
+        };
+        scenario.with_frozen_weights(seed)
+    });
+}
+
 fn with_equal_contents(seed: u64) -> Scenario {
     Scenario::of(seed).with_gradient_log(seed).with_equal_contents(seed)
 }

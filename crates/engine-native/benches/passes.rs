@@ -52,6 +52,7 @@ fn main() {
     println!("{name}, {precision:?}, backward {backward_factors:?}, {}", Path::chosen());
     let kind = if given("muon") { OptimizerKind::Muon } else { OptimizerConfig::default().kind };
     let job = NativeJob {
+        lora: None,
         model: &model,
         vocab,
         precision,

@@ -2,11 +2,12 @@
 //!
 //! Invariants:
 //! - No `f32` copy of a whole matrix is made.
+//! - An adapter is added to its matrix here, so only its gradient concerns the layers.
 //! - What is arranged for one use is compared afterwards with a second arrangement, like all weights in use.
 
 use std::sync::OnceLock;
 
-use trimtab_model::{Directions, Parameters};
+use trimtab_model::{Adapter, Directions, Layout, Parameters};
 use trimtab_numerics::{Checksum, Matrix, Products, Right, SPAN, ViewMut, WrongProduct, tiles, with_room};
 
 use crate::model::Model;
@@ -18,6 +19,7 @@ const BLOCK: [usize; 2] = [SPAN, 8 * SPAN];
 #[derive(Clone, Copy)]
 pub(crate) struct Loader<'a> {
     pub model: &'a Model,
+    pub layout: &'a Layout,
     pub parameters: &'a Parameters,
     pub directions: Directions,
 }
@@ -29,16 +31,44 @@ pub(crate) struct Linear {
     pub forward: Right,
     /// `W`, since `dx = dy W`.
     pub backward: Right,
+    pub training: Training,
+}
+
+/// What gets a gradient in a linear layer.
+#[derive(Default)]
+pub(crate) enum Training {
+    #[default]
+    Matrix,
+    Adapter(LoadedAdapter),
+    Nothing,
+}
+
+pub(crate) struct LoadedAdapter {
+    pub adapter: Adapter,
+    pub values: Vec<f32>,
 }
 
 impl Linear {
     pub fn add_to(&self, checksum: &mut Checksum) {
         self.forward.add_to(checksum);
         self.backward.add_to(checksum);
+        if let Training::Adapter(adapter) = &self.training {
+            checksum.add(&adapter.values);
+        }
     }
 }
 
-impl Loader<'_> {
+impl<'a> Loader<'a> {
+    pub fn new(
+        model: &'a Model,
+        layout: &'a Layout,
+        parameters: &'a Parameters,
+        directions: Directions,
+    ) -> Self {
+        assert_eq!(parameters.count(), layout.parameters());
+        Self { model, layout, parameters, directions }
+    }
+
     /// The `[outputs, inputs]` matrix at `offset`.
     pub fn linear(self, offset: usize, outputs: usize, inputs: usize) -> Linear {
         self.linear_for([self.model.products, self.model.backward], offset, outputs, inputs)
@@ -55,6 +85,7 @@ impl Loader<'_> {
         if self.directions == Directions::Neither {
             return linear;
         }
+        linear.training = self.training_at(offset);
         linear.forward.reshape(forward, inputs, outputs);
         if self.directions == Directions::Both {
             linear.backward.reshape(backward, outputs, inputs);
@@ -63,7 +94,11 @@ impl Loader<'_> {
             for rows in tiles(outputs, BLOCK[0]) {
                 for columns in tiles(inputs, BLOCK[1]) {
                     let mut block = room.shaped(rows.len(), columns.len());
-                    self.read(offset + rows.start * inputs + columns.start, inputs, block.view_mut());
+                    let first = offset + rows.start * inputs + columns.start;
+                    self.read(first, inputs, block.view_mut());
+                    if let Training::Adapter(LoadedAdapter { adapter, values }) = &linear.training {
+                        adapter.add_to(self.model.path(), values, first, block.view_mut());
+                    }
                     linear.forward.pack_part_transposed(forward, [columns.start, rows.start], block.view());
                     if self.directions == Directions::Both {
                         linear.backward.pack_part(backward, [rows.start, columns.start], block.view());
@@ -72,6 +107,17 @@ impl Loader<'_> {
             }
         });
         linear
+    }
+
+    fn training_at(self, offset: usize) -> Training {
+        match self.layout.adapters().iter().find(|adapter| adapter.matrix.contains(&offset)) {
+            Some(adapter) => {
+                let values = self.parameters.part(adapter.values.start, adapter.values.len());
+                Training::Adapter(LoadedAdapter { adapter: adapter.clone(), values })
+            }
+            None if self.layout.is_frozen_at(offset) => Training::Nothing,
+            None => Training::Matrix,
+        }
     }
 
     /// Fills `block` with rows that are `stride` apart.
@@ -84,6 +130,8 @@ impl Loader<'_> {
 pub(crate) trait Part: Sized {
     /// Which one, if the model has several.
     type Index: Copy;
+
+    fn stage(model: &Model, index: Self::Index) -> usize;
 
     fn load(loader: Loader, index: Self::Index) -> Self;
 
@@ -122,7 +170,8 @@ impl<P: Part> Held<P> {
         directions: Directions,
         work: impl FnOnce(&P) -> Output,
     ) -> Output {
-        let load = || P::load(Loader { model, parameters: &self.parameters, directions }, self.index);
+        let layout = &model.layout.stages[P::stage(model, self.index)];
+        let load = || P::load(Loader { model, layout, parameters: &self.parameters, directions }, self.index);
         let lent = (directions > self.directions).then(|| {
             // Waiting for another thread's result could deadlock, since this thread may have preempted that one's work.
             let known = &self.reference_checksums[usize::from(directions == Directions::Both)];

@@ -21,6 +21,8 @@ pub(crate) struct Model {
     /// For the head's forward product.
     pub logits: Products,
     pub layout: ModelLayout,
+    /// Whether all weights are frozen, and only adapters are trained.
+    pub has_adapters: bool,
     pub rope: Rope,
 }
 
@@ -37,8 +39,14 @@ impl Model {
             backward: Products { path, rounding: job.backward_factors.rounding(precision) },
             logits: Products { path, rounding: job.logit_factors.rounding(precision) },
             layout: job.layout(),
+            has_adapters: job.lora.is_some(),
             rope: Rope::new(config),
         }
+    }
+
+    /// Whether the tensor at an offset of a stage needs its gradient.
+    pub fn trains(&self, (stage, offset): (usize, usize)) -> bool {
+        !self.layout.stages[stage].is_frozen_at(offset)
     }
 
     pub fn path(&self) -> Path {

@@ -100,6 +100,7 @@ pub(crate) fn job<'a>(
     optimizer: &'a OptimizerConfig,
 ) -> NativeJob<'a> {
     NativeJob {
+        lora: None,
         model,
         vocab,
         precision,

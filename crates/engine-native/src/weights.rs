@@ -149,6 +149,10 @@ pub(crate) struct LayerWeights {
 impl Part for LayerWeights {
     type Index = usize;
 
+    fn stage(model: &Model, layer: usize) -> usize {
+        model.layout.layers[layer].stage
+    }
+
     fn load(loader @ Loader { model, parameters, .. }: Loader, layer: usize) -> Self {
         let (offsets, config) = (model.layout.layers[layer], &model.config);
         let (hidden, mlp_width) = (config.hidden, config.mlp_width(layer));

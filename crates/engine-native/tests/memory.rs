@@ -72,6 +72,7 @@ fn a_token_chunk_and_a_thread_hold_what_the_planner_expects() {
         let (precision, backward_factors, head_samples, optimizer) = Default::default();
         let (model, optimizer) = (&model, &optimizer);
         let job = NativeJob {
+            lora: None,
             model,
             vocab: 64,
             precision,

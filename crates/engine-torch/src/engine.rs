@@ -179,7 +179,7 @@ impl Shared {
 
 fn place_of(chunk: ChunkId) -> (Option<usize>, usize) {
     match chunk {
-        ChunkId::Expert { layer, expert } => (Some(layer), expert),
+        ChunkId::Expert { layer, expert } | ChunkId::Adapters { layer, expert } => (Some(layer), expert),
         ChunkId::Dense { index, .. } => (None, index),
     }
 }
@@ -315,7 +315,7 @@ impl Engine for TorchEngine {
     fn trained_values(&self, chunk: ChunkId) -> usize {
         match chunk {
             ChunkId::Dense { index, .. } => self.0.job.probed().chunks[index][0],
-            ChunkId::Expert { .. } => self.0.description.expert.parameters,
+            _ => self.0.description.size_of(chunk).parameters,
         }
     }
 

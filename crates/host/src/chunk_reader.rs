@@ -46,7 +46,7 @@ impl ChunkReader {
     pub fn bytes_of(&self, chunk: u32) -> u64 {
         let chunks = self.chunks.get_or_init(|| Chunks::of(&self.job));
         let Some(Content::Model(id)) = chunks.get(chunk) else { return 0 };
-        (chunks.description().size_of(id).state_values * size_of::<f32>()) as u64
+        chunks.description().size_of(id).bytes()
     }
 
     /// Reads a chunk from the disks, unless `in_memory` is that very chunk.

@@ -1,4 +1,7 @@
 //! Saved chunks on their way out to a Hugging Face folder. The optimizer's state stays behind.
+//!
+//! A file is made in *pieces*, of which each needs only a few chunks. A piece of the model is one chunk, with any adapters added
+//! to it. A piece of the adapters' own file is those of one bucket.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -8,8 +11,10 @@ use crate::{Job, JobError};
 use bytes::Bytes;
 use trimtab_balance::Controller;
 use trimtab_model::weights::{
-    ExportDtype, TensorList, Vector, safetensors_header, twin_tensors, with_twin_experts,
+    AdapterGroup, ExportDtype, TensorList, Vector, safetensors_header, twin_tensors, with_twin_experts,
 };
+use trimtab_model::{ChunkId, ModelLayout, Role};
+use trimtab_numerics::Precision;
 
 /// Why a saved step cannot be exported.
 #[derive(Debug, thiserror::Error)]
@@ -22,15 +27,118 @@ pub enum ExportError {
     Job(#[from] JobError),
 }
 
-/// Chunks, with ranges of their [`exported_bytes`].
+/// Pieces, with ranges of their [`bytes`](TensorFile::bytes).
 pub type Runs = Vec<(u32, Range<usize>)>;
 
-/// The header of an export's weights, the size of that whole file, and the values that follow the header.
-pub fn weights_file(
-    job: &Job,
-    chunks: &Chunks,
+/// One of an export's files of tensors.
+pub struct TensorFile {
+    job: Job,
+    chunks: Chunks,
     dtype: ExportDtype,
-) -> Result<(Vec<u8>, u64, Runs), JobError> {
+    /// Only if the job has adapters.
+    layout: Option<ModelLayout>,
+    has_only_adapters: bool,
+}
+
+impl TensorFile {
+    /// The whole model, into which any adapters are merged.
+    pub fn of_model(job: &Job, dtype: ExportDtype) -> Self {
+        let layout = job.spec.lora.is_some().then(|| job.native().layout());
+        Self { job: job.clone(), chunks: Chunks::of(job), dtype, layout, has_only_adapters: false }
+    }
+
+    /// The adapters alone.
+    pub fn of_adapters(job: &Job, dtype: ExportDtype) -> Result<Self, JobError> {
+        job.separable_adapters().map(|_| Self { has_only_adapters: true, ..Self::of_model(job, dtype) })
+    }
+
+    /// Its header, its whole size, and the values that follow the header.
+    pub fn plan(&self) -> Result<(Vec<u8>, u64, Runs), JobError> {
+        if !self.has_only_adapters {
+            return plan_of_model(&self.job, &self.chunks, self.dtype);
+        }
+        let (mut tensors, mut runs) = (TensorList::new(), Runs::new());
+        for piece in self.chunks.buckets().map(|bucket| bucket.index() as u32) {
+            let of_piece = self.group(piece).tensors();
+            let values: usize = of_piece.iter().map(|(_, shape)| shape[0] * shape[1]).sum();
+            runs.push((piece, 0..values * self.dtype.bytes()));
+            tensors.extend(of_piece);
+        }
+        let (header, file_bytes) = safetensors_header(tensors, |_| self.dtype);
+        Ok((header, file_bytes, runs))
+    }
+
+    /// The chunk that a piece is made from, beside its adapters.
+    pub fn chunk_of(&self, piece: u32) -> Option<u32> {
+        (!self.has_only_adapters).then_some(piece)
+    }
+
+    /// The chunks of the adapters that a piece needs. Neighbouring pieces often need the same.
+    pub fn adapters_of(&self, piece: u32) -> Vec<u32> {
+        let among = match self.chunks.get(piece) {
+            _ if self.layout.is_none() => 0..0,
+            _ if self.has_only_adapters => self.chunks.of_bucket(Bucket::at(piece as usize)),
+            Some(Content::Model(ChunkId::Expert { layer, expert })) => self.chunks.of_expert(layer, expert),
+            Some(Content::Model(id)) => self.chunks.of_bucket(Bucket::of(id)),
+            _ => 0..0,
+        };
+        among.filter(|&chunk| !self.chunks.is_frozen(chunk)).collect()
+    }
+
+    /// The weights in a saved chunk of the model.
+    pub fn weights(&self, chunk: u32, saved: &[u8]) -> Result<Vec<f32>, ExportError> {
+        let size = self.chunks.description().size_of(self.chunks.id(chunk));
+        if saved.len() as u64 != size.bytes() {
+            return Err(self.misfit(chunk));
+        }
+        let precision = if size.is_frozen() { Precision::Bf16 } else { Precision::F32 };
+        let mut weights = vec![0.0; size.parameters];
+        precision.decode(&saved[..size.parameters * precision.value_bytes()], &mut weights);
+        Ok(weights)
+    }
+
+    /// A piece, from its `saved` chunk if it has one, and from the [`weights`](Self::weights) of its `adapters` end to end.
+    /// A bias stays in f32, since the small differences of its values choose experts.
+    pub fn bytes(&self, piece: u32, saved: &[u8], adapters: &[f32]) -> Result<Bytes, ExportError> {
+        let values = match self.chunks.get(piece) {
+            _ if self.has_only_adapters => self.group(piece).values(adapters),
+            Some(Content::Controller { layer }) => {
+                let controller =
+                    Controller::from_bytes(&self.job.spec.balance, self.job.controller_shape(layer), saved);
+                return Ok(ExportDtype::F32
+                    .encode(controller.map_err(|_| self.misfit(piece))?.bias())
+                    .into());
+            }
+            _ => self.merged(piece, self.weights(piece, saved)?, adapters),
+        };
+        Ok(self.dtype.encode(&values).into())
+    }
+
+    fn merged(&self, chunk: u32, mut weights: Vec<f32>, mut adapters: &[f32]) -> Vec<f32> {
+        let Some((vector, place)) = self.layout.as_ref().map(|it| it.place_of(self.chunks.id(chunk))) else {
+            return weights;
+        };
+        for adapter in vector.adapters() {
+            let values = adapters.split_off(..adapter.values.len()).expect("the caller has read them all");
+            adapter.add_to_run(values, place.start, &mut weights);
+        }
+        weights
+    }
+
+    fn group(&self, piece: u32) -> AdapterGroup<'_> {
+        let layout = self.layout.as_ref().expect("the job has adapters");
+        match Bucket::at(piece as usize) {
+            Bucket::Stage(stage) => AdapterGroup::of_stage(layout, stage),
+            Bucket::Experts(layer) => AdapterGroup::of_experts(layout, layer, self.job.spec.model.experts),
+        }
+    }
+
+    fn misfit(&self, chunk: u32) -> ExportError {
+        ExportError::BadChunk(format!("{} does not fit the job", self.chunks.describe(chunk)))
+    }
+}
+
+fn plan_of_model(job: &Job, chunks: &Chunks, dtype: ExportDtype) -> Result<(Vec<u8>, u64, Runs), JobError> {
     let (mut tensors, mut runs) = exported_tensors(job, chunks)?;
     let has_finer_biases = dtype != ExportDtype::F32 && !job.spec.absorbs_bias();
     let biases = if has_finer_biases { chunks.controllers().len() } else { 0 };
@@ -72,7 +180,6 @@ fn exported_tensors(job: &Job, chunks: &Chunks) -> Result<(TensorList, Runs), Jo
 /// experts of a layer.
 fn runs_of_tensors(job: &Job, chunks: &Chunks) -> Result<Runs, JobError> {
     let (experts, controllers) = (chunks.description().experts, chunks.controllers());
-    let values = |chunk| chunks.parameters(chunk);
     let bytes = |values: Range<usize>| values.start * size_of::<f32>()..values.end * size_of::<f32>();
     let mut runs: Vec<(u32, Range<usize>)> = Vec::new();
     let mut add = |chunk, range: Range<usize>| match runs.last_mut() {
@@ -82,13 +189,15 @@ fn runs_of_tensors(job: &Job, chunks: &Chunks) -> Result<Runs, JobError> {
     let Some(model) = job.spec.own_model()? else {
         let (layout, layers) = (job.native().layout(), chunks.description().moe_layers());
         for layer in 0..layers {
-            let first = chunks.of_bucket(Bucket::Experts(layer)).start;
             for (expert, part) in layout.expert_parts(layer) {
-                add(first + expert as u32, bytes(part.in_chunk));
+                add(chunks.of_expert(layer, expert).start, bytes(part.in_chunk));
             }
         }
         for chunk in (0..=layers).flat_map(|stage| chunks.of_bucket(Bucket::Stage(stage))) {
-            add(chunk, bytes(0..values(chunk) - layout.unexported_in(chunks.id(chunk))));
+            let places = layout.places_in(chunks.id(chunk));
+            let exported = places
+                .filter(|(tensor, ..)| tensor.role != Role::RouterInput && !tensor.role.is_of_adapter());
+            exported.for_each(|(_, in_chunk, _)| add(chunk, bytes(in_chunk)));
         }
         if !job.spec.model.absorbs_bias() {
             controllers.for_each(|chunk| add(chunk, bytes(0..experts)));
@@ -111,30 +220,6 @@ fn runs_of_tensors(job: &Job, chunks: &Chunks) -> Result<Runs, JobError> {
     Ok(runs)
 }
 
-/// The weights or the bias in a saved chunk. A bias stays in f32, since the small differences of its values choose experts.
-pub fn exported_bytes(
-    job: &Job,
-    chunks: &Chunks,
-    number: u32,
-    saved: Bytes,
-    dtype: ExportDtype,
-) -> Result<Bytes, ExportError> {
-    let exported = chunks.get(number).and_then(|content| match content {
-        Content::Model(id) => {
-            let size = chunks.description().size_of(id);
-            let fits = saved.len() == size.state_values * size_of::<f32>();
-            let weights = fits.then(|| saved.slice(..size.parameters * size_of::<f32>()))?;
-            Some(dtype.rounded(&weights).map_or(weights, Bytes::from))
-        }
-        Content::Controller { layer } => {
-            let controller =
-                Controller::from_bytes(&job.spec.balance, job.controller_shape(layer), &saved).ok()?;
-            Some(Bytes::copy_from_slice(bytemuck::cast_slice(controller.bias())))
-        }
-    });
-    exported.ok_or_else(|| ExportError::BadChunk(format!("{} does not fit the job", chunks.describe(number))))
-}
-
 /// One tensor of a model, as transformers names and shapes it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct NamedTensor {
@@ -148,19 +233,15 @@ pub struct NamedTensor {
 
 /// Decodes all the chunks of a saved step into the model's weights and biases.
 pub fn named_tensors(job: &Job, saved: &BTreeMap<u32, Bytes>) -> Result<Vec<NamedTensor>, ExportError> {
-    let (chunks, mut bytes) = (Chunks::of(job), Vec::new());
-    for (number, range) in runs_of_tensors(job, &chunks)? {
-        let missing = || ExportError::BadChunk(format!("{} is missing", chunks.describe(number)));
-        bytes.extend(
-            exported_bytes(
-                job,
-                &chunks,
-                number,
-                saved.get(&number).ok_or_else(missing)?.clone(),
-                ExportDtype::F32,
-            )?
-            .slice(range),
-        );
+    let (file, mut bytes) = (TensorFile::of_model(job, ExportDtype::F32), Vec::new());
+    let missing = |chunk| ExportError::BadChunk(format!("{} is missing", file.chunks.describe(chunk)));
+    let read = |chunk| saved.get(&chunk).ok_or_else(|| missing(chunk));
+    for (chunk, range) in runs_of_tensors(job, &file.chunks)? {
+        let mut adapters = Vec::new();
+        for chunk in file.adapters_of(chunk) {
+            adapters.extend(file.weights(chunk, read(chunk)?)?);
+        }
+        bytes.extend(file.bytes(chunk, read(chunk)?, &adapters)?.slice(range));
     }
     let mut values = bytes.as_chunks().0.iter().map(|value| f32::from_le_bytes(*value));
     let cut = |(name, shape): (String, Vec<usize>)| NamedTensor {

@@ -17,6 +17,8 @@ use crate::{JobError, JobSpec};
 
 /// The default of TRL's trainer for supervised fine-tuning. That of pre-training undoes much of what a model has learned.
 const TUNING_RATE: f64 = 2e-5;
+/// Adapters start at zero and are few, so they need a higher one.
+const ADAPTER_RATE: f64 = 2e-4;
 
 /// The `init.path` of a job file that has not been checked yet.
 pub(crate) fn named_folder(job: &Table) -> Option<&Path> {
@@ -30,7 +32,8 @@ pub(crate) fn fill_in(job: &mut Table, config: Option<Json>) -> Result<Vec<Strin
     // A trained router's choices are a part of what the model has learned, so nothing overrides them.
     let is_unsteered =
         job.get("balance").and_then(|it| it.get("controller")).is_none_or(|it| it.as_str() == Some("none"));
-    let tuning = [("optimizer", "lr", TUNING_RATE.into()), ("balance", "controller", "none".into())];
+    let rate = if job.contains_key("lora") { ADAPTER_RATE } else { TUNING_RATE };
+    let tuning = [("optimizer", "lr", rate.into()), ("balance", "controller", "none".into())];
     let capacity = is_unsteered.then(|| ("balance", "capacity_factor", f64::INFINITY.into()));
     for (section, key, value) in tuning.into_iter().chain(capacity) {
         left_out.extend(set_default(job, section, key, value));

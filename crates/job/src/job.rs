@@ -62,6 +62,7 @@ impl Job {
         }
         let job = Self { spec, vocab: data.vocab(), data_digest: data.digest(), upload: None };
         let job = earlier.and_then(|earlier| job.with_probe_of(earlier)).unwrap_or(job);
+        job.check_tuning()?;
         job.spec.check_storable().map(|()| job)
     }
 

@@ -33,6 +33,7 @@ mod self_test;
 mod spec;
 mod spike;
 mod tensors;
+mod tuning;
 mod upload;
 
 pub use batch_layout::BatchLayout;

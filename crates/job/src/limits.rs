@@ -102,6 +102,7 @@ impl JobSpec {
         self.model.validate()?;
         self.optimizer.validate()?;
         self.check_own_model()?;
+        self.check_tuning_keys()?;
         self.check_bytes()?;
         self.balance.validate()?;
         self.data.validate()?;

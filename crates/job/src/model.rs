@@ -22,6 +22,7 @@ impl Job {
         let head_samples = spec.numerics.head_samples.unwrap_or(0);
         NativeJob {
             model,
+            lora: spec.lora.as_ref(),
             vocab,
             precision,
             backward_factors,

@@ -7,7 +7,7 @@ use trimtab_balance::BalanceConfig;
 use trimtab_data::{DataConfig, Packing};
 use trimtab_model::torch::TorchConfig;
 use trimtab_model::weights::BaseModel;
-use trimtab_model::{Family, ModelConfig, OptimizerConfig};
+use trimtab_model::{Family, LoraConfig, ModelConfig, OptimizerConfig};
 use trimtab_numerics::{IntegerFactors, Precision, RowPrecision};
 
 use crate::parse::apply_override;
@@ -37,6 +37,8 @@ pub struct JobSpec {
     /// The model's sizes.
     #[serde(default)]
     pub model: ModelConfig,
+    /// Adapters that are trained in place of the model.
+    pub lora: Option<LoraConfig>,
     /// How the model in `model.code` is run.
     pub torch: Option<TorchConfig>,
     /// The optimizer and its schedule.

@@ -71,6 +71,12 @@ enum Layout {
 }
 
 impl Import {
+    /// Whether the folder has a chunk's weights. Adapters are drawn from the seed.
+    pub fn has(&self, chunk: ChunkId) -> bool {
+        let Layout::Native(layout) = &self.layout else { return true };
+        !layout.places_in(chunk).any(|(tensor, ..)| tensor.role.is_of_adapter())
+    }
+
     /// Reads exactly the weights of one chunk.
     pub fn weights(&self, chunk: ChunkId, weights: &mut [f32]) -> Result<ImportSum, JobError> {
         match (&self.layout, chunk) {
@@ -82,9 +88,10 @@ impl Import {
                 }
                 Ok(sum.0)
             }
-            (Layout::Own(model, _), ChunkId::Expert { layer, expert }) => {
-                self.read(model, Vector::Expert(layer, expert), 0, weights)
-            }
+            (
+                Layout::Own(model, _),
+                ChunkId::Expert { layer, expert } | ChunkId::Adapters { layer, expert },
+            ) => self.read(model, Vector::Expert(layer, expert), 0, weights),
             (Layout::Own(model, chunks), ChunkId::Dense { index, .. }) => {
                 self.read(model, Vector::Dense, chunks[..index].iter().sum(), &mut weights[..chunks[index]])
             }

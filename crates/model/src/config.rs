@@ -133,6 +133,9 @@ pub struct ModelConfig {
     pub document_mask: bool,
     /// The token that ends a document. Binding a job with `document_mask` takes it from the data.
     pub end_of_text: Option<u32>,
+    /// Patterns of the names of the tensors that are not trained.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub freeze: Vec<String>,
     /// A folder with a `model.py`, which takes the place of the built-in model.
     pub code: Option<PathBuf>,
     /// Keyword arguments for that file's `model`.
@@ -204,6 +207,7 @@ impl Default for ModelConfig {
             vocab: None,
             document_mask: false,
             end_of_text: None,
+            freeze: Vec::new(),
             code: None,
             args: toml::Table::new(),
             digest: None,
@@ -307,6 +311,7 @@ impl ModelConfig {
             "model.rope_scaling",
             "is out of range: give it a factor of 1 or more, other numbers above 0, and a low_freq_factor below its high_freq_factor".into(),
         )?;
+        self.freeze_patterns()?;
         self.check_family()
     }
 

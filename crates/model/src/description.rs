@@ -15,8 +15,12 @@ pub struct ModelDescription {
     pub stages: Vec<Stage>,
     /// The stage whose weights the head computes with, beside those of the last. It is the first if embeddings are tied.
     pub head_stage: usize,
-    /// Each routed expert is one chunk of this size.
+    /// Each routed expert that is trained is one chunk of this size.
     pub expert: ChunkSize,
+    /// By MoE layer, whether its routed experts are frozen.
+    pub frozen_experts: Vec<bool>,
+    /// The second chunk of every routed expert, if they have adapters.
+    pub expert_adapters: Option<ChunkSize>,
     /// The size of one expert's [`Weights`](crate::Weights).
     pub expert_weights_bytes: u64,
     /// Multiply-adds for one token in all dense stages, forward and backward.
@@ -52,10 +56,45 @@ pub struct Stage {
 /// The size of a checkpoint chunk, whose *state* is its weights followed by the optimizer's values for them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ChunkSize {
-    /// Trained weights.
+    /// Its weights.
     pub parameters: usize,
-    /// `f32` values in the whole state. The optimizer's values start as zeros.
+    /// `f32` values in the whole state. The optimizer's values start as zeros. A frozen chunk has none.
     pub state_values: usize,
+}
+
+impl ChunkSize {
+    /// The size of a frozen weight, which is a bfloat16.
+    pub const FROZEN_BYTES: u64 = 2;
+
+    /// A chunk that gets no gradient, and never changes.
+    pub fn frozen(parameters: usize) -> Self {
+        Self { parameters, state_values: 0 }
+    }
+
+    /// Whether it is such a chunk.
+    pub fn is_frozen(self) -> bool {
+        self.state_values < self.parameters
+    }
+
+    /// The weights that get a gradient.
+    pub fn trained_parameters(self) -> usize {
+        if self.is_frozen() { 0 } else { self.parameters }
+    }
+
+    /// Its length when it is saved.
+    pub fn bytes(self) -> u64 {
+        self.state_bytes() + self.frozen_bytes()
+    }
+
+    /// That length if it is trained, or else 0.
+    pub fn state_bytes(self) -> u64 {
+        (self.state_values * size_of::<f32>()) as u64
+    }
+
+    /// That length if it is frozen, or else 0.
+    pub fn frozen_bytes(self) -> u64 {
+        (self.parameters - self.trained_parameters()) as u64 * Self::FROZEN_BYTES
+    }
 }
 
 /// A part of the model that one host owns, updates and saves.
@@ -63,6 +102,13 @@ pub struct ChunkSize {
 pub enum ChunkId {
     /// A routed expert.
     Expert {
+        /// Counts MoE layers only.
+        layer: usize,
+        /// Its index in that layer.
+        expert: usize,
+    },
+    /// The adapters of a routed expert. They follow its matrices in one flat vector.
+    Adapters {
         /// Counts MoE layers only.
         layer: usize,
         /// Its index in that layer.
@@ -86,9 +132,37 @@ impl ModelDescription {
     /// The size of one chunk.
     pub fn size_of(&self, chunk: ChunkId) -> ChunkSize {
         match chunk {
+            ChunkId::Expert { layer, .. } if self.frozen_experts[layer] => {
+                ChunkSize::frozen(self.expert.parameters)
+            }
             ChunkId::Expert { .. } => self.expert,
+            ChunkId::Adapters { .. } => self.expert_adapters.expect("the experts have adapters"),
             ChunkId::Dense { stage, index } => self.stages[stage].chunks[index],
         }
+    }
+
+    /// How many chunks each routed expert has.
+    pub fn chunks_per_expert(&self) -> usize {
+        1 + usize::from(self.expert_adapters.is_some())
+    }
+
+    /// The sum of `amount` over the chunks of one routed expert of `layer`.
+    pub fn sum_in_expert(&self, layer: usize, amount: fn(ChunkSize) -> u64) -> u64 {
+        amount(self.size_of(ChunkId::Expert { layer, expert: 0 })) + self.expert_adapters.map_or(0, amount)
+    }
+
+    /// The sum of `amount` over the dense chunks, and that over the routed experts' chunks.
+    pub fn sums(&self, amount: fn(ChunkSize) -> u64) -> [u64; 2] {
+        let of_layers: u64 = (0..self.moe_layers()).map(|layer| self.sum_in_expert(layer, amount)).sum();
+        [
+            self.stages.iter().flat_map(|stage| &stage.chunks).copied().map(amount).sum(),
+            self.experts as u64 * of_layers,
+        ]
+    }
+
+    /// The sum of `amount` over all chunks.
+    pub fn sum(&self, amount: fn(ChunkSize) -> u64) -> u64 {
+        self.sums(amount).iter().sum()
     }
 
     /// Weights outside the routed experts.
@@ -96,7 +170,7 @@ impl ModelDescription {
         self.stages.iter().map(|stage| stage.parameters() as u64).sum()
     }
 
-    /// Weights of all routed experts.
+    /// Weights of all routed experts, without their adapters.
     pub fn expert_parameters(&self) -> u64 {
         (self.moe_layers() * self.experts) as u64 * self.expert.parameters as u64
     }

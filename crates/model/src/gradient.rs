@@ -56,10 +56,11 @@ struct ChunkSums {
 
 impl GradientSums {
     /// Takes each chunk's number of parameters and, for each of its blocks, the exponent of what an integer of 1 means.
+    /// A frozen chunk has no exponents, and what is added to it is left out.
     pub fn new<'a>(chunks: impl IntoIterator<Item = (usize, &'a [i16])>) -> Self {
         let mut end = 0;
         let chunk = |(parameters, exponents): (usize, &[i16])| {
-            assert_eq!(exponents.len(), usize::div_ceil(parameters, SCALE_BLOCK));
+            assert!(exponents.is_empty() || exponents.len() == usize::div_ceil(parameters, SCALE_BLOCK));
             let factors =
                 exponents.iter().map(|&exponent| trimtab_numerics::power_of_two(-exponent)).collect();
             end += parameters;
@@ -145,6 +146,13 @@ impl<'a> UnitGradient<'a> {
                 Some(spare) if column == 0 => tile.rows(row..tile.height().min(row + 1 + spare / stride)),
                 _ => tile.part(row..row + 1, column..tile.width().min(column + room)),
             };
+            column += part.width();
+            if column == tile.width() {
+                (row, column) = (row + part.height(), 0);
+            }
+            if factors.is_empty() {
+                continue;
+            }
             let gradient = &mut *gradient.lock();
             gradient.sums.resize(*parameters, 0);
             let magnitude = add_rounded(self.path, part, (at, stride), factors, dither, &mut gradient.sums);
@@ -156,10 +164,6 @@ impl<'a> UnitGradient<'a> {
                 // Finite values can overflow when they are scaled, and a larger scale cures that.
                 gradient
                     .merge_bounds(u64::MAX, first_not_finite(part, stride).map(|first| (at + first) as u32));
-            }
-            column += part.width();
-            if column == tile.width() {
-                (row, column) = (row + part.height(), 0);
             }
         }
     }

@@ -21,6 +21,7 @@ mod families;
 mod gradient;
 pub mod hugging_face;
 mod layout;
+mod lora;
 mod metrics;
 mod native;
 mod optimizer;
@@ -45,6 +46,7 @@ pub use layout::{
     BottleneckOffsets, ExpansionOffsets, LayerOffsets, Layout, ModelLayout, ProjectionOffsets, QkvOffsets,
     Role, Tensor, TensorPart,
 };
+pub use lora::{Adapter, LoraConfig};
 pub use metrics::{METRICS_MAX, MetricSums};
 pub use native::{ABSORBED_BIAS_SHARE, BAND_LOGITS_MAX, NativeJob, STATE_VALUES_PER_PARAMETER};
 pub use optimizer::{OptimizerConfig, OptimizerKind, Schedule};

@@ -5,8 +5,8 @@
 use trimtab_numerics::{IntegerFactors, LANES, Path, Precision, Products, Right, SavedMatrix, SparseMatrix};
 
 use crate::{
-    ChunkSize, ModelConfig, ModelDescription, ModelLayout, OptimizerConfig, OptimizerKind, Role, Stage,
-    Tensor,
+    ChunkSize, Layout, LoraConfig, ModelConfig, ModelDescription, ModelLayout, OptimizerConfig,
+    OptimizerKind, Role, Stage, Tensor,
 };
 
 /// A weight, and the optimizer's two moments.
@@ -26,6 +26,8 @@ const PRODUCTS_BOTH_WAYS: usize = 3;
 pub struct NativeJob<'a> {
     /// The model's sizes.
     pub model: &'a ModelConfig,
+    /// Its adapters.
+    pub lora: Option<&'a LoraConfig>,
     /// The data set's vocabulary.
     pub vocab: usize,
     /// What the inputs of matrix products are rounded to.
@@ -47,8 +49,8 @@ pub struct NativeJob<'a> {
 impl NativeJob<'_> {
     /// The model's vectors, cut into chunks that suit the optimizer.
     pub fn layout(&self) -> ModelLayout {
-        let layout = ModelLayout::new(self.model, self.vocab);
-        if self.optimizer.kind == OptimizerKind::Muon { layout.with_whole_matrices() } else { layout }
+        let whole_matrices = self.optimizer.kind == OptimizerKind::Muon;
+        ModelLayout::new(self.model, self.vocab).for_training(self.model, self.lora, whole_matrices)
     }
 
     /// Whether the head's backward pass takes a sample of the words.
@@ -74,25 +76,27 @@ impl NativeJob<'_> {
             _ if range.is_empty() => 0,
             Role::Projection | Role::ExpertOutput => linear_bytes(backward, shape[0], shape[1]),
             Role::Router => linear_bytes(products, experts, hidden) + experts * row_bytes,
-            Role::Norm | Role::Bias => range.len() * F32_BYTES,
+            Role::Norm | Role::Bias | Role::AdapterA | Role::AdapterB => range.len() * F32_BYTES,
             Role::Vocabulary | Role::RouterInput => 0,
         };
         // A query meets half of the keys and half of the values, on average.
         let attention_macs = seq_len * (query_width + result_width) / 2;
         let backward_words =
             if self.samples_head() { WORDS_PER_SAMPLE_MIN * self.head_samples } else { vocab };
-        let head_words = (vocab + (PRODUCTS_BOTH_WAYS - 1) * backward_words) / PRODUCTS_BOTH_WAYS;
+        let head_products = products_with(layout.stages[layout.head.0].is_frozen_at(layout.head.1));
+        let head_words = (vocab + (head_products - 1) * backward_words) / PRODUCTS_BOTH_WAYS;
         let choice_bytes = top_k * (size_of::<u32>() + F32_BYTES);
         let saved_layer_bytes = 2 * SavedMatrix::row_bytes(self.precision, hidden)
             + saved_attention_bytes_per_token(self.model, self.precision);
         let layer_scratch_bytes = self.layer_scratch_bytes_per_token(dense_layers);
         let stage = |stage: usize| {
-            let tensors = layout.stages[stage].tensors().iter();
-            let matrices = tensors.filter(|tensor| matches!(tensor.role, Role::Projection | Role::Router));
             let is_head = stage == moe_layers;
             let layers = if stage == 0 { dense_layers + 1 } else { usize::from(!is_head) };
             let other_macs = layers * attention_macs + if is_head { hidden * head_words } else { 0 };
-            let macs = matrices.map(|it| it.range.len()).sum::<usize>() + other_macs;
+            let size = |chunk: &std::ops::Range<usize>| match layout.stages[stage].is_frozen_at(chunk.start) {
+                true => ChunkSize::frozen(chunk.len()),
+                false => chunk_size(chunk.len()),
+            };
             let weights_bytes = layout.stages[stage].tensors().iter().map(tensor_bytes).sum::<usize>()
                 + if stage == layout.head.0 { linear_bytes(products, vocab, hidden) } else { 0 };
             let [scratch_bytes_per_token, scratch_bytes] = match stage {
@@ -102,9 +106,9 @@ impl NativeJob<'_> {
             };
             let choice_bytes = if is_head { 0 } else { choice_bytes };
             Stage {
-                chunks: layout.chunks_of(stage).iter().map(|chunk| chunk_size(chunk.len())).collect(),
+                chunks: layout.chunks[stage].iter().map(size).collect(),
                 weights_bytes: weights_bytes as u64,
-                macs_per_token: (PRODUCTS_BOTH_WAYS * macs) as u64,
+                macs_per_token: (matrix_macs(&layout.stages[stage]) + PRODUCTS_BOTH_WAYS * other_macs) as u64,
                 activation_bytes_per_token: (choice_bytes + layers * saved_layer_bytes) as u64,
                 recomputed_activation_bytes_per_token: (choice_bytes + layers * row_bytes) as u64,
                 scratch_bytes_per_token: scratch_bytes_per_token as u64,
@@ -112,6 +116,8 @@ impl NativeJob<'_> {
             }
         };
         let stages: Vec<Stage> = (0..=moe_layers).map(stage).collect();
+        let adapter_parameters = layout.expert_of(0).parameters() - layout.expert.parameters();
+        let expert_macs: usize = (0..moe_layers).map(|layer| matrix_macs(layout.expert_of(layer))).sum();
 
         ModelDescription {
             hidden,
@@ -121,12 +127,26 @@ impl NativeJob<'_> {
             stages,
             head_stage: layout.head.0,
             expert: chunk_size(layout.expert.parameters()),
-            expert_weights_bytes: layout.expert.tensors().iter().map(tensor_bytes).sum::<usize>() as u64,
-            expert_macs_per_row: (PRODUCTS_BOTH_WAYS * layout.expert.parameters()) as u64,
+            frozen_experts: layout.frozen_experts.clone(),
+            expert_adapters: (adapter_parameters > 0).then(|| chunk_size(adapter_parameters)),
+            expert_weights_bytes: layout.expert_of(0).tensors().iter().map(tensor_bytes).sum::<usize>()
+                as u64,
+            expert_macs_per_row: (expert_macs / moe_layers) as u64,
             live_bytes_per_token: 2 * row_bytes as u64,
             thread_scratch_bytes: self.thread_scratch_bytes() as u64,
         }
     }
+}
+
+/// The products in which a matrix takes part, forward and backward.
+fn products_with(is_frozen: bool) -> usize {
+    PRODUCTS_BOTH_WAYS - usize::from(is_frozen)
+}
+
+/// Multiply-adds for one token in a vector's matrices, apart from the head.
+fn matrix_macs(layout: &Layout) -> usize {
+    let matrices = layout.tensors().iter().filter(|it| it.shape.len() == 2 && it.role != Role::Vocabulary);
+    matrices.map(|matrix| products_with(matrix.is_frozen) * matrix.range.len()).sum()
 }
 
 fn chunk_size(parameters: usize) -> ChunkSize {

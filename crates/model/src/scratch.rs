@@ -25,7 +25,11 @@ impl NativeJob<'_> {
             Products { path: Path::PORTABLE, rounding: self.backward_factors.rounding(self.precision) };
         // The router's input, and what comes back from the shared experts.
         let rows = 1 + usize::from(mlp_width > 0);
-        rows * hidden * F32_BYTES + d_heads_bytes + Right::bytes(products, SPAN, packed_width) / SPAN
+        let factor_bytes = match self.lora {
+            Some(_) => SavedMatrix::row_bytes(self.precision, packed_width),
+            None => Right::bytes(products, SPAN, packed_width) / SPAN,
+        };
+        rows * hidden * F32_BYTES + d_heads_bytes + factor_bytes
     }
 
     /// What each thread holds: one key and value head, a tile's scores against it, and a tile of each activation.

@@ -19,7 +19,6 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{Semaphore, mpsc};
 use trimtab_model::{Directions, Weights};
-use trimtab_numerics::wire::{CopyShape, WorkingCopy};
 
 use crate::TrainError;
 use crate::batch::Batch;
@@ -129,8 +128,8 @@ impl Ring<'_> {
         self.verify_weights(expert.clone()).await?;
         let mut parts = vec![encode(&Header::Some((unit, results))), input];
         if let Some(expert) = expert.filter(|_| !self.holds_weights(self.next, unit)) {
-            let pack = move || expert.copy.difference_from(None).map_err(TaskError::from);
-            parts.push(context.pool.run(task(URGENT), pack).await.map_err(|error| error.on(context.rank))?);
+            let pack = move || expert.pack();
+            parts.extend(context.pool.run(task(URGENT), pack).await.map_err(|error| error.on(context.rank))?);
         }
         self.batch.peers.send(self.next, Address::Sample(message), parts)
     }
@@ -193,7 +192,7 @@ impl Ring<'_> {
         let ((unit, mut results), pieces, expert, result) = match self.open(&parts)? {
             (Some(header @ (unit, _)), input) => {
                 let _turn = reviews.acquire().await;
-                let expert = self.expert_of(unit, parts.get(2).cloned()).await?;
+                let expert = self.expert_of(unit, parts[2..].to_vec()).await?;
                 let result = self.compute(input.clone(), expert.clone()).await?;
                 (header, vec![input], expert, result)
             }
@@ -244,27 +243,16 @@ impl Ring<'_> {
         Ok((header, pieces, result))
     }
 
-    async fn expert_of(
-        &self,
-        unit: Unit,
-        sent: Option<Bytes>,
-    ) -> Result<Option<Arc<LoadedExpert>>, TrainError> {
+    async fn expert_of(&self, unit: Unit, sent: Vec<Bytes>) -> Result<Option<Arc<LoadedExpert>>, TrainError> {
         let (context, Unit::ExpertChunk { layer, expert }) = (self.batch.context, unit) else {
             return Ok(None);
         };
-        let Some(sent) = sent else {
+        if sent.is_empty() {
             let held = self.batch.model.experts(layer).await.get(&expert);
             return held.cloned().map(Some).ok_or_else(|| garbled(self.previous));
-        };
-        let shape = CopyShape {
-            parameters: context.model().expert.parameters,
-            is_exact: context.job.spec.has_exact_weights(),
-        };
-        let (engine, from) = (context.engine.clone(), self.previous);
-        let load = move || {
-            let copy = WorkingCopy::after(None, shape, &sent).ok_or(TaskError::Garbled { from })?;
-            LoadedExpert::new(engine, (layer, expert), Arc::new(copy), false).map(Arc::new)
-        };
+        }
+        let (engine, chunks, from) = (context.engine.clone(), context.chunks.clone(), self.previous);
+        let load = move || LoadedExpert::unpack(engine, &chunks, (layer, expert), from, &sent).map(Arc::new);
         context
             .pool
             .run(task(Priority::WhenIdle), load)

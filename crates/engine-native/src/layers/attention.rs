@@ -120,7 +120,7 @@ impl Model {
         d_heads.reshape(self, tokens);
         inputs.for_inputs(self, [sequences, seq_len], self.config.result_width());
         d_outputs.for_gradients(self, [sequences, seq_len], hidden);
-        let of_out = MatrixSum::new([d_outputs, inputs], stage, offsets.out);
+        let of_out = MatrixSum::new(&weights.out, [d_outputs, inputs], stage, offsets.out);
         share(macs, self.by_tile(d_hidden_td), |(tile, d_added)| {
             self.output_backward(weights, [&saved.heads, d_heads], &tile, View::new(d_added, hidden), of_out);
         });

@@ -21,6 +21,9 @@ impl Model {
 
     /// Adds to each row once, with the sum over that token's positions in order.
     pub fn embed_backward(&self, tokens_t: &[u32], d_hidden_td: &[f32], gradient: &mut UnitGradient) {
+        if !self.trains((0, self.layout.embedding)) {
+            return;
+        }
         let (hidden, d_hidden_td) = (self.config.hidden, View::new(d_hidden_td, self.config.hidden));
         let mut uses: Vec<u64> =
             (0..).zip(tokens_t).map(|(at, &token)| u64::from(token) << 32 | at).collect();

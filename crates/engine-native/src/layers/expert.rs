@@ -125,12 +125,19 @@ impl Model {
         });
         let sums = weights.chunks().zip(&scratch.chunks).flat_map(|(chunk, [d_gate, d_up, inner])| {
             [
-                (d_gate, &scratch.inputs, chunk.start * hidden, hidden),
-                (d_up, &scratch.inputs, (weights.width + chunk.start) * hidden, hidden),
-                (&scratch.d_outputs, inner, 2 * weights.width * hidden + chunk.start, weights.width),
+                (&weights.gate, d_gate, &scratch.inputs, chunk.start * hidden, hidden),
+                (&weights.up, d_up, &scratch.inputs, (weights.width + chunk.start) * hidden, hidden),
+                (
+                    &weights.down,
+                    &scratch.d_outputs,
+                    inner,
+                    2 * weights.width * hidden + chunk.start,
+                    weights.width,
+                ),
             ]
         });
-        let sums = sums.map(|(d_outputs, inputs, start, stride)| MatrixSum {
+        let sums = sums.map(|(linear, d_outputs, inputs, start, stride)| MatrixSum {
+            linear,
             d_outputs,
             inputs,
             place: Place { vector, offset: offset + start, stride },

@@ -101,10 +101,16 @@ impl LatentWeights {
             with_room(|room| self.tile_backward(model, rows, tile, d_heads, &sums, room))
         });
         let mut matrices = Vec::new();
-        for (offsets, (columns, d_norm)) in offsets.iter().zip(sums) {
-            matrices.push(MatrixSum::new([&columns.d_raw, inputs], stage, offsets.first));
-            if let Some(expansion) = offsets.expansion {
-                matrices.push(MatrixSum::new([&columns.d_outputs, &columns.latent], stage, expansion.second));
+        let bottlenecks = [&self.queries, &self.keys_and_values].into_iter();
+        for (Bottleneck { offsets, first, expansion }, (columns, d_norm)) in bottlenecks.zip(sums) {
+            matrices.push(MatrixSum::new(first, [&columns.d_raw, inputs], stage, offsets.first));
+            if let Some((expansion, (_, second))) = offsets.expansion.zip(expansion.as_ref()) {
+                matrices.push(MatrixSum::new(
+                    second,
+                    [&columns.d_outputs, &columns.latent],
+                    stage,
+                    expansion.second,
+                ));
                 d_norm.finish(stage, expansion.norm, gradient);
             }
         }

@@ -2,6 +2,7 @@
 //!
 //! `d_x` is the gradient of the summed loss with respect to `x`.
 
+mod adapter;
 mod attention;
 mod attention_head;
 mod embedding;
@@ -213,7 +214,7 @@ impl Model {
             });
         });
         d_norm.finish(offsets.stage, offsets.expert_norm, gradient);
-        if let Some(router) = router {
+        if let Some(router) = router.filter(|_| self.trains((offsets.stage, offsets.router))) {
             router.add_gradient(gradient);
         }
     }

@@ -112,8 +112,9 @@ impl QkvWeights {
             });
         };
         each_tile(&|tile, rows| with_room(|room| tile_backward(tile, rows, room)));
-        let sums: [_; 3] =
-            from_fn(|it| MatrixSum::new([&d_columns[it], inputs], stage, self.offsets.linears[it]));
+        let sums: [_; 3] = from_fn(|it| {
+            MatrixSum::new(&self.linears[it], [&d_columns[it], inputs], stage, self.offsets.linears[it])
+        });
         model.add_matrix_sums(&sums, sequences * seq_len, gradient);
         let offsets = self.offsets.biases.into_iter().chain(self.offsets.norms);
         for (offset, sum) in offsets.zip(d_biases.into_iter().chain(d_norms)) {

@@ -7,11 +7,15 @@ use std::collections::BTreeMap;
 
 use parking_lot::{Mutex, RwLock};
 use trimtab_model::{UnitGradient, preemption_point};
-use trimtab_numerics::{Matrix, Right, Vector, View, add_scaled, dispatch, share, tiles, with_room};
+use trimtab_numerics::{
+    Matrix, Products, Right, SavedMatrix, Vector, View, ViewMut, add_scaled, dispatch, share, tiles,
+    with_room,
+};
 
 use super::linear::Place;
 use super::norm;
 use super::tile::Tile;
+use crate::loader::{Linear, Training};
 use crate::model::Model;
 
 /// The rows and columns of a matrix's gradient that are computed, and added to the sums while they are in the cache.
@@ -19,28 +23,63 @@ const BLOCK: [usize; 2] = [128, 512];
 /// A loop that adds to a [`VectorSum`] begins a tile at most so far after the oldest one that is unfinished.
 pub(super) const LEAD_TILES: usize = 32;
 
-/// One factor of a matrix's gradient, with a packed matrix for each sequence.
+/// One factor of a matrix's gradient, with a matrix for each sequence.
 #[derive(Default)]
-pub(super) struct Columns(Vec<RwLock<Right>>);
+pub(super) struct Columns {
+    width: usize,
+    packed: Vec<RwLock<Right>>,
+    /// Adapters take each factor on both sides of a product, so a model that has them fills these instead.
+    plain: Vec<RwLock<SavedMatrix>>,
+}
 
 impl Columns {
     /// Sets the shape, for a linear layer's inputs.
-    pub fn for_inputs(&mut self, model: &Model, [sequences, height]: [usize; 2], width: usize) {
-        self.resized(sequences).for_each(|it| it.reshape(model.backward, height, width));
+    pub fn for_inputs(&mut self, model: &Model, shape: [usize; 2], width: usize) {
+        self.reshape(model, shape, width, Right::reshape);
     }
 
     /// Sets the shape, for the gradient of its outputs.
-    pub fn for_gradients(&mut self, model: &Model, [sequences, height]: [usize; 2], width: usize) {
-        self.resized(sequences).for_each(|it| it.reshape_as_left(model.backward, height, width));
+    pub fn for_gradients(&mut self, model: &Model, shape: [usize; 2], width: usize) {
+        self.reshape(model, shape, width, Right::reshape_as_left);
     }
 
-    fn resized(&mut self, sequences: usize) -> impl Iterator<Item = &mut Right> {
-        self.0.resize_with(sequences, Default::default);
-        self.0.iter_mut().map(RwLock::get_mut)
+    fn reshape(
+        &mut self,
+        model: &Model,
+        [sequences, height]: [usize; 2],
+        width: usize,
+        reshape: fn(&mut Right, Products, usize, usize),
+    ) {
+        self.width = width;
+        self.packed.resize_with(sequences, Default::default);
+        if model.has_adapters {
+            self.plain.resize_with(sequences, Default::default);
+            self.plain.iter_mut().for_each(|it| it.get_mut().reshape(model.precision, height, width));
+        } else {
+            self.packed.iter_mut().for_each(|it| reshape(it.get_mut(), model.backward, height, width));
+        }
     }
 
-    pub fn pack(&self, model: &Model, tile: &Tile, rows: View) {
-        self.0[tile.sequence].write().pack_rows(model.backward, tile.positions.start, rows);
+    pub fn width(&self) -> usize {
+        self.width
+    }
+
+    pub fn sequences(&self) -> usize {
+        self.packed.len()
+    }
+
+    pub fn pack(&self, model: &Model, Tile { sequence, positions }: &Tile, rows: View) {
+        match model.has_adapters {
+            true => self.plain[*sequence].write().write(model.path(), positions.start, rows),
+            false => self.packed[*sequence].write().pack_rows(model.backward, positions.start, rows),
+        }
+    }
+
+    /// What was packed for a tile, in a model with adapters.
+    pub fn read<'a>(&self, model: &Model, tile: &Tile, room: &'a mut Matrix) -> ViewMut<'a> {
+        let mut rows = room.shaped(tile.height(), self.width);
+        self.plain[tile.sequence].read().read(model.path(), tile.positions.start, rows.view_mut());
+        rows
     }
 }
 
@@ -50,22 +89,46 @@ pub(super) struct MatrixSum<'a> {
     pub d_outputs: &'a Columns,
     pub inputs: &'a Columns,
     pub place: Place,
+    /// The layer that the matrix is a part of.
+    pub linear: &'a Linear,
 }
 
 impl<'a> MatrixSum<'a> {
     /// For a whole matrix, which lies at `offset` of a stage.
-    pub fn new([d_outputs, inputs]: [&'a Columns; 2], stage: usize, offset: usize) -> Self {
-        Self { d_outputs, inputs, place: Place { vector: stage, offset, stride: inputs.0[0].read().width() } }
+    pub fn new(
+        linear: &'a Linear,
+        [d_outputs, inputs]: [&'a Columns; 2],
+        stage: usize,
+        offset: usize,
+    ) -> Self {
+        Self { d_outputs, inputs, place: Place { vector: stage, offset, stride: inputs.width }, linear }
     }
 
     fn shape(&self) -> [usize; 2] {
-        [self.d_outputs, self.inputs].map(|columns| columns.0[0].read().width())
+        [self.d_outputs.width, self.inputs.width]
     }
 }
 
 impl Model {
-    /// Computes `sums` over so many tokens, and adds them to `gradient`.
+    /// Computes `sums` over so many tokens, or what their adapters need in their place, and adds them to `gradient`.
     pub(super) fn add_matrix_sums(&self, sums: &[MatrixSum], tokens: usize, gradient: &UnitGradient) {
+        let (mut trained, mut by_adapter) = (Vec::new(), BTreeMap::new());
+        for &sum in sums {
+            match &sum.linear.training {
+                Training::Matrix => trained.push(sum),
+                Training::Adapter(it) => {
+                    by_adapter.entry(it.adapter.values.start).or_insert((it, Vec::new())).1.push(sum)
+                }
+                Training::Nothing => {}
+            }
+        }
+        by_adapter
+            .values()
+            .for_each(|(adapter, sums)| self.add_adapter_gradient(adapter, sums, tokens, gradient));
+        self.add_whole_gradients(&trained, tokens, gradient);
+    }
+
+    fn add_whole_gradients(&self, sums: &[MatrixSum], tokens: usize, gradient: &UnitGradient) {
         let (mut blocks, mut macs) = (Vec::new(), 0);
         for sum in sums {
             let [height, width] = sum.shape();
@@ -74,11 +137,12 @@ impl Model {
                 blocks.extend(tiles(width, BLOCK[1]).map(|columns| (sum, rows.clone(), columns)));
             }
         }
-        share(macs, blocks, |(MatrixSum { d_outputs, inputs, place }, rows, columns)| {
+        share(macs, blocks, |(MatrixSum { d_outputs, inputs, place, .. }, rows, columns)| {
             with_room(|room: &mut Matrix| {
                 preemption_point();
                 let mut block = room.shaped(rows.len(), columns.len());
-                for (sequence, (d_outputs, inputs)) in d_outputs.0.iter().zip(&inputs.0).enumerate() {
+                for (sequence, (d_outputs, inputs)) in d_outputs.packed.iter().zip(&inputs.packed).enumerate()
+                {
                     let (d_outputs, inputs) = (d_outputs.read(), inputs.read());
                     let left = d_outputs.columns(rows.clone()).transposed();
                     self.backward.accumulate(

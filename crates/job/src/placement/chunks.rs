@@ -1,20 +1,22 @@
 //! How a job's state is cut into checkpoint chunks.
 //!
 //! The cut depends on the job alone. Chunks are numbered experts first, layer by layer, then the dense stages' chunks
-//! in order, then each MoE layer's controller.
+//! in order, then each MoE layer's controller. An expert's adapters come right after it.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use crate::Job;
 use trimtab_model::{ChunkId, ModelDescription};
+use trimtab_numerics::wire::CopyShape;
 
 /// The checkpoint chunks of one job.
 #[derive(Clone, Debug)]
 pub struct Chunks {
     description: Arc<ModelDescription>,
     /// The number of each stage's first chunk, and then that of the first controller.
-    stage_starts: Vec<u32>,
+    stage_starts: Arc<[u32]>,
+    has_exact_weights: bool,
 }
 
 /// What a checkpoint chunk holds.
@@ -48,10 +50,15 @@ impl Bucket {
         }
     }
 
+    /// The one with this [`index`](Self::index).
+    pub fn at(index: usize) -> Self {
+        if index.is_multiple_of(2) { Self::Stage(index / 2) } else { Self::Experts(index / 2) }
+    }
+
     /// The bucket that holds `chunk`.
     pub fn of(chunk: ChunkId) -> Self {
         match chunk {
-            ChunkId::Expert { layer, .. } => Self::Experts(layer),
+            ChunkId::Expert { layer, .. } | ChunkId::Adapters { layer, .. } => Self::Experts(layer),
             ChunkId::Dense { stage, .. } => Self::Stage(stage),
         }
     }
@@ -61,11 +68,16 @@ impl Chunks {
     /// The cut of `job`'s state.
     pub fn of(job: &Job) -> Self {
         let description = job.description();
-        let mut stage_starts = vec![(description.moe_layers() * description.experts) as u32];
+        let mut stage_starts =
+            vec![(description.moe_layers() * description.experts * description.chunks_per_expert()) as u32];
         for (stage, chunks) in description.stages.iter().map(|stage| stage.chunks.len()).enumerate() {
             stage_starts.push(stage_starts[stage] + chunks as u32);
         }
-        Self { description: Arc::new(description), stage_starts }
+        Self {
+            description: Arc::new(description),
+            stage_starts: stage_starts.into(),
+            has_exact_weights: job.spec.has_exact_weights(),
+        }
     }
 
     /// Chunks are numbered from 0 up to this.
@@ -78,6 +90,9 @@ impl Chunks {
         match self.get(chunk) {
             Some(Content::Model(ChunkId::Expert { layer, expert })) => {
                 format!("expert {expert} of layer {layer}")
+            }
+            Some(Content::Model(ChunkId::Adapters { layer, expert })) => {
+                format!("the adapters of expert {expert} of layer {layer}")
             }
             Some(Content::Model(ChunkId::Dense { stage, index })) => {
                 format!("dense chunk {index} of stage {stage}")
@@ -94,12 +109,15 @@ impl Chunks {
 
     /// `None` if the job has no such chunk.
     pub fn get(&self, chunk: u32) -> Option<Content> {
-        let experts = self.description.experts;
+        let (experts, each) = (self.description.experts, self.description.chunks_per_expert());
         match self.stage_starts.partition_point(|&start| start <= chunk).checked_sub(1) {
-            None => Some(Content::Model(ChunkId::Expert {
-                layer: chunk as usize / experts,
-                expert: chunk as usize % experts,
-            })),
+            None => {
+                let (layer, expert) = (chunk as usize / each / experts, chunk as usize / each % experts);
+                Some(Content::Model(match chunk as usize % each {
+                    0 => ChunkId::Expert { layer, expert },
+                    _ => ChunkId::Adapters { layer, expert },
+                }))
+            }
             Some(stage) => {
                 let index = (chunk - self.stage_starts[stage]) as usize;
                 let is_dense = stage < self.description.stages.len();
@@ -126,20 +144,37 @@ impl Chunks {
         self.description.size_of(self.id(chunk)).parameters
     }
 
+    /// Whether a chunk holds frozen weights.
+    pub fn is_frozen(&self, chunk: u32) -> bool {
+        matches!(self.get(chunk), Some(Content::Model(id)) if self.description.size_of(id).is_frozen())
+    }
+
+    /// The shape of the working copy of a chunk that is known to hold weights.
+    pub fn copy_shape(&self, chunk: u32) -> CopyShape {
+        CopyShape {
+            parameters: self.parameters(chunk),
+            is_exact: self.has_exact_weights,
+            is_frozen: self.is_frozen(chunk),
+        }
+    }
+
+    /// The numbers of a routed expert's chunks.
+    pub fn of_expert(&self, layer: usize, expert: usize) -> Range<u32> {
+        let (number, each) =
+            (layer * self.description.experts + expert, self.description.chunks_per_expert());
+        (number * each) as u32..((number + 1) * each) as u32
+    }
+
     /// All buckets, in the order of the forward pass.
     pub fn buckets(&self) -> impl DoubleEndedIterator<Item = Bucket> + use<> {
-        let bucket = |index: usize| {
-            if index.is_multiple_of(2) { Bucket::Stage(index / 2) } else { Bucket::Experts(index / 2) }
-        };
-        (0..=2 * self.description.moe_layers()).map(bucket)
+        (0..=2 * self.description.moe_layers()).map(Bucket::at)
     }
 
     /// The numbers of a bucket's chunks.
     pub fn of_bucket(&self, bucket: Bucket) -> Range<u32> {
-        let experts = self.description.experts;
         match bucket {
             Bucket::Stage(stage) => self.stage_starts[stage]..self.stage_starts[stage + 1],
-            Bucket::Experts(layer) => (layer * experts) as u32..((layer + 1) * experts) as u32,
+            Bucket::Experts(layer) => self.of_expert(layer, 0).start..self.of_expert(layer + 1, 0).start,
         }
     }
 

@@ -68,6 +68,8 @@ struct CostModel<'a> {
     memory: MemoryModel<'a>,
     /// The greatest of [`Speeds::limited_token_shares`].
     limited_share: f64,
+    /// The weights that get a gradient, outside the routed experts and inside them.
+    trained: [f64; 2],
 }
 
 /// The hosts in groups, before those have stages.
@@ -94,7 +96,9 @@ struct GroupKind {
 pub(super) fn ranked(job: &Job, hosts: &[HostShape]) -> Vec<Candidate> {
     let threads = Vec::from_iter(hosts.iter().map(|host| host.threads));
     let limited_share = Speeds::new(&threads).limited_token_shares().fold(1.0, f64::max);
-    let costs = CostModel { hosts, memory: MemoryModel::new(job), limited_share };
+    let memory = MemoryModel::new(job);
+    let trained = memory.model.sums(|chunk| chunk.trained_parameters() as u64).map(|it| it as f64);
+    let costs = CostModel { hosts, memory, limited_share, trained };
     let (MemoryModel { model, layout, .. }, asked) = (&costs.memory, job.spec.parallelism);
     let mut ranks: Vec<u32> = (0..hosts.len() as u32).collect();
     ranks.sort_by_key(|&rank| (hosts[rank as usize].rack, hosts[rank as usize].machine));
@@ -126,6 +130,14 @@ pub(super) fn ranked(job: &Job, hosts: &[HostShape]) -> Vec<Candidate> {
     let mut ranked = Vec::from_iter(best.into_values());
     ranked.sort_by_key(order);
     ranked
+}
+
+/// The dense weights that all of a group's hosts hold together, given those of each stage.
+fn dense_replicas(shape: &GroupShape, parameters: &[u64]) -> f64 {
+    let held = shape.holdings.iter().flat_map(|holding| {
+        holding.stages.iter().map(|&stage| holding.width as f64 * parameters[stage] as f64)
+    });
+    held.sum()
 }
 
 fn runs<T>(items: &[T], count: usize) -> impl Iterator<Item = &[T]> {
@@ -256,7 +268,8 @@ impl<'a> CostModel<'a> {
 
     /// The arithmetic of one group.
     fn compute(&self, kind: GroupKind, shape: &GroupShape, plan: MemoryPlan) -> StepWork {
-        let MemoryModel { model, layout, stage_parameters, row_bytes, .. } = &self.memory;
+        let MemoryModel { model, layout, stage_parameters, trained_stage_parameters, row_bytes, .. } =
+            &self.memory;
         let (size, threads, count) = (kind.size as f64, kind.threads as f64, kind.microbatches as f64);
         let chunks = (kind.microbatches * layout.token_chunks()).div_ceil(layout.microbatches) as f64;
         let chunk_tokens = (layout.chunk_sequences * layout.seq_len) as f64;
@@ -271,11 +284,13 @@ impl<'a> CostModel<'a> {
         let macs = dense_macs * dense_cost + rows * model.expert_macs_per_row as f64;
 
         let experts = model.expert_parameters() as f64;
-        let owned = (experts + stage_parameters.iter().sum::<u64>() as f64) * size / self.hosts.len() as f64;
+        let owned = (self.trained[0] + self.trained[1]) * size / self.hosts.len() as f64;
         let lent = count * shape.experts_lent * model.expert.parameters as f64;
         let arranged = if plan.keep_experts_loaded { 0.0 } else { 2.0 * count * experts };
-        let other_s = (experts + self.dense_replicas(shape) + lent) * REPLICA_S_PER_PARAMETER
-            + arranged * ARRANGE_S_PER_PARAMETER
+        let trained = self.trained[1] + dense_replicas(shape, trained_stage_parameters);
+        let frozen = experts + dense_replicas(shape, stage_parameters) - trained;
+        let other_s = (trained + lent) * REPLICA_S_PER_PARAMETER
+            + (arranged + 2.0 * frozen) * ARRANGE_S_PER_PARAMETER
             + owned * UPDATE_S_PER_PARAMETER
             + rows / model.top_k as f64 * TOKEN_S_PER_LAYER;
 
@@ -307,17 +322,6 @@ impl<'a> CostModel<'a> {
         (2 * size_of::<f32>() * self.memory.model.hidden) as f64
     }
 
-    /// The dense weights that all of a group's hosts hold together.
-    fn dense_replicas(&self, shape: &GroupShape) -> f64 {
-        let held = shape.holdings.iter().flat_map(|holding| {
-            holding
-                .stages
-                .iter()
-                .map(|&stage| holding.width as f64 * self.memory.stage_parameters[stage] as f64)
-        });
-        held.sum()
-    }
-
     fn tokens(&self, kind: GroupKind, shape: &GroupShape) -> Traffic {
         let MemoryModel { job, model, layout, row_bytes, .. } = &self.memory;
         let token_bytes =
@@ -335,11 +339,11 @@ impl<'a> CostModel<'a> {
     }
 
     fn weights(&self, shape: &GroupShape, groups: usize) -> Traffic {
-        let MemoryModel { job, model, .. } = &self.memory;
+        let MemoryModel { job, model, trained_stage_parameters, .. } = &self.memory;
         // The owner of an expert holds one of its replicas only if it is among that layer's hosts.
         let (owners, hosts) = (groups as f64 * shape.depth(), self.hosts.len() as f64);
-        let parameters = model.expert_parameters() as f64 * (1.0 - 1.0 / owners)
-            + self.dense_replicas(shape) * (1.0 - 1.0 / hosts);
+        let parameters = self.trained[1] * (1.0 - 1.0 / owners)
+            + dense_replicas(shape, trained_stage_parameters) * (1.0 - 1.0 / hosts);
         Traffic {
             bytes: parameters / shape.size as f64 * wire_bytes_per_parameter(&job.spec),
             messages: 2.0 * model.moe_layers() as f64 * (owners - 1.0).min(2.0 * owners.sqrt()),

@@ -22,7 +22,7 @@ const USUAL_THREADS: usize = 8;
 /// A job's size. Memory and disk are for the fullest of equal hosts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Footprint {
-    /// Trained weights in the whole model.
+    /// Weights in the whole model, with any that are frozen and any adapters.
     pub parameters: u64,
     /// The least memory with which a host can take part. With more it may run faster.
     pub memory: MemoryNeed,
@@ -64,16 +64,18 @@ impl MemoryNeed {
 /// Estimates the size of `job` on `hosts` hosts.
 pub fn footprint(job: &Job, hosts: usize) -> Footprint {
     let (spec, memory, hosts) = (&job.spec, MemoryModel::new(job), hosts.max(1));
-    let MemoryModel { model, state, .. } = &memory;
+    let MemoryModel { model, state, frozen, .. } = &memory;
     let plan = SavePlan::new(job, hosts);
     let state_disk_bytes = match plan.has_log() {
         true => logged_disk_bytes(spec, state, plan, hosts),
         false => state_disk_bytes(spec, state, hosts),
     };
+    let frozen_disk_bytes = frozen_disk_bytes(spec, frozen, hosts);
+    let state_disk_bytes = [0, 1, 2].map(|it| state_disk_bytes[it].saturating_add(frozen_disk_bytes[it]));
     let [usual, fullest, disk_after_loss_bytes] =
         state_disk_bytes.map(|bytes| bytes.saturating_add(spec.history_disk_bytes(hosts)));
     Footprint {
-        parameters: model.dense_parameters() + model.expert_parameters() - spec.unexported_values(),
+        parameters: model.sum(|chunk| chunk.parameters as u64) - spec.unexported_values(),
         memory: least_memory(&memory, hosts),
         disk_used_bytes: state_disk_bytes[1]
             .saturating_add(spec.forced_drops_disk_bytes(hosts) / hosts as u64),
@@ -155,6 +157,18 @@ fn logged_disk_bytes(spec: &JobSpec, state: &StateSizes, plan: SavePlan, hosts: 
     // A job stores a step whole only as it ends or pauses, and may then use a disk's reserve.
     let usual = copies_held(0) * (1.0 - plan.state_bytes as f64 / copy_bytes);
     [usual, fullest, after_loss * unevenness((hosts - 1).max(1))].map(|copies| (copies * copy_bytes) as u64)
+}
+
+/// Like [`state_disk_bytes`], for the frozen weights, which all saved steps share.
+fn frozen_disk_bytes(spec: &JobSpec, frozen: &StateSizes, hosts: usize) -> [u64; 3] {
+    let (copies, survivors) = (spec.save.copies, (hosts - 1).max(1));
+    let most = |hosts: usize, taken_over| frozen.most_bytes(hosts, copies + hosts % copies + taken_over);
+    // An owner writes a lost copy again if the repairer has not replaced it by the next save, so both may arrive.
+    [
+        copies.min(hosts) as u64 * frozen.usual_bytes(hosts),
+        most(hosts, 0),
+        most(hosts, copies) + most(survivors, 0),
+    ]
 }
 
 /// What shards take on the usual disk, on the fullest, and on the fullest after the loss of a host. The hosts are taken

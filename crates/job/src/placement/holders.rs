@@ -60,8 +60,12 @@ impl Holders {
                 coordinates[rank as usize] = Coordinates { group, position };
             }
         }
-        let owners = &placement.owners[..model.moe_layers() * model.experts];
-        let owners: Vec<Coordinates> = owners.iter().map(|&owner| coordinates[owner as usize]).collect();
+        let owners = placement
+            .owners
+            .iter()
+            .step_by(model.chunks_per_expert())
+            .take(model.moe_layers() * model.experts);
+        let owners: Vec<Coordinates> = owners.map(|&owner| coordinates[owner as usize]).collect();
         let of_group = |(group, ranks): (usize, &Vec<u32>)| {
             let pipeline = Pipeline::within(
                 model,

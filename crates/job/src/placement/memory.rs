@@ -3,7 +3,7 @@
 //! Memory does not depend on `tokens_per_step`, apart from the drop records: a host holds only the microbatches that
 //! are in flight.
 
-use trimtab_model::{ModelDescription, Stage};
+use trimtab_model::{ChunkSize, ModelDescription, Stage};
 use trimtab_numerics::wire::RowFormat;
 
 use super::cost::wire_bytes_per_parameter;
@@ -71,10 +71,13 @@ pub(super) struct MemoryModel<'a> {
     pub job: &'a Job,
     pub model: ModelDescription,
     pub layout: BatchLayout,
+    /// Of the chunks that are trained.
     pub state: StateSizes,
+    pub frozen: StateSizes,
     pub row_bytes: u64,
     /// By dense stage.
     pub stage_parameters: Vec<u64>,
+    pub trained_stage_parameters: Vec<u64>,
     /// How all hosts together save.
     saving: SavePlan,
 }
@@ -82,10 +85,15 @@ pub(super) struct MemoryModel<'a> {
 impl<'a> MemoryModel<'a> {
     pub fn new(job: &'a Job) -> Self {
         let model = job.description();
+        let [state, frozen] = StateSizes::trained_and_frozen(&job.spec, &model);
+        let trained =
+            |stage: &Stage| stage.chunks.iter().map(|chunk| chunk.trained_parameters() as u64).sum();
         Self {
             job,
             layout: job.batch_layout(),
-            state: StateSizes::new(&job.spec, &model),
+            state,
+            frozen,
+            trained_stage_parameters: model.stages.iter().map(trained).collect(),
             saving: SavePlan::new(job, 1),
             row_bytes: RowFormat::new(job.spec.exchange.precision, model.hidden).bytes() as u64,
             stage_parameters: model.stages.iter().map(|stage| stage.parameters() as u64).collect(),
@@ -179,16 +187,19 @@ impl<'a> MemoryModel<'a> {
     fn bytes(&self, share: Share, plan: MemoryPlan, surplus: Surplus) -> u64 {
         let Self { model, state, job: Job { spec, .. }, .. } = self;
         let (state_bytes, threads) = (state.most_bytes(share.hosts, 1), share.threads as u64);
-        let owned = (state_bytes as f64 / state.expert_bytes as f64 * model.expert.parameters as f64) as u64;
+        let owned =
+            (state_bytes as f64 / model.expert.state_bytes() as f64 * model.expert.parameters as f64) as u64;
         let logged_bytes = self.saving.logged_bytes / share.hosts as u64;
-        let save_bytes = (2 * state_bytes).min(SAVE_BUFFER_BYTES) + logged_bytes;
+        let frozen_bytes = self.frozen.most_bytes(share.hosts, 1);
+        let save_bytes = (2 * (state_bytes + frozen_bytes)).min(SAVE_BUFFER_BYTES) + logged_bytes;
         // A chunk is updated twice, from two copies of its gradient, and its last working copy waits for the next broadcast.
-        let updated_bytes = threads.min(state.most_experts(share.hosts, 1)) * state.expert_bytes;
+        let updated_bytes = threads.min(state.most_experts(share.hosts, 1)) * state.expert_bytes[0];
         let update_bytes = 2 * updated_bytes.max(threads * state.largest_other_bytes).min(state_bytes)
             + owned * (SUM_BYTES + self.copy_bytes())
             + logged_bytes;
         // With one stage, an owner holds a replica of each of its chunks.
-        let unheld = if share.shape.is_pipeline() { owned } else { 0 };
+        let (unheld, unheld_frozen_bytes) =
+            if share.shape.is_pipeline() { (owned, frozen_bytes) } else { (0, 0) };
         let fullest = share.shape.holdings.iter().map(|holding| {
             let [lasting_bytes, pass_bytes] =
                 self.holding_bytes(share, holding, plan, surplus, [unheld, save_bytes]);
@@ -197,6 +208,7 @@ impl<'a> MemoryModel<'a> {
         BASE_BYTES
             + state_bytes
             + unheld * self.copy_bytes()
+            + unheld_frozen_bytes
             + fullest.max().unwrap_or(0)
             + spec.drops_per_host(share.hosts) * DROP_RECORD_BYTES
             + spec.history_memory_bytes(share.hosts)
@@ -215,11 +227,19 @@ impl<'a> MemoryModel<'a> {
         let (is_pipeline, threads) = (share.shape.is_pipeline(), share.threads as u64);
         let stretched =
             |amount: u64| if is_pipeline { (amount as f64 * surplus.stretch) as u64 } else { amount };
-        let stages = || holding.stages.iter().map(|&it| (&model.stages[it], self.stage_parameters[it]));
+        let stages =
+            || holding.stages.iter().map(|&it| (&model.stages[it], self.trained_stage_parameters[it]));
         let (hidden, expert_parameters) = (model.hidden as u64, model.expert.parameters as u64);
         let (dense, experts) =
             (stages().map(|(_, parameters)| parameters).sum::<u64>(), stretched(holding.experts));
-        let held = dense + experts * expert_parameters;
+        let trained_experts = match model.frozen_experts.iter().filter(|&&is_frozen| !is_frozen).count() {
+            layers if layers == model.moe_layers() => experts,
+            layers => experts.min((layers * model.experts.div_ceil(holding.width)) as u64),
+        };
+        let adapter_parameters = model.expert_adapters.map_or(0, |chunk| chunk.parameters as u64);
+        let held = dense + trained_experts * expert_parameters + experts * adapter_parameters;
+        let frozen = holding.stages.iter().map(|&it| self.stage_parameters[it]).sum::<u64>() - dense
+            + (experts - trained_experts) * expert_parameters;
         let chunk_tokens = (layout.chunk_sequences * layout.seq_len) as u64;
         let in_flight = plan.microbatches_in_flight.min(share.microbatches);
 
@@ -290,7 +310,7 @@ impl<'a> MemoryModel<'a> {
             + activation_bytes
             + ending_bytes.max(save_bytes + lot_bytes + cross_check_bytes)
             + (routers * model.experts) as u64 * STATISTICS_BYTES_PER_EXPERT;
-        [held * self.copy_bytes() + scratch_bytes, pass_bytes]
+        [held * self.copy_bytes() + frozen * ChunkSize::FROZEN_BYTES + scratch_bytes, pass_bytes]
     }
 
     /// Of a weight in a working copy.

@@ -4,11 +4,12 @@
 //! - No host owns more than an even share, rounded up, of any layer's experts, or of all experts.
 //! - No host owns more of the other chunks' bytes than an even share and the largest of them.
 //! - A chunk leaves its owner only if that host is gone or is above one of those shares.
+//! - An expert and its adapters have one owner.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use trimtab_balance::Controller;
-use trimtab_model::ModelDescription;
+use trimtab_model::{ChunkSize, ModelDescription};
 
 use crate::JobSpec;
 
@@ -25,7 +26,9 @@ pub struct OwnerHint {
 pub(super) struct StateSizes {
     layers: usize,
     experts: usize,
-    pub expert_bytes: u64,
+    chunks_per_expert: usize,
+    /// Of one expert in each layer, from the largest to the smallest.
+    pub expert_bytes: Vec<u64>,
     /// The dense chunks and the controllers, in the order of their numbers.
     other_bytes: Vec<u64>,
     others_total_bytes: u64,
@@ -34,15 +37,30 @@ pub(super) struct StateSizes {
 
 impl StateSizes {
     pub fn new(spec: &JobSpec, model: &ModelDescription) -> Self {
-        let bytes = |values: usize| (values * size_of::<f32>()) as u64;
-        let dense = model.stages.iter().flat_map(|stage| &stage.chunks).map(|it| bytes(it.state_values));
+        Self::counting(model, ChunkSize::bytes, Controller::saved_bytes_max(&spec.balance, model.experts))
+    }
+
+    /// Only the chunks that change, and only those that are frozen.
+    pub fn trained_and_frozen(spec: &JobSpec, model: &ModelDescription) -> [Self; 2] {
         let controller_bytes = Controller::saved_bytes_max(&spec.balance, model.experts);
+        [
+            Self::counting(model, ChunkSize::state_bytes, controller_bytes),
+            Self::counting(model, ChunkSize::frozen_bytes, 0),
+        ]
+    }
+
+    fn counting(model: &ModelDescription, bytes: fn(ChunkSize) -> u64, controller_bytes: u64) -> Self {
+        let dense = model.stages.iter().flat_map(|stage| &stage.chunks).copied().map(bytes);
+        let mut expert_bytes =
+            Vec::from_iter((0..model.moe_layers()).map(|it| model.sum_in_expert(it, bytes)));
+        expert_bytes.sort_by(|a, b| b.cmp(a));
         let other_bytes =
             Vec::from_iter(dense.chain(std::iter::repeat_n(controller_bytes, model.moe_layers())));
         Self {
             layers: model.moe_layers(),
             experts: model.experts,
-            expert_bytes: bytes(model.expert.state_values),
+            chunks_per_expert: model.chunks_per_expert(),
+            expert_bytes,
             others_total_bytes: other_bytes.iter().sum(),
             largest_other_bytes: other_bytes.iter().copied().max().unwrap_or(0),
             other_bytes,
@@ -55,15 +73,27 @@ impl StateSizes {
         all.min(count * all.div_ceil(hosts)) as u64
     }
 
+    /// The most that those experts take.
+    fn most_expert_bytes(&self, hosts: usize, count: usize) -> u64 {
+        let (mut left, in_layer) =
+            (self.most_experts(hosts, count), self.experts.min(count * self.experts.div_ceil(hosts)));
+        let of_layer = |bytes: &u64| {
+            let taken = left.min(in_layer as u64);
+            left -= taken;
+            taken * bytes
+        };
+        self.expert_bytes.iter().map(of_layer).sum()
+    }
+
     /// The most state that `count` of so many hosts own together.
     pub fn most_bytes(&self, hosts: usize, count: usize) -> u64 {
-        self.most_experts(hosts, count) * self.expert_bytes
+        self.most_expert_bytes(hosts, count)
             + self.others_total_bytes.min(count as u64 * self.others_bytes_max(hosts))
     }
 
     /// The state of a host with the most experts and an even share of the rest.
     pub fn usual_bytes(&self, hosts: usize) -> u64 {
-        self.most_experts(hosts, 1) * self.expert_bytes + self.others_total_bytes.div_ceil(hosts as u64)
+        self.most_expert_bytes(hosts, 1) + self.others_total_bytes.div_ceil(hosts as u64)
     }
 
     fn others_bytes_max(&self, hosts: usize) -> u64 {
@@ -74,9 +104,13 @@ impl StateSizes {
     /// gives every position within the groups an equal part of each layer.
     pub fn assign(&self, ranks: &[u32], hint: impl Fn(u32) -> OwnerHint) -> Vec<u32> {
         let experts = self.layers * self.experts;
-        let hints = Vec::from_iter((0..(experts + self.other_bytes.len()) as u32).map(hint));
+        let (each, others) = (self.chunks_per_expert, self.other_bytes.len());
+        let chunks = (0..each * experts).step_by(each).chain(each * experts..each * experts + others);
+        let hints = Vec::from_iter(chunks.map(|chunk| hint(chunk as u32)));
         let mut owners = self.deal_experts(ranks, &hints[..experts]);
         self.level_experts(ranks.len(), &hints, &mut owners);
+        let mut owners =
+            Vec::from_iter(owners.into_iter().flat_map(|owner| std::iter::repeat_n(owner, each)));
         owners.extend(self.deal_others(ranks, &hints[experts..]));
         owners
     }

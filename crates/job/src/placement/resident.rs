@@ -16,7 +16,8 @@ const KEPT_SHARE: f64 = 0.25;
 
 /// The resident size of a host and its job's process, if `job` runs on `hosts` hosts and allocates `planned_bytes` of `limit_bytes` on each.
 pub fn resident_bytes(job: &Job, hosts: usize, planned_bytes: u64, limit_bytes: u64) -> u64 {
-    let buffer_bytes = (2 * SavePlan::new(job, hosts).state_bytes).min(HOST_BUFFER_BYTES_MAX);
+    let plan = SavePlan::new(job, hosts);
+    let buffer_bytes = (2 * (plan.state_bytes + plan.frozen_bytes)).min(HOST_BUFFER_BYTES_MAX);
     // A large expert is a shard by itself.
     let buffer_bytes =
         buffer_bytes.max(2 * (size_of::<f32>() * job.description().expert.state_values) as u64);

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{Job, JobSpec};
-use trimtab_model::OptimizerKind;
+use trimtab_model::{ChunkSize, OptimizerKind};
 
 /// The most steps that a job keeps in case its loss spikes.
 pub const ROLLBACK_STEPS_MAX: u64 = 3;
@@ -45,7 +45,9 @@ pub fn stable_disk_bytes(job: &Job) -> u64 {
     let (spec, plan) = (&job.spec, SavePlan::on_spot_hosts(job, 1));
     let kept_bytes =
         plan.state_bytes.saturating_mul(spec.steps.checked_div(spec.save.keep_every).unwrap_or(0));
-    let copy_bytes = plan.held_bytes().saturating_add(kept_bytes).saturating_add(spec.history_disk_bytes(1));
+    let copy_bytes = (plan.held_bytes() + plan.frozen_bytes)
+        .saturating_add(kept_bytes)
+        .saturating_add(spec.history_disk_bytes(1));
     // All spot hosts together count for one copy.
     copy_bytes.saturating_mul((spec.save.copies as u64).saturating_sub(1).max(1))
 }
@@ -57,8 +59,10 @@ pub struct SavePlan {
     pub snapshot_every: u64,
     /// The copysets that each host spreads its chunks over.
     pub copysets: usize,
-    /// The state that one host owns, on average.
+    /// The state that one host owns and updates, on average.
     pub state_bytes: u64,
+    /// The frozen weights that it owns beside that. They are saved once.
+    pub frozen_bytes: u64,
     /// What one save adds to that host's log.
     pub logged_bytes: u64,
 }
@@ -82,10 +86,8 @@ impl SavePlan {
 
     fn plan(job: &Job, hosts: usize, every: u64, shares_links: bool) -> Self {
         let (spec, model, hosts) = (&job.spec, job.description(), hosts.max(1) as u64);
-        let dense =
-            model.stages.iter().flat_map(|stage| &stage.chunks).map(|chunk| chunk.state_values as u64);
-        let experts = (model.moe_layers() * model.experts) as u64 * model.expert.state_values as u64;
-        let state_bytes = (size_of::<f32>() as u64 * (dense.sum::<u64>() + experts)).div_ceil(hosts);
+        let [state_bytes, frozen_bytes] =
+            [ChunkSize::state_bytes, ChunkSize::frozen_bytes].map(|bytes| model.sum(bytes).div_ceil(hosts));
         let bytes_per_link = if shares_links { state_bytes * hosts } else { state_bytes };
         let steps = match spec.optimizer.kind {
             _ if spec.torch.is_some() || bytes_per_link < LOGGED_STATE_BYTES_MIN => 1,
@@ -94,14 +96,16 @@ impl SavePlan {
         };
         let snapshot_every = spec.save.snapshot_every.unwrap_or(steps / every).max(1);
         if snapshot_every == 1 {
-            return Self { snapshot_every, copysets: 1, state_bytes, logged_bytes: 0 };
+            return Self { snapshot_every, copysets: 1, state_bytes, frozen_bytes, logged_bytes: 0 };
         }
-        let parameters = (model.dense_parameters() + model.expert_parameters()).div_ceil(hosts);
-        let copysets = state_bytes.div_ceil(BYTES_PER_PARTNER_MAX).clamp(1, COPYSETS_MAX) as usize;
+        let parameters = model.sum(|chunk| chunk.trained_parameters() as u64).div_ceil(hosts);
+        let copysets =
+            (state_bytes + frozen_bytes).div_ceil(BYTES_PER_PARTNER_MAX).clamp(1, COPYSETS_MAX) as usize;
         Self {
             snapshot_every,
             copysets,
             state_bytes,
+            frozen_bytes,
             logged_bytes: (parameters as f64 * packed_gradient_bytes(spec)) as u64 * every,
         }
     }
@@ -109,6 +113,11 @@ impl SavePlan {
     /// Whether gradients are logged.
     pub fn has_log(self) -> bool {
         self.snapshot_every > 1
+    }
+
+    /// Whether a save counts on the files of earlier ones, and so must know where those lie.
+    pub fn builds_on_earlier_files(self) -> bool {
+        self.has_log() || self.frozen_bytes > 0
     }
 
     /// What one save writes for one copy of a host's state.

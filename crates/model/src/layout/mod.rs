@@ -2,16 +2,18 @@
 //!
 //! There is one vector for each dense stage and one for each routed expert. Tensors lie in them under transformers'
 //! names and in its row-major `[out, in]` order, so export is a copy. Gradients and AdamW's moments have the same
-//! layout. Only [`Role::RouterInput`] is no tensor of transformers, and it always ends its router's chunk.
+//! layout. Only [`Role::RouterInput`] is no tensor of transformers, and it ends the chunk of a router that
+//! is trained. A chunk is either frozen or trained as a whole.
 
 mod layer;
+mod tuning;
 
 use std::ops::Range;
 
 use trimtab_numerics::tiles;
 
 use crate::families::Tensors;
-use crate::{ChunkId, ModelConfig};
+use crate::{Adapter, ChunkId, LoraConfig, ModelConfig};
 pub use layer::{BottleneckOffsets, ExpansionOffsets, LayerOffsets, ProjectionOffsets, QkvOffsets};
 
 /// Small enough that every host owns a similar share of a small model's dense parameters.
@@ -21,6 +23,8 @@ const LARGE_MODEL_PARAMETERS: usize = 1 << 24;
 const LARGE_CHUNK_PARAMETERS: usize = 1 << 16;
 /// Every manifest lists every chunk, so a model that would have more than this many gets larger ones still.
 const DENSE_CHUNKS_WANTED: usize = 1 << 15;
+/// A frozen weight is a sixth of the size of a trained one, and costs its owner no work.
+const FROZEN_CHUNK_FACTOR: usize = 8;
 
 /// One named tensor of a flat vector.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,6 +37,8 @@ pub struct Tensor {
     pub range: Range<usize>,
     /// What it is for.
     pub role: Role,
+    /// Whether it keeps the values that the job began with.
+    pub is_frozen: bool,
 }
 
 /// What a tensor is for, which decides how it is initialised and updated.
@@ -53,12 +59,21 @@ pub enum Role {
     Norm,
     /// The bias of a projection.
     Bias,
+    /// The matrix of an [`Adapter`] that reads the inputs.
+    AdapterA,
+    /// Its other matrix, which starts at zero.
+    AdapterB,
 }
 
 impl Role {
+    /// Whether it is one of an adapter's two matrices.
+    pub fn is_of_adapter(self) -> bool {
+        matches!(self, Self::AdapterA | Self::AdapterB)
+    }
+
     /// Whether Muon updates such a tensor. The others keep AdamW.
     pub fn suits_muon(self) -> bool {
-        matches!(self, Self::Projection | Self::ExpertOutput | Self::Router)
+        matches!(self, Self::Projection | Self::ExpertOutput | Self::Router) || self.is_of_adapter()
     }
 }
 
@@ -66,6 +81,7 @@ impl Role {
 #[derive(Clone, Debug, Default)]
 pub struct Layout {
     tensors: Vec<Tensor>,
+    adapters: Vec<Adapter>,
 }
 
 impl Layout {
@@ -83,7 +99,7 @@ impl Layout {
         let start = self.parameters();
         let range = start..start + shape.iter().product::<usize>();
         let name = format!("{name}.{}", if role == Role::Bias { "bias" } else { "weight" });
-        self.tensors.push(Tensor { name, shape: shape.to_vec(), range, role });
+        self.tensors.push(Tensor { name, shape: shape.to_vec(), range, role, is_frozen: false });
         start
     }
 
@@ -101,30 +117,45 @@ impl Layout {
         start
     }
 
-    /// Chunks of which each is a whole matrix that Muon updates, or a run of one other tensor.
-    fn cut_between_matrices(&self, chunk_parameters: usize) -> Vec<Range<usize>> {
-        let mut chunks: Vec<Range<usize>> = Vec::new();
-        for Tensor { range, role, .. } in &self.tensors {
-            match chunks.last_mut() {
-                Some(router) if *role == Role::RouterInput => router.end = range.end,
-                _ if role.suits_muon() => chunks.extend(runs(range.clone(), range.len().max(1))),
-                _ => chunks.extend(runs(range.clone(), chunk_parameters)),
-            }
-        }
-        chunks
-    }
-
-    /// Chunks of one size, except that a router with its [`Role::RouterInput`] is one by itself.
-    fn cut_around_router(&self, chunk_parameters: usize) -> Vec<Range<usize>> {
-        let Some([router, input]) = self.tensors.windows(2).find(|pair| pair[1].role == Role::RouterInput)
-        else {
-            return runs(0..self.parameters(), chunk_parameters).collect();
+    /// Its checkpoint chunks. With `whole_matrices`, each of Muon's lies whole in one.
+    fn cut(&self, chunk_parameters: usize, whole_matrices: bool) -> Vec<Range<usize>> {
+        let cut = |alike: &[Tensor]| match alike[0].is_frozen {
+            true => runs(span(alike), FROZEN_CHUNK_FACTOR * chunk_parameters).collect(),
+            false if whole_matrices => cut_between_matrices(alike, chunk_parameters),
+            false => cut_around_router(alike, chunk_parameters),
         };
-        runs(0..router.range.start, chunk_parameters)
-            .chain(std::iter::once(router.range.start..input.range.end))
-            .chain(runs(input.range.end..self.parameters(), chunk_parameters))
-            .collect()
+        self.tensors.chunk_by(|a, b| a.is_frozen == b.is_frozen).flat_map(cut).collect()
     }
+}
+
+/// Chunks of which each is a whole matrix that Muon updates, or a run of one other tensor.
+fn cut_between_matrices(tensors: &[Tensor], chunk_parameters: usize) -> Vec<Range<usize>> {
+    let mut chunks: Vec<Range<usize>> = Vec::new();
+    for Tensor { range, role, .. } in tensors {
+        match chunks.last_mut() {
+            Some(router) if *role == Role::RouterInput => router.end = range.end,
+            _ if role.suits_muon() => chunks.extend(runs(range.clone(), range.len().max(1))),
+            _ => chunks.extend(runs(range.clone(), chunk_parameters)),
+        }
+    }
+    chunks
+}
+
+/// Chunks of one size, except that a router with its [`Role::RouterInput`] is one by itself.
+fn cut_around_router(tensors: &[Tensor], chunk_parameters: usize) -> Vec<Range<usize>> {
+    let all = span(tensors);
+    let Some([router, input]) = tensors.windows(2).find(|pair| pair[1].role == Role::RouterInput) else {
+        return runs(all, chunk_parameters).collect();
+    };
+    runs(all.start..router.range.start, chunk_parameters)
+        .chain(std::iter::once(router.range.start..input.range.end))
+        .chain(runs(input.range.end..all.end, chunk_parameters))
+        .collect()
+}
+
+/// Where some consecutive tensors lie.
+fn span(tensors: &[Tensor]) -> Range<usize> {
+    tensors[0].range.start..tensors[tensors.len() - 1].range.end
 }
 
 fn runs(range: Range<usize>, size: usize) -> impl Iterator<Item = Range<usize>> {
@@ -137,7 +168,7 @@ pub struct ModelLayout {
     /// Stage `s` holds MoE layer `s`, which in stage 0 follows the embedding and the dense layers. The last holds the
     /// final norm, and the head unless that is tied to the embedding.
     pub stages: Vec<Layout>,
-    /// Any one routed expert.
+    /// Any one routed expert, without adapters.
     pub expert: Layout,
     /// Where the embedding starts in stage 0.
     pub embedding: usize,
@@ -150,9 +181,11 @@ pub struct ModelLayout {
     names: &'static Tensors,
     experts: usize,
     dense_layers: usize,
-    chunk_parameters: usize,
-    /// Each stage's chunks, if they are not all of one size.
-    uneven_chunks: Option<Vec<Vec<Range<usize>>>>,
+    /// By MoE layer, whether its routed experts have the layout `frozen_expert`.
+    pub(crate) frozen_experts: Vec<bool>,
+    frozen_expert: Layout,
+    /// Each stage's checkpoint chunks, as ranges of its vector.
+    pub(crate) chunks: Vec<Vec<Range<usize>>>,
 }
 
 /// The values of one tensor that lie in one checkpoint chunk.
@@ -171,7 +204,7 @@ pub struct TensorPart {
 }
 
 impl ModelLayout {
-    /// `config` must be valid, and `vocab` is the data's. The chunks are those of AdamW: see [`crate::NativeJob::layout`].
+    /// `config` must be valid, and `vocab` is the data's. It has no adapters and no chunks: see [`crate::NativeJob::layout`].
     pub fn new(config: &ModelConfig, vocab: usize) -> Self {
         let (last, dense_layers, table) =
             (config.moe_layers(), config.dense_layers, [config.padded_vocab(vocab), config.hidden]);
@@ -188,15 +221,10 @@ impl ModelLayout {
         } else {
             (last, stages[last].push("lm_head", Role::Vocabulary, &table))
         };
-        let chunk_parameters = match stages.iter().map(Layout::parameters).sum::<usize>() {
-            ..LARGE_MODEL_PARAMETERS => CHUNK_PARAMETERS,
-            dense => dense.div_ceil(DENSE_CHUNKS_WANTED).next_power_of_two().max(LARGE_CHUNK_PARAMETERS),
-        };
-        let uneven_chunks = config
-            .router_projection
-            .then(|| stages.iter().map(|stage| stage.cut_around_router(chunk_parameters)).collect());
         Self {
             stages,
+            frozen_experts: vec![false; last],
+            frozen_expert: expert.clone(),
             expert,
             embedding,
             layers,
@@ -205,29 +233,52 @@ impl ModelLayout {
             names,
             experts: config.experts,
             dense_layers,
-            chunk_parameters,
-            uneven_chunks,
+            chunks: Vec::new(),
         }
     }
 
-    /// The same vectors, cut so that each of Muon's matrices lies whole in one chunk.
-    pub(crate) fn with_whole_matrices(self) -> Self {
-        let chunks =
-            self.stages.iter().map(|stage| stage.cut_between_matrices(self.chunk_parameters)).collect();
-        Self { uneven_chunks: Some(chunks), ..self }
+    /// The same vectors with what a job freezes and adds, cut as for [`Layout::cut`].
+    pub(crate) fn for_training(
+        mut self,
+        config: &ModelConfig,
+        lora: Option<&LoraConfig>,
+        whole_matrices: bool,
+    ) -> Self {
+        let chunk_parameters = match self.stages.iter().map(Layout::parameters).sum::<usize>() {
+            ..LARGE_MODEL_PARAMETERS => CHUNK_PARAMETERS,
+            dense => dense.div_ceil(DENSE_CHUNKS_WANTED).next_power_of_two().max(LARGE_CHUNK_PARAMETERS),
+        };
+        if let Some(lora) = lora {
+            self.freeze(|_| true);
+            self.add_adapters(lora);
+        } else if !config.freeze.is_empty() {
+            let patterns = config.freeze_patterns().expect("the configuration is valid");
+            self.freeze(|name| patterns.iter().any(|pattern| pattern.matches(name)));
+        }
+        Self {
+            chunks: self.stages.iter().map(|stage| stage.cut(chunk_parameters, whole_matrices)).collect(),
+            ..self
+        }
+    }
+
+    fn dense_tensors(&self) -> impl Iterator<Item = &Tensor> {
+        self.stages.iter().flat_map(Layout::tensors)
     }
 
     /// The parameters of the largest matrix outside the routed experts that Muon would update.
     pub fn largest_muon_matrix(&self) -> usize {
-        let matrices = self.stages.iter().flat_map(Layout::tensors).filter(|tensor| tensor.role.suits_muon());
+        let matrices = self.dense_tensors().filter(|tensor| tensor.role.suits_muon());
         matrices.map(|tensor| tensor.range.len()).max().unwrap_or(0)
     }
 
-    /// The checkpoint chunks of a stage, as ranges of its vector.
-    pub(crate) fn chunks_of(&self, stage: usize) -> Vec<Range<usize>> {
-        match &self.uneven_chunks {
-            Some(chunks) => chunks[stage].clone(),
-            None => tiles(self.stages[stage].parameters(), self.chunk_parameters).collect(),
+    /// The vector that a chunk is a part of, and its place there.
+    pub fn place_of(&self, chunk: ChunkId) -> (&Layout, Range<usize>) {
+        match chunk {
+            ChunkId::Expert { layer, .. } => (self.expert_of(layer), 0..self.expert.parameters()),
+            ChunkId::Adapters { .. } => {
+                (&self.frozen_expert, self.expert.parameters()..self.frozen_expert.parameters())
+            }
+            ChunkId::Dense { stage, index } => (&self.stages[stage], self.chunks[stage][index].clone()),
         }
     }
 
@@ -252,6 +303,8 @@ impl ModelLayout {
                     name = format!("experts.{expert}.{name}");
                 }
                 name = self.in_block(layer, &name);
+            } else if let ChunkId::Adapters { layer, expert } = chunk {
+                name = self.in_block(layer, &format!("experts.{expert}.{name}"));
             }
             TensorPart { name, shape, role, first, in_chunk }
         })
@@ -274,21 +327,19 @@ impl ModelLayout {
         Some((self.in_block(layer, name), [leading, &[self.experts]].concat()))
     }
 
+    /// The module that holds an MoE layer's routed experts once transformers has loaded them.
+    pub(crate) fn experts_module(&self, moe_layer: usize) -> String {
+        let block = if self.names.stacks_experts { self.names.block } else { Tensors::USUAL.block };
+        format!("model.layers.{}.{block}.experts", self.dense_layers + moe_layer)
+    }
+
     fn in_block(&self, moe_layer: usize, name: &str) -> String {
         format!("model.layers.{}.{}.{name}", self.dense_layers + moe_layer, self.names.block)
     }
 
     /// Each tensor with values in a chunk, their place in the chunk, and the index of the first of them in the tensor.
     pub fn places_in(&self, chunk: ChunkId) -> impl Iterator<Item = (&Tensor, Range<usize>, usize)> {
-        let (layout, range) = match (chunk, &self.uneven_chunks) {
-            (ChunkId::Expert { .. }, _) => (&self.expert, 0..self.expert.parameters()),
-            (ChunkId::Dense { stage, index }, Some(chunks)) => {
-                (&self.stages[stage], chunks[stage][index].clone())
-            }
-            (ChunkId::Dense { stage, index }, None) => {
-                (&self.stages[stage], index * self.chunk_parameters..(index + 1) * self.chunk_parameters)
-            }
-        };
+        let (layout, range) = self.place_of(chunk);
         layout.tensors.iter().filter_map(move |tensor| {
             let (start, end) = (tensor.range.start.max(range.start), tensor.range.end.min(range.end));
             (start < end)

@@ -244,6 +244,8 @@ impl Probe {
             stages,
             head_stage: 0,
             expert: chunk_size([expert, self.expert_optimizer_values]),
+            frozen_experts: vec![false; model.layers],
+            expert_adapters: None,
             expert_weights_bytes: F32_BYTES * expert as u64,
             dense_macs_per_token,
             // An expert's forward pass is repeated before its backward pass.

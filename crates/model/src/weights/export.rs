@@ -39,15 +39,28 @@ pub enum ExportFile {
     TokenizerConfig,
     /// The code of a job's own model, packed as it was uploaded. The client unpacks it into a folder of this name.
     Code,
+    /// The adapters of a job with `[lora]`, as PEFT loads them.
+    AdapterWeights,
+    /// What PEFT needs beside them.
+    AdapterConfig,
 }
 
 impl ExportFile {
     /// The files that every export has.
     pub const ALL: [Self; 4] = [Self::Weights, Self::Config, Self::Tokenizer, Self::TokenizerConfig];
 
+    /// The others.
+    pub const OPTIONAL: [Self; 4] =
+        [Self::GenerationConfig, Self::Code, Self::AdapterWeights, Self::AdapterConfig];
+
+    /// Whether it holds tensors, and so differs from step to step.
+    pub fn has_tensors(self) -> bool {
+        matches!(self, Self::Weights | Self::AdapterWeights)
+    }
+
     /// The file with this [`name`](Self::name).
     pub fn named(name: &str) -> Option<Self> {
-        Self::ALL.into_iter().chain([Self::GenerationConfig, Self::Code]).find(|file| file.name() == name)
+        Self::ALL.into_iter().chain(Self::OPTIONAL).find(|file| file.name() == name)
     }
 
     /// The name under which transformers looks for it.
@@ -59,6 +72,8 @@ impl ExportFile {
             Self::Tokenizer => "tokenizer.json",
             Self::TokenizerConfig => "tokenizer_config.json",
             Self::Code => "code",
+            Self::AdapterWeights => "adapter_model.safetensors",
+            Self::AdapterConfig => "adapter_config.json",
         }
     }
 }
@@ -80,10 +95,14 @@ impl ExportDtype {
         self.in_safetensors().bitsize() / 8
     }
 
-    /// The values in the bytes of `f32s`, in this type. `None` if those are the same bytes.
-    pub fn rounded(self, f32s: &[u8]) -> Option<Vec<u8>> {
-        let round = |value: &[u8; 4]| half::bf16::from_f32(f32::from_le_bytes(*value)).to_le_bytes();
-        (self == Self::Bf16).then(|| f32s.as_chunks().0.iter().flat_map(round).collect())
+    /// The bytes of `values` in this type.
+    pub fn encode(self, values: &[f32]) -> Vec<u8> {
+        match self {
+            Self::F32 => values.iter().flat_map(|value| value.to_le_bytes()).collect(),
+            Self::Bf16 => {
+                values.iter().flat_map(|&value| half::bf16::from_f32(value).to_le_bytes()).collect()
+            }
+        }
     }
 
     /// The contents of [`ExportFile::Config`] for weights of this type, given those for [`Self::F32`].
@@ -186,6 +205,6 @@ pub fn tokenizer_config_json(mut special_tokens: Value, config_json: &[u8], base
     pretty(&special_tokens)
 }
 
-fn pretty(json: &Value) -> Vec<u8> {
+pub(super) fn pretty(json: &Value) -> Vec<u8> {
     format!("{json:#}\n").into_bytes()
 }

@@ -7,6 +7,7 @@ mod digest;
 mod export;
 mod import;
 mod own_model;
+mod peft;
 pub(crate) mod same_config;
 mod twin;
 mod upcycle;
@@ -22,6 +23,7 @@ pub use export::{
 };
 pub use import::{FolderFile, ModelFolder, OpenFile};
 pub use own_model::{OwnModel, OwnModelSizes, TensorPart, Vector};
+pub use peft::{AdapterGroup, adapter_config_json};
 pub use twin::{twin_tensors, with_twin_experts};
 pub use upcycle::Upcycled;
 

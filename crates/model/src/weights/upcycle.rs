@@ -118,8 +118,7 @@ impl Upcycled {
                     }
                     Source::Zeros => {}
                 }
-                let bytes = Vec::from_iter(values.into_iter().flat_map(f32::to_le_bytes));
-                Ok(self.dtype_of(name).rounded(&bytes).unwrap_or(bytes))
+                Ok(self.dtype_of(name).encode(&values))
             })
         });
         (file_bytes, [Ok(header)].into_iter().chain(pieces))

@@ -8,9 +8,11 @@
 //! keeps its copy, and from step to step only the differences travel. A job that rounds nothing, or trains a user's
 //! own model, has each weight's `f32` in place of the integers.
 //!
+//! A frozen chunk's copy is only a bfloat16 for each weight. Its owner keeps, sends and saves those very bytes.
+//!
 //! Invariant: every use of a copy ends by checking it against the checksum that its owner made.
 
-use crate::{Path, SCALE_BLOCK, power_of_two};
+use crate::{Path, Precision, SCALE_BLOCK, power_of_two};
 use bytes::{Buf, Bytes};
 
 use crate::wire::packing::{pack_into, unpack_with};
@@ -21,6 +23,7 @@ const FRACTION_BITS: i16 = 10;
 const NOT_FINITE: i16 = i16::MAX;
 /// Adding it rounds to an integer, and leaves that in the low bits.
 const SHIFTER: f32 = 12_582_912.0;
+const CHECKSUM_BYTES: usize = size_of::<u32>();
 
 /// What the receiver of a copy must know beforehand.
 #[derive(Clone, Copy)]
@@ -29,6 +32,8 @@ pub struct CopyShape {
     pub parameters: usize,
     /// Whether the weights are left as they are.
     pub is_exact: bool,
+    /// Whether they never change, and get no gradient.
+    pub is_frozen: bool,
 }
 
 /// One chunk's rounded weights and gradient scales, with their checksum.
@@ -36,6 +41,8 @@ pub struct CopyShape {
 pub struct WorkingCopy {
     shape: CopyShape,
     words: Vec<i16>,
+    /// In place of the words: the checksum, and the frozen weights.
+    frozen: Bytes,
     checksum: u32,
 }
 
@@ -44,7 +51,7 @@ pub struct Damaged;
 
 impl CopyShape {
     fn blocks(self) -> usize {
-        self.parameters.div_ceil(SCALE_BLOCK)
+        if self.is_frozen { 0 } else { self.parameters.div_ceil(SCALE_BLOCK) }
     }
 
     fn words(self) -> usize {
@@ -55,10 +62,38 @@ impl CopyShape {
 impl WorkingCopy {
     /// Rounds `weights`, unless `is_exact`.
     pub fn new(weights: &[f32], gradient_exponents: &[i16], is_exact: bool) -> Self {
-        let shape = CopyShape { parameters: weights.len(), is_exact };
+        let shape = CopyShape { parameters: weights.len(), is_exact, is_frozen: false };
         // A checksum of the words themselves would vouch for a bit that flipped while they were being written.
         let checksum = checksum_of(&Self::words_of(shape, weights, gradient_exponents));
-        Self { shape, words: Self::words_of(shape, weights, gradient_exponents), checksum }
+        Self {
+            shape,
+            words: Self::words_of(shape, weights, gradient_exponents),
+            frozen: Bytes::new(),
+            checksum,
+        }
+    }
+
+    /// The copy of a frozen chunk, whose `weights` are little-endian bfloat16.
+    pub fn frozen(weights: &[u8]) -> Self {
+        let shape =
+            CopyShape { parameters: weights.len() / size_of::<u16>(), is_exact: false, is_frozen: true };
+        let checksum = crc32fast::hash(weights);
+        Self {
+            shape,
+            words: Vec::new(),
+            frozen: [&checksum.to_le_bytes(), weights].concat().into(),
+            checksum,
+        }
+    }
+
+    /// What [`Self::frozen`] was given, if it made this copy. They share its memory.
+    pub fn frozen_weights(&self) -> Option<Bytes> {
+        self.shape.is_frozen.then(|| self.frozen.slice(CHECKSUM_BYTES..))
+    }
+
+    /// Whether it is a frozen chunk's.
+    pub fn is_frozen(&self) -> bool {
+        self.shape.is_frozen
     }
 
     fn words_of(shape: CopyShape, weights: &[f32], gradient_exponents: &[i16]) -> Vec<i16> {
@@ -110,6 +145,10 @@ impl WorkingCopy {
     /// Writes those from `first` on. The caller sees to the check.
     pub fn read_unchecked(&self, first: usize, weights: &mut [f32]) {
         assert!(first + weights.len() <= self.shape.parameters);
+        if self.shape.is_frozen {
+            return Precision::Bf16
+                .decode(&self.frozen[CHECKSUM_BYTES + 2 * first..][..2 * weights.len()], weights);
+        }
         if self.shape.is_exact {
             let halves = &self.words[2 * first..][..2 * weights.len()];
             return bytemuck::cast_slice_mut(weights).copy_from_slice(halves);
@@ -128,11 +167,18 @@ impl WorkingCopy {
 
     /// Reads the whole copy from memory, and compares it with its checksum.
     pub fn check(&self) -> Result<(), Damaged> {
-        if checksum_of(&self.words) == self.checksum { Ok(()) } else { Err(Damaged) }
+        let checksum =
+            self.frozen.get(CHECKSUM_BYTES..).map_or_else(|| checksum_of(&self.words), crc32fast::hash);
+        if checksum == self.checksum { Ok(()) } else { Err(Damaged) }
     }
 
     /// What turns `old`, or nothing, into this copy.
     pub fn difference_from(&self, old: Option<&Self>) -> Result<Bytes, Damaged> {
+        match old {
+            _ if !self.shape.is_frozen => {}
+            Some(_) => return Ok(self.frozen.slice(..CHECKSUM_BYTES)),
+            None => return self.check().map(|()| self.frozen.clone()),
+        }
         let mut packed = self.checksum.to_le_bytes().to_vec();
         pack_into(
             &mut packed,
@@ -152,6 +198,10 @@ impl WorkingCopy {
     /// Applies what [`Self::difference_from`] made. The result is unchecked until it is used.
     pub fn after(old: Option<Self>, shape: CopyShape, mut difference: &[u8]) -> Option<Self> {
         let checksum = difference.try_get_u32_le().ok()?;
+        if shape.is_frozen {
+            let copy = old.unwrap_or_else(|| Self::frozen(difference));
+            return (copy.parameters() == shape.parameters && copy.checksum == checksum).then_some(copy);
+        }
         let mut words = old.map_or_else(|| vec![0; shape.words()], |old| old.words);
         unpack_with(
             difference,
@@ -164,7 +214,7 @@ impl WorkingCopy {
                     .for_each(|(word, &change)| *word = word.wrapping_add(change as i16));
             },
         )?;
-        Some(Self { shape, words, checksum })
+        Some(Self { shape, words, frozen: Bytes::new(), checksum })
     }
 }
 

@@ -17,14 +17,13 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OnceCell, mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::files::files_at_once;
 use trimtab_coordinator::SavedStep;
 use trimtab_data::{DataError, DataRoots, Dataset};
 use trimtab_job::Job;
-use trimtab_job::export::{Runs, exported_bytes, weights_file};
-use trimtab_job::placement::Chunks;
+use trimtab_job::export::{Runs, TensorFile};
 use trimtab_model::weights::{ExportDtype, ExportFile, generation_config_json, tokenizer_config_json};
 
 use super::Server;
@@ -51,7 +50,7 @@ struct Extent {
     get, path = "/v1/jobs/{job}/export/{file}",
     params(
         ("job" = String, Path),
-        ("file" = String, Path, description = "model.safetensors, config.json, generation_config.json, tokenizer.json, tokenizer_config.json or code"),
+        ("file" = String, Path, description = "model.safetensors, config.json, generation_config.json, tokenizer.json, tokenizer_config.json, code, adapter_model.safetensors or adapter_config.json"),
         ExportQuery,
     ),
     responses((
@@ -70,17 +69,20 @@ pub(super) async fn export(
     let id = find_own(&leader, &caller, &job)?.id;
     let file = ExportFile::named(&name).ok_or_else(|| {
         ApiError::not_found(format!(
-            "an export has only {}, generation_config.json and code",
-            ExportFile::ALL.map(ExportFile::name).join(", ")
+            "an export has only {}",
+            [ExportFile::ALL, ExportFile::OPTIONAL]
+                .map(|files| files.map(ExportFile::name))
+                .concat()
+                .join(", ")
         ))
     })?;
     let turn = server.budgets.take_turn(&caller, Work::Export)?;
     let ((opened, has_opened), (pieces, mut next_pieces)) = (oneshot::channel(), mpsc::channel(1));
     let (roots, conditions) = (server.data_roots.clone(), request_headers.clone());
-    if file != ExportFile::Weights {
+    if !file.has_tensors() {
         server.held_steps.release_sent(&caller.user, &id);
     }
-    let held = (conditions.get(header::IF_RANGE).filter(|_| file == ExportFile::Weights))
+    let held = (conditions.get(header::IF_RANGE).filter(|_| file.has_tensors()))
         .and_then(|tag| server.held_steps.find(&leader, &caller.user, &id, tag.as_bytes()))
         .filter(|held| step.is_none_or(|step| step == held.manifest().step));
     let opener = leader.clone();
@@ -174,12 +176,15 @@ async fn contents(
                 job.upload.as_ref().ok_or_else(|| ApiError::not_found("the job has no model.code"))?;
             String::from(upload.code.clone()).into_bytes()
         }
-        ExportFile::Weights => {
+        ExportFile::AdapterConfig => job.adapter_config_json()?,
+        ExportFile::Weights | ExportFile::AdapterWeights => {
+            let tensors = match file {
+                ExportFile::Weights => TensorFile::of_model(job, dtype),
+                _ => TensorFile::of_adapters(job, dtype)?,
+            };
             // Once the response has begun, it can no longer say why it ends.
             saved.check_readable().await?;
-            let chunks = Chunks::of(job);
-            let (mut header, file_bytes, mut runs) =
-                weights_file(job, &chunks, dtype).map_err(ApiError::internal)?;
+            let (mut header, file_bytes, mut runs) = tensors.plan().map_err(ApiError::internal)?;
             // Another version may lay out the same step in another way.
             let entity_tag =
                 format!("\"{}-{:.16}\"", saved.manifest().digest(), blake3::hash(&header).to_hex());
@@ -193,24 +198,41 @@ async fn contents(
                 run.start < run.end
             });
             let extent = Extent { file_bytes, first_byte, entity_tag: Some(entity_tag) };
-            return Ok((extent, once(header).chain(weights(saved.clone(), chunks, runs, dtype)).boxed()));
+            return Ok((extent, once(header).chain(weights(saved.clone(), tensors, runs)).boxed()));
         }
     };
     Ok((Extent { file_bytes: whole.len() as u64, first_byte: 0, entity_tag: None }, once(whole).boxed()))
 }
 
-fn weights(saved: Arc<SavedStep>, chunks: Chunks, runs: Runs, dtype: ExportDtype) -> Contents {
-    let expert_bytes = (chunks.description().expert.state_values * size_of::<f32>()) as u64;
-    let read = move |(number, range)| {
-        let (saved, chunks) = (saved.clone(), chunks.clone());
+fn weights(saved: Arc<SavedStep>, file: TensorFile, runs: Runs) -> Contents {
+    let (file, expert_bytes) = (Arc::new(file), saved.job().description().expert.bytes());
+    // The chunks of the last piece's adapters, and their weights.
+    let mut last: Arc<(Vec<u32>, OnceCell<Vec<f32>>)> = Arc::default();
+    let read = move |(piece, range)| {
+        let chunks = file.adapters_of(piece);
+        if chunks != last.0 {
+            last = Arc::new((chunks, OnceCell::new()));
+        }
+        let (saved, file, adapters) = (saved.clone(), file.clone(), last.clone());
         async move {
-            exported_bytes(saved.job(), &chunks, number, saved.chunk(number).await?, dtype)
-                .map(|bytes| bytes.slice(range))
-                .map_err(ApiError::internal)
+            let adapters = adapters.1.get_or_try_init(|| read_adapters(&saved, &file, &adapters.0)).await?;
+            let chunk = match file.chunk_of(piece) {
+                Some(chunk) => saved.chunk(chunk).await?,
+                None => Bytes::new(),
+            };
+            file.bytes(piece, &chunk, adapters).map(|bytes| bytes.slice(range)).map_err(ApiError::internal)
         }
     };
     let weights = stream::iter(runs).map(read).buffered(files_at_once(CHUNKS_IN_FLIGHT, [expert_bytes]));
     weights.inspect_err(|error| tracing::warn!(%error, "an export broke off")).boxed()
+}
+
+async fn read_adapters(saved: &SavedStep, file: &TensorFile, chunks: &[u32]) -> Result<Vec<f32>, ApiError> {
+    let mut weights = Vec::new();
+    for &chunk in chunks {
+        weights.extend(file.weights(chunk, &saved.chunk(chunk).await?).map_err(ApiError::internal)?);
+    }
+    Ok(weights)
 }
 
 /// This may block for as long as the data's file system does.

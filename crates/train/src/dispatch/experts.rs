@@ -17,7 +17,7 @@ use trimtab_balance::AssignmentSum;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_job::placement::Bucket;
 use trimtab_model::{Directions, Engine, Weights};
-use trimtab_numerics::wire::{CopyShape, RowFormat, WorkingCopy, unpack};
+use trimtab_numerics::wire::{RowFormat, unpack};
 use trimtab_numerics::{Random, prefetch};
 
 use super::{GATE_BYTES, Header};
@@ -25,7 +25,7 @@ use crate::TrainError;
 use crate::batch::{Batch, Direction, Microbatch};
 use crate::error::{TaskError, garbled};
 use crate::exec::{Address, Phase, Place};
-use crate::replicas::{LoadedExpert, add_packed_gradient, pack_gradient};
+use crate::replicas::LoadedExpert;
 use crate::routing::Shadow;
 use crate::sampling::{ExpertChunk, Sampling};
 
@@ -200,8 +200,8 @@ impl Experts {
         let (context, microbatch) = (batch.context, self.microbatch.number);
         let task = batch.urgent(microbatch, Phase::Exchange, "spill");
         for segment in &self.segments {
-            let (Some(lender), sums) = (segment.lender, segment.expert.sums.clone()) else { continue };
-            let packed = context.pool.run(task, move || pack_gradient(&sums.take(0))).await;
+            let (Some(lender), shadow) = (segment.lender, segment.expert.clone()) else { continue };
+            let packed = context.pool.run(task, move || shadow.pack_sums()).await;
             batch.peers.send(
                 lender,
                 Address::ShadowGradient { at: self.place(), expert: segment.number },
@@ -215,9 +215,7 @@ impl Experts {
                 .receive(borrower, Address::ShadowGradient { at: self.place(), expert: shadow.expert })
                 .await?;
             let expert = batch.model.experts(self.layer).await[&shadow.expert].clone();
-            let add = move || {
-                expert.sums.with(0, |sum| add_packed_gradient(sum, expert.copy.parameters(), parts.first()?))
-            };
+            let add = move || expert.add_packed_sums(parts.first()?);
             context.pool.run(task, add).await.ok_or_else(|| garbled(borrower))?;
         }
         Ok(())
@@ -235,14 +233,10 @@ async fn lend(
         let (Some(expert), Some(&borrower)) = (held.get(&shadow.expert).cloned(), borrower) else {
             return Err(garbled(batch.token_holders.of(microbatch, layer)[0].rank));
         };
-        let pack = move || expert.copy.difference_from(None).map_err(TaskError::from);
+        let pack = move || expert.pack();
         let weights = context.pool.run(batch.urgent(microbatch, Phase::Exchange, "spill"), pack).await;
         let weights = weights.map_err(|error| error.on(context.rank))?;
-        batch.peers.send(
-            borrower as usize,
-            Address::ShadowWeights { at, expert: shadow.expert },
-            vec![weights],
-        )?;
+        batch.peers.send(borrower as usize, Address::ShadowWeights { at, expert: shadow.expert }, weights)?;
     }
     Ok(())
 }
@@ -269,20 +263,8 @@ async fn segments(
                 let lender = context.holders.of_expert(context.group(), layer, number as usize);
                 let parts =
                     batch.peers.receive(lender, Address::ShadowWeights { at, expert: number }).await?;
-                let shape = CopyShape {
-                    parameters: context.model().expert.parameters,
-                    is_exact: context.job.spec.has_exact_weights(),
-                };
-                let engine = context.engine.clone();
-                let load = move || {
-                    let copy = parts.first().and_then(|weights| WorkingCopy::after(None, shape, weights));
-                    LoadedExpert::new(
-                        engine,
-                        (layer, number),
-                        Arc::new(copy.ok_or(TaskError::Garbled { from: lender })?),
-                        false,
-                    )
-                };
+                let (engine, chunks) = (context.engine.clone(), context.chunks.clone());
+                let load = move || LoadedExpert::unpack(engine, &chunks, (layer, number), lender, &parts);
                 let shadow = context.pool.run(batch.urgent(microbatch, Phase::Exchange, "spill"), load).await;
                 (Arc::new(shadow.map_err(|error| error.on(context.rank))?), Some(lender))
             }

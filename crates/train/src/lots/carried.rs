@@ -151,7 +151,8 @@ impl Carried {
                         context.holders.ep_rank(context.rank, layer).unwrap_or(context.rank % hosts.len())
                     }
                     Bucket::Experts(_) => context.holders.of_layer(context.group(), layer)
-                        [(sum.chunk - first) as usize] as usize,
+                        [(sum.chunk - first) as usize / context.model().chunks_per_expert()]
+                        as usize,
                 };
                 by_ep_rank[ep_rank]
                     .extend(std::iter::repeat_n(sum, 1 + usize::from(planted(Bug::LotCountedTwice))));

@@ -8,12 +8,16 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use futures::future::join_all;
 use tokio::sync::SetOnce;
-use trimtab_job::placement::Bucket;
-use trimtab_model::{ChunkGradient, Directions, Engine, EngineError, GradientSums, Parameters, Weights};
+use trimtab_job::placement::{Bucket, Chunks};
+use trimtab_model::{
+    ChunkGradient, ChunkId, Directions, Engine, EngineError, GradientSums, Parameters, Weights,
+};
 use trimtab_numerics::wire::WorkingCopy;
 
+use super::{add_packed_gradient, pack_gradient};
 use crate::error::TaskError;
 
 type Arrange = dyn Fn(&Parameters, Directions) -> Result<Arc<dyn Weights>, EngineError> + Send + Sync;
@@ -85,6 +89,10 @@ fn compare(weights: &dyn Weights, reference_checksum: u64) -> Result<(), TaskErr
     }
 }
 
+fn empty_sums(copies: &[Arc<WorkingCopy>]) -> GradientSums {
+    GradientSums::new(copies.iter().map(|copy| (copy.parameters(), copy.gradient_exponents())))
+}
+
 pub(crate) struct LoadedStage {
     weights: Arc<Guarded>,
     sums: Arc<GradientSums>,
@@ -97,8 +105,7 @@ impl LoadedStage {
         copies: Vec<Arc<WorkingCopy>>,
         keep: bool,
     ) -> Result<Self, TaskError> {
-        let sums =
-            GradientSums::new(copies.iter().map(|copy| (copy.parameters(), copy.gradient_exponents())));
+        let sums = empty_sums(&copies);
         let arrange =
             Box::new(move |parameters: &_, directions| engine.load_stage(stage, parameters, directions));
         let directions = if keep { Directions::Both } else { Directions::Neither };
@@ -109,7 +116,8 @@ impl LoadedStage {
 
 /// A replica of a routed expert, or a shadow of one that spill has brought here.
 pub(crate) struct LoadedExpert {
-    pub copy: Arc<WorkingCopy>,
+    /// Of its matrices, and of its adapters if it has any. Only the last can have a gradient.
+    pub copies: Vec<Arc<WorkingCopy>>,
     pub sums: Arc<GradientSums>,
     pub weights: Arc<Guarded>,
 }
@@ -118,16 +126,47 @@ impl LoadedExpert {
     pub fn new(
         engine: Arc<dyn Engine>,
         (layer, expert): (usize, u32),
-        copy: Arc<WorkingCopy>,
+        copies: Vec<Arc<WorkingCopy>>,
         keep: bool,
     ) -> Result<Self, TaskError> {
-        let sums = GradientSums::new([(copy.parameters(), copy.gradient_exponents())]);
+        let sums = empty_sums(&copies);
         let arrange = Box::new(move |parameters: &_, directions| {
             engine.load_expert(layer, expert as usize, parameters, directions)
         });
         let weights =
-            Guarded::new(Parameters::new([copy.clone()]), keep.then_some(Directions::Both), arrange)?;
-        Ok(Self { copy, sums: Arc::new(sums), weights: Arc::new(weights) })
+            Guarded::new(Parameters::new(copies.clone()), keep.then_some(Directions::Both), arrange)?;
+        Ok(Self { copies, sums: Arc::new(sums), weights: Arc::new(weights) })
+    }
+
+    /// Its weights, for a host that lacks them.
+    pub fn pack(&self) -> Result<Vec<Bytes>, TaskError> {
+        self.copies.iter().map(|copy| Ok(copy.difference_from(None)?)).collect()
+    }
+
+    /// A shadow, from the `parts` that rank `from` has packed.
+    pub fn unpack(
+        engine: Arc<dyn Engine>,
+        chunks: &Chunks,
+        (layer, expert): (usize, u32),
+        from: usize,
+        parts: &[Bytes],
+    ) -> Result<Self, TaskError> {
+        let copy = |(index, chunk)| {
+            WorkingCopy::after(None, chunks.copy_shape(chunk), parts.get::<usize>(index)?).map(Arc::new)
+        };
+        let copies: Option<_> = chunks.of_expert(layer, expert as usize).enumerate().map(copy).collect();
+        Self::new(engine, (layer, expert), copies.ok_or(TaskError::Garbled { from })?, false)
+    }
+
+    /// Removes a shadow's sums, for its lender.
+    pub fn pack_sums(&self) -> Bytes {
+        pack_gradient(&self.sums.take(self.copies.len() - 1))
+    }
+
+    /// `None` unless that is what `packed` holds.
+    pub fn add_packed_sums(&self, packed: &[u8]) -> Option<()> {
+        let last = self.copies.len() - 1;
+        self.sums.with(last, |sum| add_packed_gradient(sum, self.copies[last].parameters(), packed))
     }
 }
 
@@ -187,13 +226,14 @@ impl LoadedModel {
         self.experts[layer].wait().await
     }
 
-    /// Removes what this host has added to the gradient of a bucket's chunk at `index`, which it holds.
-    pub(super) async fn take_sums(&self, bucket: Bucket, index: u32) -> ChunkGradient {
-        match bucket {
-            Bucket::Stage(stage) => {
-                self.stages[stage].wait().await.as_ref().expect("it is held").sums.take(index as usize)
+    /// Removes what this host has added to the gradient of a chunk that it holds.
+    pub(super) async fn take_sums(&self, chunk: ChunkId) -> ChunkGradient {
+        match chunk {
+            ChunkId::Dense { stage, index } => {
+                self.stages[stage].wait().await.as_ref().expect("it is held").sums.take(index)
             }
-            Bucket::Experts(layer) => self.experts(layer).await[&index].sums.take(0),
+            ChunkId::Expert { layer, expert } => self.experts(layer).await[&(expert as u32)].sums.take(0),
+            ChunkId::Adapters { layer, expert } => self.experts(layer).await[&(expert as u32)].sums.take(1),
         }
     }
 

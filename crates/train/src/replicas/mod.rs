@@ -25,7 +25,7 @@ pub(crate) use sums::{PackedSum, Sums};
 
 use self::loaded::LoadedStage;
 use self::tree::{Edge, LEVELS, Routes};
-pub(crate) use packed::{add_packed_gradient, pack_gradient};
+use packed::{add_packed_gradient, pack_gradient};
 
 use crate::TrainError;
 use crate::context::Context;
@@ -47,7 +47,6 @@ pub(crate) struct Replicas {
     routes: Vec<Routes>,
     /// As of the last broadcast, which the next one is a difference from.
     copies: Mutex<Copies>,
-    is_exact: bool,
 }
 
 /// Where the next working copy of a chunk comes from.
@@ -59,7 +58,7 @@ enum Source {
 impl Replicas {
     pub fn new(context: &Context) -> Self {
         let routes = context.chunks.buckets().map(|bucket| Routes::new(context, bucket)).collect();
-        Self { routes, copies: Mutex::default(), is_exact: context.job.spec.has_exact_weights() }
+        Self { routes, copies: Mutex::default() }
     }
 
     /// The hosts that this one trades weights and gradients with.
@@ -149,9 +148,7 @@ impl Replicas {
             (_, Some(new)) => Source::Owned(new.clone()),
             (old, None) => {
                 let (from, difference) = differences.remove(chunk).expect("every replica has a parent");
-                let shape =
-                    CopyShape { parameters: context.chunks.parameters(*chunk), is_exact: self.is_exact };
-                Source::Replica { old, shape, difference, from }
+                Source::Replica { old, shape: context.chunks.copy_shape(*chunk), difference, from }
             }
         };
         Ok(routes.held.iter().map(source).collect())
@@ -182,20 +179,21 @@ impl Replicas {
             }
             Bucket::Experts(layer) => {
                 let keep = context.placement.parallelism.memory.keep_experts_loaded;
-                let load = move |(expert, source): (u32, Source)| {
-                    LoadedExpert::new(engine.clone(), (layer, expert), source.into_copy()?, keep)
-                        .map(Arc::new)
+                let load = move |(expert, sources): (u32, Vec<Source>)| {
+                    let copies = sources.into_iter().map(Source::into_copy).collect::<Result<_, _>>()?;
+                    LoadedExpert::new(engine.clone(), (layer, expert), copies, keep)
+                        .map(|it| (expert, Arc::new(it)))
                 };
-                let first = context.chunks.of_bucket(bucket).start;
-                let sources: Vec<_> = held.iter().map(|chunk| chunk - first).zip(sources).collect();
+                let (first, each) =
+                    (context.chunks.of_bucket(bucket).start, context.model().chunks_per_expert());
+                let mut sources = sources.into_iter();
+                let of_expert = |chunks: &[u32]| {
+                    ((chunks[0] - first) / each as u32, sources.by_ref().take(each).collect())
+                };
+                let sources = held.chunks(each).map(of_expert).collect();
                 let experts = context.pool.try_map(task, sources, load).await.map_err(here)?;
-                let copies = experts.iter().map(|it| it.copy.clone()).collect();
-                (
-                    copies,
-                    model.experts[layer]
-                        .set(held.iter().map(|chunk| chunk - first).zip(experts).collect())
-                        .is_ok(),
-                )
+                let copies = experts.iter().flat_map(|(_, it)| it.copies.clone()).collect();
+                (copies, model.experts[layer].set(experts.into_iter().collect()).is_ok())
             }
         };
         assert!(is_first, "a loaded model serves one pass");

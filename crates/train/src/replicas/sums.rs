@@ -40,7 +40,7 @@ pub(crate) struct PackedSum {
 impl Replicas {
     /// Call it once this host will compute nothing more with the bucket.
     pub async fn take_sums(&self, context: &Context, model: &LoadedModel, bucket: Bucket) -> Sums {
-        let (routes, first) = (&self.routes[bucket.index()], context.chunks.of_bucket(bucket).start);
+        let routes = &self.routes[bucket.index()];
         let sum = |chunk, weights_checksum, gradient| {
             let parameters = context.chunks.parameters(chunk);
             (chunk, Arc::new(Sum { parameters, weights_checksum, gradient: Mutex::new((gradient, None)) }))
@@ -48,7 +48,7 @@ impl Replicas {
         let mut chunks =
             BTreeMap::from_iter(routes.only_owned.iter().map(|&it| sum(it, 0, ChunkGradient::default())));
         for &chunk in &routes.held {
-            let gradient = model.take_sums(bucket, chunk - first).await;
+            let gradient = model.take_sums(context.chunks.id(chunk)).await;
             chunks.extend([sum(chunk, self.copies.lock()[&chunk].checksum(), gradient)]);
         }
         Sums { bucket, chunks }

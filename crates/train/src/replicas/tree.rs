@@ -54,6 +54,7 @@ impl Routes {
         let (mut held, mut only_owned) = (Vec::new(), Vec::new());
         let mut by_peer: [[BTreeMap<usize, Vec<u32>>; LEVELS]; 2] = Default::default();
         for (index, chunk) in chunks.enumerate() {
+            let index = index / context.model().chunks_per_expert();
             let owner = placement.owners[chunk as usize] as usize;
             let is_held = match bucket {
                 Bucket::Stage(_) => holds_stage,

@@ -131,7 +131,7 @@ impl Sample {
     /// What it counts toward the limit. One large sample alone must not stop all microbatches while one thread checks it.
     pub fn bytes(&self) -> usize {
         match &self.expert {
-            Some(expert) => self.input.len() + size_of::<i16>() * expert.copy.parameters(),
+            Some(expert) => self.input.len() + size_of::<i16>() * expert.copies[0].parameters(),
             None => (self.earlier_input_bytes + self.input.len()).min(UNSETTLED_BYTES_MAX / 2 + 1),
         }
     }

@@ -1,7 +1,7 @@
 //! What outlives a generation in memory, so that its successor can begin the next step at once.
 //!
 //! A chunk that stays with its owner is neither copied nor hashed. Of one that moves, only the working copy travels, in a
-//! *parcel*. The rest of it is [late](super::late).
+//! *parcel*. The rest of it, unless it is frozen, is [late](super::late).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,9 +9,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trimtab_job::placement::Content;
-use trimtab_numerics::wire::{CopyShape, WorkingCopy};
+use trimtab_numerics::wire::WorkingCopy;
 
-use super::GradientScales;
 use super::owned::OwnedChunk;
 use super::start::Share;
 use crate::context::Context;
@@ -96,7 +95,7 @@ impl Inheritance {
         self.parcels.push((chunks, parcel));
     }
 
-    pub(super) async fn unpack(self, context: &Context, scales: GradientScales) -> Result<Share, TrainError> {
+    pub(super) async fn unpack(self, context: &Context) -> Result<Share, TrainError> {
         let (Self { kept: mut share, parcels }, mut copies) = (self, Vec::new());
         for (chunks, parcel) in parcels {
             let (header, parts) = parcel.split_first().ok_or_else(misfit)?;
@@ -114,19 +113,20 @@ impl Inheritance {
                 }
             }
         }
-        let engine = context.engine.clone();
+        let chunks = context.chunks.clone();
         let unpack = move |(chunk, id, part): (u32, _, Bytes)| {
-            let parameters = engine.description().size_of(id).parameters;
-            let copy = WorkingCopy::after(
-                None,
-                CopyShape { parameters, is_exact: scales.has_exact_weights },
-                &part,
-            )?;
-            Some((chunk, OwnedChunk::awaited(id, copy), blake3::hash(&part)))
+            let copy = WorkingCopy::after(None, chunks.copy_shape(chunk), &part)?;
+            let owned = if copy.is_frozen() { OwnedChunk::frozen } else { OwnedChunk::awaited }(id, copy);
+            let hash = owned.frozen_hash.unwrap_or_else(|| blake3::hash(&part));
+            Some((chunk, owned, hash))
         };
         for unpacked in context.pool.map(TASK, copies, unpack).await {
             let (chunk, owned, hash) = unpacked.ok_or_else(misfit)?;
-            share.awaited.insert(chunk, (owned.id, hash));
+            if owned.working.is_frozen() {
+                share.hashes.insert(chunk, hash);
+            } else {
+                share.awaited.insert(chunk, (owned.id, hash));
+            }
             share.owned.insert(chunk, owned);
         }
         let mut present = Vec::from_iter(share.hashes.keys().chain(share.awaited.keys()).copied());

@@ -120,7 +120,8 @@ impl State {
     /// The same, for a step in which only `target_share` of the tokens have a loss.
     pub fn rescalings_for_targets(&self, target_share: f64) -> Vec<(u32, Shift)> {
         let shift = scales::shift_for_targets(target_share);
-        self.owned.keys().filter(|_| shift != 0).map(|&chunk| (chunk, Shift::All(shift))).collect()
+        let shifted = self.owned.iter().filter(|(_, owned)| shift != 0 && !owned.working.is_frozen());
+        shifted.map(|(&chunk, _)| (chunk, Shift::All(shift))).collect()
     }
 
     /// Grows each of these chunks' scales by so many bits, for this step only.

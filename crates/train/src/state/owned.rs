@@ -4,6 +4,8 @@
 //! a checksum guards it. An update is computed twice, on the state and on a checked copy, and the checksum, the hash
 //! and the working copy are all taken before the two results are compared. The copy's gradient is read back from the
 //! log's entry after that has been hashed, so an entry that would replay to other bits is noticed too.
+//!
+//! A frozen chunk is only its working copy. That is checked at each use, and against the chunk's hash whenever it is saved.
 
 use std::sync::Arc;
 
@@ -11,7 +13,7 @@ use bytes::Bytes;
 use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
 use trimtab_model::{ChunkGradient, ChunkId, Engine, SCALE_BLOCK};
 use trimtab_numerics::wire::{LoggedGradient, WorkingCopy};
-use trimtab_numerics::{LANES, Path, power_of_two};
+use trimtab_numerics::{LANES, Path, Precision, power_of_two};
 
 use super::late::Flaw;
 use super::scales::GradientScales;
@@ -27,6 +29,8 @@ pub(crate) struct OwnedChunk {
     pub values: Arc<Vec<f32>>,
     checksum: u32,
     pub working: Arc<WorkingCopy>,
+    /// Set exactly if it is frozen.
+    pub frozen_hash: Option<blake3::Hash>,
 }
 
 /// What one step does to every chunk.
@@ -60,13 +64,29 @@ impl OwnedChunk {
     ) -> Result<(Self, Extra), TaskError> {
         let size = engine.description().size_of(id);
         let filled = || {
-            let mut values = vec![0.0; size.state_values];
+            let mut values = vec![0.0; size.state_values.max(size.parameters)];
             fill(&mut values[..size.parameters]).map(|extra| (values, extra))
         };
         // A checksum of the values themselves would vouch for a bit that flipped while they were being written.
         let (checksum, (values, extra)) = (checksum_of(&filled()?.0), filled()?);
+        if size.is_frozen() {
+            let rounded = || {
+                let mut bytes = vec![0; size.bytes() as usize];
+                Precision::Bf16.encode(&values, &mut bytes);
+                bytes
+            };
+            let frozen = Self::frozen(id, WorkingCopy::frozen(&rounded()));
+            let is_intact = frozen.to_bytes(()) == rounded() && checksum_of(&values) == checksum;
+            return is_intact.then_some((frozen, extra)).ok_or(DAMAGED);
+        }
         let working = working_copy(engine, scales, id, 0, &values);
-        Ok((Self { id, working, values: Arc::new(values), checksum }, extra))
+        Ok((Self { id, working, values: Arc::new(values), checksum, frozen_hash: None }, extra))
+    }
+
+    /// A frozen chunk. The caller must compare its hash or its bytes with something that is known to be right.
+    pub fn frozen(id: ChunkId, working: WorkingCopy) -> Self {
+        let frozen_hash = working.frozen_weights().map(|bytes| blake3::hash(&bytes));
+        Self { frozen_hash, ..Self::awaited(id, working) }
     }
 
     /// A chunk as it was saved after `step`. The `hash` guards the bytes until the chunk has its checksum.
@@ -78,19 +98,24 @@ impl OwnedChunk {
         saved: &[u8],
         hash: blake3::Hash,
     ) -> Result<Self, Flaw> {
-        if saved.len() != engine.description().size_of(id).state_values * size_of::<f32>() {
+        let size = engine.description().size_of(id);
+        if saved.len() as u64 != size.bytes() {
             return Err(Flaw::Size);
+        }
+        if size.is_frozen() {
+            let frozen = Self::frozen(id, WorkingCopy::frozen(saved));
+            return (frozen.frozen_hash == Some(hash)).then_some(frozen).ok_or(Flaw::Hash);
         }
         let (checksum, values) = (crc32fast::hash(saved), bytemuck::pod_collect_to_vec(saved));
         let working = working_copy(engine, scales, id, step, &values);
         (blake3::hash(saved) == hash)
-            .then(|| Self { id, working, values: Arc::new(values), checksum })
+            .then(|| Self { id, working, values: Arc::new(values), checksum, frozen_hash: None })
             .ok_or(Flaw::Hash)
     }
 
     /// A chunk that has only its working copy so far.
     pub fn awaited(id: ChunkId, working: WorkingCopy) -> Self {
-        Self { id, working: Arc::new(working), values: Arc::default(), checksum: 0 }
+        Self { id, working: Arc::new(working), values: Arc::default(), checksum: 0, frozen_hash: None }
     }
 
     /// Gives such a chunk the rest. It keeps its working copy, whose scales the step may have changed.
@@ -99,6 +124,9 @@ impl OwnedChunk {
     }
 
     pub fn update(&mut self, update: &Update, gradient: ChunkGradient) -> Result<Updated, TaskError> {
+        if let Some(hash) = self.frozen_hash {
+            return Ok(Updated { hash, not_finite_at: None, entry: None });
+        }
         let Update { engine, scales, step, gradient_factor, is_logged, tamper } = update;
         let (exponents, parameters) = (self.working.gradient_exponents().to_vec(), self.working.parameters());
         let ChunkGradient { sums, trained, .. } = gradient;
@@ -143,9 +171,9 @@ impl OwnedChunk {
         Ok(if is_finite { outcome.map(|()| updated)? } else { updated })
     }
 
-    /// The bytes to save. They share this chunk's memory, and keep `lease` until they are dropped.
+    /// The bytes to save. They share this chunk's memory, and keep `lease` until they are dropped, unless it is frozen.
     pub fn to_bytes(&self, lease: impl Send + 'static) -> Bytes {
-        share(self.values.clone(), lease)
+        self.working.frozen_weights().unwrap_or_else(|| share(self.values.clone(), lease))
     }
 }
 

@@ -37,6 +37,7 @@ impl Replayer {
         let (engine, size) = (&*self.engine, self.engine.description().size_of(id));
         let mut values = vec![0.0; size.state_values];
         match snapshot {
+            _ if size.is_frozen() => return None,
             Some(bytes) if bytes.len() != size_of_val(&values[..]) => return None,
             Some(bytes) => bytemuck::cast_slice_mut(&mut values).copy_from_slice(bytes),
             None => engine.initial_weights(id, &mut values[..size.parameters]).ok()?,

@@ -94,7 +94,7 @@ impl State {
     ) -> Result<(Self, Common, Vec<Option<f64>>), TrainError> {
         let Share { common, speed, owned, controllers, hashes, awaited, released } = match origin {
             Origin::Saved(saved) => restore(context, scales, saved).await?,
-            Origin::Inherited(inheritance) => inheritance.await.unpack(context, scales).await?,
+            Origin::Inherited(inheritance) => inheritance.await.unpack(context).await?,
             Origin::Beginning if context.job.spec.fork.is_some() => {
                 return Err(TrainError::Refused("a fork can only go on from a saved step".into()));
             }
@@ -184,8 +184,8 @@ async fn initialize(
     let (engine, source) = (context.engine.clone(), import.clone());
     let draw = move |(chunk, id)| {
         let fill = |weights: &mut [f32]| match &source {
-            Some(import) => import.weights(id, weights).map_err(TaskError::Import),
-            None => Ok(engine.initial_weights(id, weights).map(|()| ImportSum::default())?),
+            Some(import) if import.has(id) => import.weights(id, weights).map_err(TaskError::Import),
+            _ => Ok(engine.initial_weights(id, weights).map(|()| ImportSum::default())?),
         };
         OwnedChunk::initial(&*engine, scales, id, fill).map(|(owned, part)| ((chunk, owned), part))
     };

@@ -71,9 +71,12 @@ async fn the_result_is_the_same_whoever_stays_leaves_or_joins() {
     let changes: [&[Option<usize>]; 3] =
         [&[None, Some(1), Some(2), Some(3), None], &[Some(4), Some(0)], &[None; 11]];
     // A loss mask makes each step change the scales of the working copies before their chunks have come.
-    for fixture in
-        [Fixture::new(&PARTITIONS), Fixture::new(&["exchange.precision='f32'"]), Fixture::masked(9, &[])]
-    {
+    for fixture in [
+        Fixture::new(&PARTITIONS),
+        Fixture::new(&["exchange.precision='f32'"]),
+        Fixture::masked(9, &[]),
+        Fixture::masked(9, &[LORA]),
+    ] {
         let mut cluster = fixture.start(4, 0, None).await;
         let mut saved = vec![cluster.step().await.unwrap()];
         for old_ranks in changes {

@@ -104,7 +104,7 @@ async fn the_other_groups_keep_all_their_work() {
 
 #[tokio::test]
 async fn losses_at_any_messages_and_other_groups_afterwards_change_no_bit() {
-    let jobs: [&[&str]; 6] = [
+    let jobs: [&[&str]; 7] = [
         &[],
         &[REROUTE, "parallelism.microbatches_in_flight=1"],
         &[
@@ -124,6 +124,7 @@ async fn losses_at_any_messages_and_other_groups_afterwards_change_no_bit() {
             "balance.capacity_factor=inf",
             "parallelism.microbatches_in_flight=2",
         ],
+        &[LORA, "balance.capacity_factor=inf"],
     ];
     for (job, overrides) in (0..).zip(jobs) {
         let fixture = in_groups(overrides);

@@ -5,6 +5,7 @@ mod causality;
 mod corruption;
 mod cross_check;
 mod flipped_weight;
+mod frozen;
 mod golden;
 mod hand_over;
 mod heldout;
@@ -48,6 +49,8 @@ eval = { every = 2, tokens = 600 }
 
 /// Four partitions of three microbatches each.
 const PARTITIONS: [&str; 2] = ["parallelism.partition_tokens=450", "parallelism.microbatch_tokens=150"];
+
+const LORA: &str = "lora.rank=3";
 
 const REROUTE: &str = "balance.overflow='reroute'";
 

@@ -27,9 +27,12 @@ pub struct Args {
     /// What the weights are rounded to. The routers' selection bias stays in f32
     #[arg(long, default_value = "f32", value_parser = ["f32", "bf16"])]
     dtype: String,
+    /// Write only the adapters of a job with [lora], for PEFT. Without this, they are merged into the model
+    #[arg(long)]
+    adapter: bool,
 }
 
-pub async fn run(Args { target, out, step, dtype }: Args, output: Output) -> Outcome {
+pub async fn run(Args { target, out, step, dtype, adapter }: Args, output: Output) -> Outcome {
     let staged = StagedFolder::create(&out).bad_input()?;
     let session = target.connect().await?;
     let job = target.find_step(&session.client, step).await?;
@@ -43,12 +46,27 @@ pub async fn run(Args { target, out, step, dtype }: Args, output: Output) -> Out
     let read_json = |file: ExportFile| -> Outcome<Value> {
         Ok(serde_json::from_slice(&fs::read(staged.path().join(file.name()))?)?)
     };
-    let step = fetch(ExportFile::Weights, step).await?;
+    let path = out.display().to_string();
+    let report = async |step, call: String| {
+        // A job that cannot be shown must not lock its weights in, so this is asked only once.
+        let report = session.client.with_timeout(Duration::ZERO).report(&job.id).await;
+        let suspect = suspects_of(report.ok().and_then(|report| report.suspect), step, output);
+        output.result(
+            &json!({"id": job.id, "step": step, "path": path, "suspect": suspect}),
+            format_args!("step {step} of {} is in {path}; load it with {call}", job.name),
+        )
+    };
+    let step = fetch(if adapter { ExportFile::AdapterWeights } else { ExportFile::Weights }, step).await?;
     // The other files are the same at every step, and a running job may have left this one behind by now.
     let fetch = async |file| match fetch(file, None).await {
         Err(ClientError::Refused { status: 404 | 410, .. }) => fetch(file, Some(step)).await,
         fetched => fetched,
     };
+    if adapter {
+        fetch(ExportFile::AdapterConfig).await?;
+        staged.finish(ExportFile::AdapterConfig.name())?;
+        return report(step, format!("PeftModel.from_pretrained(base_model, {path:?})")).await;
+    }
     match fetch(ExportFile::Config).await {
         // A damaged record must not lock the weights in.
         Err(ClientError::Refused { status: 409, message }) => {
@@ -94,17 +112,7 @@ pub async fn run(Args { target, out, step, dtype }: Args, output: Output) -> Out
         }
     }
     staged.finish(ExportFile::Config.name())?;
-    // A job that cannot be shown must not lock its weights in, so this is asked only once.
-    let report = session.client.with_timeout(Duration::ZERO).report(&job.id).await;
-    let suspect = suspects_of(report.ok().and_then(|report| report.suspect), step, output);
-    let path = out.display().to_string();
-    output.result(
-        &json!({"id": job.id, "step": step, "path": path, "suspect": suspect}),
-        format_args!(
-            "step {step} of {} is in {path}; load it with {loader}.from_pretrained({path:?})",
-            job.name
-        ),
-    )
+    report(step, format!("{loader}.from_pretrained({path:?})")).await
 }
 
 /// Those of a job's marks that concern `step`, with a warning for each.

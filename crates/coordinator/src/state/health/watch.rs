@@ -28,8 +28,6 @@ use crate::state::{HostEntry, JobEntry, Order, State, Task};
 /// Regrouping costs this much, and the time to move a host's state at this rate, or else one step.
 const REGROUP_MIN_S: f64 = 4.0;
 const STATE_BYTES_PER_S: f64 = 200e6;
-/// Weights and AdamW's two moments.
-const STATE_BYTES_PER_PARAMETER: u64 = 12;
 /// After a trial that gained nothing, a job must be this much slower again before it next suspects those hosts.
 const SLOWER_THAN_TOLERATED: f64 = 1.5;
 const TOLERATED_FOR: Duration = Duration::from_secs(300);
@@ -332,8 +330,7 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
 }
 
 fn state_bytes_per_host(job: &Job, hosts: usize) -> u64 {
-    let model = job.description();
-    STATE_BYTES_PER_PARAMETER * (model.dense_parameters() + model.expert_parameters()) / hosts.max(1) as u64
+    job.description().sum(|chunk| chunk.bytes()) / hosts.max(1) as u64
 }
 
 /// About what one host writes or sends in a step.

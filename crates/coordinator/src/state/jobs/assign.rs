@@ -121,7 +121,7 @@ pub(crate) fn assignments(
         has_room_for_rollback,
         copyset: peers(&copysets[0]),
         state_copysets: copysets.iter().map(peers).collect(),
-        log_holders: (sources[rank].iter().filter(|_| plan.has_log()))
+        log_holders: (sources[rank].iter().filter(|_| plan.builds_on_earlier_files()))
             .map(|source| planned_copies.added_to(source))
             .filter_map(|it| Some((it.index, log_holders(&it, &writable, &copysets[0], &sites)?)))
             .collect(),

@@ -68,6 +68,9 @@ impl Model {
                         );
                     });
                 }
+                if !self.trains(self.layout.head) {
+                    return;
+                }
                 let (vector, offset) = self.layout.head;
                 let place = Place { vector, offset: offset + words.start * hidden, stride: hidden };
                 let sum = if run.first && run.last { d_weight } else { earlier };

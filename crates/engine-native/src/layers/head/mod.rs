@@ -48,10 +48,14 @@ enum Backward {
 impl Part for HeadMatrix {
     type Index = ();
 
+    fn stage(model: &Model, (): ()) -> usize {
+        model.layout.head.0
+    }
+
     fn load(loader @ Loader { model, directions, .. }: Loader, (): ()) -> Self {
         let samples = model.head_samples.filter(|_| directions == Directions::Both);
         let packed = Loader { directions: samples.map_or(directions, |_| Directions::Forward), ..loader };
-        let Linear { forward, backward } = packed.linear_for(
+        let Linear { forward, backward, .. } = packed.linear_for(
             [model.logits, model.products],
             model.layout.head.1,
             model.vocab,

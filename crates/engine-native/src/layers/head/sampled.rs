@@ -117,7 +117,7 @@ impl Model {
         );
         let macs_per_token = MACS_PER_SPARSE_MAC * weights.samples * hidden;
         self.write_input_gradient(weights, of_band, tokens * macs_per_token, d_normed);
-        if among.first + tokens == among.tokens {
+        if among.first + tokens == among.tokens && self.trains(self.layout.head) {
             self.add_sampled_gradient(samples, normed_td, among.tokens * macs_per_token, gradient);
         }
     }

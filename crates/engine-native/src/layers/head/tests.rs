@@ -56,7 +56,15 @@ impl Rig {
 
 fn load(model: &Model, matrix: &[f32]) -> HeadMatrix {
     let parameters = &trimtab_model::Parameters::exact(&[&vec![0.0; model.layout.head.1], matrix].concat());
-    HeadMatrix::load(Loader { model, parameters, directions: Directions::Both }, ())
+    HeadMatrix::load(
+        Loader {
+            model,
+            layout: &model.layout.stages[model.layout.head.0],
+            parameters,
+            directions: Directions::Both,
+        },
+        (),
+    )
 }
 
 fn error(found: &[f32], exact: &[f32]) -> f32 {

@@ -1,0 +1,186 @@
+//! Which tensors `model.freeze` and `[lora]` leave as they are, and where the adapters lie.
+//!
+//! Invariants:
+//! - Adapters follow all other tensors of their vector, which so keep their places.
+//! - The routed experts of one layer are frozen together, and those of all layers have the same adapters.
+
+use glob::Pattern;
+
+use super::{Layout, ModelLayout, Role, Tensor, span};
+use crate::config::require;
+use crate::families::Tensors;
+use crate::lora::check_names;
+use crate::{Adapter, ChunkId, ConfigError, LoraConfig, ModelConfig, weights};
+
+const FREEZE: &str = "model.freeze";
+const TARGETS: &str = "lora.targets";
+/// The tensors in which transformers stacks a layer's routed experts once it has loaded them.
+const STACKED: [&str; 2] = ["gate_up_proj", "down_proj"];
+
+impl ModelConfig {
+    pub(crate) fn freeze_patterns(&self) -> Result<Vec<Pattern>, ConfigError> {
+        check_names(FREEZE, &self.freeze)?;
+        let parse = |text: &String| {
+            Pattern::new(text).map_err(|_| ConfigError {
+                key: FREEZE,
+                remedy: format!(
+                    "has {text:?}: write * for any text, ? for one character, and [0-9] for one of several"
+                ),
+            })
+        };
+        self.freeze.iter().map(parse).collect()
+    }
+}
+
+/// Whether `target` names `module`, as in PEFT.
+fn names(target: &str, module: &str) -> bool {
+    module.strip_suffix(target).is_some_and(|rest| rest.is_empty() || rest.ends_with('.'))
+}
+
+impl LoraConfig {
+    fn names(&self, module: &str) -> bool {
+        self.targets.iter().flatten().any(|target| names(target, module))
+    }
+}
+
+impl Tensor {
+    /// The name of its module, if that can have an adapter.
+    fn adaptable_module(&self) -> Option<&str> {
+        self.name.strip_suffix(".weight").filter(|_| self.role == Role::Projection && !self.range.is_empty())
+    }
+}
+
+impl Layout {
+    /// The adapters, in order.
+    pub fn adapters(&self) -> &[Adapter] {
+        &self.adapters
+    }
+
+    /// Whether the tensor at `offset` is frozen.
+    pub fn is_frozen_at(&self, offset: usize) -> bool {
+        self.tensors[self.tensors.partition_point(|tensor| tensor.range.end <= offset)].is_frozen
+    }
+
+    fn freeze(&mut self, is_named: impl Fn(&str) -> bool) {
+        let mut is_frozen = false;
+        for tensor in &mut self.tensors {
+            if tensor.role != Role::RouterInput {
+                is_frozen = is_named(&tensor.name);
+            }
+            tensor.is_frozen = is_frozen;
+        }
+    }
+
+    /// `tensors` are the consecutive rows of one matrix.
+    fn push_adapter(&mut self, module: &str, tensors: &[Tensor], rank: usize, lora: &LoraConfig) {
+        let (matrix, inputs) = (span(tensors), tensors[0].shape[1]);
+        let start = self.push(&format!("{module}.lora_A"), Role::AdapterA, &[rank, inputs]);
+        self.push(&format!("{module}.lora_B"), Role::AdapterB, &[matrix.len() / inputs, rank]);
+        let (values, scale) = (start..self.parameters(), (lora.alpha() / lora.rank as f64) as f32);
+        self.adapters.push(Adapter { module: module.to_owned(), matrix, inputs, rank, scale, values });
+    }
+}
+
+impl ModelLayout {
+    /// A routed expert of an MoE layer, with its adapters.
+    pub fn expert_of(&self, layer: usize) -> &Layout {
+        if self.frozen_experts[layer] { &self.frozen_expert } else { &self.expert }
+    }
+
+    /// Whether any router is frozen.
+    pub fn has_frozen_router(&self) -> bool {
+        self.dense_tensors().any(|tensor| tensor.role == Role::Router && tensor.is_frozen)
+    }
+
+    pub(super) fn freeze(&mut self, is_named: impl Fn(&str) -> bool) {
+        self.stages.iter_mut().for_each(|stage| stage.freeze(&is_named));
+        self.frozen_expert.freeze(|_| true);
+        let is_frozen =
+            |layer| self.parts_of(ChunkId::Expert { layer, expert: 0 }).any(|it| is_named(&it.name));
+        self.frozen_experts = (0..self.frozen_experts.len()).map(is_frozen).collect();
+    }
+
+    pub(super) fn add_adapters(&mut self, lora: &LoraConfig) {
+        let takes_all = lora.targets.is_none();
+        for stage in &mut self.stages {
+            for tensor in stage.tensors.clone() {
+                if let Some(module) =
+                    tensor.adaptable_module().filter(|module| takes_all || lora.names(module))
+                {
+                    stage.push_adapter(module, std::slice::from_ref(&tensor), lora.rank, lora);
+                }
+            }
+        }
+        let [gate, up, down, both] = self.named_in_experts(lora);
+        let (gate_and_up, down_proj) = self.expert.tensors.split_at(2);
+        if takes_all || both || gate && up {
+            // PEFT joins the two adapters in the same way.
+            let rank = if gate && up { 2 * lora.rank } else { lora.rank };
+            self.frozen_expert.push_adapter(STACKED[0], gate_and_up, rank, lora);
+        }
+        if takes_all || down {
+            self.frozen_expert.push_adapter(STACKED[1], down_proj, lora.rank, lora);
+        }
+    }
+
+    /// The names of the routed experts' gate, up and down projections, and of the first two together.
+    fn expert_modules(&self) -> [[String; 2]; 4] {
+        std::array::from_fn(|index| {
+            [self.names, &Tensors::USUAL].map(|family| {
+                format!("{}.experts.{}", family.block, family.expert.get(index).unwrap_or(&STACKED[0]))
+            })
+        })
+    }
+
+    fn named_in_experts(&self, lora: &LoraConfig) -> [bool; 4] {
+        self.expert_modules().map(|modules| modules.iter().any(|module| lora.names(module)))
+    }
+
+    /// Fails unless every target names something that can have an adapter.
+    pub fn check_targets(&self, lora: &LoraConfig) -> Result<(), ConfigError> {
+        let of_experts = self.expert_modules();
+        let dense = self.dense_tensors().filter_map(Tensor::adaptable_module);
+        let modules = Vec::from_iter(dense.chain(of_experts.iter().flatten().map(String::as_str)));
+        if let Some(target) =
+            lora.targets.iter().flatten().find(|it| !modules.iter().any(|module| names(it, module)))
+        {
+            let known =
+                std::collections::BTreeSet::from_iter(modules.iter().filter_map(|it| it.rsplit('.').next()));
+            let known = Vec::from_iter(known).join(", ");
+            let remedy =
+                format!("has {target:?}, which is no projection of this model: choose among {known}");
+            return Err(ConfigError { key: TARGETS, remedy });
+        }
+        let [gate, up, ..] = self.named_in_experts(lora);
+        let remedy = "names only one of the routed experts' gate and up projections, which share an adapter: name both, or \
+                      gate_up_proj";
+        require(gate == up, TARGETS, remedy.into())
+    }
+
+    /// Fails unless `model.freeze` has frozen exactly what it names, and left something to train. It reads every expert's names.
+    pub fn check_frozen(&self, config: &ModelConfig, vocab: usize) -> Result<(), ConfigError> {
+        let (patterns, tensors) = (config.freeze_patterns()?, weights::tensors(config, vocab));
+        if let Some(idle) = patterns.iter().find(|it| !tensors.iter().any(|(name, _)| it.matches(name))) {
+            let (idle, example) = (idle.as_str(), &tensors[0].0);
+            let remedy = format!(
+                "has {idle:?}, which matches no tensor: a pattern covers a whole name, such as {example}"
+            );
+            return Err(ConfigError { key: FREEZE, remedy });
+        }
+        for (layer, &is_frozen) in self.frozen_experts.iter().enumerate() {
+            let is_named = |name: &str| patterns.iter().any(|pattern| pattern.matches(name));
+            let remedy = format!(
+                "matches only a part of the routed experts of layer {}, which are frozen together: match all of their tensors",
+                self.dense_layers + layer
+            );
+            require(
+                self.expert_parts(layer).iter().all(|(_, it)| is_named(&it.name) == is_frozen),
+                FREEZE,
+                remedy,
+            )?;
+        }
+        let trains = self.frozen_experts.contains(&false)
+            || self.dense_tensors().any(|tensor| !tensor.is_frozen && !tensor.range.is_empty());
+        require(trains, FREEZE, "matches every tensor: leave some to train, or use [lora]".into())
+    }
+}

@@ -1,0 +1,84 @@
+//! A job's adapters as the files of a PEFT folder.
+//!
+//! The names are those of transformers 5, which stacks a layer's routed experts in two tensors. PEFT wraps their module once
+//! for each of those, and keeps all experts' `A` as `[expert, rank, in]` and their `B` as `[out, rank, expert]`.
+
+use std::path::Path;
+
+use serde_json::{Map, json};
+
+use super::TensorList;
+use super::export::pretty;
+use crate::{Adapter, Layout, LoraConfig, ModelLayout};
+
+/// The adapters of a dense stage, or those of all routed experts of a layer.
+pub struct AdapterGroup<'a> {
+    layout: &'a Layout,
+    /// How many vectors have that layout.
+    vectors: usize,
+    /// That of the routed experts.
+    module: Option<String>,
+}
+
+impl<'a> AdapterGroup<'a> {
+    /// Those of a dense stage.
+    pub fn of_stage(model: &'a ModelLayout, stage: usize) -> Self {
+        Self { layout: &model.stages[stage], vectors: 1, module: None }
+    }
+
+    /// Those of an MoE layer with so many `experts`.
+    pub fn of_experts(model: &'a ModelLayout, layer: usize, experts: usize) -> Self {
+        Self { layout: model.expert_of(layer), vectors: experts, module: Some(model.experts_module(layer)) }
+    }
+
+    /// The names and shapes of their tensors.
+    pub fn tensors(&self) -> TensorList {
+        let adapters = self.layout.adapters();
+        let of_adapter = |(index, Adapter { module, matrix, inputs, rank, .. }): (usize, &Adapter)| {
+            let wrapped =
+                |experts: &String| experts.clone() + &".base_layer".repeat(adapters.len() - 1 - index);
+            let (module, rank) = (self.module.as_ref().map_or(module.clone(), wrapped), self.vectors * rank);
+            [("A", vec![rank, *inputs]), ("B", vec![matrix.len() / inputs, rank])]
+                .map(|(factor, shape)| (format!("base_model.model.{module}.lora_{factor}.weight"), shape))
+        };
+        adapters.iter().enumerate().flat_map(of_adapter).collect()
+    }
+
+    /// The values of those tensors end to end, given the `trained` ones of each vector in turn.
+    pub fn values(&self, trained: &[f32]) -> Vec<f32> {
+        let (mut values, mut start) = (Vec::with_capacity(trained.len()), 0);
+        let vectors = || trained.chunks_exact(trained.len() / self.vectors);
+        for adapter in self.layout.adapters() {
+            let (middle, end) = (start + adapter.rank * adapter.inputs, start + adapter.values.len());
+            values.extend(vectors().flat_map(|vector| &vector[start..middle]));
+            values.extend((middle..end).flat_map(|index| vectors().map(move |vector| vector[index])));
+            start = end;
+        }
+        values
+    }
+}
+
+/// The contents of [`ExportFile::AdapterConfig`](super::ExportFile::AdapterConfig), for a job that began from the folder `base`.
+pub fn adapter_config_json(model: &ModelLayout, lora: &LoraConfig, base: Option<&Path>) -> Vec<u8> {
+    let modules =
+        Vec::from_iter(model.stages.iter().flat_map(Layout::adapters).map(|adapter| &adapter.module));
+    let (mut parameters, mut ranks, mut alphas) = (Vec::new(), Map::new(), Map::new());
+    for Adapter { module, rank, .. } in model.expert_of(0).adapters() {
+        parameters.push(format!("experts.{module}"));
+        if *rank != lora.rank {
+            ranks.insert(module.clone(), json!(rank));
+            alphas.insert(module.clone(), json!(lora.alpha() * (rank / lora.rank) as f64));
+        }
+    }
+    pretty(&json!({
+        "peft_type": "LORA",
+        "task_type": "CAUSAL_LM",
+        "base_model_name_or_path": base,
+        "r": lora.rank,
+        "lora_alpha": lora.alpha(),
+        "target_modules": modules,
+        "target_parameters": parameters,
+        "rank_pattern": ranks,
+        "alpha_pattern": alphas,
+    }))
+}

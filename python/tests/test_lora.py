@@ -1,0 +1,161 @@
+"""Adapters and frozen weights on real hosts, against PEFT and stock transformers."""
+
+import sysconfig
+from fnmatch import fnmatch
+from pathlib import Path
+
+import pytest
+import random_models
+import torch
+from peft import PeftModel, get_peft_model_state_dict
+from safetensors.torch import load_file
+
+import trimtab
+
+STEPS, RATE = 10, 2e-3
+OPTIMIZER = {"lr": RATE, "warmup_steps": 0, "schedule": "constant", "weight_decay": 0, "eps": 1e-5}
+TOKENS = torch.arange(200)[None]
+
+
+@pytest.fixture(scope="module")
+def root(tmp_path_factory):
+    root = tmp_path_factory.mktemp("lora")
+    trimtab.prepare(root / "data", {"code": Path(sysconfig.get_path("stdlib")) / "asyncio"}, vocab=300)
+    return root
+
+
+@pytest.fixture(scope="module")
+def cluster(root):
+    cluster = trimtab.Cluster(root / "cluster", hosts=3, data_roots=[root])
+    cluster._flags.append(f"--archive={root / 'archive'}")
+    with cluster:
+        yield cluster
+
+
+def job_of(root, family, seed=1):
+    """A job from a random model in bfloat16, as published ones are."""
+    base = root / f"{family}-{seed}"
+    if not base.exists():
+        model = random_models.load(random_models.save(family, seed, root / "f32"))
+        # Every token takes all experts, since two programs may break a near tie differently.
+        experts = next(len(it) for name, it in model.named_parameters() if name.endswith("experts.down_proj"))
+        model.config.num_experts_per_tok = experts
+        if hasattr(model.config, "n_group"):
+            model.config.topk_group = model.config.n_group
+        model.bfloat16().save_pretrained(base)
+    sizes = {"steps": STEPS, "tokens_per_step": 600, "model.seq_len": 150, "eval.tokens": 600}
+    return sizes | {"data.path": root / "data", "init.path": base, "optimizer": OPTIMIZER}
+
+
+def train(model, keys):
+    batches = trimtab.Batches({key: it for key, it in keys.items() if key != "init.path"})
+    trained = [it for it in model.parameters() if it.requires_grad]
+    optimizer = torch.optim.AdamW(trained, lr=RATE, betas=(0.9, 0.95), weight_decay=0, eps=OPTIMIZER["eps"])
+    for step in range(1, STEPS + 1):
+        tokens = torch.from_numpy(batches.train(step).tokens)
+        logits = model(input_ids=tokens[:, :-1]).logits
+        loss = torch.nn.functional.cross_entropy(logits.transpose(1, 2), tokens[:, 1:])
+        optimizer.zero_grad()
+        loss.backward()
+        yield loss.item(), torch.nn.utils.clip_grad_norm_(trained, 1.0).item()
+        optimizer.step()
+
+
+def distance(ours, theirs):
+    assert ours.keys() == theirs.keys()
+    return max(float((ours[name] - it).norm() / it.norm()) for name, it in theirs.items())
+
+
+@pytest.mark.parametrize(
+    "family, targets",
+    [(family, None) for family in random_models.BUILT_IN]
+    + [
+        ("olmoe", ["q_proj", "v_proj"]),
+        ("mixtral", ["w2"]),
+        ("granitemoe", ["o_proj", "gate_up_proj"]),
+        ("glm4_moe", ["gate_proj", "up_proj", "down_proj"]),
+    ],
+)
+def test_adapters_train_as_in_peft_and_export_for_it_or_merged(cluster, root, tmp_path, family, targets):
+    plain = job_of(root, family)
+    lora = {"rank": 5, "alpha": 8} | ({"targets": targets} if targets else {})
+    keys = plain | {"lora": lora, "exchange.precision": "f32"}
+    untrained = cluster.submit(keys | {"steps": 1, "optimizer": {"lr": 0}}).wait(timeout=600)
+    untrained.export(tmp_path / "first", adapter=True)
+    job = cluster.submit(keys, hosts=3).wait(timeout=600)
+    job.export(tmp_path / "last", adapter=True)
+    job.export(tmp_path / "merged")
+
+    def load(name):
+        base = random_models.load(keys["init.path"])
+        return PeftModel.from_pretrained(base, tmp_path / name, is_trainable=True)
+
+    model = load("first")
+    losses, norms = zip(*train(model, plain), strict=True)
+    assert list(job.steps().loss) == pytest.approx(losses, rel=1e-5)
+    assert list(job.steps().gradient_norm) == pytest.approx(norms, rel=1e-3)
+    ours = load_file(tmp_path / "last" / "adapter_model.safetensors")
+    assert distance(ours, get_peft_model_state_dict(model)) < 2e-3
+    merged, beside = random_models.load(tmp_path / "merged"), load("last")
+    torch.testing.assert_close(merged(TOKENS).logits, beside(input_ids=TOKENS).logits, atol=1e-4, rtol=0)
+
+
+def test_frozen_tensors_stay_and_the_others_train_as_in_transformers(cluster, root, tmp_path):
+    plain, frozen = job_of(root, "qwen3_moe", 2), ["*.layers.0.*", "*.[qk]_proj.*", "*embed*", "*.gate.*"]
+    job = cluster.submit(plain | {"model.freeze": frozen, "exchange.precision": "f32"}, hosts=3)
+    job.wait(timeout=600).export(tmp_path)
+
+    model, ours = random_models.load(plain["init.path"]), random_models.load(tmp_path).state_dict()
+    for name, tensor in model.named_parameters():
+        tensor.requires_grad = not any(fnmatch(name, pattern) for pattern in frozen)
+        assert torch.equal(ours[name], tensor) != tensor.requires_grad, name
+    assert list(job.steps().loss) == pytest.approx([loss for loss, _ in train(model, plain)], rel=1e-5)
+    assert distance(ours, model.state_dict()) < 1e-4
+
+
+def test_a_job_with_adapters_is_verified_forked_archived_and_pruned(cluster, root, tmp_path):
+    plain = job_of(root, "deepseek_v3")
+    keys = plain | {"lora.rank": 4, "save": {"keep_every": 4, "snapshot_every": 3}}
+    job = cluster.submit(keys, hosts=3).wait(timeout=600)
+    digests = list(job.steps().digest)
+    job.export(tmp_path / "before", step=4, dtype="bf16")
+
+    cluster._run("archive", job.id)
+    cluster._run("delete", job.id)
+    cluster._run("archive", "prune")
+    (restored,) = cluster._run("restore", job.id, "--id=restored")
+    job = cluster.job(restored["id"])
+    job.export(tmp_path / "after", step=4, dtype="bf16")
+    before, after = ((tmp_path / it / "model.safetensors").read_bytes() for it in ("before", "after"))
+    assert before == after
+    fork = job.fork(step=4).wait(timeout=600)
+    assert list(fork.steps().digest) == digests
+    (verified,) = cluster._run("verify", fork.id)
+    assert verified["recomputed"] and not verified["problems"]
+
+
+@pytest.mark.parametrize(
+    "keys, message",
+    [
+        ({"model.freeze": ["self_attn"]}, "matches no tensor"),
+        ({"model.freeze": ["*"]}, "matches every tensor"),
+        ({"model.freeze": ["*.experts.1.*"]}, "frozen together"),
+        ({"model.freeze": ["[0-"]}, "for any text"),
+        ({"model.freeze": ["*.gate.*"], "balance.controller": "steer"}, "those are frozen"),
+        ({"model.freeze": ["*.gate.*"], "lora.rank": 4}, "freezes the whole model"),
+        ({"lora.rank": 0}, "set it from 1"),
+        ({"lora.targets": ["lm_head"]}, "choose among .*q_proj"),
+        ({"lora.targets": ["up_proj"]}, "name both"),
+    ],
+)
+def test_keys_that_cannot_be_honoured_are_refused(cluster, root, keys, message):
+    with pytest.raises(trimtab.TrimtabError, match=message):
+        cluster.submit(job_of(root, "olmoe") | keys)
+
+
+def test_an_adapter_is_refused_unless_it_holds_all_that_was_trained(cluster, root, tmp_path):
+    steered = {"lora.rank": 2, "balance.controller": "steer"}
+    for keys, message in [({}, "has no adapters"), (steered, "routers' bias")]:
+        job = cluster.submit(job_of(root, "glm4_moe") | keys | {"steps": 1}).wait(timeout=600)
+        with pytest.raises(trimtab.TrimtabError, match=message):
+            job.export(tmp_path, adapter=True)
