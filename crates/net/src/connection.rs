@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::frame::{self, Decoder, STRIDE_BYTES};
 use super::handshake::DeferredEncryption;
+use super::version::{self, Protocols};
 use super::{ConnectionError, Stream, network};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -29,11 +30,21 @@ const READ_AHEAD_BYTES: usize = 8 << 10;
 pub struct Connection {
     stream: Box<dyn Stream>,
     deferred: Option<DeferredEncryption>,
+    peer_protocol: u32,
 }
 
 impl Connection {
     pub(super) fn new(stream: Box<dyn Stream>, deferred: Option<DeferredEncryption>) -> Self {
-        Self { stream, deferred }
+        Self { stream, deferred, peer_protocol: Protocols::ours().newest }
+    }
+
+    pub(super) fn with_peer(self, protocols: Protocols) -> Self {
+        Self { peer_protocol: protocols.newest, ..self }
+    }
+
+    /// The newest protocol of the other end, which may be later than any of this one.
+    pub fn peer_protocol(&self) -> u32 {
+        self.peer_protocol
     }
 
     /// A connection between a process and its own child, which needs no handshake.
@@ -69,19 +80,22 @@ impl Connection {
         assert!(self.deferred.is_none(), "a mesh connection must be opened, or it would not be encrypted");
         let (reader, writer) = tokio::io::split(self.stream);
         let timeout = Some(DEFAULT_TIMEOUT);
+        let protocol = self.peer_protocol.min(Protocols::ours().newest);
         let receiver = Receiver {
+            protocol,
             reader: BufReader::with_capacity(READ_AHEAD_BYTES, reader),
             decoder: Decoder::default(),
             timeout,
             waiting_since: None,
             activity: Arc::default(),
         };
-        (Sender { writer, timeout, torn: false, stays_on_machine: false }, receiver)
+        (Sender { protocol, writer, timeout, torn: false, stays_on_machine: false }, receiver)
     }
 }
 
 /// The sending half of a connection.
 pub struct Sender {
+    protocol: u32,
     writer: WriteHalf<Box<dyn Stream>>,
     timeout: Option<Duration>,
     /// Set when a frame was left half written. No further frame can be sent after that.
@@ -152,7 +166,7 @@ impl Sender {
         head: &impl Serialize,
         payload_bytes: usize,
     ) -> Result<(Vec<u8>, Vec<u8>), ConnectionError> {
-        let head = postcard::to_stdvec(head)?;
+        let head = version::encode(self.protocol, head)?;
         let head_bytes = u32::try_from(head.len()).map_err(|_| postcard::Error::SerializeBufferFull)?;
         if std::mem::replace(&mut self.torn, true) {
             return Err(ConnectionError::Closed);
@@ -185,6 +199,7 @@ impl Sender {
 
 /// The receiving half of a connection.
 pub struct Receiver {
+    protocol: u32,
     reader: BufReader<ReadHalf<Box<dyn Stream>>>,
     decoder: Decoder,
     timeout: Option<Duration>,
@@ -230,7 +245,7 @@ impl Receiver {
             self.activity.heard.store(true, Relaxed);
             self.activity.inside_frame.store(self.decoder.is_inside_frame(), Relaxed);
             if let Some(frame) = frame {
-                return Ok((postcard::from_bytes(&frame.head)?, frame.payload));
+                return Ok((version::decode(self.protocol, &frame.head)?, frame.payload));
             }
         }
     }

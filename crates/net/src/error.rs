@@ -19,7 +19,9 @@ pub enum ConnectionError {
     #[error("the other end is not a trimtab process; check the address")]
     NotTrimtab,
     /// The other end runs a release that this one cannot talk to.
-    #[error("the other end speaks protocol {theirs} and this one {ours}; run one release on the whole pool")]
+    #[error(
+        "the other end speaks protocol {theirs} and this one {ours}, which are too far apart; run one release on the whole pool"
+    )]
     Version {
         /// This process's protocol version.
         ours: u32,

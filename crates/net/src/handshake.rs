@@ -1,7 +1,7 @@
 //! Both ends prove that they know the pool secret before any frame is read.
 //!
 //! ```text
-//! dialler  -> greeting: magic, version, whether to encrypt, fresh nonce
+//! dialler  -> greeting: magic, range of protocols, whether to encrypt, fresh nonce
 //! listener -> greeting
 //!             (TLS starts here if either end asks for it)
 //! dialler  -> purpose, MAC(dialler's key, both greetings, purpose)
@@ -23,10 +23,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::encryption::Encryption;
 use super::secret::random_bytes;
+use super::version::Protocols;
 use super::{Connection, ConnectionError, Secret, Stream};
-
-/// Raised whenever two releases could misread each other's messages.
-pub const PROTOCOL_VERSION: u32 = 14;
 
 const MAGIC: [u8; 8] = *b"trimtab\n";
 const GREETING_BYTES: usize = 45;
@@ -72,7 +70,7 @@ struct Greeting([u8; GREETING_BYTES]);
 
 impl Greeting {
     fn new(flags: u8) -> Self {
-        let fields = [&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &[flags], &random_bytes()];
+        let fields = [&MAGIC[..], &Protocols::ours().to_bytes(), &[flags], &random_bytes()];
         Self(fields.concat().try_into().expect("the fields fill a greeting"))
     }
 
@@ -82,10 +80,17 @@ impl Greeting {
         if bytes.starts_with(&MAGIC) { Ok(Self(bytes)) } else { Err(ConnectionError::NotTrimtab) }
     }
 
-    fn check_version(&self) -> Result<(), ConnectionError> {
-        match u32::from_le_bytes([self.0[8], self.0[9], self.0[10], self.0[11]]) {
-            PROTOCOL_VERSION => Ok(()),
-            theirs => Err(ConnectionError::Version { ours: PROTOCOL_VERSION, theirs }),
+    fn protocols(&self) -> Protocols {
+        Protocols::from_bytes([self.0[8], self.0[9], self.0[10], self.0[11]])
+    }
+
+    /// Fails unless its sender can be talked to, for `purpose` if that is known yet.
+    fn check_version(&self, purpose: Option<Purpose>) -> Result<(), ConnectionError> {
+        match purpose {
+            Some(Purpose::Mesh { .. }) => {
+                Protocols::ours().newest_alone().check_against(self.protocols().newest_alone())
+            }
+            _ => Protocols::ours().check_against(self.protocols()),
         }
     }
 
@@ -155,7 +160,7 @@ impl Credentials {
         let ours = Greeting::new(flags);
         write(&mut stream, &ours.0).await?;
         let theirs = Greeting::read(&mut stream).await?;
-        theirs.check_version()?;
+        theirs.check_version(Some(purpose))?;
         let flags = flags | (theirs.flags() & ENCRYPT);
         if flags == ENCRYPT {
             stream = self.encryption().connect(stream).await?;
@@ -168,7 +173,7 @@ impl Credentials {
         if read_proof(&mut stream).await? != self.proof(LISTENER, &transcript) {
             return Err(ConnectionError::WrongSecret);
         }
-        Ok(Connection::new(stream, self.deferred(flags, purpose, true)))
+        Ok(Connection::new(stream, self.deferred(flags, purpose, true)).with_peer(theirs.protocols()))
     }
 
     async fn admit_with(
@@ -181,7 +186,7 @@ impl Credentials {
         // The greeting is sent even to a peer of another version, so that the peer can report the mismatch
         // too.
         write(&mut stream, &ours.0).await?;
-        theirs.check_version()?;
+        theirs.check_version(None)?;
         let flags = flags | (theirs.flags() & (ENCRYPT | DEFER_ENCRYPTION));
         if flags == ENCRYPT {
             stream = self.encryption().accept(stream).await?;
@@ -195,11 +200,15 @@ impl Credentials {
             return Err(ConnectionError::WrongSecret);
         }
         let purpose = postcard::from_bytes(&stated)?;
+        theirs.check_version(Some(purpose))?;
         if flags & DEFER_ENCRYPTION != 0 && !matches!(purpose, Purpose::Mesh { .. }) {
             return Err(ConnectionError::Corrupt);
         }
         write(&mut stream, self.proof(LISTENER, &transcript).as_bytes()).await?;
-        Ok((purpose, Connection::new(stream, self.deferred(flags, purpose, false))))
+        Ok((
+            purpose,
+            Connection::new(stream, self.deferred(flags, purpose, false)).with_peer(theirs.protocols()),
+        ))
     }
 
     fn deferred(

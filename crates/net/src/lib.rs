@@ -17,14 +17,16 @@ mod in_memory;
 mod network;
 mod platform;
 mod secret;
+mod version;
 
 pub use connection::Activity;
 pub use connection::{Connection, Receiver, Sender};
 pub use endpoint::{Acceptor, Endpoint};
 pub use error::ConnectionError;
 pub use frame::PAYLOAD_ALIGNMENT;
-pub use handshake::{PROTOCOL_VERSION, Purpose};
+pub use handshake::Purpose;
 pub use in_memory::InMemory;
 pub use network::{Listener, Network, Stream, Tcp};
 pub use platform::{Crashed, Platform};
 pub use secret::{BadSecret, Secret};
+pub use version::{PROTOCOL_VERSION, Since};

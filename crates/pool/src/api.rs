@@ -479,6 +479,8 @@ pub struct HostStatus {
     pub failure_domain: Option<String>,
     /// Whether it is a spot host, which may vanish with its disk.
     pub spot: bool,
+    /// The newest protocol that it speaks. During an upgrade, a job uses the hosts of one.
+    pub protocol: Option<u32>,
     /// Memory that a job may use.
     pub memory_bytes: Option<u64>,
     /// Free space on its disk.

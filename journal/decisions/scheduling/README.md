@@ -8,6 +8,7 @@
 | [hand-overs](hand-overs.md) | Joins, drains and notices are prepared in the background, and take effect between two steps. |
 | [planned-changes](planned-changes.md) | A join, drain, pause, preemption or SIGTERM saves a step first. |
 | [dead-links](dead-links.md) | Hosts probe each other, so that testing a link does not stop a job. |
+| [loading-by-progress](loading-by-progress.md) | A generation that loads is ended when nothing moves, and not after a fixed time. |
 | [job-process](job-process.md) | A job runs in a child process, which its host can kill. |
 | [removing-the-sentries](removing-the-sentries.md) | Every host sends its heartbeats to the leader itself. |
 | [heartbeats](heartbeats.md) | **Gone.** Sentries that relayed the heartbeats of a large pool. |

@@ -36,3 +36,4 @@ mod spikes;
 mod spot;
 mod support;
 mod takeover;
+mod upgrade;

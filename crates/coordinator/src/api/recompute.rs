@@ -111,10 +111,14 @@ async fn in_a_team(saved: &SavedStep, whole: &Request) -> Option<Answer> {
     let wanted = crate::hosts_wanted(&job);
     let need = footprint(&job, wanted).memory;
     let suits = |it: &&Session| is_idle(it) && it.info.memory_bytes >= need.bytes(it.info.threads);
-    let mut hosts = Vec::from_iter(
-        (candidates(&term.state(), whole, saved.manifest()).filter(suits).take(wanted))
-            .map(|it| (it.info.clone(), it.gone.clone())),
-    );
+    let mut by_protocol = BTreeMap::<u32, Vec<_>>::new();
+    for Session { protocol, info, gone, .. } in
+        candidates(&term.state(), whole, saved.manifest()).filter(suits)
+    {
+        by_protocol.entry(*protocol).or_default().push((info.clone(), gone.clone()));
+    }
+    let mut hosts = by_protocol.into_values().max_by_key(Vec::len)?;
+    hosts.truncate(wanted);
     // A host that always errs in the same way should not get the same work again.
     hosts.reverse();
     let shapes = Some(crate::host_shapes(hosts.iter().map(|(info, _)| info))).filter(|it| it.len() > 1)?;

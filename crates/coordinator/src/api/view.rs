@@ -147,6 +147,8 @@ pub struct HostView {
     pub is_current: bool,
     /// What it said of itself, if it is connected.
     pub info: Option<HostInfo>,
+    /// The newest protocol that it speaks, if it is connected.
+    pub protocol: Option<u32>,
     /// Whether it is a spot host.
     pub is_spot: bool,
     /// The job that it trains.
@@ -349,6 +351,7 @@ pub(crate) fn host(state: &State, id: &HostId) -> HostView {
         },
         is_current,
         info: session.map(|session| session.info.clone()),
+        protocol: session.map(|session| session.protocol),
         is_spot: host.is_spot(),
         job,
         free_bytes: host.free_bytes,

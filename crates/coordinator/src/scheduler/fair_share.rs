@@ -171,7 +171,7 @@ impl FairShare {
 }
 
 fn index(claim: &Claim, size: &Size, indices: &BTreeMap<&HostId, usize>) -> schedule::Claim {
-    let indexed = |hosts: &[HostId]| hosts.iter().filter_map(|host| indices.get(host).copied()).collect();
+    let index_of = |host: &HostId| indices.get(host).copied();
     schedule::Claim {
         id: claim.id.to_string(),
         user: claim.user.clone(),
@@ -181,8 +181,8 @@ fn index(claim: &Claim, size: &Size, indices: &BTreeMap<&HostId, usize>) -> sche
         // Once a job has begun, its own files are part of what fills the disks.
         need: Need { disk_bytes: if claim.saved_step == 0 { size.need.disk_bytes } else { 0 }, ..size.need },
         has_full_disks: claim.has_full_disks,
-        held: indexed(&claim.held),
-        avoid: indexed(&claim.avoid),
+        held: claim.held.iter().filter_map(index_of).collect(),
+        avoid: claim.avoid.iter().filter_map(index_of).collect(),
         last_resorts: Vec::new(),
         saved_step: claim.saved_step,
         failures: claim.failures,

@@ -81,7 +81,7 @@ pub(crate) struct Claim {
     /// The hosts that it has now.
     pub held: Vec<usize>,
     /// Hosts that it must not get.
-    pub avoid: Vec<usize>,
+    pub avoid: std::collections::BTreeSet<usize>,
     /// The hosts in backoff that it cannot run without.
     pub last_resorts: Vec<usize>,
     /// Its newest saved step, which shows whether it is making progress.

@@ -74,6 +74,8 @@ pub(crate) struct Session {
     /// Tells a host that has come back from one that never left.
     pub number: u64,
     pub info: HostInfo,
+    /// The newest that the host speaks.
+    pub protocol: u32,
     pub gone: CancellationToken,
     /// The generation that it was last told to start, and where that generation's reports go.
     pub generation: Option<(GenerationId, mpsc::Sender<(HostId, Report)>)>,

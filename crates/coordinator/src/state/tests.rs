@@ -36,6 +36,7 @@ fn join(state: &mut State, name: &str, number: u64) -> CancellationToken {
     let session = Session {
         number,
         info,
+        protocol: 14,
         gone: gone.clone(),
         generation: None,
         orders,
@@ -260,4 +261,52 @@ fn after_a_lapse_a_job_without_hosts_is_hidden_until_a_later_pass_has_fenced_it(
             state.jobs[&job()].live.is_witnessed()
         });
     assert_eq!(is_shown_after, [true, false, false, false, true]);
+}
+
+/// The numbers of hosts that jobs with these `(min_hosts, hosts)` have, after each of eight hosts is upgraded. No job may mix
+/// protocols, or go back to the earlier one.
+fn hosts_during_an_upgrade(sizes: &[(usize, usize)]) -> Vec<Vec<usize>> {
+    let (state, names) = (&mut pool(), ["a", "b", "c", "d", "e", "f", "g", "h"]);
+    names.into_iter().zip(10..).for_each(|(name, number)| drop(join(state, name, number)));
+    state.jobs.clear();
+    for (index, &(min_hosts, hosts)) in sizes.iter().enumerate() {
+        let mut entry = JobEntry::new(record_at(7));
+        let spec = &mut Arc::make_mut(&mut entry.record.submission.job).spec;
+        (spec.min_hosts, spec.hosts, entry.live.is_current) = (Some(min_hosts), Some(hosts), true);
+        state.jobs.insert(format!("j{index}").parse().unwrap(), entry);
+    }
+    state.handle(Event::Tick);
+    let mut newest = BTreeMap::new();
+    let upgrade = |name| {
+        state.hosts.get_mut(&host(name)).unwrap().session.as_mut().unwrap().protocol = 15;
+        for _ in 0..3 {
+            state.handle(Event::Tick);
+            state
+                .jobs
+                .values_mut()
+                .flat_map(|it| it.live.joining.values_mut())
+                .for_each(|is_verified| *is_verified = true);
+        }
+        for (id, JobEntry { live, .. }) in &state.jobs {
+            assert!(state.have_one_protocol(&live.grant));
+            let Some(first) = live.grant.first() else { continue };
+            let protocol = state.session(first).unwrap().protocol;
+            assert!(newest.insert(id.clone(), protocol) <= Some(protocol));
+        }
+        state.jobs.values().map(|entry| entry.live.grant.len()).collect()
+    };
+    names.map(upgrade).into()
+}
+
+#[test]
+fn a_job_moves_to_the_upgraded_hosts_once_they_are_more() {
+    assert_eq!(hosts_during_an_upgrade(&[(1, 8)]).concat(), [7, 6, 5, 4, 5, 6, 7, 8]);
+    assert_eq!(hosts_during_an_upgrade(&[(1, 3)]).concat(), [3; 8]);
+    assert_eq!(hosts_during_an_upgrade(&[(6, 8)]).concat(), [7, 6, 0, 0, 0, 6, 7, 8]);
+}
+
+#[test]
+fn jobs_that_share_a_pool_all_run_throughout_its_upgrade() {
+    let counts = hosts_during_an_upgrade(&[(1, 4), (1, 4)]);
+    assert!(counts.iter().all(|hosts| !hosts.contains(&0) && hosts.iter().sum::<usize>() >= 5), "{counts:?}");
 }

@@ -88,7 +88,7 @@ fn a_deadlock_needs_every_host_to_be_idle_and_waits_longer_for_one_that_builds_a
     };
     assert!(is_deadlock(&[(60, true), (70, true)], 0) && !is_deadlock(&[(60, true), (70, true)], 1));
     assert!(!is_deadlock(&[(5000, true), (3, true)], 0));
-    assert!(!is_deadlock(&[(599, true), (599, false)], 0) && is_deadlock(&[(600, true), (600, false)], 0));
+    assert!(!is_deadlock(&[(359, true), (359, false)], 0) && is_deadlock(&[(360, true), (360, false)], 0));
 }
 
 /// Ten gigabytes take 500 s at 20 MB/s.

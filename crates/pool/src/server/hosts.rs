@@ -20,6 +20,7 @@ impl From<HostView> for HostStatus {
             job: view.job.map(|job| job.to_string()),
             address: view.info.as_ref().map(|info| info.peer.address.to_string()),
             failure_domain: view.info.as_ref().map(|info| info.domain.clone()),
+            protocol: view.protocol,
             spot: view.is_spot,
             memory_bytes: view.info.map(|info| info.memory_bytes),
             disk_free_bytes: view.free_bytes,

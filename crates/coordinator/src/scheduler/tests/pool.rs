@@ -60,7 +60,7 @@ impl Pool {
             need: Default::default(),
             has_full_disks: false,
             held: Vec::new(),
-            avoid: Vec::new(),
+            avoid: Default::default(),
             last_resorts: Vec::new(),
             saved_step: 0,
             failures: 0,

@@ -115,7 +115,8 @@ impl Plan {
         }
         let present = members.iter().filter(|member| state.session(member).is_some());
         let mut hosts = Vec::from_iter(present.filter_map(|member| restored.inventory.host(member)));
-        let complete = !members.is_empty() && hosts.len() == members.len();
+        let complete =
+            !members.is_empty() && hosts.len() == members.len() && state.have_one_protocol(&members);
         let copies = restored.record.submission.job.spec.save.copies;
         let are_all_spot = |hosts: &[&HostInventory]| hosts.iter().all(|host| host.is_spot);
         for spare in spare_holders(state, &id.job, now) {

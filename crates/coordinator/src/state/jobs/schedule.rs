@@ -57,7 +57,8 @@ impl State {
         let now = Instant::now();
         let offers = offers(self, now);
         let mut free: BTreeSet<&HostId> = offers.iter().map(|offer| &offer.id).collect();
-        let claims = claims(self, &free, now);
+        let mut claims = claims(self, &free, now);
+        self.keep_to_one_protocol(&mut claims, &offers);
         let mut grants = self.policy.decide(now - self.began, &claims, &offers);
 
         let reserved = reserve_inherited_hosts(self, &claims, now);
@@ -74,6 +75,11 @@ impl State {
             if hosts.len() < min_hosts {
                 hosts.clear();
             }
+            let upgrade = entry
+                .live
+                .protocol
+                .map(|it| format!("; until the pool is upgraded, it uses only hosts of protocol {it}"));
+            let reason = reason.map(|reason| reason + &upgrade.unwrap_or_default());
             (entry.live.note, entry.live.hosts_needed, entry.live.memory_need) = (reason, min_hosts, memory);
             entry.live.must_save = must_save;
             if !(hosts.is_empty() && entry.live.grant.is_empty() && entry.live.joining.is_empty()) {

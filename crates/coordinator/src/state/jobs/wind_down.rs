@@ -201,6 +201,8 @@ impl State {
         let involved = &self.jobs[job].live.involved;
         let loses_a_host = involved.iter().any(|id| self.hosts.get(id).is_some_and(|host| host.is_leaving()));
         let notice_ends_at = involved.iter().filter_map(|id| Some(self.notice(id)?.works_until)).min();
+        let can_trade = !self.is_being_upgraded()
+            || self.have_one_protocol(self.jobs[job].live.grant.iter().chain(ready));
         let Live { wind_down, grant, leaving, suspicion, .. } = &mut self.job(job).live;
         let is_held_back = ready != grant;
         wind_down.slow_hosts.retain(|id, _| leaving.binary_search(id).is_ok());
@@ -211,6 +213,7 @@ impl State {
             && wait.is_allowed
             && !wait.is_needed
             && !ready.is_empty()
+            && can_trade
             && suspicion.unconfirmed.is_none();
         if loses_a_host && !wait.is_allowed && !std::mem::replace(&mut wind_down.is_overdue, true) {
             self.order([Order::Announce]);

@@ -52,6 +52,7 @@ pub(crate) async fn admit(term: &Arc<Term>, acceptor: &mut Acceptor) {
 
 /// Serves one host's connection until it ends.
 async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
+    let protocol = connection.peer_protocol();
     let (mut sender, mut receiver) = connection.split();
     let Ok((Hello { numerics, info, last_rank, leaderless_for, idle_for, running }, _)) =
         receiver.receive(MESSAGE_BYTES_MAX).await
@@ -80,6 +81,7 @@ async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
     let session = Session {
         number,
         info,
+        protocol,
         gone: gone.clone(),
         generation: None,
         orders,

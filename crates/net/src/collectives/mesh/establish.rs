@@ -27,6 +27,7 @@ const EXTRA_TIMEOUTS_MAX: u32 = 9;
 const RETRY_FIRST: Duration = Duration::from_millis(25);
 const RETRY_MAX: Duration = Duration::from_secs(1);
 const KNOCK_INTERVAL: Duration = Duration::from_secs(2);
+const WELCOME_BYTES_MAX: usize = 64;
 
 pub(super) struct Caller {
     endpoint: Endpoint,
@@ -65,7 +66,7 @@ impl Caller {
             if let Some(connection) = dialled {
                 let (sender, mut receiver) = connection.open().await.ok()?;
                 receiver.set_timeout(None);
-                receiver.receive::<()>(0).await.ok()?;
+                receiver.receive::<()>(WELCOME_BYTES_MAX).await.ok()?;
                 Some((sender, receiver))
             } else {
                 let (mut sender, receiver) = incoming.await.ok()?.open().await.ok()?;
