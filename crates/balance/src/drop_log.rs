@@ -47,7 +47,7 @@ pub struct RerouteRecord {
 }
 
 /// A record of either kind.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LogRecord {
     /// No expert processed the assignment.
     Dropped(DropRecord),

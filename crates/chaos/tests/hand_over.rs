@@ -111,7 +111,7 @@ fn a_notice_that_comes_during_a_hand_over_wastes_nothing() {
     (0..stages).into_par_iter().for_each(|stage| {
         let waste = waste_of(stage as u64, 1, |cluster| {
             assert!(cluster.give_notice(3, NOTICE_MS));
-            cluster.poll_until("it has come so far", 1, |it| it.hand_over_stages() > stage);
+            cluster.poll_until("it has come so far", 1, |it| it.stages() > stage);
             stop_with_notice(cluster, &[2]);
             await_hosts(cluster, "h0 h1 h4");
         });
@@ -134,7 +134,7 @@ fn stages_of_a_replacement() -> usize {
     let mut stages = 0;
     waste_of(0, 1, |cluster| {
         stop_with_notice(cluster, &[3]);
-        stages = cluster.hand_over_stages();
+        stages = cluster.stages();
     });
     assert!(stages > 20);
     stages

@@ -107,6 +107,11 @@ fn jobs_with_frozen_weights_pass() {
     });
 }
 
+#[test]
+fn jobs_that_deliver_their_sums_pass_on_spot_hosts() {
+    assert_all_pass(0..24u64, |seed| Scenario::of(seed).and_deliveries(seed).and_spot_hosts(seed));
+}
+
 fn with_equal_contents(seed: u64) -> Scenario {
     Scenario::of(seed).with_gradient_log(seed).with_equal_contents(seed)
 }

@@ -21,6 +21,10 @@ pub enum Bug {
     LotCountedTwice,
     /// Those of its first experts are left out.
     LotPartlyAdded,
+    /// A delivery copies the sums without waiting for all of its microbatches to have added to them.
+    LotCopiedUnaligned,
+    /// A delivery replaces the last one before it has its second copy.
+    LotFreedBeforeItsSuccessorIsMirrored,
     /// Revisions of the register that are newer than the store's are ignored.
     TrustsAnOldStore,
     /// Hosts expect every job to need no disk. The disk limit must make up for that.

@@ -25,6 +25,8 @@ pub struct Machine {
     pub busy_for: fn() -> Option<Duration>,
     /// Records are sealed once they take this much. Tests lower it, so that a short job has sealed files.
     pub seal_bytes: u64,
+    /// A group delivers its sums at most so often, since a restart takes seconds anyway. Tests lower it, so that short steps have deliveries.
+    pub delivery_interval_min: Duration,
     /// Only a job's own process has one.
     pub memory_meter: Option<MemoryMeter>,
 }
@@ -48,6 +50,7 @@ impl Machine {
         tamper: NO_TAMPERING,
         busy_for: || None,
         seal_bytes: SEAL_BYTES,
+        delivery_interval_min: Duration::from_secs(5),
         memory_meter: None,
     };
 

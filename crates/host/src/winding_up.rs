@@ -28,12 +28,17 @@ pub(super) struct WindingUp {
     pub task: AbortOnDropHandle<()>,
 }
 
+/// The hosts of this host's replica group.
+pub(super) fn own_group(assignment: &Assignment) -> impl Iterator<Item = &Peer> {
+    let groups = assignment.placement.parallelism.groups.iter();
+    let ranks = groups.filter(|ranks| ranks.contains(&(assignment.rank as u32))).flatten();
+    ranks.map(|&rank| &assignment.members[rank as usize])
+}
+
 impl WindingUp {
     pub fn begin(assignment: &Assignment, control: LotControl, task: AbortOnDropHandle<()>) -> Self {
         control.interruption.cancel();
-        let groups = assignment.placement.parallelism.groups.iter();
-        let ranks = groups.filter(|ranks| ranks.contains(&(assignment.rank as u32))).flatten();
-        Self { control, group: ranks.map(|&rank| assignment.members[rank as usize].clone()).collect(), task }
+        Self { control, group: own_group(assignment).cloned().collect(), task }
     }
 
     /// A lot counts only in a generation that has all of its hosts.

@@ -199,7 +199,7 @@ fn the_disk_estimate_covers_a_copyset_that_owns_the_largest_chunks() {
     );
     let chunks = Chunks::of(&job);
     let largest_shares_bytes = |hosts: usize, count: usize| {
-        let shape = HostShape { rack: 0, machine: 0, threads: 1, memory_bytes: 1 << 40 };
+        let shape = HostShape { rack: 0, machine: 0, threads: 1, memory_bytes: 1 << 40, is_spot: false };
         let placement = Placement::new(&job, vec![shape; hosts], |_| OwnerHint::default());
         let bytes = |chunk| match chunks.get(chunk) {
             Some(Content::Model(id)) => 4 * chunks.description().size_of(id).state_values as u64,

@@ -28,6 +28,15 @@ fn machines(count: usize) -> Vec<HostShape> {
 }
 
 #[test]
+fn only_spot_hosts_give_up_speed_to_deliver_their_sums() {
+    let (job, stable) = (job(ERNIE_21B, 128, &[]), machines(128));
+    let spot = Vec::from_iter(stable.iter().map(|&host| HostShape { is_spot: true, ..host }));
+    let [on_stable, on_spot] = [stable, spot].map(|hosts| Parallelism::choose(&job, &hosts));
+    assert!(on_spot.delivery_bytes > 0 && on_spot.memory_bytes <= MEMORY_BYTES, "{on_spot:?}");
+    assert!(on_stable.work.seconds(MachineSpeeds::ORDINARY) <= on_spot.work.seconds(MachineSpeeds::ORDINARY));
+}
+
+#[test]
 fn published_shapes_fit_also_after_the_loss_of_a_host() {
     let sizes = [
         (ERNIE_21B, 64),

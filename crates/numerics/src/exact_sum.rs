@@ -6,7 +6,7 @@ const LIMB: f64 = (1u64 << 32) as f64;
 const POINT: f64 = LIMB * LIMB * LIMB;
 
 /// The spare bits of each limb take the carries, so limbs can go through an all-reduce as they are.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct ExactSum(pub [i64; LIMBS + 1]);
 
 impl ExactSum {

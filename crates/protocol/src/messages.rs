@@ -140,6 +140,8 @@ pub enum Order {
     Repaired(GenerationId),
     /// Sent to every rank, because the generation is about to end.
     Save(GenerationId, SaveOrder),
+    /// Sent to every rank: this one will leave after so long, even within a step, so its group should deliver its sums by then.
+    HandIn(GenerationId, HostId, Duration),
     /// The answer to a notice: nothing depends on this host any more, so it may exit.
     Leave,
     /// Call the other servers for some seconds, so that each can count the hosts that reach it. If one has taken the lead, go there.

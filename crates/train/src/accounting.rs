@@ -3,6 +3,7 @@
 //! Invariant: all that is summed over the hosts is integers, so every host ends with the same totals however they were
 //! added. What cannot be added, such as a speed, goes in a word of its host's own.
 
+use serde::{Deserialize, Serialize};
 use trimtab_balance::{Controller, LayerAssignments, LogRecord};
 use trimtab_job::SourceRecord;
 use trimtab_model::MetricSums;
@@ -11,7 +12,7 @@ use trimtab_numerics::ExactSum;
 
 use crate::TrainError;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Accounts {
     pub layers: Vec<LayerAccounts>,
     pub drop_log: Vec<LogRecord>,
@@ -22,14 +23,17 @@ pub(crate) struct Accounts {
     pub loss: ExactSum,
     /// The multiply-adds of this host's units.
     pub macs: f64,
+    /// By layer, the rows that this host itself has put through experts, in any generation. Only a whole pass has them.
+    pub loads: Vec<u64>,
     /// This host's share of what the model reports. Rank 0 adds the shares, since their names may differ.
     pub metrics: MetricSums,
     /// The experts of each token chunk and their encoded inputs, by layer and first token.
     #[cfg(test)]
+    #[serde(skip)]
     pub routes: std::collections::BTreeMap<(usize, u32), (Vec<u32>, Vec<u8>)>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct LayerAccounts {
     /// What this host routed and processed. Its drops are counted from the published records.
     pub assignments: LayerAssignments,
@@ -44,7 +48,7 @@ pub(crate) struct LayerAccounts {
     pub statistics: Vec<i64>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct SourceLoss {
     /// In an evaluation.
     pub loss: ExactSum,
@@ -73,6 +77,11 @@ impl Accounts {
     pub fn note_sequence(&mut self, source: usize, tokens: usize, targets: usize) {
         self.sources[source].tokens += tokens as u64;
         self.heldout[source].targets += targets as i64;
+    }
+
+    /// The rows that went through experts, by layer.
+    pub fn rows(&self) -> Vec<u64> {
+        self.layers.iter().map(|layer| layer.assignments.forward.count as u64).collect()
     }
 
     pub fn merge(&mut self, other: &Self) {

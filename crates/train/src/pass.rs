@@ -1,17 +1,17 @@
 //! One pass over a batch on one host: weights come in, the group's microbatches stream through, and gradients go out.
 
-use futures::future::{try_join, try_join_all, try_join5};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{try_join, try_join_all, try_join3, try_join5};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use trimtab_job::BatchLayout;
-use trimtab_job::placement::{Bucket, LoadModel, SavePlan, Schedule, TokenHolders};
+use trimtab_job::placement::{Bucket, Done, LoadModel, SavePlan, Schedule, Speeds, TokenHolders};
 use trimtab_model::ChunkGradient;
 
 use crate::accounting::Accounts;
 use crate::batch::{Batch, Microbatch, Reader};
 use crate::context::Context;
 use crate::exec::Peers;
-use crate::lots::{Carried, Lot, PassKey};
+use crate::lots::{Carried, Lot, PassKey, deliver};
 use crate::replicas::LoadedModel;
 use crate::routing::lead_capacity;
 use crate::sampling::{Sampler, Sampling, TakenSamples};
@@ -32,6 +32,25 @@ pub(crate) struct Purpose {
     pub carried: Carried,
 }
 
+/// Shares out the microbatches of `step` that are not `done`.
+pub(crate) fn schedule(
+    context: &Context,
+    layout: &BatchLayout,
+    speeds: &Speeds,
+    step: u64,
+    done: &Done,
+) -> Schedule {
+    let parallelism = &context.placement.parallelism;
+    let load = |group| {
+        LoadModel::of(&context.job.spec)
+            .in_pipelines(parallelism.pipeline_stages, context.holders.busiest_load(group))
+    };
+    match done.microbatches.is_empty() {
+        true => Schedule::new(layout, load, &parallelism.groups, speeds, step),
+        false => Schedule::of_rest(layout, load, &parallelism.groups, speeds, done),
+    }
+}
+
 impl Trainer {
     /// Returns this host's accounts, and the complete gradients of the chunks that it owns.
     pub(crate) async fn pass(
@@ -47,14 +66,7 @@ impl Trainer {
         let sampler = || training.map(|_| Sampler::new(&context.checks, one_in, peers.pass()));
         let sampling = |_| Sampling::new(sampler(), context.checks.tamper, context.rank);
         let (samplings, samples) = context.holders.spans.iter().map(sampling).unzip();
-        let load = |group| {
-            LoadModel::of(&context.job.spec)
-                .in_pipelines(parallelism.pipeline_stages, context.holders.busiest_load(group))
-        };
-        let schedule = match carried.done.microbatches.is_empty() {
-            true => Schedule::new(&layout, load, &parallelism.groups, &self.speeds, step),
-            false => Schedule::of_rest(&layout, load, &parallelism.groups, &self.speeds, &carried.done),
-        };
+        let schedule = schedule(context, &layout, &self.speeds, step, &carried.done);
         let turns = schedule.microbatches_of[context.group()].len();
         if training.is_some() {
             let layers =
@@ -91,9 +103,7 @@ impl Trainer {
             gradients = self.compute(&batch, samples) => gradients?,
             error = batch.lot.wind_up(&batch) => return Err(error),
         };
-        let mut accounts = batch.lot.take_accounts();
-        batch.carried.add_accounts(&mut accounts);
-        Ok((accounts, gradients))
+        Ok((batch.lot.take_accounts(&batch), gradients))
     }
 
     /// Whether far more units are checked than usual. Lots are then of no use, since a group that is cut off takes no samples.
@@ -105,7 +115,6 @@ impl Trainer {
     async fn compute(&self, batch: &Batch<'_>, samples: Vec<TakenSamples>) -> Result<Gradients, TrainError> {
         let (Batch { context, peers, model, lot, carried, .. }, replicas) = (batch, &self.replicas);
         let is_forward_busy = self.forward_pass_needs_the_link();
-        carried.told().try_for_each(|(&at, told)| told.repeat(batch, at))?;
 
         // Weights go out from their owners, and microbatches start on each layer as soon as it has arrived.
         let weights = async {
@@ -113,8 +122,11 @@ impl Trainer {
             if !is_forward_busy {
                 self.lull.notify_waiters();
             }
-            lot.unless_cut_off(batch, async { carried.send_sums(batch) }).await
+            carried.send_sums(batch);
+            Ok(())
         };
+        let weights =
+            try_join3(carried.adopt(batch, replicas).boxed(), weights, deliver(batch, replicas).boxed());
 
         let passes: Vec<Semaphore> = context.chunks.buckets().map(|_| Semaphore::new(0)).collect();
         let passed = |bucket: Bucket| {
@@ -136,7 +148,7 @@ impl Trainer {
             try_join_all(buckets.map(|bucket| self.reduce(batch, bucket, &passes[bucket.index()])));
         // Meanwhile other hosts compute a sample of this host's units again.
         let cross_checks = lot.unless_cut_off(batch, cross_check::run(batch, samples));
-        let ((), (), (), gradients, ()) =
+        let (_, (), (), gradients, ()) =
             try_join5(weights, lead_capacity(batch), microbatches, reductions, cross_checks).await?;
         if !batch.is_training {
             try_join_all(context.chunks.buckets().map(|bucket| replicas.check(context, model, bucket)))
@@ -157,7 +169,11 @@ impl Trainer {
             if batch.is_training && self.checks_many(batch.step) { planned.div_ceil(2) } else { planned };
         let run = |turn| {
             let microbatch = Microbatch { number: mine[turn], turn };
-            batch.lot.run(batch, microbatch, microbatch::run(batch, microbatch, passed))
+            let passed = move |bucket| {
+                batch.lot.note_passed(microbatch, bucket);
+                passed(bucket);
+            };
+            batch.lot.run(batch, microbatch, async move { microbatch::run(batch, microbatch, &passed).await })
         };
         stream::iter(0..mine.len()).map(run).buffer_unordered(in_flight).try_collect::<()>().await?;
         batch.samplings.iter().for_each(|sampling| sampling.finish());
@@ -172,17 +188,15 @@ impl Trainer {
         bucket: Bucket,
         passes: &Semaphore,
     ) -> Result<Vec<(u32, ChunkGradient)>, TrainError> {
-        let (Batch { context, peers, model, lot, carried, .. }, replicas) = (batch, &self.replicas);
+        let (Batch { context, peers, model, lot, .. }, replicas) = (batch, &self.replicas);
         let reduce = async {
             if replicas.holds_any(bucket) {
                 drop(passes.acquire_many(batch.own_microbatches().len() as u32).await);
             }
+            lot.adopted().await;
             let sums = replicas.take_sums(context, model, bucket).await;
             let packed = if lot.is_kept() { sums.pack(context).await } else { Vec::new() };
-            let to_owners = async {
-                carried.receive_sums(batch, bucket, &sums).await?;
-                replicas.reduce(context, peers, sums).await
-            };
+            let to_owners = replicas.reduce(context, peers, sums);
             let seal = async {
                 replicas.check(context, model, bucket).await.map(|()| lot.seal(batch, bucket, packed))
             };

@@ -32,6 +32,8 @@ pub struct HostReport {
     pub(super) assignments: Vec<LayerAssignments>,
     /// By layer: the rows that it computed with borrowed weights.
     pub(super) spilled: Vec<u64>,
+    /// By layer: the rows that it computed. `assignments` has those of the parts that it has adopted in place of its own earlier ones.
+    pub(super) loads: Vec<u64>,
     /// The encoded records of this host's dropped and rerouted assignments.
     pub(super) drops: Bytes,
     pub(super) sources: Vec<SourceRecord>,
@@ -82,8 +84,9 @@ pub fn check_step(
 ) -> Result<(StepRecord, Bytes), TrainError> {
     let StepSummary { mut record, source_names, speeds } = summary;
     let step = record.step;
-    let belongs =
-        |report: &HostReport| report.step == step && report.assignments.len() == record.layers.len();
+    let belongs = |report: &HostReport| {
+        report.step == step && [report.assignments.len(), report.loads.len()] == [record.layers.len(); 2]
+    };
     if reports.len() != speeds.len() || host_ids.len() != speeds.len() || !reports.iter().all(belongs) {
         return Err(TrainError::Refused(format!("not every host has reported on step {step}")));
     }
@@ -91,13 +94,13 @@ pub fn check_step(
     for report in &reports {
         drops.extend(read_drop_log(step, &report.drops)?);
     }
+    let room = room_below_the_mean(&reports);
     for (layer, figures) in record.layers.iter_mut().enumerate() {
         let assignments = job.spec.tokens_per_step as u64 * job.spec.model.top_k as u64;
         check_layer(layer, figures, assignments, &reports, &drops)
             .map_err(|problem| TrainError::Refused(format!("in layer {layer}, {problem}")))?;
         figures.spilled = reports.iter().filter_map(|report| report.spilled.get(layer)).sum();
-        figures.host_load =
-            by_name(host_ids, reports.iter().map(|it| it.assignments[layer].forward.count as u64));
+        figures.host_load = by_name(host_ids, host_loads(&reports, &room, layer));
     }
     check_replicas(host_ids, &Vec::from_iter(reports.iter().map(|report| report.replica_hash)))?;
     if let Some((_, tensor)) = reports.iter().filter_map(|report| report.not_finite.clone()).min() {
@@ -118,6 +121,27 @@ pub fn check_step(
     record.seconds = Breakdown::mean(reports.iter().map(|report| &report.seconds));
     record.bytes_sent = reports.iter().map(|report| report.bytes_sent).sum();
     Ok((record, encode_log(drops).into()))
+}
+
+/// How many rows each host lacks to the mean over all layers.
+fn room_below_the_mean(reports: &[HostReport]) -> Vec<u64> {
+    let rows: u64 = reports.iter().flat_map(|it| &it.assignments).map(|it| it.forward.count as u64).sum();
+    let mean = rows.div_ceil(reports.len() as u64);
+    reports.iter().map(|report| mean.saturating_sub(report.loads.iter().sum())).collect()
+}
+
+/// Each host's rows in a layer. Those of hosts that left within the step count for the hosts that took their places, which
+/// are the ones with `room`.
+fn host_loads(reports: &[HostReport], room: &[u64], layer: usize) -> Vec<u64> {
+    let rows: u64 = reports.iter().map(|it| it.assignments[layer].forward.count as u64).sum();
+    let mut orphaned = rows.saturating_sub(reports.iter().map(|it| it.loads[layer]).sum());
+    let mut room_left: u64 = room.iter().sum();
+    let load = |(report, &room): (&HostReport, &u64)| {
+        let share = (u128::from(orphaned) * u128::from(room) / u128::from(room_left.max(1))) as u64;
+        (orphaned, room_left) = (orphaned - share, room_left - room);
+        report.loads[layer] + share
+    };
+    reports.iter().zip(room).map(load).collect()
 }
 
 /// Decodes the drop log that [`check_step`] gave for `step`. Each kind of record is in order of layer, token and expert.

@@ -129,6 +129,7 @@ impl Trainer {
             machine: 0,
             threads: compute.threads as u32,
             memory_bytes: 0,
+            is_spot: false,
         };
         let placement = Arc::new(Placement::fresh(&job, vec![host]));
         Self::start(engine, job, data, Communicator::solo(), placement, compute, saved.into()).await
@@ -142,13 +143,13 @@ impl Trainer {
     /// Has its steps count the `lots` of earlier generations, and leave theirs there. All ranks call it together, before the
     /// first step, with a `generation` that no other trainers have had.
     pub async fn keep_lots(&mut self, lots: Lots, open: OpenLot, generation: u128) -> Result<(), TrainError> {
-        let communicator = self.peers.communicator();
-        self.offers = Offers::agree(&lots, communicator).await?;
+        let (communicator, keeper) = (self.peers.communicator(), Keeper { lots, open, generation });
+        self.offers = Offers::agree(&keeper, communicator).await?;
         self.speculation = self.offers.speculation_at(self.state.step + 1).unwrap_or(self.speculation);
         if self.context.placement.parallelism.groups.len() > 1 {
             communicator.set_circle(self.context.others_in_group());
         }
-        self.context.keeper = Some(Keeper { lots, open, generation });
+        self.context.keeper = Some(keeper);
         Ok(())
     }
 

@@ -21,7 +21,9 @@ pub struct Aim {
     /// The disruption that is due.
     pub fired: Option<(Node, Disruption)>,
     entered: bool,
-    /// How many stages of hand-overs the hosts have passed.
+    /// Whether the stages are those of deliveries, and not of hand-overs.
+    pub is_at_deliveries: bool,
+    /// How many stages the hosts have passed.
     pub stages: usize,
     /// The disruption that waits until that count is passed.
     pub at_stage: Option<(usize, Node, Disruption)>,
@@ -76,7 +78,8 @@ impl<S: Subscriber> Layer<S> for Markers {
             aim.waste.repeated_steps += usize::from(step <= aim.newest_step_begun);
             aim.newest_step_begun = step.max(aim.newest_step_begun);
         }
-        aim.stages += usize::from(is_stage);
+        aim.stages +=
+            usize::from(is_stage && aim.is_at_deliveries == (event.metadata().target() == "delivery"));
         if let Some((_, victim, disruption)) = aim.at_stage.take_if(|(stage, ..)| *stage < aim.stages) {
             return aim.fire(&life, victim, disruption);
         }

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use trimtab_checkpoint::files::{BlobStore, FileClient, Peer};
 use trimtab_checkpoint::sabotage::{Bug, planted};
@@ -28,7 +28,7 @@ use crate::meter::Meter;
 use crate::save_orders::SaveOrders;
 use crate::successor::{self, Will};
 use crate::vitals::MeteredDisk;
-use crate::winding_up::{LotControl, WindingUp};
+use crate::winding_up::{LotControl, WindingUp, own_group};
 use crate::{data_probe, generation, recompute};
 
 /// The host as its job sees it. This outlives a generation, and ends with the job's process.
@@ -133,6 +133,12 @@ impl Generations {
             }
             Order::Committed(id, commit_ack) => self.current(&id)?.commit_acks.try_send(commit_ack).ok()?,
             Order::Save(id, order) => self.current(&id)?.save_orders.give(order),
+            Order::HandIn(id, leaver, time_left) => {
+                let Work { reporter, lot, .. } = self.current(&id)?;
+                if own_group(reporter.assignment.get()?).any(|peer| peer.id == leaver) {
+                    lot.open.hand_in_before(Instant::now() + time_left);
+                }
+            }
             Order::Repaired(id) => _ = self.current(&id)?.is_repaired.send_replace(true),
             Order::Stop(_) | Order::Interrupt(_) | Order::Adopt(..) | Order::CallStandbys | Order::Leave => {}
         }
@@ -165,7 +171,7 @@ impl Generations {
 
     fn stop(&mut self) -> impl Future<Output = FromJob> + use<> {
         *self.host.winding_up.lock() = None;
-        *self.host.lots.lock() = Lots::new(self.host.config.info.memory_bytes);
+        *self.host.lots.lock() = no_lots(&self.host.config);
         self.end_all()
     }
 
@@ -193,6 +199,10 @@ impl Generations {
     }
 }
 
+fn no_lots(config: &JobConfig) -> Lots {
+    Lots::new(config.info.memory_bytes, config.machine.delivery_interval_min)
+}
+
 /// Serves the host until it hangs up.
 pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, outbox }: Channels) {
     let disk_meter = Meter::default();
@@ -205,7 +215,7 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
     // Only a closed tracker can be waited for. It still takes new threads.
     threads.close();
     let host = Arc::new(Host {
-        lots: Mutex::new(Lots::new(config.info.memory_bytes)),
+        lots: Mutex::new(no_lots(&config)),
         winding_up: Default::default(),
         config,
         files,

@@ -43,6 +43,10 @@ const ARRANGE_S_PER_PARAMETER: f64 = 1e-9;
 const LENT_BYTES_PER_PARAMETER: f64 = 3.3;
 /// What the loss of a host is taken to cost a job of one group, as a part of its time. It costs one group's work.
 const LOSS_COST: f64 = 0.04;
+/// A shorter step is not expected to deliver its sums, although it has room to.
+const DELIVERING_STEP_S: f64 = 30.0;
+/// How long a spot host lasts in a pool that replaces 6% of them each hour.
+const SPOT_LIFE_S: f64 = 60_000.0;
 /// A pipeline runs at the pace of its slowest stage, and its cuts follow the hosts' speeds only so closely.
 const PIPELINE_COST: f64 = 1.08;
 
@@ -70,6 +74,7 @@ struct CostModel<'a> {
     limited_share: f64,
     /// The weights that get a gradient, outside the routed experts and inside them.
     trained: [f64; 2],
+    spot_hosts: usize,
 }
 
 /// The hosts in groups, before those have stages.
@@ -96,9 +101,10 @@ struct GroupKind {
 pub(super) fn ranked(job: &Job, hosts: &[HostShape]) -> Vec<Candidate> {
     let threads = Vec::from_iter(hosts.iter().map(|host| host.threads));
     let limited_share = Speeds::new(&threads).limited_token_shares().fold(1.0, f64::max);
+    let spot_hosts = hosts.iter().filter(|host| host.is_spot).count();
     let memory = MemoryModel::new(job);
     let trained = memory.model.sums(|chunk| chunk.trained_parameters() as u64).map(|it| it as f64);
-    let costs = CostModel { hosts, memory, limited_share, trained };
+    let costs = CostModel { hosts, memory, limited_share, trained, spot_hosts };
     let (MemoryModel { model, layout, .. }, asked) = (&costs.memory, job.spec.parallelism);
     let mut ranks: Vec<u32> = (0..hosts.len() as u32).collect();
     ranks.sort_by_key(|&rank| (hosts[rank as usize].rack, hosts[rank as usize].machine));
@@ -114,7 +120,7 @@ pub(super) fn ranked(job: &Job, hosts: &[HostShape]) -> Vec<Candidate> {
     let order = |Candidate { parallelism: it, is_uneven, excess_bytes, overload }: &Candidate| {
         let most_stages = Reverse(asked.pipeline_stages.map(|_| it.pipeline_stages));
         let most_groups = Reverse(asked.expert_parallel_size.map(|_| it.groups.len()));
-        let cost = it.work.seconds(MachineSpeeds::ORDINARY) * (1.0 + LOSS_COST / it.groups.len() as f64);
+        let cost = costs.with_losses(it.work, it.groups.len(), it.delivery_bytes);
         (*is_uneven, *excess_bytes, most_stages, overload.to_bits(), most_groups, cost.to_bits())
     };
     let mut best = BTreeMap::<usize, Candidate>::new();
@@ -197,7 +203,16 @@ impl<'a> CostModel<'a> {
                 kinds().map(of_group).max_by_key(|it| it.seconds(MachineSpeeds::ORDINARY).to_bits());
             slowest.expect("a job has hosts")
         };
-        let (memory, memory_bytes, excess_bytes) = self.fit(grouping, &shapes, &work);
+        let (plain, plain_bytes, excess_bytes) = self.fit(grouping, &shapes, &work, 0);
+        let wanted_bytes = shapes.values().map(|it| self.memory.delivery_bytes(it)).max().unwrap_or(0);
+        let cost = |plan, delivery_bytes| self.with_losses(work(plan), groups, delivery_bytes);
+        let (memory, memory_bytes, delivery_bytes) = match self.fit(grouping, &shapes, &work, wanted_bytes) {
+            (leaner, bytes, 0) if cost(leaner, wanted_bytes) <= cost(plain, 0) => {
+                let is_long = work(leaner).seconds(MachineSpeeds::ORDINARY) >= DELIVERING_STEP_S;
+                (leaner, bytes + if is_long { wanted_bytes } else { 0 }, wanted_bytes)
+            }
+            _ => (plain, plain_bytes, 0),
+        };
 
         let [token_bytes, weight_bytes] = [0, 1].map(|of| {
             let bytes: f64 =
@@ -219,6 +234,7 @@ impl<'a> CostModel<'a> {
                 stage_load_max,
                 memory,
                 memory_bytes,
+                delivery_bytes,
                 token_bytes,
                 weight_bytes,
                 work,
@@ -229,6 +245,14 @@ impl<'a> CostModel<'a> {
         }
     }
 
+    /// A step's seconds with what lost hosts add. Without deliveries, each spot host that goes takes half of its group's step with it.
+    /// Only such hosts can therefore make a plan give up speed for the memory that deliveries need.
+    fn with_losses(&self, work: StepWork, groups: usize, delivery_bytes: u64) -> f64 {
+        let seconds = work.seconds(MachineSpeeds::ORDINARY);
+        let losses = if delivery_bytes == 0 { self.spot_hosts as f64 * seconds / SPOT_LIFE_S } else { 0.0 };
+        seconds * (1.0 + (LOSS_COST + losses / 2.0) / groups as f64)
+    }
+
     /// The fastest plan that fits every host, or else the leanest. Also returns the most that any host is expected
     /// to use, and the most by which any could fall short.
     fn fit(
@@ -236,6 +260,7 @@ impl<'a> CostModel<'a> {
         Grouping { memories, .. }: &Grouping,
         shapes: &BTreeMap<usize, GroupShape>,
         work: &dyn Fn(MemoryPlan) -> StepWork,
+        reserved_bytes: u64,
     ) -> (MemoryPlan, u64, u64) {
         let mut shares = Vec::new();
         for (&GroupKind { size, microbatches, spans_machines, .. }, by_threads) in memories {
@@ -250,7 +275,7 @@ impl<'a> CostModel<'a> {
         let outcome = |plan: MemoryPlan| {
             shares.iter().fold((plan, 0, 0), |(_, fullest, short), &(share, has)| {
                 let [expected, most] = self.memory.expected_and_most_bytes(share, plan, self.limited_share);
-                (plan, expected.max(fullest), most.saturating_sub(has).max(short))
+                (plan, expected.max(fullest), (most + reserved_bytes).saturating_sub(has).max(short))
             })
         };
         let mut plans = self.memory.plans(widest);

@@ -77,6 +77,20 @@ impl LoadModel {
         (busiest * hosts) as f64 / assignments as f64 * (self.stage_load * width as f64 / size as f64)
     }
 
+    pub(super) fn stage_load(self) -> f64 {
+        self.stage_load
+    }
+
+    /// The load of one of so many `hosts` that has computed these rows in each layer. Only a pipeline's are added up.
+    pub(super) fn of_rows(self, layout: &BatchLayout, rows_l: &[u64], hosts: usize) -> f64 {
+        let rows = match self.pipeline_stages {
+            1 => rows_l.iter().copied().max().unwrap_or(0) as f64,
+            _ => rows_l.iter().sum::<u64>() as f64 / rows_l.len() as f64,
+        };
+        let each = (layout.tokens() * self.top_k) as f64 / layout.microbatches as f64;
+        self.with_drops(rows / each) * hosts as f64 / layout.microbatches as f64
+    }
+
     /// What `count` microbatches of one among several groups may weigh, in mean microbatches after drops. They may all
     /// be kept whole, but as they are dealt in turn, the group keeps at most one more than its share.
     pub(crate) fn with_drops(self, count: f64) -> f64 {

@@ -137,6 +137,18 @@ impl<'a> MemoryModel<'a> {
         choices.into_iter().map(plan).collect()
     }
 
+    /// What delivering sums within a step adds: a host's own part and that of the host half way round its group, of two lots.
+    pub fn delivery_bytes(&self, shape: &GroupShape) -> u64 {
+        let held = |stage: usize| {
+            let holding = &shape.holdings[stage % shape.holdings.len()];
+            self.trained(holding, holding.experts).0
+        };
+        let (near, far) = (shape.holdings.len() / 2, shape.holdings.len().div_ceil(2));
+        let pairs = (0..shape.holdings.len()).map(|it| held(it) + held(it + near).max(held(it + far)));
+        let parameters = pairs.max().filter(|_| shape.size > 1).unwrap_or(0);
+        (2.0 * parameters as f64 * packed_gradient_bytes(&self.job.spec)) as u64
+    }
+
     /// Whether all of a host's threads can work on one token chunk.
     pub fn shares_chunks(&self) -> bool {
         self.job.spec.torch.is_none()
@@ -232,12 +244,7 @@ impl<'a> MemoryModel<'a> {
         let (hidden, expert_parameters) = (model.hidden as u64, model.expert.parameters as u64);
         let (dense, experts) =
             (stages().map(|(_, parameters)| parameters).sum::<u64>(), stretched(holding.experts));
-        let trained_experts = match model.frozen_experts.iter().filter(|&&is_frozen| !is_frozen).count() {
-            layers if layers == model.moe_layers() => experts,
-            layers => experts.min((layers * model.experts.div_ceil(holding.width)) as u64),
-        };
-        let adapter_parameters = model.expert_adapters.map_or(0, |chunk| chunk.parameters as u64);
-        let held = dense + trained_experts * expert_parameters + experts * adapter_parameters;
+        let (held, trained_experts) = self.trained(holding, experts);
         let frozen = holding.stages.iter().map(|&it| self.stage_parameters[it]).sum::<u64>() - dense
             + (experts - trained_experts) * expert_parameters;
         let chunk_tokens = (layout.chunk_sequences * layout.seq_len) as u64;
@@ -311,6 +318,21 @@ impl<'a> MemoryModel<'a> {
             + ending_bytes.max(save_bytes + lot_bytes + cross_check_bytes)
             + (routers * model.experts) as u64 * STATISTICS_BYTES_PER_EXPERT;
         [held * self.copy_bytes() + frozen * ChunkSize::FROZEN_BYTES + scratch_bytes, pass_bytes]
+    }
+
+    /// The weights that get a gradient on a host with so many `experts`, and the experts that are not frozen.
+    fn trained(&self, holding: &Holding, experts: u64) -> (u64, u64) {
+        let model = &self.model;
+        let dense: u64 = holding.stages.iter().map(|&it| self.trained_stage_parameters[it]).sum();
+        let trained_experts = match model.frozen_experts.iter().filter(|&&is_frozen| !is_frozen).count() {
+            layers if layers == model.moe_layers() => experts,
+            layers => experts.min((layers * model.experts.div_ceil(holding.width)) as u64),
+        };
+        let adapter_parameters = model.expert_adapters.map_or(0, |chunk| chunk.parameters as u64);
+        (
+            dense + trained_experts * model.expert.parameters as u64 + experts * adapter_parameters,
+            trained_experts,
+        )
     }
 
     /// Of a weight in a working copy.

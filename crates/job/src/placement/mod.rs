@@ -50,13 +50,20 @@ pub struct HostShape {
     pub threads: u32,
     /// The memory that the job may use on it.
     pub memory_bytes: u64,
+    /// Whether it may be taken back at any time.
+    pub is_spot: bool,
 }
 
 impl HostShape {
     /// `count` equal hosts with memory to spare, `per_machine` on each machine.
     pub fn uniform(count: usize, per_machine: usize, threads: u32) -> Vec<Self> {
-        let host =
-            |rank| Self { rack: 0, machine: (rank / per_machine) as u32, threads, memory_bytes: u64::MAX };
+        let host = |rank| Self {
+            rack: 0,
+            machine: (rank / per_machine) as u32,
+            threads,
+            memory_bytes: u64::MAX,
+            is_spot: false,
+        };
         (0..count).map(host).collect()
     }
 }
@@ -74,6 +81,8 @@ pub struct Parallelism {
     pub memory: MemoryPlan,
     /// The estimated peak memory of the fullest host.
     pub memory_bytes: u64,
+    /// What a host may use to deliver its sums within a step. 0 if it does not deliver them.
+    pub delivery_bytes: u64,
     /// The estimated bytes of tokens that a host sends in a step.
     pub token_bytes: u64,
     /// The estimated bytes of weights and gradients that a host sends in a step.

@@ -12,9 +12,14 @@ use std::ops::Range;
 
 use crate::BatchLayout;
 
+use super::candidates::PLANNED_LOAD_MAX;
 use super::{Holders, LoadModel, Speeds};
 
-/// The most expert work that a host is given, over the mean. The promise is 1.3.
+/// The most expert work that a host may have, over the mean.
+const LOAD_PROMISED: f64 = 1.3;
+/// A host that is expected to be within this of an even share is as level as in any other step.
+const NEARLY_LEVEL: f64 = 1.1;
+/// The most expert work that a host is given.
 pub(super) const LOAD_MAX: f64 = 1.25;
 
 /// A host that computes some of a microbatch's tokens.
@@ -31,8 +36,8 @@ pub struct TokenHolder {
 pub struct Done {
     /// They get no group.
     pub microbatches: BTreeSet<usize>,
-    /// Each host's share of them, which counts toward its load.
-    pub by_rank: Vec<f64>,
+    /// By rank and layer, the rows of theirs that a host has computed, which count toward its load.
+    pub rows: Vec<Vec<u64>>,
 }
 
 /// The group of each microbatch of one batch.
@@ -41,6 +46,10 @@ pub struct Schedule {
     pub microbatches_of: Vec<Vec<usize>>,
     /// By microbatch.
     pub group_of: Vec<usize>,
+    /// By group: the part of each of its microbatches that would put its busiest host at the whole job's mean load.
+    pub mean_shares: Vec<f64>,
+    /// The busiest rank, if what is done leaves no way to keep the load promise.
+    pub overloaded: Option<usize>,
 }
 
 /// The hosts that compute each microbatch's token chunks in each layer.
@@ -64,7 +73,7 @@ impl Schedule {
         let sizes: Vec<usize> = groups.iter().map(Vec::len).collect();
         let group_speeds: Vec<f64> = groups.iter().map(|ranks| speeds.of_group(ranks)).collect();
         let counts = microbatch_counts(layout, load, &sizes, &group_speeds);
-        Self::with(layout, deal_microbatches(layout.microbatches, &counts, step))
+        Self::with(layout, deal_microbatches(layout.microbatches, &counts, step), sizes.iter().sum(), |_| 0.0)
     }
 
     /// Shares out what is not `done`, by the hosts' speeds and as far as the load promise allows.
@@ -76,13 +85,18 @@ impl Schedule {
         done: &Done,
     ) -> Self {
         let sizes: Vec<usize> = groups.iter().map(Vec::len).collect();
-        let limits = count_limits(layout, load, &sizes);
-        let of_busiest =
-            |ranks: &Vec<u32>| ranks.iter().map(|&rank| done.by_rank[rank as usize]).fold(0.0, f64::max);
-        let earlier = Vec::from_iter(groups.iter().map(|ranks| of_busiest(ranks) * ranks.len() as f64));
+        let (limits, hosts) = (count_limits(layout, &load, &sizes), done.rows.len());
+        // By group: its busiest rank so far, and that one's load.
+        let busiest = Vec::from_iter(groups.iter().enumerate().map(|(group, ranks)| {
+            let of_rank =
+                |&rank: &u32| (rank as usize, load(group).of_rows(layout, &done.rows[rank as usize], hosts));
+            ranks.iter().map(of_rank).max_by(|a, b| a.1.total_cmp(&b.1)).expect("a group has hosts")
+        }));
+        let even_count = |group: usize| (layout.microbatches * sizes[group]) as f64 / hosts as f64;
         let speeds = Vec::from_iter(groups.iter().map(|ranks| speeds.of_group(ranks)));
         let next = |group: usize, count: usize| {
-            let overload = ((earlier[group] + count as f64) / limits[group] as f64).max(1.0);
+            let earlier = busiest[group].1 * even_count(group) / load(group).stage_load();
+            let overload = ((earlier + count as f64) / limits[group] as f64).max(1.0);
             Reverse((overload.to_bits(), (count as f64 / speeds[group]).to_bits(), group))
         };
         let mut takers = BinaryHeap::from_iter((0..groups.len()).map(|group| next(group, 1)));
@@ -92,15 +106,39 @@ impl Schedule {
             microbatches_of[group].push(microbatch);
             takers.push(next(group, microbatches_of[group].len() + 1));
         }
-        Self::with(layout, microbatches_of)
+        let is_overloaded = |&group: &usize| {
+            let (model, earlier, count) =
+                (load(group), busiest[group].1, microbatches_of[group].len() as f64);
+            // Drops fall on late microbatches, so they lower the mean but not what was done early.
+            let drops = model.with_drops(even_count(group)) / even_count(group);
+            let most = earlier + count * model.per_microbatch(layout, sizes[group], hosts);
+            let expected = earlier + count * model.stage_load() / even_count(group);
+            most * drops > LOAD_PROMISED
+                && expected * drops > PLANNED_LOAD_MAX
+                && expected > model.stage_load() * NEARLY_LEVEL
+        };
+        let overloaded = (0..groups.len()).filter(is_overloaded).map(|group| busiest[group]);
+        let overloaded = overloaded.max_by(|a, b| a.1.total_cmp(&b.1)).map(|(rank, _)| rank);
+        Self { overloaded, ..Self::with(layout, microbatches_of, hosts, |group| busiest[group].1) }
     }
 
-    fn with(layout: &BatchLayout, microbatches_of: Vec<Vec<usize>>) -> Self {
+    /// `earlier` is the load that a group's busiest host has already.
+    fn with(
+        layout: &BatchLayout,
+        microbatches_of: Vec<Vec<usize>>,
+        hosts: usize,
+        earlier: impl Fn(usize) -> f64,
+    ) -> Self {
+        let mean_share = |(group, microbatches): (usize, &Vec<usize>)| {
+            let room = (1.0 - earlier(group) / LOAD_MAX).max(0.0);
+            room * layout.microbatches as f64 / (hosts * microbatches.len()) as f64
+        };
+        let mean_shares = microbatches_of.iter().enumerate().map(mean_share).collect();
         let mut group_of = vec![0; layout.microbatches];
         for (group, microbatches) in microbatches_of.iter().enumerate() {
             microbatches.iter().for_each(|&microbatch| group_of[microbatch] = group);
         }
-        Self { microbatches_of, group_of }
+        Self { microbatches_of, group_of, mean_shares, overloaded: None }
     }
 
     /// Decides which hosts of its group get a microbatch's remainder; see `trimtab_balance::Plan::in_turns`.

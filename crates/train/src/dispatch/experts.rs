@@ -156,6 +156,7 @@ impl Experts {
         let mut receiving = Vec::new();
         self.work.inbound.iter().for_each(|inbound| receiving.push(receive(inbound)));
         let gradients = try_join_all(receiving).await?;
+        batch.lot.enter(self.microbatch, Bucket::Experts(self.layer)).await;
         let processed =
             self.run(batch, Direction::Backward, move |segment| work.backward(&segment, &gradients)).await?;
         batch.lot.accounts(at.microbatch).layers[self.layer].assignments.backward.merge(processed);

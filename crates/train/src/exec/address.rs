@@ -5,7 +5,7 @@
 use trimtab_net::collectives::Tag;
 
 /// One microbatch at one MoE layer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Place {
     pub microbatch: usize,
     pub layer: usize,
@@ -74,7 +74,21 @@ pub(crate) enum Address {
     },
     /// Sums that the sender has kept from an earlier generation.
     CarriedSums {
+        part: usize,
         bucket: usize,
+    },
+    /// The accounts that go with them.
+    CarriedLedger {
+        part: usize,
+    },
+    /// Between a group's first host and another, about a lot that is closed within the pass.
+    Delivery {
+        number: usize,
+        round: usize,
+    },
+    /// A copy of the sender's part of that lot.
+    MirroredPart {
+        number: usize,
     },
     /// Within a group that is cut off from the others.
     Notice {
@@ -115,7 +129,10 @@ impl Address {
             Self::Hidden(at) => (16, within(at, 0)),
             Self::HiddenGradients(at) => (17, within(at, 0)),
             Self::Progress(at) => (18, within(at, 0)),
-            Self::CarriedSums { bucket } => (19, [bucket, 0, 0]),
+            Self::CarriedSums { part, bucket } => (19, [part, bucket, 0]),
+            Self::CarriedLedger { part } => (40, [part, 0, 0]),
+            Self::Delivery { number, round } => (41, [number, round, 0]),
+            Self::MirroredPart { number } => (42, [number, 0, 0]),
             Self::Notice { number } => (20, [number, 0, 0]),
         };
         Tag { sequence: pass, kind, indices: indices.map(|index| index as u32) }

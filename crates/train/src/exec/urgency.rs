@@ -27,8 +27,10 @@ impl Address {
             | Self::Rerouted { .. }
             | Self::Room(_)
             | Self::Notice { .. }
+            | Self::Delivery { .. }
             | Self::Progress(_)
             | Self::SampleSettled { .. } => return Priority::Control,
+            Self::CarriedLedger { .. } => (0, 0),
             Self::Weights(edge) => (0, POSITIONS_PER_BUCKET * edge.bucket),
             Self::Hidden(at) => forward(at, 1),
             Self::ShadowWeights { at, .. } => forward(at, POSITIONS_PER_BUCKET + 1),
@@ -39,7 +41,7 @@ impl Address {
             Self::ShadowGradient { at, .. } => backward(at, 1),
             Self::HiddenGradients(at) => backward(at, 0),
             Self::Sample(_) => (END, 0),
-            Self::Gradients(_) | Self::CarriedSums { .. } => (END, 1),
+            Self::Gradients(_) | Self::CarriedSums { .. } | Self::MirroredPart { .. } => (END, 1),
         };
         Priority::Bulk(((microbatch as u64) << 32) + position as u64)
     }

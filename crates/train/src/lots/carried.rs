@@ -1,233 +1,140 @@
-//! The lots of earlier generations that a pass counts in place of computing their microbatches.
+//! How a pass takes in the lots that it counts. Their sums join the running sums of the group that adopts them.
 //!
-//! Invariant: all hosts see the same labels, and so choose the same lots.
+//! Invariant: each part has one host that sends it and one that takes its ledger, and all hosts know which.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use futures::future::{try_join, try_join_all};
+use parking_lot::Mutex;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_job::placement::{Bucket, Done};
-use trimtab_net::collectives::Communicator;
 
-use super::{Label, Lots, Part, PassKey};
+use super::offers::Whole;
+use super::part::Ledger;
+use super::{Label, Part};
 use crate::TrainError;
-use crate::accounting::Accounts;
 use crate::batch::Batch;
-use crate::error::garbled;
-use crate::exec::{Address, Place, decode, encode};
-use crate::replicas::{PackedSum, Sums};
-use crate::routing::{Speculation, Told};
-
-/// What one host has when a generation begins.
-#[derive(Serialize, Deserialize)]
-struct Offer {
-    labels: Vec<Label>,
-    has_doubts: bool,
-}
-
-/// A lot's labels, each with the rank that has the part.
-type Whole = Vec<(usize, Label)>;
-
-/// The lots that a generation's hosts have agreed on, and have yet to use.
-#[derive(Default)]
-pub(crate) struct Offers {
-    lots: Vec<Whole>,
-    own: Vec<Arc<Part>>,
-}
+use crate::context::Context;
+use crate::exec::{Address, Place};
+use crate::replicas::{PackedSum, Replicas};
 
 /// The lots that one pass counts.
 #[derive(Default)]
 pub(crate) struct Carried {
     pub done: Done,
-    /// The rank that has led each of their microbatches' routing.
+    /// The rank that stands in for the routing leader of each of their microbatches.
     pub leaders: BTreeMap<Place, usize>,
-    /// The ranks that have parts.
-    ranks: BTreeSet<usize>,
-    own: Vec<Arc<Part>>,
+    /// The microbatches that this host's group adopts.
+    pub(super) of_own_group: BTreeSet<usize>,
+    /// The parts of those.
+    incoming: Vec<(Transfer, Label)>,
+    /// Until they have been sent.
+    outgoing: Mutex<Vec<(Transfer, Arc<Part>)>>,
 }
 
-impl Offers {
-    /// All hosts call it together. Each forgets its parts of the other lots.
-    pub async fn agree(lots: &Lots, communicator: &Communicator) -> Result<Self, TrainError> {
-        let (mut own, offer) = {
-            let kept = lots.0.lock();
-            // Samples stop when a group is cut off, so a host that is always wrong might not have been found out.
-            let own = if kept.is_checked { kept.parts.clone() } else { Vec::new() };
-            let labels = own.iter().map(|part| part.label.clone()).collect();
-            (own, Offer { labels, has_doubts: kept.has_doubts })
-        };
-        let offers = communicator.all_gather(encode(&offer)).await?;
-        let offers = offers.iter().enumerate().map(|(rank, offer)| decode(rank, offer));
-        let chosen = choose(offers.collect::<Result<_, _>>()?);
-        own.retain(|part| chosen.iter().any(|lot| lot[0].1.lot == part.label.lot));
-        let kept = &mut *lots.0.lock();
-        (kept.parts, kept.has_doubts) = (own.clone(), false);
-        Ok(Self { lots: chosen, own })
-    }
-
-    pub fn has(&self, key: PassKey) -> bool {
-        self.lots.iter().any(|lot| lot[0].1.key == key)
-    }
-
-    /// The state with which an earlier generation began `step`.
-    pub fn speculation_at(&self, step: u64) -> Option<Speculation> {
-        self.lots.iter().map(|lot| &lot[0].1).find(|label| label.key.step == step).map(|it| it.speculation)
-    }
-
-    /// Takes out the lots of one pass, and drops those of earlier steps.
-    pub fn take(&mut self, key: PassKey, hosts: usize) -> Carried {
-        self.own.retain(|part| part.label.key.step >= key.step);
-        let own = self.own.extract_if(.., |part| part.label.key == key).collect();
-        let mut carried = Carried { own, ..Carried::default() };
-        for lot in self.lots.extract_if(.., |lot| lot[0].1.key == key) {
-            let microbatches = microbatches_of(&lot);
-            carried.done.by_rank.resize(hosts, 0.0);
-            for (rank, label) in &lot {
-                carried.done.by_rank[*rank] += microbatches.len() as f64 / lot.len() as f64;
-                carried.leaders.extend(
-                    label.led.iter().map(|&(microbatch, layer)| (Place { microbatch, layer }, *rank)),
-                );
-                carried.ranks.insert(*rank);
-            }
-            carried.done.microbatches.extend(microbatches);
-        }
-        carried
-    }
-}
-
-fn microbatches_of(lot: &Whole) -> BTreeSet<usize> {
-    lot.iter().flat_map(|(_, label)| &label.finished).copied().collect()
-}
-
-/// The lots that count, given the offers by rank. A lot that was incomplete for a while may overlap a later one.
-fn choose(offers: Vec<Offer>) -> Vec<Whole> {
-    if offers.iter().any(|offer| offer.has_doubts) {
-        return Vec::new();
-    }
-    let mut lots = BTreeMap::<_, Whole>::new();
-    for (rank, offer) in offers.into_iter().enumerate() {
-        offer.labels.into_iter().for_each(|label| lots.entry(label.lot).or_default().push((rank, label)));
-    }
-    let mut lots = Vec::from_iter(lots.into_values().map(|lot| (microbatches_of(&lot), lot)));
-    lots.sort_by_key(|(microbatches, _)| Reverse(microbatches.len()));
-    let mut chosen: Vec<(BTreeSet<usize>, Whole)> = Vec::new();
-    for (microbatches, lot) in lots {
-        let Label { parts, key, .. } = lot[0].1;
-        let mut unfinished = lot.iter().flat_map(|(_, label)| &label.unfinished);
-        let is_whole = lot.len() == parts && !unfinished.any(|it| microbatches.contains(it));
-        let is_new =
-            chosen.iter().all(|(others, it)| it[0].1.key != key || others.is_disjoint(&microbatches));
-        if is_whole && is_new && !microbatches.is_empty() {
-            chosen.push((microbatches, lot));
-        }
-    }
-    chosen.into_iter().map(|(_, lot)| lot).collect()
+/// One part's way into the pass.
+#[derive(Clone, Copy)]
+struct Transfer {
+    /// Its number among all that the pass counts.
+    part: usize,
+    from: usize,
+    /// The rank that takes its ledger. The sums go to that host's group.
+    to: usize,
 }
 
 impl Carried {
-    /// What this host has told other routing leaders about the lots' microbatches.
-    pub fn told(&self) -> impl Iterator<Item = (&Place, &Told)> {
-        self.own.iter().flat_map(|part| &part.told)
-    }
-
-    pub fn add_accounts(&self, accounts: &mut Accounts) {
-        let macs = accounts.macs;
-        self.own.iter().for_each(|part| accounts.merge(&part.accounts));
-        // The host's speed is measured by this pass's work alone.
-        accounts.macs = macs;
-    }
-
-    /// Gives this host's sums to those hosts of its present group that hold their chunks.
-    pub fn send_sums(&self, Batch { context, peers, .. }: &Batch) -> Result<(), TrainError> {
-        for bucket in context.chunks.buckets().filter(|_| !self.own.is_empty()) {
-            let (layer, first) = (bucket.index() / 2, context.chunks.of_bucket(bucket).start);
-            let hosts = context.hosts_of(layer);
-            let mut by_ep_rank = vec![Vec::new(); hosts.len()];
-            for sum in self.own.iter().flat_map(|part| &part.sums[bucket.index()]) {
-                let ep_rank = match bucket {
-                    Bucket::Stage(_) => {
-                        context.holders.ep_rank(context.rank, layer).unwrap_or(context.rank % hosts.len())
-                    }
-                    Bucket::Experts(_) => context.holders.of_layer(context.group(), layer)
-                        [(sum.chunk - first) as usize / context.model().chunks_per_expert()]
-                        as usize,
-                };
-                by_ep_rank[ep_rank]
-                    .extend(std::iter::repeat_n(sum, 1 + usize::from(planted(Bug::LotCountedTwice))));
+    /// `own` has this host's parts of the `lots`.
+    pub(super) fn new(lots: Vec<Whole>, own: Vec<Arc<Part>>, done: Done, context: &Context) -> Self {
+        let (mut carried, mut numbers) = (Self { done, ..Self::default() }, 0..);
+        let (groups, group_of) =
+            (&context.placement.parallelism.groups, |rank: usize| context.holders.coordinates[rank].group);
+        let mut adopted = vec![0; groups.len()];
+        for Whole { microbatches, parts } in lots {
+            let mut held = BTreeMap::<usize, usize>::new();
+            parts.iter().for_each(|&(rank, _)| *held.entry(group_of(rank)).or_default() += 1);
+            let claims = held.into_iter().map(|(group, count)| (count, Reverse(adopted[group]), group));
+            let (.., group) = claims.max().expect("a lot has parts");
+            adopted[group] += microbatches.len();
+            for ((from, label), part) in parts.into_iter().zip(&mut numbers) {
+                let ranks = &groups[group];
+                let to = if group_of(from) == group { from } else { ranks[part % ranks.len()] as usize };
+                let transfer = Transfer { part, from, to };
+                carried.leaders.extend(label.led.iter().map(|&at| (at, to)));
+                if from == context.rank {
+                    let is_it =
+                        |it: &&Arc<Part>| (it.label.lot, it.label.position) == (label.lot, label.position);
+                    let part = own.iter().find(is_it).expect("this host has offered it");
+                    carried.outgoing.get_mut().push((transfer, part.clone()));
+                }
+                carried.incoming.extend((group == context.group()).then_some((transfer, label)));
             }
-            for (&rank, sums) in hosts.iter().zip(by_ep_rank) {
-                let header =
-                    encode(&Vec::from_iter(sums.iter().map(|sum| (sum.chunk, sum.weights_checksum))));
-                let parts = [header].into_iter().chain(sums.iter().map(|sum| sum.bytes.clone())).collect();
-                peers.send(rank as usize, Address::CarriedSums { bucket: bucket.index() }, parts)?;
+            carried.of_own_group.extend(microbatches.into_iter().filter(|_| group == context.group()));
+        }
+        carried
+    }
+
+    /// Gives this host's sums to the hosts that hold their chunks in the group that adopts them.
+    pub fn send_sums(&self, Batch { context, peers, .. }: &Batch) {
+        let holders = &context.holders;
+        for (Transfer { part: number, to, .. }, part) in std::mem::take(&mut *self.outgoing.lock()) {
+            let group = holders.coordinates[to].group;
+            for bucket in buckets_of(context, &part.label) {
+                let (layer, first) = (bucket.index() / 2, context.chunks.of_bucket(bucket).start);
+                let hosts = holders.hosts_of(group, layer);
+                let mut by_ep_rank = vec![Vec::new(); hosts.len()];
+                for sum in &part.sums[bucket.index()] {
+                    let ep_rank = match bucket {
+                        Bucket::Stage(_) => holders.ep_rank(to, layer).unwrap_or(to % hosts.len()),
+                        Bucket::Experts(_) => holders.of_layer(group, layer)
+                            [(sum.chunk - first) as usize / context.model().chunks_per_expert()]
+                            as usize,
+                    };
+                    by_ep_rank[ep_rank]
+                        .extend(std::iter::repeat_n(sum, 1 + usize::from(planted(Bug::LotCountedTwice))));
+                }
+                let address = Address::CarriedSums { part: number, bucket: bucket.index() };
+                for (&rank, sums) in hosts.iter().zip(by_ep_rank) {
+                    // If another group is out of reach, this host's own may still go on.
+                    let _ = peers.send(rank as usize, address, PackedSum::to_message(sums.into_iter()));
+                }
             }
         }
-        Ok(())
     }
 
-    /// Adds what [`Self::send_sums`] gives this host of a bucket.
-    pub async fn receive_sums(
-        &self,
-        batch: &Batch<'_>,
-        bucket: Bucket,
-        sums: &Sums,
-    ) -> Result<(), TrainError> {
-        let Batch { context, peers, .. } = batch;
-        let is_host = context.holders.ep_rank(context.rank, bucket.index() / 2).is_some();
-        for &rank in self.ranks.iter().filter(|_| is_host) {
-            if context.holders.coordinates[rank].group != context.group() {
-                continue;
-            }
-            let parts = peers.receive(rank, Address::CarriedSums { bucket: bucket.index() }).await?;
-            let (header, parts) = parts.split_first().ok_or_else(|| garbled(rank))?;
-            let header: Vec<(u32, u32)> = decode(rank, header)?;
-            if header.len() != parts.len() {
-                return Err(garbled(rank));
-            }
-            let sum = |((chunk, weights_checksum), bytes)| PackedSum { chunk, weights_checksum, bytes };
-            sums.add_carried(context, rank, header.into_iter().zip(parts.to_vec()).map(sum).collect())
-                .await?;
+    /// Takes in this host's share of the lots that its group adopts. It must begin before [`Self::send_sums`].
+    pub async fn adopt(&self, batch: &Batch<'_>, replicas: &Replicas) -> Result<(), TrainError> {
+        let Batch { context, peers, model, lot, .. } = batch;
+        for (Transfer { part: number, to, .. }, part) in self.outgoing.lock().iter() {
+            peers.send(*to, Address::CarriedLedger { part: *number }, vec![part.ledger.clone()])?;
         }
+        let (mut ledgers, mut sums) = (Vec::new(), Vec::new());
+        for &(Transfer { part, from, to }, ref label) in &self.incoming {
+            ledgers.extend((to == context.rank).then_some(async move {
+                let ledger: Ledger = peers.receive_value(from, Address::CarriedLedger { part }).await?;
+                ledger.1.iter().try_for_each(|(at, told)| told.repeat(batch, *at))?;
+                lot.adopt(label, ledger);
+                Ok(())
+            }));
+            let is_host =
+                |bucket: &Bucket| context.holders.ep_rank(context.rank, bucket.index() / 2).is_some();
+            for bucket in buckets_of(context, label).filter(is_host) {
+                sums.push(async move {
+                    let message =
+                        peers.receive(from, Address::CarriedSums { part, bucket: bucket.index() }).await?;
+                    replicas
+                        .add_sums(context, model, bucket, from, PackedSum::from_message(from, &message)?)
+                        .await
+                });
+            }
+        }
+        try_join(try_join_all(ledgers), try_join_all(sums)).await?;
+        let _ = lot.has_adopted.set(());
         Ok(())
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A part of a lot of two hosts.
-    fn label(lot: u128, finished: &[usize], unfinished: &[usize]) -> Label {
-        Label {
-            lot: (lot, 1, 0),
-            key: PassKey { step: 1, attempt: 0, capacity: 9, controllers: blake3::hash(b"") },
-            parts: 2,
-            finished: finished.to_vec(),
-            unfinished: unfinished.to_vec(),
-            led: Vec::new(),
-            speculation: Speculation::default(),
-        }
-    }
-
-    fn chosen(labels: &[Label], has_doubts: bool) -> Vec<u128> {
-        let offers = labels.iter().map(|label| Offer { labels: vec![label.clone()], has_doubts: false });
-        let offers = offers.chain([Offer { labels: Vec::new(), has_doubts }]).collect();
-        choose(offers).iter().map(|lot| lot[0].1.lot.0).collect()
-    }
-
-    #[test]
-    fn a_lot_counts_only_if_it_is_whole_overlaps_no_larger_one_and_nobody_has_doubts() {
-        let labels = [
-            [label(1, &[0, 1], &[2]), label(1, &[1], &[2])].as_slice(),
-            &[label(2, &[3, 4, 5], &[])],
-            &[label(3, &[6, 7], &[]), label(3, &[6], &[7])],
-            &[label(4, &[1], &[]), label(4, &[1], &[])],
-            &[label(5, &[3], &[]), label(5, &[3], &[])],
-        ]
-        .concat();
-        assert_eq!(chosen(&labels, false), [1, 5]);
-        assert_eq!(chosen(&labels, true), [0; 0]);
-    }
+fn buckets_of(context: &Context, label: &Label) -> impl Iterator<Item = Bucket> {
+    context.chunks.buckets().filter(|bucket| label.buckets.binary_search(&bucket.index()).is_ok())
 }

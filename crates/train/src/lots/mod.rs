@@ -1,32 +1,40 @@
-//! Finished work that outlives its generation, so that a lost host costs only its own group's part of a step.
+//! Finished work that outlives its generation, so that a lost host costs only what its own group has not delivered.
 //!
-//! A *lot* is the microbatches that one replica group has finished in one pass. Each of the group's hosts keeps its *part*
-//! of the lot in memory until the step is committed: its gradient sums, its accounts, and what it has told other groups
+//! A *lot* is the microbatches that one replica group has finished by some point of one pass. Each of the group's hosts keeps its
+//! *part* of the lot in memory until the step is committed: its gradient sums, its accounts, and what it has told other groups
 //! about routing. A later generation that takes the same step adds the lots of which it has every part, and computes
 //! only the other microbatches. Sums are integers, so it does not matter who has computed what.
 //!
 //! Invariants:
 //! - A lot counts whole or not at all, and no two lots that count share a microbatch.
-//! - A lot's parts never include another lot's. Losing a host therefore voids exactly the lots that it had a part in.
+//! - One group adopts all parts of a lot that counts, and its own lots then include that one. So a host keeps no more after many
+//!   losses than after one.
 //! - Parts go through the step's token accounting like any other work.
 
 mod carried;
+mod delivery;
+mod gates;
+mod offers;
 mod open;
+mod pace;
+mod part;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use carried::{Carried, Offers};
+pub(crate) use carried::Carried;
+pub(crate) use delivery::deliver;
+pub(crate) use offers::Offers;
 pub(crate) use open::Lot;
 pub use open::OpenLot;
 
-use crate::accounting::Accounts;
-use crate::exec::Place;
-use crate::replicas::PackedSum;
-use crate::routing::{Speculation, Told};
+use self::pace::Effort;
+use self::part::{Author, Label, Part};
+use crate::context::Context;
 
 /// The parts that one host keeps. They belong to the job's process, and so outlive its generations.
 #[derive(Clone, Default)]
@@ -35,8 +43,12 @@ pub struct Lots(Arc<Mutex<Kept>>);
 #[derive(Default)]
 struct Kept {
     parts: Vec<Arc<Part>>,
-    /// The memory for all parts but the newest, for which the plan has room.
+    /// What older parts may take beyond the plan.
     spare_bytes: usize,
+    author: Option<Author>,
+    /// Of the last delivery.
+    effort: Option<Effort>,
+    interval_min: Duration,
     /// Whether another host has ever computed one of this host's units again.
     is_checked: bool,
     /// Whether this host has seen a sign of wrong arithmetic, on any host, since the last generation began.
@@ -61,38 +73,20 @@ pub(crate) struct PassKey {
     pub controllers: blake3::Hash,
 }
 
-/// What a host tells the others about a part.
-#[derive(Clone, Serialize, Deserialize)]
-struct Label {
-    /// The generation, the pass and the group.
-    lot: (u128, u64, usize),
-    key: PassKey,
-    /// The hosts of that group.
-    parts: usize,
-    /// The microbatches whose work on this host is in the part.
-    finished: Vec<usize>,
-    /// Those of the group's that this host gave up or never began.
-    unfinished: Vec<usize>,
-    /// The microbatch and layer of each entry of [`Part::told`].
-    led: Vec<(usize, usize)>,
-    speculation: Speculation,
-}
-
-struct Part {
-    label: Label,
-    accounts: Accounts,
-    /// By bucket.
-    sums: Vec<Vec<PackedSum>>,
-    told: BTreeMap<Place, Told>,
+impl Keeper {
+    fn author(&self, rank: usize) -> Author {
+        *self.lots.0.lock().author.get_or_insert((self.generation, rank))
+    }
 }
 
 impl Lots {
-    /// For a host that offers the job so much memory.
-    pub fn new(memory_bytes: u64) -> Self {
+    /// For a host that offers the job so much memory. Its deliveries are at least `interval_min` apart, unless a host must leave.
+    pub fn new(memory_bytes: u64, interval_min: Duration) -> Self {
         /// Less than a plan leaves over.
         const SPARE_ONE_IN: u64 = 32;
         Self(Arc::new(Mutex::new(Kept {
             spare_bytes: (memory_bytes / SPARE_ONE_IN) as usize,
+            interval_min,
             ..Kept::default()
         })))
     }
@@ -111,21 +105,26 @@ impl Lots {
         self.0.lock().is_checked = true;
     }
 
-    /// A part that is left out to save memory only costs its lot's work.
-    fn keep(&self, part: Part) {
-        let (kept, new) = (&mut *self.0.lock(), part.label.key);
+    /// Adds the `parts` of a new lot. An older part that is left out to save memory only costs its lot's work.
+    fn keep(&self, parts: Vec<Part>, context: &Context) {
+        let (kept, new) = (&mut *self.0.lock(), parts[0].label.key);
+        // Half of the plan's room is for the delivery that is under way.
+        let room = kept.spare_bytes + context.placement.parallelism.delivery_bytes as usize / 2;
         kept.parts.retain(|old| old.label.key == new || old.label.key.step.abs_diff(new.step) == 1);
         kept.parts.sort_by_key(|old| std::cmp::Reverse(old.label.finished.len()));
-        while kept.parts.iter().map(|old| old.bytes()).sum::<usize>() > kept.spare_bytes {
+        while kept.parts.iter().map(|old| old.bytes()).sum::<usize>() > room {
             kept.parts.pop();
         }
-        kept.parts.push(Arc::new(part));
+        kept.parts.extend(parts.into_iter().map(Arc::new));
     }
-}
 
-impl Part {
-    fn bytes(&self) -> usize {
-        let sums = self.sums.iter().flatten().map(|sum| sum.bytes.len());
-        sums.chain(self.told.values().map(Told::bytes)).sum()
+    /// Frees the parts of the lots that a `new` one with these `microbatches` includes.
+    fn supersede(&self, new: &Label, microbatches: &BTreeSet<usize>) {
+        let is_included = |old: &Label| {
+            old.key == new.key
+                && old.lot != new.lot
+                && old.finished.iter().all(|it| microbatches.contains(it))
+        };
+        self.0.lock().parts.retain(|part| !is_included(&part.label));
     }
 }

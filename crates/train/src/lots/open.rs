@@ -13,10 +13,13 @@ use futures::future::{join_all, pending};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{SetOnce, watch};
+use tokio::time::Instant;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_job::placement::Bucket;
 use trimtab_net::collectives::MeshError;
 
+use super::gates::Gates;
+use super::part::{Ledger, Loads, LotId, add_loads};
 use super::{Keeper, Label, Part, PassKey};
 use crate::TrainError;
 use crate::accounting::Accounts;
@@ -35,6 +38,8 @@ struct Signals {
     is_open: watch::Sender<bool>,
     cut_off: SetOnce<MeshError>,
     called_in: SetOnce<()>,
+    /// When the first of the group's hosts that have a notice must go.
+    departure: watch::Sender<Option<Instant>>,
 }
 
 impl OpenLot {
@@ -57,6 +62,15 @@ impl OpenLot {
     pub fn call_in(&self) {
         let _ = self.0.called_in.set(());
     }
+
+    /// Has the group deliver what it has finished just before one of its hosts `leaves_at`, if a pass lasts so long.
+    pub fn hand_in_before(&self, leaves_at: Instant) {
+        self.0.departure.send_modify(|at| *at = Some(at.map_or(leaves_at, |at| at.min(leaves_at))));
+    }
+
+    pub(super) fn watch_departure(&self) -> watch::Receiver<Option<Instant>> {
+        self.0.departure.subscribe()
+    }
 }
 
 /// What the hosts of a group that is cut off tell each other.
@@ -72,6 +86,13 @@ enum Notice {
 pub(crate) struct Lot<'a> {
     /// `None` if nothing of this pass is to outlive its generation.
     kept: Option<(&'a Keeper, PassKey, Speculation)>,
+    /// Whether the group closes a lot at the end of the pass, and whether also before.
+    has_other_groups: bool,
+    is_delivered: bool,
+    pub(super) gates: Gates,
+    /// Says that the sums and the accounts include the lots of earlier generations.
+    pub(super) has_adopted: SetOnce<()>,
+    pub(super) has_ended: SetOnce<()>,
     /// By turn.
     given_up: Vec<SetOnce<()>>,
     /// How many microbatches the group begins, once it has been called in.
@@ -90,11 +111,13 @@ struct Work {
     in_flight: BTreeMap<usize, Accounts>,
     /// The microbatches that have reached the head here.
     turned_back: BTreeSet<usize>,
-    finished: Vec<usize>,
+    finished: BTreeSet<usize>,
     unfinished: Vec<usize>,
-    has_ended: bool,
-    /// Of the finished microbatches.
+    /// Of the microbatches that this host has finished in this pass.
     accounts: Accounts,
+    /// Of the parts that it has adopted. Their microbatches are among the `finished`.
+    adopted: Accounts,
+    adopted_loads: Loads,
     /// By bucket.
     sealed: BTreeMap<usize, Vec<PackedSum>>,
     told: BTreeMap<Place, Told>,
@@ -109,21 +132,73 @@ impl<'a> Lot<'a> {
         turns: usize,
         empty: Accounts,
     ) -> Self {
-        let keeper = context.keeper.as_ref().filter(|_| context.placement.parallelism.groups.len() > 1);
+        let plan = &context.placement.parallelism;
+        let has_other_groups = plan.groups.len() > 1;
+        let is_delivered = plan.delivery_bytes > 0
+            && plan.groups[context.group()].len() > 1
+            && turns > plan.memory.microbatches_in_flight;
+        let keeper = context.keeper.as_ref().filter(|_| has_other_groups || is_delivered);
         let kept = keeper.zip(key).map(|(keeper, key)| (keeper, key, speculation));
-        kept.iter().for_each(|(keeper, ..)| _ = keeper.open.0.is_open.send_replace(true));
+        kept.iter().for_each(|(keeper, ..)| _ = keeper.open.0.is_open.send_replace(has_other_groups));
         Self {
             kept,
+            has_other_groups,
+            is_delivered,
+            gates: Gates::new(context.chunks.buckets().count()),
+            has_adopted: SetOnce::new(),
+            has_ended: SetOnce::new(),
             given_up: (0..turns).map(|_| SetOnce::new()).collect(),
             turns_max: SetOnce::new(),
             is_closed: SetOnce::new(),
-            work: Mutex::new(Work { accounts: empty.clone(), ..Work::default() }),
+            work: Mutex::new(Work { accounts: empty.clone(), adopted: empty.clone(), ..Work::default() }),
             empty,
         }
     }
 
+    /// Whether the group goes on when it is cut off, and keeps all that it has finished.
     pub fn is_kept(&self) -> bool {
-        self.kept.is_some()
+        self.kept.is_some() && self.has_other_groups
+    }
+
+    pub(super) fn keeper_if_delivered(&self) -> Option<&'a Keeper> {
+        self.kept.filter(|_| self.is_delivered).map(|(keeper, ..)| keeper)
+    }
+
+    pub(super) fn has_begun_all(&self) -> bool {
+        self.work.lock().turns_begun == self.given_up.len()
+    }
+
+    pub(super) fn adopt(&self, label: &Label, (accounts, told): Ledger) {
+        let work = &mut *self.work.lock();
+        work.adopted.merge(&accounts);
+        add_loads(&mut work.adopted_loads, &label.loads);
+        work.finished.extend(&label.finished);
+        work.told.extend(told);
+    }
+
+    /// Waits until this host's sums include those of the lots that its group adopts.
+    pub async fn adopted(&self) {
+        self.has_adopted.wait().await;
+    }
+
+    /// Call it before a microbatch adds to a bucket's sums.
+    pub async fn enter(&self, microbatch: Microbatch, bucket: Bucket) {
+        self.gates.enter(bucket.index(), microbatch.turn).await;
+    }
+
+    /// The same for all that the backward pass of a dense `stage` can add to.
+    pub async fn enter_stage(&self, context: &Context, microbatch: Microbatch, stage: usize) {
+        let model = context.model();
+        // A user's own model may use a weight in any later stage.
+        let is_shared = |it| context.job.runs_code() || stage == model.moe_layers() && it == model.head_stage;
+        for earlier in (0..=stage).filter(|&it| it == stage || is_shared(it)) {
+            self.enter(microbatch, Bucket::Stage(earlier)).await;
+        }
+    }
+
+    /// Call it once a microbatch will add nothing more to a bucket's sums.
+    pub fn note_passed(&self, microbatch: Microbatch, bucket: Bucket) {
+        self.gates.pass([bucket.index()], microbatch.turn);
     }
 
     /// What this host has counted of a microbatch. It counts only once that has finished.
@@ -139,7 +214,7 @@ impl<'a> Lot<'a> {
     }
 
     pub fn note_told(&self, at: Place, told: Told) {
-        if self.is_kept() {
+        if self.kept.is_some() {
             self.work.lock().told.insert(at, told);
         }
     }
@@ -157,15 +232,19 @@ impl<'a> Lot<'a> {
                 _ = self.given_up[turn].wait() => false,
                 outcome = self.unless_blocked(batch, number, share) => outcome.map(|()| true)?,
             };
+        if is_finished && self.work.lock().in_flight.contains_key(&number) {
+            self.gates.enter(self.gates.last(), turn).await;
+        }
         let work = &mut *self.work.lock();
         match work.in_flight.remove(&number) {
             _ if !is_finished => work.unfinished.push(number),
             Some(accounts) => {
                 work.accounts.merge(&accounts);
-                work.finished.push(number);
+                work.finished.insert(number);
             }
             None => {}
         }
+        self.gates.pass(0..=self.gates.last(), turn);
         Ok(())
     }
 
@@ -231,7 +310,7 @@ impl<'a> Lot<'a> {
 
     /// Call it when every microbatch has been through [`Self::run`].
     pub fn end(&self, batch: &Batch) {
-        self.work.lock().has_ended = true;
+        let _ = self.has_ended.set(());
         self.close_if_complete(batch);
     }
 
@@ -241,30 +320,44 @@ impl<'a> Lot<'a> {
         self.close_if_complete(batch);
     }
 
-    fn close_if_complete(&self, Batch { context, peers, .. }: &Batch) {
-        let work = &mut *self.work.lock();
-        let is_complete = work.has_ended && work.sealed.len() == context.chunks.buckets().count();
-        let Some((keeper, key, speculation)) = self.kept.filter(|_| is_complete) else { return };
-        let unfinished = BTreeSet::from_iter(work.unfinished.iter().copied());
-        if work.turned_back.is_disjoint(&unfinished) {
-            let mut told = std::mem::take(&mut work.told);
-            told.retain(|at, _| !unfinished.contains(&at.microbatch));
-            let label = Label {
-                lot: (keeper.generation, peers.pass(), context.group()),
-                key,
-                parts: context.others_in_group().count() + 1,
-                finished: work.finished.clone(),
-                unfinished: work.unfinished.clone(),
-                led: told.keys().map(|at| (at.microbatch, at.layer)).collect(),
-                speculation,
-            };
-            let mut sums = Vec::from_iter(std::mem::take(&mut work.sealed).into_values());
-            if planted(Bug::LotPartlyAdded) {
-                sums[1].clear();
-            }
-            keeper.lots.keep(Part { label, accounts: work.accounts.clone(), sums, told });
+    fn close_if_complete(&self, batch: &Batch) {
+        let is_complete = self.has_ended.initialized() && self.work.lock().sealed.len() == self.gates.last();
+        let Some((keeper, ..)) = self.kept.filter(|_| is_complete && self.is_kept()) else { return };
+        let mut sums = Vec::from_iter(std::mem::take(&mut self.work.lock().sealed).into_values());
+        if planted(Bug::LotPartlyAdded) {
+            sums[1].clear();
+        }
+        if let Some(part) = self.part_without_sums(batch, None) {
+            keeper.lots.keep(vec![part.with_sums(sums)], batch.context);
         }
         let _ = self.is_closed.set(());
+    }
+
+    /// This host's part of what has been finished, unless a microbatch that was given up has added to the sums. In a
+    /// delivery, exactly the first so many `turns` must have been.
+    pub(super) fn part_without_sums(&self, batch: &Batch, turns: Option<usize>) -> Option<Part> {
+        let (Batch { context, peers, .. }, work) = (batch, &*self.work.lock());
+        let is_clean = work.unfinished.iter().all(|it| !work.turned_back.contains(it));
+        let (keeper, key, speculation) = self.kept.filter(|_| is_clean)?;
+        let told = Vec::from_iter(work.told.iter().filter(|(at, _)| work.finished.contains(&at.microbatch)));
+        let mut loads = Loads::from([(keeper.author(context.rank), work.accounts.rows())]);
+        add_loads(&mut loads, &work.adopted_loads);
+        let label = Label {
+            lot: LotId { generation: keeper.generation, pass: peers.pass(), group: context.group(), turns },
+            key,
+            parts: context.others_in_group().count() + 1,
+            position: context.holders.coordinates[context.rank].position,
+            finished: work.finished.iter().copied().collect(),
+            unfinished: work.unfinished.clone(),
+            led: told.iter().map(|(at, _)| **at).collect(),
+            buckets: Vec::new(),
+            loads,
+            speculation,
+        };
+        let mut accounts = work.accounts.clone();
+        accounts.merge(&work.adopted);
+        let ledger = encode(&(accounts, told));
+        Some(Part { label, ledger, sums: Vec::new() })
     }
 
     /// Waits for the mesh to fail, lets the group finish what it can, and returns the failure.
@@ -320,9 +413,15 @@ impl<'a> Lot<'a> {
         futures::join!(join_all(listening), settle);
     }
 
-    /// The accounts of all finished microbatches.
-    pub fn take_accounts(&self) -> Accounts {
-        std::mem::take(&mut self.work.lock().accounts)
+    /// The accounts of all finished microbatches, with those that this host has adopted.
+    pub fn take_accounts(&self, Batch { context, carried, .. }: &Batch) -> Accounts {
+        let work = &mut *self.work.lock();
+        let (mut loads, macs) = (work.accounts.rows(), work.accounts.macs);
+        let earlier = carried.done.rows.get(context.rank).into_iter().flatten();
+        loads.iter_mut().zip(earlier).for_each(|(load, rows)| *load += rows);
+        work.accounts.merge(&work.adopted);
+        // The host's speed is measured by this pass's work alone.
+        Accounts { loads, macs, ..std::mem::take(&mut work.accounts) }
     }
 }
 

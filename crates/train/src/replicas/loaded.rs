@@ -12,9 +12,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tokio::sync::SetOnce;
 use trimtab_job::placement::{Bucket, Chunks};
-use trimtab_model::{
-    ChunkGradient, ChunkId, Directions, Engine, EngineError, GradientSums, Parameters, Weights,
-};
+use trimtab_model::{ChunkId, Directions, Engine, EngineError, GradientSums, Parameters, Weights};
 use trimtab_numerics::wire::WorkingCopy;
 
 use super::{add_packed_gradient, pack_gradient};
@@ -226,14 +224,18 @@ impl LoadedModel {
         self.experts[layer].wait().await
     }
 
-    /// Removes what this host has added to the gradient of a chunk that it holds.
-    pub(super) async fn take_sums(&self, chunk: ChunkId) -> ChunkGradient {
+    /// The sums that have a chunk which this host holds, and the chunk's place in them.
+    pub(super) async fn sums(&self, chunk: ChunkId) -> (Arc<GradientSums>, usize) {
         match chunk {
             ChunkId::Dense { stage, index } => {
-                self.stages[stage].wait().await.as_ref().expect("it is held").sums.take(index)
+                (self.stages[stage].wait().await.as_ref().expect("it is held").sums.clone(), index)
             }
-            ChunkId::Expert { layer, expert } => self.experts(layer).await[&(expert as u32)].sums.take(0),
-            ChunkId::Adapters { layer, expert } => self.experts(layer).await[&(expert as u32)].sums.take(1),
+            ChunkId::Expert { layer, expert } => {
+                (self.experts(layer).await[&(expert as u32)].sums.clone(), 0)
+            }
+            ChunkId::Adapters { layer, expert } => {
+                (self.experts(layer).await[&(expert as u32)].sums.clone(), 1)
+            }
         }
     }
 

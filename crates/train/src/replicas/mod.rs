@@ -8,6 +8,7 @@
 
 mod loaded;
 mod packed;
+mod running;
 mod sums;
 mod tree;
 
@@ -21,7 +22,7 @@ use tokio::sync::SetOnce;
 use trimtab_numerics::wire::{CopyShape, WorkingCopy};
 
 pub(crate) use loaded::{LoadedExpert, LoadedModel, Stages};
-pub(crate) use sums::{PackedSum, Sums};
+pub(crate) use sums::PackedSum;
 
 use self::loaded::LoadedStage;
 use self::tree::{Edge, LEVELS, Routes};

@@ -9,12 +9,13 @@ use parking_lot::Mutex;
 use trimtab_job::placement::Bucket;
 use trimtab_model::ChunkGradient;
 
+use super::running::Running;
 use super::tree::{Edge, LEVELS};
 use super::{LoadedModel, Replicas, add_packed_gradient, on_tree, pack_gradient};
 use crate::TrainError;
 use crate::context::Context;
 use crate::error::garbled;
-use crate::exec::{Address, Peers, Phase, Task, URGENT};
+use crate::exec::{Address, Peers, Phase, Task, URGENT, decode, encode};
 
 pub(crate) struct Sums {
     bucket: Bucket,
@@ -37,6 +38,23 @@ pub(crate) struct PackedSum {
     pub bytes: Bytes,
 }
 
+impl PackedSum {
+    pub fn to_message<'a>(sums: impl Iterator<Item = &'a Self> + Clone) -> Vec<Bytes> {
+        let header = encode(&Vec::from_iter(sums.clone().map(|sum| (sum.chunk, sum.weights_checksum))));
+        [header].into_iter().chain(sums.map(|sum| sum.bytes.clone())).collect()
+    }
+
+    pub fn from_message(from: usize, message: &[Bytes]) -> Result<Vec<Self>, TrainError> {
+        let (header, parts) = message.split_first().ok_or_else(|| garbled(from))?;
+        let header: Vec<(u32, u32)> = decode(from, header)?;
+        if header.len() != parts.len() {
+            return Err(garbled(from));
+        }
+        let sum = |((chunk, weights_checksum), bytes)| Self { chunk, weights_checksum, bytes };
+        Ok(header.into_iter().zip(parts.to_vec()).map(sum).collect())
+    }
+}
+
 impl Replicas {
     /// Call it once this host will compute nothing more with the bucket.
     pub async fn take_sums(&self, context: &Context, model: &LoadedModel, bucket: Bucket) -> Sums {
@@ -48,8 +66,8 @@ impl Replicas {
         let mut chunks =
             BTreeMap::from_iter(routes.only_owned.iter().map(|&it| sum(it, 0, ChunkGradient::default())));
         for &chunk in &routes.held {
-            let gradient = model.take_sums(context.chunks.id(chunk)).await;
-            chunks.extend([sum(chunk, self.copies.lock()[&chunk].checksum(), gradient)]);
+            let Running { sums, index, weights_checksum } = self.running(context, model, chunk).await;
+            chunks.extend([sum(chunk, weights_checksum, sums.take(index))]);
         }
         Sums { bucket, chunks }
     }
@@ -107,23 +125,6 @@ impl Sums {
             }
         };
         context.pool.map(self.task("pack gradients"), used.collect(), pack).await
-    }
-
-    /// Adds what `rank` has kept of an earlier generation's work.
-    pub async fn add_carried(
-        &self,
-        context: &Context,
-        rank: usize,
-        sums: Vec<PackedSum>,
-    ) -> Result<(), TrainError> {
-        let fits = |sum: &PackedSum| {
-            self.chunks.get(&sum.chunk).is_some_and(|it| it.weights_checksum == sum.weights_checksum)
-        };
-        if !sums.iter().all(fits) {
-            return Err(TrainError::Refused("work that was carried over had other weights".to_owned()));
-        }
-        let add = async |sum: PackedSum| self.add(context, rank, &[sum.chunk], vec![sum.bytes]).await;
-        try_join_all(sums.into_iter().map(add)).await.map(drop)
     }
 
     async fn add(

@@ -9,7 +9,7 @@ use crate::batch::Batch;
 use crate::exec::{Address, Place};
 
 /// The messages, as they were encoded.
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Told {
     /// For the capacity leader: before rerouting, and after it if there was any.
     pub(super) demands: Vec<Bytes>,
@@ -18,10 +18,6 @@ pub(crate) struct Told {
 }
 
 impl Told {
-    pub fn bytes(&self) -> usize {
-        self.demands.iter().chain(&self.progress).map(Bytes::len).sum()
-    }
-
     pub fn repeat(&self, batch: &Batch, at: Place) -> Result<(), TrainError> {
         (0..self.demands.len()).try_for_each(|index| self.send_demand(batch, at, index))?;
         self.send_progress(batch, at)

@@ -22,9 +22,13 @@ struct Loss {
     is_called_in: bool,
 }
 
+fn no_lots() -> Lots {
+    Lots::new(1 << 30, std::time::Duration::from_secs(3600))
+}
+
 impl<'a> Pool<'a> {
     fn new(fixture: &'a Fixture, hosts: usize) -> Self {
-        Self { fixture, lots: (0..hosts).map(|_| Lots::new(1 << 30)).collect(), generations: 0 }
+        Self { fixture, lots: (0..hosts).map(|_| no_lots()).collect(), generations: 0 }
     }
 
     async fn start(&mut self, from: Option<&Saved>) -> (Cluster, Vec<OpenLot>) {
@@ -71,7 +75,7 @@ impl<'a> Pool<'a> {
             }
         };
         join_all(cluster.trainers.into_iter().zip(open).enumerate().map(take_part)).await;
-        self.lots[loss.victim] = Lots::new(1 << 30);
+        self.lots[loss.victim] = no_lots();
     }
 
     /// Returns the step's digest, and how many of its microbatches were carried over.
@@ -166,9 +170,7 @@ async fn nothing_is_carried_over_once_a_host_has_seen_wrong_arithmetic() {
     assert_eq!(pool.finish(&first).await, (fixture.digests(1).await.remove(1), 0));
 }
 
-/// Known issue K15.
 #[tokio::test]
-#[should_panic(expected = "the busiest host has")]
 async fn hosts_are_level_in_a_step_that_carries_work_over() {
     let fixture = in_groups(&["balance.capacity_factor=inf"]);
     let mut pool = Pool::new(&fixture, 6);

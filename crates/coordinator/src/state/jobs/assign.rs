@@ -173,6 +173,7 @@ pub fn host_shapes<'a>(hosts: impl Iterator<Item = &'a HostInfo>) -> Vec<HostSha
             machine: *machines.entry((&info.domain, machine)).or_insert(next_machine),
             threads: info.threads as u32,
             memory_bytes: info.memory_bytes,
+            is_spot: info.is_spot,
         }
     };
     hosts.map(shape).collect()

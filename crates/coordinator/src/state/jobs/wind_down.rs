@@ -49,6 +49,8 @@ pub(crate) struct WindDown {
     pub slow_hosts: BTreeMap<HostId, Instant>,
     /// When the first of those, or of the hosts with a notice, must go.
     pub(super) deadline: Option<Instant>,
+    /// The hosts of whose notices it has been told.
+    announced_leavers: BTreeSet<HostId>,
     /// The step after which its hosts have stopped.
     pub(super) last_step: Option<u64>,
     pub(super) wants_a_successor: bool,
@@ -224,6 +226,21 @@ impl State {
             self.drop_successor(job);
         }
         self.ask_for_save(job);
+        self.announce_leavers(job, now);
+    }
+
+    /// A notice may end before the step does.
+    fn announce_leavers(&mut self, job: &JobId, now: Instant) {
+        let Live { wind_down, grant, .. } = &self.jobs[job].live;
+        let Some(generation) = wind_down.generation.as_ref().filter(|_| wind_down.is_urgent) else { return };
+        let unannounced = grant.iter().filter(|id| !wind_down.announced_leavers.contains(*id));
+        let leavers =
+            Vec::from_iter(unannounced.filter_map(|id| Some((id.clone(), self.notice(id)?.works_until))));
+        for (leaver, works_until) in &leavers {
+            let order = || protocol::Order::HandIn(generation.clone(), leaver.clone(), *works_until - now);
+            self.orders.extend(grant.iter().map(|id| Order::Tell(id.clone(), order())));
+        }
+        self.job(job).live.wind_down.announced_leavers.extend(leavers.into_iter().map(|(id, _)| id));
     }
 
     fn ask_for_save(&mut self, job: &JobId) {
