@@ -91,7 +91,9 @@ class Outcome:
     @property
     def arithmetic_seconds(self) -> float:
         """The processor time of a step's layers. That work never changes, so this follows the machine's speed."""
-        steps = self.steps[WARM_STEPS:] or self.steps
+        # A step that carried work over has only the seconds of its last pass.
+        whole = [step for step in self.steps if not step["recomputed_microbatches"]]
+        steps = whole[WARM_STEPS:] or whole
         return fmean(
             (it["seconds"]["dense"] + it["seconds"]["experts"]) * len(it["host_speed"]) for it in steps
         )
@@ -263,6 +265,7 @@ def run_all(args: argparse.Namespace) -> bool:
             f"{saved:.1f} steps in {outcome.seconds:.0f} s",
             f"{outcome.cpu_seconds / saved if saved else float('inf'):.1f} CPU-s a step",
             f"{sum(equal)} of {len(equal)} digests equal",
+            f"busiest host {max(step['busiest_host'] for step in outcome.steps):.2f}",
         ]
         print(*figures, *outcome.notes, sep="; ", flush=True)
     return is_right

@@ -195,7 +195,8 @@ class Pool:
             return []
 
     def steps(self, after: float = 0) -> list[Any]:
-        steps = self.ask("steps", JOB_NAME, "--fields", "step,saved_at,digest,seconds,host_speed")
+        fields = "step,saved_at,digest,seconds,host_speed,recomputed_microbatches,busiest_host"
+        steps = self.ask("steps", JOB_NAME, "--fields", fields)
         return [step for step in steps if step["saved_at"] > after]
 
     def cpu_seconds(self) -> float:
