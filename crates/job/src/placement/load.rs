@@ -87,8 +87,7 @@ impl LoadModel {
             1 => rows_l.iter().copied().max().unwrap_or(0) as f64,
             _ => rows_l.iter().sum::<u64>() as f64 / rows_l.len() as f64,
         };
-        let each = (layout.tokens() * self.top_k) as f64 / layout.microbatches as f64;
-        self.with_drops(rows / each) * hosts as f64 / layout.microbatches as f64
+        rows * hosts as f64 / (layout.tokens() * self.top_k) as f64
     }
 
     /// What `count` microbatches of one among several groups may weigh, in mean microbatches after drops. They may all
