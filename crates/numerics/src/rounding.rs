@@ -6,7 +6,7 @@ use crate::{LANES, Path, Vector, View, dispatch, for_lanes};
 /// Consecutive sums that share a scale.
 pub const SCALE_BLOCK: usize = 64;
 /// The sums are rarely in the cache, and the processor cannot guess where a narrow tile's next rows lie.
-const PREFETCHED_VALUES: usize = 512;
+const PREFETCHED_VALUES: usize = 2048;
 
 /// Two to the power of `exponent`, which is clamped to the range of normal numbers.
 #[inline(always)]

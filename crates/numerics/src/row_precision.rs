@@ -127,15 +127,21 @@ fn encode_run<V: Vector>(values: &[f32], bytes: &mut [u8; RUN_BYTES]) {
     }
 }
 
+/// An iterator here is not always inlined, and then takes several times as long as the work.
 #[inline(always)]
+#[allow(clippy::needless_range_loop)]
 fn decode_run<V: Vector>(bytes: &[u8; RUN_BYTES], factor: Option<f32>, values: &mut [f32]) {
     let step = crate::precision::from_bf16([bytes[0], bytes[1]]) * (1.0 / STEPS);
-    for (values, bytes) in values.chunks_mut(LANES).zip(bytes[SCALE_BYTES..].as_chunks().0) {
-        let decoded = match factor {
-            Some(factor) => V::load_bytes(bytes).mul_add(V::splat(step * factor), V::read(values, 0)),
-            None => V::load_bytes(bytes) * V::splat(step),
-        };
-        decoded.write(values, 0);
+    let halves = bytes[SCALE_BYTES..].as_chunks().0;
+    for half in 0..RUN / LANES {
+        let (at, bytes) = (half * LANES, V::load_bytes(&halves[half]));
+        if at < values.len() {
+            let decoded = match factor {
+                Some(factor) => bytes.mul_add(V::splat(step * factor), V::read(values, at)),
+                None => bytes * V::splat(step),
+            };
+            decoded.write(values, at);
+        }
     }
 }
 

@@ -9,8 +9,8 @@ use crate::{Checksum, LANES, Path, Precision, Vector, View, ViewMut, dispatch, f
 
 /// Values of a row that share a vector of words.
 pub(crate) const RUN: usize = 2 * LANES;
-/// Rows are mostly read in order, but in runs too short for the processor's own prefetcher.
-const PREFETCHED_WORDS: usize = 1024;
+/// Rows are mostly taken in order, but in runs too short for the processor's own prefetcher.
+const PREFETCHED_WORDS: usize = 2048;
 
 /// A matrix that is written and read in runs of rows. Reuse does not allocate.
 #[derive(Clone, Default)]
@@ -61,15 +61,16 @@ impl SavedMatrix {
         (self.words.as_chunks().0, self.row_words / LANES)
     }
 
-    /// Rows may be as short as one run, so bounds are checked once for all whole runs.
+    /// [`Self::write`], within a kernel. Rows may be as short as one run, so bounds are checked once for all whole runs.
     #[inline(always)]
-    fn write_rows<V: Vector>(&mut self, first: usize, rows: View) {
+    pub fn write_rows<V: Vector>(&mut self, first: usize, rows: View) {
         let (step, whole) = (self.row_words, if self.rounds { rows.width() / RUN } else { 0 });
         assert!(whole * LANES <= step);
         let saved = &mut self.words[first * step..][..rows.height() * step];
         let (from, to) = (rows.values.as_ptr(), saved.as_mut_ptr());
         for row in 0..rows.height() {
             for run in 0..whole {
+                prefetch_line(to.wrapping_add(row * step + run * LANES + PREFETCHED_WORDS));
                 // SAFETY: a view holds all of its rows, and `saved` has room for `whole` vectors of each.
                 unsafe {
                     let values: &[f32; RUN] = &*from.add(row * rows.stride + run * RUN).cast();

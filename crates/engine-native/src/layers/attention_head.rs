@@ -105,7 +105,6 @@ fn counted_from(first: usize, range: &Range<usize>) -> Range<usize> {
 /// How many queries go together if they see so many keys. More read the keys and their gradients less often, but waste
 /// more work beyond the diagonal.
 fn queries_together(keys: usize) -> usize {
-    std::sync::LazyLock::new(|| std::env::var("QK").map_or(4, |it| it.parse().unwrap()));
     (keys / 8).next_power_of_two().clamp(32, TILE_ROWS)
 }
 

@@ -12,8 +12,8 @@ use crate::prefetch::prefetch_line;
 use crate::saved::RUN;
 use crate::{LANES, Path, SavedMatrix, Vector, ViewMut, WrongProduct, dispatch};
 
-/// The processor cannot guess which row of the dense factor comes next.
-const PREFETCHED_ENTRIES: usize = 16;
+/// The processor cannot guess which row of the dense factor comes next, and an entry takes only a few cycles.
+const PREFETCHED_ENTRIES: usize = 96;
 
 impl SparseMatrix {
     /// Sets `out` to some `rows` of this matrix times `dense`, or adds that to it if `resume`.

@@ -261,10 +261,8 @@ impl Model {
                             target_logits_t.lock()[rows.start + row] = logits.row(row)[column];
                         }
                         let (largest, totals) = (&mut largest[rows.clone()], &mut totals[rows.clone()]);
-                        dispatch!(self.path(), exponentiate(logits.view_mut(), largest, totals));
-                        if training {
-                            exponentials.write(self.path(), rows.start, logits.view());
-                        }
+                        let saved = training.then_some((&mut *exponentials, rows.start));
+                        dispatch!(self.path(), exponentiate(logits.view_mut(), largest, totals, saved));
                     }
                 });
             },
@@ -278,11 +276,20 @@ fn targets_among(targets: &[u32], words: &Range<usize>) -> impl Iterator<Item = 
     columns.enumerate().filter(|(_, column)| *column < words.len())
 }
 
+/// `saved` names a matrix and its first row. Each row goes there at once, so memory takes it while the next is computed.
 #[inline(always)]
-fn exponentiate<V: Vector>(mut logits: ViewMut, largest: &mut [f32], totals: &mut [f32]) {
+fn exponentiate<V: Vector>(
+    mut logits: ViewMut,
+    largest: &mut [f32],
+    totals: &mut [f32],
+    mut saved: Option<(&mut SavedMatrix, usize)>,
+) {
     let words = logits.width();
     for (row, (largest, total)) in largest.iter_mut().zip(totals).enumerate() {
         (*largest, *total) = softmax::exponentiate::<V>(logits.row_lines_mut(row), words, LOG2_E);
+        if let Some((saved, first)) = &mut saved {
+            saved.write_rows::<V>(*first + row, logits.rows(row..row + 1));
+        }
     }
 }
 

@@ -330,11 +330,14 @@ pub(super) fn pack_right<V: Vector>(matrix: View, Place { words, scales, shape }
         for columns in tiles(matrix.width(), LANES) {
             let part = matrix.part(depth.clone(), columns.clone());
             let part = padded_to::<V, SPAN, LANES>(part, SPAN, LANES, &mut padded);
+            let block = &mut words[shape.start_of(columns.start) + span * shape.block_step..]
+                [..(BLOCK_WORDS - 1) * PANEL + LANES];
+            for word in 0..BLOCK_WORDS {
+                prefetch_line(&raw const block[word * PANEL]);
+            }
             let (sizes, mut totals) = (rotate_columns(format, part, &mut rotated), Totals::new());
             let of_columns = &mut scales[shape.scale_of(span, columns.start)..];
             let per_scale = format.choose_scales(sizes, of_columns);
-            let block = &mut words[shape.start_of(columns.start) + span * shape.block_step..]
-                [..(BLOCK_WORDS - 1) * PANEL + LANES];
             for word in 0..HALF {
                 let runs = [&rotated[biased_run][word], &rotated[signed_run][word]];
                 let [biased, signed] = format.round(runs, per_scale, bias_of(&shape), &mut totals);

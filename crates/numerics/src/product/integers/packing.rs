@@ -3,6 +3,7 @@
 use super::factor_sums::{write_panel_sums, write_sums};
 use super::{BLOCK, BLOCK_WORDS, HALF, SPAN, blocks_and_rest};
 use crate::path::inlined;
+use crate::prefetch::prefetch_line;
 use crate::product::factors::PANEL;
 use crate::product::format::RUN;
 use crate::product::packing::{Place, row_or_empty, write_transposed};
@@ -211,6 +212,9 @@ fn pack_columns<V: Vector>(
         |row: usize, side: usize| unsafe { &*values.as_ptr().add(row * part.stride + side * LANES).cast() };
     let mut squares = [[V::splat(LEAST_SQUARES); 2]; 2];
     for word in 0..pairs {
+        // A factor of a weight's gradient has left the cache since it was last used.
+        prefetch_line(words.wrapping_add(word * PANEL));
+        prefetch_line(words.wrapping_add(word * PANEL + LANES));
         for odd in 0..2 {
             for side in 0..2 {
                 let values = V::load(line(2 * word + odd, side));
