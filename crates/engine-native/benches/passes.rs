@@ -198,7 +198,12 @@ fn token_chunk(engine: &dyn Engine, held: &Held, vocab: usize, options: PassOpti
         timer.time("experts forward", || {
             for (chunk, (weights, _)) in expert_chunks(layer) {
                 engine
-                    .expert_forward(&**weights, 0, &sent[layer], &mut rows_td[place(chunk)..][..chunk_len])
+                    .expert_forward(
+                        &**weights,
+                        &ExpertUnits::one(0),
+                        &sent[layer],
+                        &mut rows_td[place(chunk)..][..chunk_len],
+                    )
                     .unwrap();
             }
         });
@@ -217,7 +222,16 @@ fn token_chunk(engine: &dyn Engine, held: &Held, vocab: usize, options: PassOpti
                 let (d_rows_rd, sums) = (&mut rows_td[place(chunk)..][..chunk_len], [sums]);
                 d_rows_rd.copy_from_slice(&pass.d_moe_output()[..chunk_len]);
                 let gradient = &mut UnitGradient::new(&sums, 0);
-                engine.expert_backward(&**weights, 0, &sent[layer], d_rows_rd, gates_r, gradient).unwrap();
+                engine
+                    .expert_backward(
+                        &**weights,
+                        &ExpertUnits::one(0),
+                        &sent[layer],
+                        d_rows_rd,
+                        gates_r,
+                        std::slice::from_mut(gradient),
+                    )
+                    .unwrap();
             }
         });
         let moe = MoeGradient { d_inputs_td: &rows_td, d_gates_tk: &gates_tk, aux_e: None, bias_e: None };

@@ -262,7 +262,7 @@ impl Rig {
             // A token's first choice is kept, and the others are dropped.
             let gates_t: Vec<f32> = pass.gates().unwrap().into_iter().step_by(top_k).collect();
             let (inputs_td, mut outputs_td) = (pass.expert_inputs().to_vec(), vec![0.0; tokens * hidden]);
-            engine.expert_forward(&*expert, 0, &inputs_td, &mut outputs_td).unwrap();
+            engine.expert_forward(&*expert, &ExpertUnits::one(0), &inputs_td, &mut outputs_td).unwrap();
             outputs_td.iter_mut().enumerate().for_each(|(at, output)| *output *= gates_t[at / hidden]);
             pass.add_moe_output(&outputs_td).unwrap();
             sent.push((inputs_td, gates_t));
@@ -273,7 +273,16 @@ impl Rig {
         assert!(loss.is_nan() || loss == losses.iter().sum::<f64>());
         for (layer, (inputs_td, mut gates_t)) in sent.into_iter().enumerate().rev() {
             let (mut d_td, gradient) = (pass.d_moe_output().to_vec(), &mut unit(layers + 1..layers + 2));
-            engine.expert_backward(&*expert, 0, &inputs_td, &mut d_td, &mut gates_t, gradient).unwrap();
+            engine
+                .expert_backward(
+                    &*expert,
+                    &ExpertUnits::one(0),
+                    &inputs_td,
+                    &mut d_td,
+                    &mut gates_t,
+                    std::slice::from_mut(gradient),
+                )
+                .unwrap();
             let d_gate = |at: usize| if at.is_multiple_of(top_k) { gates_t[at / top_k] } else { 0.0 };
             let d_gates_tk = &(0..tokens * top_k).map(d_gate).collect::<Vec<_>>();
             let moe = MoeGradient {
@@ -508,14 +517,57 @@ fn a_row_does_not_depend_on_the_rows_beside_it() {
             for run in trimtab_numerics::tiles(150, rows) {
                 let (at, vectors) = (run.start * hidden..run.end * hidden, [&sums]);
                 let (inputs, gradient) = (&inputs[at.clone()], &mut UnitGradient::new(&vectors, 0));
-                rig.engine.expert_forward(&*expert, 0, inputs, &mut outputs[at.clone()]).unwrap();
                 rig.engine
-                    .expert_backward(&*expert, 0, inputs, &mut d_rows[at], &mut gates[run], gradient)
+                    .expert_forward(&*expert, &ExpertUnits::one(0), inputs, &mut outputs[at.clone()])
+                    .unwrap();
+                rig.engine
+                    .expert_backward(
+                        &*expert,
+                        &ExpertUnits::one(0),
+                        inputs,
+                        &mut d_rows[at],
+                        &mut gates[run],
+                        std::slice::from_mut(gradient),
+                    )
                     .unwrap();
             }
             bits(&[outputs, d_rows, gates].concat())
         };
         assert!(in_runs_of(150) == in_runs_of(1) && in_runs_of(150) == in_runs_of(7));
+    }
+}
+
+#[test]
+fn expert_chunks_that_go_together_or_keep_their_gate_and_up_values_change_no_bit() {
+    let (config, optimizer) = (ModelConfig { expert_width: 150, ..odd_sizes() }, OptimizerConfig::default());
+    let mut rig = Rig::new(&config, Int16);
+    let backward_factors = IntegerFactors::Int7;
+    rig.engine = NativeEngine::new(NativeJob { backward_factors, ..job(&config, VOCAB, Int16, &optimizer) });
+    let (engine, expert, hidden) = (&rig.engine, rig.expert(), config.hidden);
+    let inputs = Vec::from_iter(draws("rows", 150 * hidden, 1000).iter().map(|&it| it as f32 / 500.0 - 1.0));
+    let results = |rows: usize, together: usize, keeps: bool, forward_inputs: &[f32]| {
+        let (sums, mut d_rows, mut gates) =
+            ([&new_sums(&[engine.description().expert])], inputs.clone(), inputs[..150].to_vec());
+        for run in trimtab_numerics::tiles(150, together) {
+            let keys = Vec::from_iter(run.clone().step_by(rows).map(|row| (row as u64) << 56));
+            let mut gradients = Vec::from_iter(keys.iter().map(|&key| UnitGradient::new(&sums, key)));
+            let units = &ExpertUnits { keys, rows, kept: keeps.then(Default::default) };
+            let at = run.start * hidden..run.end * hidden;
+            engine
+                .expert_forward(&*expert, units, &forward_inputs[at.clone()], &mut vec![0.0; at.len()])
+                .unwrap();
+            let (inputs, d_rows) = (&inputs[at.clone()], &mut d_rows[at]);
+            engine.expert_backward(&*expert, units, inputs, d_rows, &mut gates[run], &mut gradients).unwrap();
+        }
+        (bits(&[d_rows, gates].concat()), sums[0].take(0))
+    };
+    for (rows, together) in [(4, 128), (16, 128), (64, 128), (256, 256)] {
+        let singly = results(rows, rows, false, &inputs);
+        assert!(
+            [false, true].iter().all(|&keeps| results(rows, together, keeps, &inputs) == singly),
+            "{rows}"
+        );
+        assert!(results(rows, together, true, &vec![0.0; inputs.len()]) != singly, "nothing was kept");
     }
 }
 

@@ -9,8 +9,8 @@ use std::sync::{Arc, OnceLock};
 use crate::sandbox::Sandbox;
 use trimtab_model::torch::{Report, TorchJob};
 use trimtab_model::{
-    ChunkId, Directions, EVALUATION_UNIT, Engine, EngineError, Examples, ModelConfig, ModelDescription,
-    OptimizerConfig, Parameters, Pass, PassOptions, SCALE_BLOCK, UnitGradient, Weights,
+    ChunkId, Directions, EVALUATION_UNIT, Engine, EngineError, Examples, ExpertUnits, ModelConfig,
+    ModelDescription, OptimizerConfig, Parameters, Pass, PassOptions, SCALE_BLOCK, UnitGradient, Weights,
 };
 
 use crate::connection::Failure;
@@ -263,12 +263,12 @@ impl Engine for TorchEngine {
     fn expert_forward(
         &self,
         weights: &dyn Weights,
-        unit: u64,
+        units: &ExpertUnits,
         inputs_rd: &[f32],
         outputs_rd: &mut [f32],
     ) -> Result<(), EngineError> {
         let (weights, mut lease) = (SharedWeights::of(weights), self.0.workers()?.lease(Wanted::Any)?);
-        let rows = inputs_rd.len() / self.0.description.hidden;
+        let (unit, rows) = (units.keys[0], inputs_rd.len() / self.0.description.hidden);
         let keeps = unit != EVALUATION_UNIT && !self.0.recomputes.load(Relaxed);
         let kept = if keeps { self.0.job.probed().kept_values_per_row() } else { 0 };
         let request = Request::ExpertForward(weights.chunk(unit, rows, kept));
@@ -282,13 +282,14 @@ impl Engine for TorchEngine {
     fn expert_backward(
         &self,
         weights: &dyn Weights,
-        unit: u64,
+        units: &ExpertUnits,
         inputs_rd: &[f32],
         d_rows_rd: &mut [f32],
         gates_r: &mut [f32],
-        gradient: &mut UnitGradient,
+        gradients: &mut [UnitGradient],
     ) -> Result<(), EngineError> {
         let (weights, mut lease) = (SharedWeights::of(weights), self.0.workers()?.lease(Wanted::Any)?);
+        let (unit, gradient) = (units.keys[0], &mut gradients[0]);
         let (rows, kept) = (gates_r.len(), weights.kept.take(unit, inputs_rd));
         lease.call(Call {
             request: Request::ExpertBackward(weights.chunk(unit, rows, kept.len() / rows.max(1))),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytemuck::cast_slice;
 use trimtab_model::{
-    ChunkId, Directions, Engine, EngineError, Examples, MoeGradient, Parameters, PassOptions, UnitGradient,
-    Weights, chosen_scores,
+    ChunkId, Directions, Engine, EngineError, Examples, ExpertUnits, MoeGradient, Parameters, PassOptions,
+    UnitGradient, Weights, chosen_scores,
 };
 use trimtab_numerics::Random;
 
@@ -65,9 +65,16 @@ impl TorchEngine {
                 self.load_expert(layer, 0, &Parameters::exact(&weights), Directions::Both)?;
             let (inputs_rd, rows_rd) =
                 (&pass.expert_inputs()[..rows * model.hidden], &mut rows_td[..rows * model.hidden]);
-            self.expert_forward(&*expert, UNIT, inputs_rd, rows_rd)?;
+            self.expert_forward(&*expert, &ExpertUnits::one(UNIT), inputs_rd, rows_rd)?;
             let (outcome, checksum) = UnitGradient::discarded().with_checksum(|gradient| {
-                self.expert_backward(&*expert, UNIT, inputs_rd, rows_rd, &mut vec![1.0; rows], gradient)
+                self.expert_backward(
+                    &*expert,
+                    &ExpertUnits::one(UNIT),
+                    inputs_rd,
+                    rows_rd,
+                    &mut vec![1.0; rows],
+                    std::slice::from_mut(gradient),
+                )
             });
             outcome?;
             (1..=2).try_for_each(|step| self.update(chunk, step, &weights, &mut state))?;

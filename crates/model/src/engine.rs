@@ -7,7 +7,7 @@
 
 use std::any::Any;
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
@@ -16,8 +16,25 @@ use crate::{ChunkId, Directions, MetricSums, ModelDescription, Parameters, UnitG
 /// A target that adds nothing to the loss, like PyTorch's `ignore_index`.
 pub const IGNORED_TARGET: u32 = u32::MAX;
 
-/// The `unit` of an expert chunk of the held-out sample, in which an expert must use no dropout.
+/// The key of an expert chunk of the held-out sample, in which an expert must use no dropout.
 pub const EVALUATION_UNIT: u64 = 0;
+
+/// Consecutive expert chunks that go through a routed expert and back together.
+pub struct ExpertUnits {
+    /// Each one's key for any randomness. There are several only within [`Engine::expert_rows_together`].
+    pub keys: Vec<u64>,
+    /// Of each but the last.
+    pub rows: usize,
+    /// If present, the forward pass may leave [`Engine::kept_bytes_per_row`] here, which spares the backward pass work.
+    pub kept: Option<OnceLock<Vec<Vec<f32>>>>,
+}
+
+impl ExpertUnits {
+    /// A single one, which keeps nothing.
+    pub fn one(key: u64) -> Self {
+        Self { keys: vec![key], rows: usize::MAX, kept: None }
+    }
+}
 
 /// The model's own code failed. The message is shown to the job's owner.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -65,26 +82,36 @@ pub trait Engine: Send + Sync {
     /// Begins the dense computation of a token chunk.
     fn begin_pass(&self, examples: Examples, options: PassOptions) -> Box<dyn Pass>;
 
-    /// Runs a routed expert on one expert chunk. `unit` keys any randomness, and is the same in the backward pass.
+    /// What an expert would keep in [`ExpertUnits::kept`] for each row. 0 if that would not save time.
+    fn kept_bytes_per_row(&self) -> usize {
+        0
+    }
+
+    /// Short expert chunks should go together up to so many rows, so that they share each read of the weights and sums.
+    fn expert_rows_together(&self) -> usize {
+        0
+    }
+
+    /// Runs a routed expert. `units` are the same in the backward pass.
     fn expert_forward(
         &self,
         weights: &dyn Weights,
-        unit: u64,
+        units: &ExpertUnits,
         inputs_rd: &[f32],
         outputs_rd: &mut [f32],
     ) -> Result<(), EngineError>;
 
-    /// Takes one expert chunk back through `gate * expert(input)`. `d_rows_rd` comes in as the gradient of the MoE
+    /// Takes expert chunks back through `gate * expert(input)`. `d_rows_rd` comes in as the gradient of the MoE
     /// layer's output at each row's token, and leaves as the gradient of the row's input. `gates_r` comes in as the
-    /// gates, and leaves as their gradient.
+    /// gates, and leaves as their gradient. Each unit has one of `gradients`.
     fn expert_backward(
         &self,
         weights: &dyn Weights,
-        unit: u64,
+        units: &ExpertUnits,
         inputs_rd: &[f32],
         d_rows_rd: &mut [f32],
         gates_r: &mut [f32],
-        gradient: &mut UnitGradient,
+        gradients: &mut [UnitGradient],
     ) -> Result<(), EngineError>;
 
     /// The lines that the model's own code has printed since the last call, within a bound. They are no result.

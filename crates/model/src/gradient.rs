@@ -113,8 +113,15 @@ impl<'a> UnitGradient<'a> {
 
     /// Also returns a checksum of the values that `work` adds. It does not depend on how they are cut into tiles.
     pub fn with_checksum<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> (T, u64) {
-        self.checksum = Some(AtomicU64::new(0));
-        (work(self), self.checksum.take().unwrap_or_default().into_inner())
+        Self::all_with_checksum(std::slice::from_mut(self), |units| work(&mut units[0]))
+    }
+
+    /// The same for several units.
+    pub fn all_with_checksum<T>(units: &mut [Self], work: impl FnOnce(&mut [Self]) -> T) -> (T, u64) {
+        units.iter_mut().for_each(|unit| unit.checksum = Some(AtomicU64::new(0)));
+        let output = work(units);
+        let checksums = units.iter_mut().filter_map(|unit| unit.checksum.take()).map(AtomicU64::into_inner);
+        (output, checksums.fold(0, u64::wrapping_add))
     }
 
     /// Notes that the unit has a gradient for a tensor of one of a vector's chunks, if there is such a chunk.

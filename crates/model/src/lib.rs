@@ -37,8 +37,8 @@ mod worker_time;
 pub use config::{ConfigError, Gate, ModelConfig};
 pub use description::{ChunkId, ChunkSize, ModelDescription, Stage};
 pub use engine::{
-    EVALUATION_UNIT, Engine, EngineError, Examples, IGNORED_TARGET, MoeGradient, Pass, PassOptions, Weights,
-    chosen_scores,
+    EVALUATION_UNIT, Engine, EngineError, Examples, ExpertUnits, IGNORED_TARGET, MoeGradient, Pass,
+    PassOptions, Weights, chosen_scores,
 };
 pub use families::Family;
 pub use gradient::{ChunkGradient, GradientSums, SCALE_BLOCK, UnitGradient, comparable_bits};

@@ -20,7 +20,8 @@ use trimtab_job::export::{NamedTensor, named_tensors};
 use trimtab_job::placement::{HostShape, Placement};
 use trimtab_job::{Job, JobSpec, StepRecord};
 use trimtab_model::{
-    ChunkId, Directions, Engine, Examples, Parameters, Pass, PassOptions, Role, chosen_scores, hugging_face,
+    ChunkId, Directions, Engine, Examples, ExpertUnits, Parameters, Pass, PassOptions, Role, chosen_scores,
+    hugging_face,
 };
 use trimtab_net::collectives::Communicator;
 use trimtab_train::{Checkpoint, Compute, Trainer, check_step};
@@ -174,7 +175,7 @@ fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Sequence]) -> Result<[Nam
                 assignment / config.top_k * config.hidden..(assignment / config.top_k + 1) * config.hidden;
             engine.expert_forward(
                 &*engine.load_expert(layer, 0, &Parameters::exact(&weights), Directions::Forward)?,
-                0,
+                &ExpertUnits::one(0),
                 &pass.expert_inputs()[row.clone()],
                 &mut output_d,
             )?;

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use tokio::sync::Semaphore;
 use trimtab_job::Job;
 use trimtab_job::placement::{Chunks, Holders, Placement};
 use trimtab_model::{Engine, ModelDescription};
@@ -26,6 +27,8 @@ pub(crate) struct Context {
     pub checks: Checks,
     pub pool: ComputePool,
     pub serving: Serving,
+    /// What is left of [`Placement::spare_bytes`].
+    pub spare_kib: Arc<Semaphore>,
     pub keeper: Option<Keeper>,
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::sync::Semaphore;
 use tokio::sync::{Notify, watch};
 use trimtab_data::{Batches, Dataset, Heldout};
 use trimtab_job::placement::{Chunks, Holders, Placement, Speeds};
@@ -71,6 +72,7 @@ impl Trainer {
             rank: communicator.rank(),
             pool: ComputePool::new(compute).map_err(TrainError::Threads)?,
             checks: Checks::default(),
+            spare_kib: Arc::new(Semaphore::new((placement.spare_bytes(communicator.rank()) >> 10) as usize)),
             keeper: None,
             job: job.clone(),
             opener: data.opener().clone(),

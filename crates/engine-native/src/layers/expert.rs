@@ -1,10 +1,11 @@
 //! A SwiGLU expert: `down(silu(gate(x)) * up(x))`.
 //!
 //! The inner activations would outweigh everything else that a step keeps, so they exist for one tile of rows at a time,
-//! and the backward pass recomputes them. Threads share the tiles, and within a tile first the chunks of the width and
-//! then the columns of the result.
+//! and the backward pass recomputes them, unless the host has memory to spare for the gate and up values. Threads share
+//! the tiles, and within a tile first the chunks of the width and then the columns of the result.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use trimtab_model::{UnitGradient, preemption_point};
@@ -21,6 +22,13 @@ use crate::weights::ExpertWeights;
 
 /// Part of the numerics: an input's gradient adds one chunk of the gate, then one of `up`, and so on.
 const CHUNK_WIDTH: usize = SPAN;
+/// In a narrower model, a value is computed as fast as it is written to memory and read again.
+const KEPT_HIDDEN_MIN: usize = 256;
+/// The weights and sums of an expert with at most so many parameters stay in the cache from one expert chunk to the next.
+const CACHED_PARAMETERS: usize = 1 << 17;
+
+/// Some rows, and if they were kept their gate and up values, by tile and then by chunk.
+type Inputs<'a> = (&'a [f32], Option<&'a [Vec<f32>]>);
 
 /// The factors of the weights' gradients, for all rows.
 #[derive(Default)]
@@ -49,6 +57,10 @@ impl ExpertWeights {
         tiles(self.width, CHUNK_WIDTH)
     }
 
+    fn kept_per_tile(&self) -> usize {
+        2 * self.width.div_ceil(CHUNK_WIDTH)
+    }
+
     /// Gives each chunk one of `rooms`.
     fn chunks_with<'a, Room: Default>(
         &self,
@@ -59,27 +71,52 @@ impl ExpertWeights {
     }
 }
 
-/// Where an expert's tensors lie among a unit's gradients.
+/// Where an expert's tensors lie among each unit's gradients.
 pub(crate) struct ExpertPlace<'a, 'b> {
-    pub gradient: &'a UnitGradient<'b>,
+    pub gradients: &'a [UnitGradient<'b>],
+    /// As in [`Columns::by_unit`].
+    pub unit_rows: Option<usize>,
     pub vector: usize,
     pub offset: usize,
 }
 
 impl Model {
+    /// As [`trimtab_model::Engine::kept_bytes_per_row`].
+    pub fn kept_bytes_per_row(&self) -> usize {
+        let values = 2 * self.config.expert_width.next_multiple_of(LANES);
+        if self.config.hidden < KEPT_HIDDEN_MIN { 0 } else { values * size_of::<f32>() }
+    }
+
+    /// As [`trimtab_model::Engine::expert_rows_together`].
+    pub fn expert_rows_together(&self) -> usize {
+        if self.has_adapters || self.layout.expert.parameters() <= CACHED_PARAMETERS { 0 } else { TILE_ROWS }
+    }
+
     /// Runs an expert on any number of rows.
-    pub fn expert_forward(&self, weights: &ExpertWeights, inputs: &[f32], outputs: &mut [f32]) {
+    pub fn expert_forward(
+        &self,
+        weights: &ExpertWeights,
+        inputs: &[f32],
+        outputs: &mut [f32],
+        keep_in: Option<&OnceLock<Vec<Vec<f32>>>>,
+    ) {
         assert_eq!(inputs.len(), outputs.len());
         let (products, hidden) = (self.products, self.config.hidden);
         let tiles = inputs.chunks(TILE_ROWS * hidden).zip(outputs.chunks_mut(TILE_ROWS * hidden));
-        share(3 * inputs.len() * weights.width, tiles, |(inputs, outputs)| {
+        let mut kept = vec![Vec::new(); tiles.len() * weights.kept_per_tile()];
+        let tiles = tiles.zip(kept.chunks_mut(weights.kept_per_tile()));
+        share(3 * inputs.len() * weights.width, tiles, |((inputs, outputs), kept)| {
             with_room(|room: &mut TileRoom| {
                 let (height, macs) = (inputs.len() / hidden, 2 * inputs.len() * weights.width);
                 let inputs = room.inputs.pack(products, View::new(inputs, hidden));
-                share(macs, weights.chunks_with(&mut room.chunks), |(chunk, [inner, _])| {
+                let chunks = weights.chunks_with(&mut room.chunks).zip(kept.as_chunks_mut().0);
+                share(macs, chunks, |((chunk, [inner, _]), kept)| {
                     with_room(|[gate, up, _]: &mut Activations| {
                         let [mut gate, mut up] = [gate, up].map(|matrix| matrix.shaped(height, chunk.len()));
                         self.gate_and_up(weights, inputs, &chunk, [&mut gate, &mut up]);
+                        if keep_in.is_some() {
+                            *kept = [&mut gate, &mut up].map(|it| it.lines_mut().as_flattened().to_vec());
+                        }
                         dispatch!(self.path(), activate(gate.lines_mut(), up.lines_mut()));
                         inner.pack(products, gate.view());
                     });
@@ -92,6 +129,9 @@ impl Model {
                 });
             });
         });
+        if let Some(place) = keep_in {
+            assert!(place.set(kept).is_ok(), "a unit runs forward once");
+        }
     }
 
     /// As [`trimtab_model::Engine::expert_backward`]. The gates scale the inner activations rather than the outputs,
@@ -99,10 +139,10 @@ impl Model {
     pub fn expert_backward(
         &self,
         weights: &ExpertWeights,
-        inputs: &[f32],
+        (inputs, kept): Inputs,
         d_rows: &mut [f32],
         gates_r: &mut [f32],
-        ExpertPlace { gradient, vector, offset }: ExpertPlace,
+        ExpertPlace { gradients, unit_rows, vector, offset }: ExpertPlace,
         scratch: &mut Scratch,
     ) {
         assert!(inputs.len() == d_rows.len() && inputs.len() == gates_r.len() * self.config.hidden);
@@ -110,16 +150,20 @@ impl Model {
             return;
         }
         let (hidden, height) = (self.config.hidden, gates_r.len());
-        scratch.inputs.for_inputs(self, [1, height], hidden);
-        scratch.d_outputs.for_gradients(self, [1, height], hidden);
+        scratch.inputs.by_unit(unit_rows).for_inputs(self, [1, height], hidden);
+        scratch.d_outputs.by_unit(unit_rows).for_gradients(self, [1, height], hidden);
         for (chunk, [d_gate, d_up, inner]) in weights.chunks_with(&mut scratch.chunks) {
-            d_gate.for_gradients(self, [1, height], chunk.len());
-            d_up.for_gradients(self, [1, height], chunk.len());
-            inner.for_inputs(self, [1, height], chunk.len());
+            d_gate.by_unit(unit_rows).for_gradients(self, [1, height], chunk.len());
+            d_up.by_unit(unit_rows).for_gradients(self, [1, height], chunk.len());
+            inner.by_unit(unit_rows).for_inputs(self, [1, height], chunk.len());
         }
         let rows = inputs.chunks(TILE_ROWS * hidden).zip(d_rows.chunks_mut(TILE_ROWS * hidden));
         let tiles = tiles(height, TILE_ROWS).zip(rows).zip(gates_r.chunks_mut(TILE_ROWS));
-        share(5 * inputs.len() * weights.width, tiles, |((positions, rows), gates_r)| {
+        share(5 * inputs.len() * weights.width, tiles, |((positions, (inputs, d_rows)), gates_r)| {
+            let rows = (
+                (inputs, kept.map(|it| &it[positions.start / TILE_ROWS * weights.kept_per_tile()..])),
+                d_rows,
+            );
             let tile = &Tile { sequence: 0, positions };
             with_room(|room| self.expert_tile_backward(weights, tile, rows, gates_r, scratch, room));
         });
@@ -142,7 +186,7 @@ impl Model {
             inputs,
             place: Place { vector, offset: offset + start, stride },
         });
-        self.add_matrix_sums(&Vec::from_iter(sums), height, gradient);
+        self.add_matrix_sums_by_unit(&Vec::from_iter(sums), height, gradients);
     }
 
     /// Turns one tile's `d_rows` and `gates_r` into their gradients, and packs its rows of `columns`.
@@ -150,7 +194,7 @@ impl Model {
         &self,
         weights: &ExpertWeights,
         tile: &Tile,
-        (inputs, d_rows): (&[f32], &mut [f32]),
+        ((inputs, kept), d_rows): (Inputs, &mut [f32]),
         gates_r: &mut [f32],
         columns: &Scratch,
         room: &mut TileRoom,
@@ -159,7 +203,9 @@ impl Model {
         let (inputs, d_rows) =
             (View::new(inputs, self.config.hidden), ViewMut::new(d_rows, self.config.hidden));
         columns.inputs.pack(self, tile, inputs);
-        let inputs = room.inputs.pack(self.products, inputs);
+        if kept.is_none() {
+            room.inputs.pack(self.products, inputs);
+        }
         columns.d_outputs.pack(self, tile, d_rows.view());
         let d_outputs = room.d_outputs.pack(products, d_rows.view());
         let d_gates = Mutex::new(room.d_gates.zeroed(tile.height(), LANES));
@@ -168,7 +214,14 @@ impl Model {
             with_room(|activations: &mut Activations| {
                 let mut activations = activations.each_mut().map(|it| it.shaped(tile.height(), chunk.len()));
                 let [gate, up, inner] = &mut activations;
-                self.gate_and_up(weights, inputs, &chunk, [gate, up]);
+                if let Some(kept) = kept {
+                    preemption_point();
+                    let [kept_gate, kept_up] = &kept.as_chunks().0[chunk.start / CHUNK_WIDTH];
+                    gate.lines_mut().as_flattened_mut().copy_from_slice(kept_gate);
+                    up.lines_mut().as_flattened_mut().copy_from_slice(kept_up);
+                } else {
+                    self.gate_and_up(weights, room.inputs.all(), &chunk, [gate, up]);
+                }
                 products.multiply(d_outputs, weights.down.backward.columns(chunk), inner.view_mut());
                 turn.add_to(0, &d_gates, |d_gates| {
                     dispatch!(

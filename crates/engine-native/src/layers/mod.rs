@@ -112,7 +112,7 @@ impl Model {
                     with_room(|TileRoom([outputs, _])| {
                         let (outputs_td, factor) =
                             (outputs.flat(hidden_td.len()), self.config.residual_multiplier as f32);
-                        self.expert_forward(shared, normed_td, outputs_td);
+                        self.expert_forward(shared, normed_td, outputs_td, None);
                         dispatch!(self.path(), add_scaled(hidden_td, factor, outputs_td));
                     });
                 }
@@ -187,8 +187,13 @@ impl Model {
             let by_tile = self.by_tile(d_rows_td).zip(self.by_tile(d_hidden_td));
             share(macs, by_tile, |((_, d_rows), (_, d_hidden))| d_rows.copy_from_slice(d_hidden));
             let gates_t = &mut vec![self.config.residual_multiplier as f32; values / hidden];
-            let place = ExpertPlace { gradient, vector: offsets.stage, offset: offsets.shared };
-            self.expert_backward(shared, normed_td, d_rows_td, gates_t, place, &mut room.shared);
+            let place = ExpertPlace {
+                gradients: std::slice::from_ref(gradient),
+                unit_rows: None,
+                vector: offsets.stage,
+                offset: offsets.shared,
+            };
+            self.expert_backward(shared, (normed_td, None), d_rows_td, gates_t, place, &mut room.shared);
             &*d_rows_td
         });
         let router = routed.map(|routed| RouterBackward::new(self, weights, normed_td, routed));

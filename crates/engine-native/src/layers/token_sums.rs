@@ -12,7 +12,7 @@ use trimtab_numerics::{
     with_room,
 };
 
-use super::linear::Place;
+use super::linear::{Place, TILE_ROWS};
 use super::norm;
 use super::tile::Tile;
 use crate::loader::{Linear, Training};
@@ -27,12 +27,20 @@ pub(super) const LEAD_TILES: usize = 32;
 #[derive(Default)]
 pub(super) struct Columns {
     width: usize,
+    unit_rows: Option<usize>,
     packed: Vec<RwLock<Right>>,
     /// Adapters take each factor on both sides of a product, so a model that has them fills these instead.
     plain: Vec<RwLock<SavedMatrix>>,
 }
 
 impl Columns {
+    /// With `unit_rows`, the next shape is one tile of several units, each of which counts as a sequence. A model with
+    /// adapters has no such tiles.
+    pub fn by_unit(&mut self, unit_rows: Option<usize>) -> &mut Self {
+        self.unit_rows = unit_rows;
+        self
+    }
+
     /// Sets the shape, for a linear layer's inputs.
     pub fn for_inputs(&mut self, model: &Model, shape: [usize; 2], width: usize) {
         self.reshape(model, shape, width, Right::reshape);
@@ -51,6 +59,12 @@ impl Columns {
         reshape: fn(&mut Right, Products, usize, usize),
     ) {
         self.width = width;
+        if let Some(unit_rows) = self.unit_rows {
+            assert!(sequences == 1 && height <= TILE_ROWS && !model.has_adapters);
+            self.packed.resize_with(TILE_ROWS.div_ceil(unit_rows), Default::default);
+            let units = self.packed.iter_mut().zip(tiles(height, unit_rows));
+            return units.for_each(|(it, rows)| reshape(it.get_mut(), model.backward, rows.len(), width));
+        }
         self.packed.resize_with(sequences, Default::default);
         if model.has_adapters {
             self.plain.resize_with(sequences, Default::default);
@@ -69,6 +83,10 @@ impl Columns {
     }
 
     pub fn pack(&self, model: &Model, Tile { sequence, positions }: &Tile, rows: View) {
+        if let Some(unit_rows) = self.unit_rows {
+            let units = self.packed.iter().zip(tiles(rows.height(), unit_rows));
+            return units.for_each(|(it, unit)| it.write().pack_rows(model.backward, 0, rows.rows(unit)));
+        }
         match model.has_adapters {
             true => self.plain[*sequence].write().write(model.path(), positions.start, rows),
             false => self.packed[*sequence].write().pack_rows(model.backward, positions.start, rows),
@@ -112,6 +130,16 @@ impl<'a> MatrixSum<'a> {
 impl Model {
     /// Computes `sums` over so many tokens, or what their adapters need in their place, and adds them to `gradient`.
     pub(super) fn add_matrix_sums(&self, sums: &[MatrixSum], tokens: usize, gradient: &UnitGradient) {
+        self.add_matrix_sums_by_unit(sums, tokens, std::slice::from_ref(gradient));
+    }
+
+    /// The same for factors that may be packed [by unit](Columns::by_unit).
+    pub(super) fn add_matrix_sums_by_unit(
+        &self,
+        sums: &[MatrixSum],
+        tokens: usize,
+        gradients: &[UnitGradient],
+    ) {
         let (mut trained, mut by_adapter) = (Vec::new(), BTreeMap::new());
         for &sum in sums {
             match &sum.linear.training {
@@ -124,36 +152,37 @@ impl Model {
         }
         by_adapter
             .values()
-            .for_each(|(adapter, sums)| self.add_adapter_gradient(adapter, sums, tokens, gradient));
-        self.add_whole_gradients(&trained, tokens, gradient);
+            .for_each(|(adapter, sums)| self.add_adapter_gradient(adapter, sums, tokens, &gradients[0]));
+        self.add_whole_gradients(&trained, tokens, gradients);
     }
 
-    fn add_whole_gradients(&self, sums: &[MatrixSum], tokens: usize, gradient: &UnitGradient) {
+    fn add_whole_gradients(&self, sums: &[MatrixSum], tokens: usize, gradients: &[UnitGradient]) {
+        // Several units come back to the same sums, which must outlast all their factors in the cache.
+        let block = if gradients.len() > 1 { BLOCK.map(|it| it / 2) } else { BLOCK };
         let (mut blocks, mut macs) = (Vec::new(), 0);
         for sum in sums {
             let [height, width] = sum.shape();
             macs += tokens * height * width;
-            for rows in tiles(height, BLOCK[0]) {
-                blocks.extend(tiles(width, BLOCK[1]).map(|columns| (sum, rows.clone(), columns)));
+            for rows in tiles(height, block[0]) {
+                blocks.extend(tiles(width, block[1]).map(|columns| (sum, rows.clone(), columns)));
             }
         }
         share(macs, blocks, |(MatrixSum { d_outputs, inputs, place, .. }, rows, columns)| {
             with_room(|room: &mut Matrix| {
                 preemption_point();
                 let mut block = room.shaped(rows.len(), columns.len());
-                for (sequence, (d_outputs, inputs)) in d_outputs.packed.iter().zip(&inputs.packed).enumerate()
-                {
-                    let (d_outputs, inputs) = (d_outputs.read(), inputs.read());
-                    let left = d_outputs.columns(rows.clone()).transposed();
-                    self.backward.accumulate(
-                        left,
-                        inputs.columns(columns.clone()),
-                        block.view_mut(),
-                        sequence > 0,
-                    );
+                let sequences = if d_outputs.unit_rows.is_some() { 1 } else { d_outputs.sequences() };
+                let mut factors = d_outputs.packed.iter().zip(&inputs.packed);
+                for gradient in gradients {
+                    for (sequence, (d_outputs, inputs)) in factors.by_ref().take(sequences).enumerate() {
+                        let (d_outputs, inputs) = (d_outputs.read(), inputs.read());
+                        let (left, right) =
+                            (d_outputs.columns(rows.clone()), inputs.columns(columns.clone()));
+                        self.backward.accumulate(left.transposed(), right, block.view_mut(), sequence > 0);
+                    }
+                    let offset = place.offset + rows.start * place.stride + columns.start;
+                    gradient.add(place.vector, offset, place.stride, block.view());
                 }
-                let offset = place.offset + rows.start * place.stride + columns.start;
-                gradient.add(place.vector, offset, place.stride, block.view());
             });
         });
     }

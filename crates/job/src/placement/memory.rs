@@ -45,6 +45,18 @@ const PIPELINE_IN_FLIGHT: [f64; 9] = [4.0, 3.0, 2.5, 2.0, 1.7, 1.4, 1.0, 0.7, 0.
 const F32_BYTES: u64 = size_of::<f32>() as u64;
 const SUM_BYTES: u64 = size_of::<i32>() as u64;
 
+impl super::Placement {
+    /// The memory in which `rank` may keep what it could compute again. It lies beyond the most that the plan may need,
+    /// leaves a quarter of the host's memory to the allocator, and is no more than the estimate.
+    pub fn spare_bytes(&self, rank: usize) -> u64 {
+        let expected_bytes = self.parallelism.memory_bytes;
+        let most_bytes = (expected_bytes as f64 * TOKEN_SHARE_MAX / TOKEN_SHARE_USUAL_MAX) as u64;
+        let spare_bytes =
+            (self.hosts[rank].memory_bytes / 4 * 3).saturating_sub(most_bytes).min(expected_bytes);
+        if self.parallelism.memory.recompute { 0 } else { spare_bytes }
+    }
+}
+
 /// One host's part of a job.
 #[derive(Clone, Copy)]
 pub(super) struct Share<'a> {

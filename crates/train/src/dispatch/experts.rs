@@ -9,14 +9,15 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use tokio::sync::OwnedSemaphorePermit;
 use trimtab_balance::AssignmentSum;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_job::placement::Bucket;
-use trimtab_model::{Directions, Engine, Weights};
+use trimtab_model::{Directions, Engine, ExpertUnits, Weights};
 use trimtab_numerics::wire::{RowFormat, unpack};
 use trimtab_numerics::{Random, prefetch};
 
@@ -81,6 +82,10 @@ struct Segment {
     lender: Option<usize>,
     /// Each token holder that has some of it, with those of its assignments.
     runs: Vec<(usize, Range<usize>)>,
+    /// For each call to the engine.
+    units: OnceLock<Vec<ExpertUnits>>,
+    /// The host's spare memory in which those keep activations, if it had enough.
+    spare_kib: Option<OwnedSemaphorePermit>,
 }
 
 /// One row of a segment.
@@ -270,7 +275,14 @@ async fn segments(
                 (Arc::new(shadow.map_err(|error| error.on(context.rank))?), Some(lender))
             }
         };
-        segments.push(Arc::new(Segment { number, expert, lender, runs }));
+        let mut segment = Segment { number, expert, lender, runs, units: OnceLock::new(), spare_kib: None };
+        let kib = u32::try_from((segment.rows() * context.engine.kept_bytes_per_row()).div_ceil(1024));
+        if batch.is_training
+            && let Ok(kib @ 1..) = kib
+        {
+            segment.spare_kib = context.spare_kib.clone().try_acquire_many_owned(kib).ok();
+        }
+        segments.push(Arc::new(segment));
     }
     Ok(segments)
 }
@@ -315,12 +327,12 @@ impl Work {
         let inputs = |holder: usize| &self.inbound[holder].inputs;
         segment.expert.weights.with_weights(Directions::Forward, |weights| {
             BUFFERS.with_borrow_mut(|[inputs_rd, outputs_rd]| {
-                for (rows, replies) in
-                    rows.chunks(self.chunk_rows).zip(replies.chunks_mut(self.chunk_rows * row_bytes))
+                for ((rows, units), replies) in
+                    self.units(segment, &rows).zip(replies.chunks_mut(self.call_rows() * row_bytes))
                 {
                     self.decode(rows, inputs, inputs_rd)?;
                     outputs_rd.resize(inputs_rd.len(), 0.0);
-                    self.chunk(segment, weights, rows)
+                    self.chunk(segment, weights, units)
                         .forward(inputs_rd, outputs_rd, || self.gather(rows, inputs))?;
                     self.encode(rows, outputs_rd, replies);
                 }
@@ -344,14 +356,14 @@ impl Work {
         let d_outputs = |holder: usize| &gradients[holder].d_outputs;
         segment.expert.weights.with_weights(Directions::Both, |weights| {
             BUFFERS.with_borrow_mut(|[inputs_rd, d_rows_rd]| {
-                for (rows, replies) in
-                    rows.chunks(self.chunk_rows).zip(replies.chunks_mut(self.chunk_rows * row_bytes))
+                for ((rows, units), replies) in
+                    self.units(segment, &rows).zip(replies.chunks_mut(self.call_rows() * row_bytes))
                 {
                     self.decode(rows, inputs, inputs_rd)?;
                     self.decode(rows, d_outputs, d_rows_rd)?;
                     let mut gates_r = Vec::from_iter(rows.iter().map(gate));
                     let encoded = || [self.gather(rows, inputs), self.gather(rows, d_outputs)];
-                    self.chunk(segment, weights, rows).backward(
+                    self.chunk(segment, weights, units).backward(
                         inputs_rd,
                         d_rows_rd,
                         &mut gates_r,
@@ -385,13 +397,39 @@ impl Work {
         rows
     }
 
-    fn chunk<'a>(&'a self, segment: &'a Segment, weights: &'a dyn Weights, rows: &[Row]) -> ExpertChunk<'a> {
-        let (Self { engine, sampling, layer, .. }, Segment { number, expert, .. }) = (self, segment);
+    fn call_rows(&self) -> usize {
+        (self.engine.expert_rows_together() / self.chunk_rows).max(1) * self.chunk_rows
+    }
+
+    /// A segment's `rows`, by call to the engine.
+    fn units<'a>(
+        &self,
+        segment: &'a Segment,
+        rows: &'a [Row],
+    ) -> impl Iterator<Item = (&'a [Row], &'a ExpertUnits)> {
         // An expert chunk is named by its expert and its first token.
-        let unit = self.unit_keys.map_or(trimtab_model::EVALUATION_UNIT, |keys| {
-            keys.fork(u64::from(*number)).bits(u64::from(rows[0].token))
-        });
-        ExpertChunk { engine: &**engine, sampling, layer: *layer, number: *number, expert, weights, unit }
+        let key = |rows: &[Row]| {
+            self.unit_keys.map_or(trimtab_model::EVALUATION_UNIT, |keys| {
+                keys.fork(u64::from(segment.number)).bits(u64::from(rows[0].token))
+            })
+        };
+        let units = |rows: &[Row]| ExpertUnits {
+            keys: rows.chunks(self.chunk_rows).map(key).collect(),
+            rows: self.chunk_rows,
+            kept: segment.spare_kib.is_some().then(OnceLock::new),
+        };
+        let calls = rows.chunks(self.call_rows());
+        calls.clone().zip(segment.units.get_or_init(|| calls.map(units).collect()))
+    }
+
+    fn chunk<'a>(
+        &'a self,
+        segment: &'a Segment,
+        weights: &'a dyn Weights,
+        units: &'a ExpertUnits,
+    ) -> ExpertChunk<'a> {
+        let (Self { engine, sampling, layer, .. }, Segment { number, expert, .. }) = (self, segment);
+        ExpertChunk { engine: &**engine, sampling, layer: *layer, number: *number, expert, weights, units }
     }
 
     /// The encoded rows end to end. `message` is as for [`Self::decode`].

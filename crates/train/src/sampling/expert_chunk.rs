@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
-use trimtab_model::{Engine, EngineError, UnitGradient, Weights};
+use trimtab_model::{Engine, EngineError, ExpertUnits, UnitGradient, Weights};
 use trimtab_numerics::wire::RowFormat;
 
 use super::{ResultChecksum, Results, Sample, Sampling, Unit, UnitKind, from_bytes, to_bytes};
@@ -18,13 +18,14 @@ use crate::replicas::LoadedExpert;
 /// Everything that the engine was given. Rows are as they came over the wire.
 #[derive(Serialize, Deserialize)]
 struct Recording {
-    unit: u64,
+    keys: Vec<u64>,
+    rows: usize,
     inputs: Bytes,
     /// For a backward pass: the rows of the output's gradient, and the gates.
     backward: Option<(Bytes, Bytes)>,
 }
 
-/// One expert chunk, about to be computed in the step.
+/// One expert chunk, or some short ones that go together, about to be computed in the step.
 pub(crate) struct ExpertChunk<'a> {
     pub engine: &'a dyn Engine,
     pub sampling: &'a Sampling,
@@ -32,14 +33,14 @@ pub(crate) struct ExpertChunk<'a> {
     pub number: u32,
     pub expert: &'a Arc<LoadedExpert>,
     pub weights: &'a dyn Weights,
-    pub unit: u64,
+    pub units: &'a ExpertUnits,
 }
 
 /// One call of the engine, on the first host or on one that checks it.
 struct Call<'a> {
     engine: &'a dyn Engine,
     weights: &'a dyn Weights,
-    unit: u64,
+    units: &'a ExpertUnits,
     tamper: Tamper,
 }
 
@@ -67,7 +68,7 @@ impl ExpertChunk<'_> {
         encoded: impl FnOnce() -> [Bytes; 2],
     ) -> Result<(), EngineError> {
         let sums = [&*self.expert.sums];
-        let gradient = &mut UnitGradient::new(&sums, self.unit);
+        let gradient = &mut Vec::from_iter(self.units.keys.iter().map(|&key| UnitGradient::new(&sums, key)));
         if !self.sampling.picks_next(UnitKind::ExpertChunk) {
             return self.call().backward(inputs_rd, d_rows_rd, gates_r, gradient);
         }
@@ -78,13 +79,13 @@ impl ExpertChunk<'_> {
     }
 
     fn call(&self) -> Call<'_> {
-        Call { engine: self.engine, weights: self.weights, unit: self.unit, tamper: self.sampling.tamper }
+        Call { engine: self.engine, weights: self.weights, units: self.units, tamper: self.sampling.tamper }
     }
 
     fn submit(&self, inputs: Bytes, backward: Option<(Bytes, Bytes)>, result: u32) {
         let (unit, input) = (
             Unit::ExpertChunk { layer: self.layer, expert: self.number },
-            encode(&Recording { unit: self.unit, inputs, backward }),
+            encode(&Recording { keys: self.units.keys.clone(), rows: self.units.rows, inputs, backward }),
         );
         let results = Results::new(crc32fast::hash(&input), self.sampling.rank, result);
         let expert = Some(self.expert.clone());
@@ -94,7 +95,7 @@ impl ExpertChunk<'_> {
 
 impl Call<'_> {
     fn forward(&self, inputs_rd: &[f32], outputs_rd: &mut [f32]) -> Result<(), EngineError> {
-        self.engine.expert_forward(self.weights, self.unit, inputs_rd, outputs_rd)?;
+        self.engine.expert_forward(self.weights, self.units, inputs_rd, outputs_rd)?;
         (self.tamper)(TamperSite::UnitResult, bytemuck::cast_slice_mut(outputs_rd));
         Ok(())
     }
@@ -104,9 +105,9 @@ impl Call<'_> {
         inputs_rd: &[f32],
         d_rows_rd: &mut [f32],
         gates_r: &mut [f32],
-        gradient: &mut UnitGradient,
+        gradient: &mut [UnitGradient],
     ) -> Result<(), EngineError> {
-        self.engine.expert_backward(self.weights, self.unit, inputs_rd, d_rows_rd, gates_r, gradient)?;
+        self.engine.expert_backward(self.weights, self.units, inputs_rd, d_rows_rd, gates_r, gradient)?;
         (self.tamper)(TamperSite::UnitResult, bytemuck::cast_slice_mut(d_rows_rd));
         Ok(())
     }
@@ -116,10 +117,11 @@ impl Call<'_> {
         inputs_rd: &[f32],
         d_rows_rd: &mut [f32],
         gates_r: &mut [f32],
-        gradient: &mut UnitGradient,
+        gradient: &mut [UnitGradient],
     ) -> Result<u32, EngineError> {
-        let (outcome, of_gradient) =
-            gradient.with_checksum(|gradient| self.backward(inputs_rd, d_rows_rd, gates_r, gradient));
+        let (outcome, of_gradient) = UnitGradient::all_with_checksum(gradient, |gradient| {
+            self.backward(inputs_rd, d_rows_rd, gates_r, gradient)
+        });
         outcome.map(|()| checksum([d_rows_rd, gates_r], of_gradient))
     }
 }
@@ -139,12 +141,14 @@ pub(crate) fn replay(
     tamper: Tamper,
     input: &[u8],
 ) -> Result<Option<u32>, EngineError> {
-    let Ok(Recording { unit, inputs, backward }) = postcard::from_bytes(input) else { return Ok(None) };
-    let (call, inputs_rd) = (Call { engine, weights, unit, tamper }, format.decode_all(&inputs));
+    let Ok(Recording { keys, rows, inputs, backward }) = postcard::from_bytes(input) else { return Ok(None) };
+    let mut discarded = Vec::from_iter(keys.iter().map(|_| UnitGradient::discarded()));
+    let units = &ExpertUnits { keys, rows, kept: None };
+    let (call, inputs_rd) = (Call { engine, weights, units, tamper }, format.decode_all(&inputs));
     let Some((d_outputs, gates)) = backward else {
         let mut outputs_rd = vec![0.0; inputs_rd.len()];
         return call.forward(&inputs_rd, &mut outputs_rd).map(|()| Some(checksum([&outputs_rd, &[]], 0)));
     };
     let (d_rows_rd, gates_r) = (&mut format.decode_all(&d_outputs), &mut from_bytes(&gates));
-    call.checked_backward(&inputs_rd, d_rows_rd, gates_r, &mut UnitGradient::discarded()).map(Some)
+    call.checked_backward(&inputs_rd, d_rows_rd, gates_r, &mut discarded).map(Some)
 }

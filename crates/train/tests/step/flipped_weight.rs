@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use trimtab_engine_native::NativeEngine;
 use trimtab_model::{
-    ChunkId, Directions, Engine, EngineError, Examples, ModelDescription, MoeGradient, Parameters, Pass,
-    PassOptions, UnitGradient, Weights,
+    ChunkId, Directions, Engine, EngineError, Examples, ExpertUnits, ModelDescription, MoeGradient,
+    Parameters, Pass, PassOptions, UnitGradient, Weights,
 };
 
 use super::*;
@@ -80,12 +80,12 @@ impl Engine for FlippingEngine {
     fn begin_pass(&self, examples: Examples, options: PassOptions) -> Box<dyn Pass> {
         Box::new(FlippingPass(self.inner.begin_pass(examples, options)))
     }
-    fn expert_forward(&self, weights: &dyn Weights, unit: u64, inputs: &[f32], outputs: &mut [f32]) -> Outcome {
+    fn expert_forward(&self, weights: &dyn Weights, unit: &ExpertUnits, inputs: &[f32], outputs: &mut [f32]) -> Outcome {
         self.inner.expert_forward(&**in_use(weights), unit, inputs, outputs)
     }
     fn expert_backward(
-        &self, weights: &dyn Weights, unit: u64, inputs: &[f32], d_rows: &mut [f32], gates: &mut [f32],
-        gradient: &mut UnitGradient,
+        &self, weights: &dyn Weights, unit: &ExpertUnits, inputs: &[f32], d_rows: &mut [f32], gates: &mut [f32],
+        gradient: &mut [UnitGradient],
     ) -> Outcome {
         self.inner.expert_backward(&**in_use(weights), unit, inputs, d_rows, gates, gradient)
     }

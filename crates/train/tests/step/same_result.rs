@@ -175,6 +175,21 @@ async fn with_too_little_memory_to_keep_anything() {
 }
 
 #[tokio::test]
+async fn with_large_experts_whose_chunks_go_together_and_keep_what_spare_memory_holds() {
+    let fixture = Fixture::new(&["model.hidden=256", "model.expert_width=180", "steps=2", "checks.one_in=2"]);
+    let expected = fixture.digests(1).await;
+    for memory_bytes in [0, 1 << 34] {
+        let hosts = HostShape::uniform(3, 1, 2).into_iter().map(|host| HostShape { memory_bytes, ..host });
+        let cluster = fixture.start_on(hosts.collect(), 2, None).await;
+        let spare_kib = cluster.trainers[0].context.spare_kib.clone();
+        let at_first = spare_kib.available_permits();
+        assert_eq!(at_first > 0, memory_bytes > 0);
+        assert_eq!(cluster.finish().await, expected);
+        assert_eq!(spare_kib.available_permits(), at_first);
+    }
+}
+
+#[tokio::test]
 async fn tokens_stay_in_their_group() {
     for (size, hosts_reached) in [(1, 1), (2, 2), (4, 4)] {
         let size = format!("parallelism.expert_parallel_size={size}");
