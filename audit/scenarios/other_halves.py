@@ -231,7 +231,7 @@ eval.tokens=512 save.copies=3 save.every=2 save.keep_every=2 save.snapshot_every
 numerics.tiny_gradients=true exchange.precision=bf16 parallelism.microbatch_tokens=256 parallelism.partition_tokens=256
 parallelism.expert_parallel_size=2 parallelism.microbatches_in_flight=1 parallelism.recompute=true
 numerics.head_samples=16 numerics.backward_factors=int8 parallelism.pipeline_stages=2 checks.one_in=1 save.min_racks=1
-data.packing=wrapped numerics.logit_factors=int7"""
+data.packing=wrapped numerics.logit_factors=int7 numerics.forward_factors=int7"""
 
 
 def documented_keys():

@@ -1,6 +1,6 @@
 //! Nanoseconds a token in each call to the engine, on one core, with no routing decisions and no exchange.
 //!
-//! `cargo bench -p trimtab-engine-native -- [tide|tide-128|tide-1000|reef|large|vocab-150k] [bf16|f32|int8|int7] [logits] [sampled] [muon] [recompute] [unkept]`.
+//! `cargo bench -p trimtab-engine-native -- [tide|tide-128|tide-1000|reef|large|vocab-150k] [bf16|f32|int8|int7] [logits] [forward] [sampled] [muon] [recompute] [unkept]`.
 //! `TRIMTAB_SIMD` picks the path. The calls come in the order of a real step and every expert has its own weights and
 //! sums, so the caches are as cold as they would be there, and a profile of this program has a real step's proportions.
 
@@ -58,6 +58,7 @@ fn main() {
         precision,
         backward_factors,
         logit_factors: if given("logits") { backward_factors } else { IntegerFactors::Int16 },
+        forward_factors: if given("forward") { backward_factors } else { IntegerFactors::Int16 },
         head_samples: if given("sampled") { 256 } else { 0 },
         optimizer: &OptimizerConfig { kind, ..Default::default() },
         steps: 9,

@@ -71,7 +71,7 @@ impl<'a> Loader<'a> {
 
     /// The `[outputs, inputs]` matrix at `offset`.
     pub fn linear(self, offset: usize, outputs: usize, inputs: usize) -> Linear {
-        self.linear_for([self.model.products, self.model.backward], offset, outputs, inputs)
+        self.linear_for([self.model.forward, self.model.backward], offset, outputs, inputs)
     }
 
     pub fn linear_for(

@@ -14,9 +14,11 @@ pub(crate) struct Model {
     /// `None` if the head's backward pass is exact.
     pub head_samples: Option<usize>,
     pub precision: Precision,
-    /// For forward products with weights, and for all those of the router, the head and the optimizer.
+    /// For the router, attention's scores, the head's backward pass and the optimizer.
     pub products: Products,
-    /// For the other products that make the gradients of inputs and of weights.
+    /// For the forward products of attention's projections, the MLPs and the experts.
+    pub forward: Products,
+    /// For the gradients of their inputs and weights.
     pub backward: Products,
     /// For the head's forward product.
     pub logits: Products,
@@ -36,6 +38,7 @@ impl Model {
             head_samples: job.samples_head().then_some(job.head_samples),
             precision,
             products: Products { path, rounding: precision.rounding() },
+            forward: Products { path, rounding: job.forward_factors.rounding(precision) },
             backward: Products { path, rounding: job.backward_factors.rounding(precision) },
             logits: Products { path, rounding: job.logit_factors.rounding(precision) },
             layout: job.layout(),

@@ -107,6 +107,7 @@ pub(crate) fn job<'a>(
         head_samples: 0,
         backward_factors: IntegerFactors::Int16,
         logit_factors: IntegerFactors::Int16,
+        forward_factors: IntegerFactors::Int16,
         optimizer,
         steps: 10,
         seed: 1,
@@ -463,6 +464,24 @@ fn rounded_products_stay_close_to_exact_ones() {
                 assert!(error < 0.02, "{name}: {error}");
             }
         }
+    }
+}
+
+#[test]
+fn forward_products_of_bytes_are_close_and_the_same_on_every_path() {
+    let wide_latent = ModelConfig { kv_lora_rank: Some(70), ..latent_sizes(Some(130)) };
+    for config in [every_option(), wide_latent] {
+        let (mut rig, optimizer) = (Rig::new(&config, Int16), OptimizerConfig::default());
+        let exact = rig.step();
+        let job =
+            NativeJob { forward_factors: IntegerFactors::Int7, ..job(&config, VOCAB, Int16, &optimizer) };
+        let mut step = |path| {
+            rig.engine = NativeEngine::on_path(job, path);
+            rig.step()
+        };
+        let rounded = step(Path::chosen());
+        assert!(Path::available().into_iter().all(|path| step(path) == rounded));
+        assert!(rounded.logits != exact.logits && (rounded.loss / exact.loss - 1.0).abs() < 0.01);
     }
 }
 

@@ -78,6 +78,7 @@ fn a_token_chunk_and_a_thread_hold_what_the_planner_expects() {
             precision,
             backward_factors,
             logit_factors: Default::default(),
+            forward_factors: Default::default(),
             head_samples,
             optimizer,
             steps: 1,

@@ -27,6 +27,7 @@ impl Job {
             precision,
             backward_factors,
             logit_factors: spec.numerics.logit_factors.unwrap_or_default(),
+            forward_factors: spec.numerics.forward_factors.unwrap_or_default(),
             head_samples,
             optimizer,
             steps: spec.steps,

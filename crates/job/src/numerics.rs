@@ -13,6 +13,7 @@ impl NumericsConfig {
         Self {
             backward_factors: Some(IntegerFactors::Int16),
             logit_factors: Some(IntegerFactors::Int16),
+            forward_factors: Some(IntegerFactors::Int16),
             head_samples: Some(0),
             ..Self::default()
         }
@@ -22,6 +23,7 @@ impl NumericsConfig {
         let (mut keys, plain) = (self.clone(), Self::plain());
         keys.backward_factors.take_if(|_| self.backward_factors == plain.backward_factors);
         keys.logit_factors.take_if(|_| self.logit_factors == plain.logit_factors);
+        keys.forward_factors.take_if(|_| self.forward_factors == plain.forward_factors);
         keys.head_samples.take_if(|_| self.head_samples == plain.head_samples);
         keys
     }
@@ -30,6 +32,7 @@ impl NumericsConfig {
     fn fill_in(&mut self, other: &Self) {
         self.backward_factors = self.backward_factors.or(other.backward_factors);
         self.logit_factors = self.logit_factors.or(other.logit_factors);
+        self.forward_factors = self.forward_factors.or(other.forward_factors);
         self.head_samples = self.head_samples.or(other.head_samples);
     }
 
@@ -92,10 +95,12 @@ impl JobSpec {
     }
 
     pub(crate) fn check_bytes(&self) -> Result<(), JobError> {
-        let NumericsConfig { backward_factors, logit_factors, .. } = self.numerics;
-        for (key, factors) in
-            [("numerics.backward_factors", backward_factors), ("numerics.logit_factors", logit_factors)]
-        {
+        let NumericsConfig { backward_factors, logit_factors, forward_factors, .. } = self.numerics;
+        for (key, factors) in [
+            ("numerics.backward_factors", backward_factors),
+            ("numerics.logit_factors", logit_factors),
+            ("numerics.forward_factors", forward_factors),
+        ] {
             if factors.unwrap_or_default() != IntegerFactors::Int16 && !self.has_integer_products() {
                 let problem = "needs the built-in model, and `numerics.factors = \"int16\"`; leave it out";
                 return Err(JobError::key(key, problem));

@@ -232,6 +232,10 @@ pub struct NumericsConfig {
     // loss that a trained model reports by about 0.2%. Turn it on where the vocabulary is large for the model, and compare
     // the exports. See journal/decisions/arithmetic/forward-products-of-bytes.md.
     pub logit_factors: Option<IntegerFactors>,
+    /// The factors of the forward products of attention's projections, the MLPs and the experts.
+    // `int7` makes those products about 1.7 times as fast. It is off because it raises a trained model's loss by over 1%, and
+    // has not been through the study. Try it when training from scratch. See journal/decisions/arithmetic/forward-products-of-bytes.md.
+    pub forward_factors: Option<IntegerFactors>,
     /// Whether gradients far below the usual ones get finer integers. [`Job::bind`](crate::Job::bind) sets it for a new job
     /// whose weights may be small. A job that was saved without it keeps its bits.
     // Without it, Muon's second update of attention's queries was 20 to 60% off from weights of 0.002 or less. It is off

@@ -163,6 +163,7 @@ fn the_fingerprint_covers_what_changes_the_result_and_nothing_else() {
         "numerics.factors=bf16",
         "numerics.head_samples=16",
         "numerics.logit_factors=int7",
+        "numerics.forward_factors=int7",
         "data.order=sequential",
     ] {
         assert_ne!(job(&[change]).fingerprint(), plain.fingerprint(), "{change}");

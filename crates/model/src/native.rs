@@ -36,6 +36,8 @@ pub struct NativeJob<'a> {
     pub head_samples: usize,
     /// `numerics.backward_factors`.
     pub backward_factors: IntegerFactors,
+    /// `numerics.forward_factors`.
+    pub forward_factors: IntegerFactors,
     /// `numerics.logit_factors`.
     pub logit_factors: IntegerFactors,
     /// The optimizer's settings.

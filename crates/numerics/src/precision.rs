@@ -19,7 +19,7 @@ pub enum Precision {
     F32,
 }
 
-/// `numerics.backward_factors` and `numerics.logit_factors` in the job file.
+/// `numerics.forward_factors`, `backward_factors` and `logit_factors` in the job file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum IntegerFactors {

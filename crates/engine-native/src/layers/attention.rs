@@ -62,7 +62,7 @@ impl Model {
             with_room(|room: &mut TileRoom| {
                 let mut rows = room.rows.shaped(tile.height(), self.config.hidden);
                 dispatch!(self.path(), norm::forward(&weights.attention_norm, inputs, rows.view_mut()));
-                let normed = room.left.pack(self.products, rows.view());
+                let normed = room.left.pack(self.forward, rows.view());
                 match &weights.projections {
                     Projections::Qkv(it) => with_room(|room| it.forward(self, normed, tile, &heads, room)),
                     Projections::Latent(it) => with_room(|room| it.forward(self, normed, tile, &heads, room)),
@@ -90,10 +90,10 @@ impl Model {
         let (input, middle) = saved.map(|it| (&mut it.input, &mut it.middle)).unzip();
         save(input, hidden_td);
         with_room(|TileRoom { rows, left, .. }| {
-            let results = left.pack(self.products, heads.read_all(self, Part::Result, tile, rows).view());
+            let results = left.pack(self.forward, heads.read_all(self, Part::Result, tile, rows).view());
             let mut rows = rows.shaped(tile.height(), self.config.hidden);
             by_columns(rows.view_mut(), self.config.result_width(), &|columns, block| {
-                self.products.multiply(results, weights.out.forward.columns(columns), block);
+                self.forward.multiply(results, weights.out.forward.columns(columns), block);
             });
             for (row, state) in hidden_td.chunks_exact_mut(self.config.hidden).enumerate() {
                 dispatch!(

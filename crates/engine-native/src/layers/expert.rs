@@ -101,7 +101,7 @@ impl Model {
         keep_in: Option<&OnceLock<Vec<Vec<f32>>>>,
     ) {
         assert_eq!(inputs.len(), outputs.len());
-        let (products, hidden) = (self.products, self.config.hidden);
+        let (products, hidden) = (self.forward, self.config.hidden);
         let tiles = inputs.chunks(TILE_ROWS * hidden).zip(outputs.chunks_mut(TILE_ROWS * hidden));
         let mut kept = vec![Vec::new(); tiles.len() * weights.kept_per_tile()];
         let tiles = tiles.zip(kept.chunks_mut(weights.kept_per_tile()));
@@ -204,7 +204,7 @@ impl Model {
             (View::new(inputs, self.config.hidden), ViewMut::new(d_rows, self.config.hidden));
         columns.inputs.pack(self, tile, inputs);
         if kept.is_none() {
-            room.inputs.pack(self.products, inputs);
+            room.inputs.pack(self.forward, inputs);
         }
         columns.d_outputs.pack(self, tile, d_rows.view());
         let d_outputs = room.d_outputs.pack(products, d_rows.view());
@@ -256,8 +256,8 @@ impl Model {
         [gate, up]: [&mut ViewMut; 2],
     ) {
         preemption_point();
-        self.products.multiply(inputs, weights.gate.forward.columns(chunk.clone()), gate.view_mut());
-        self.products.multiply(inputs, weights.up.forward.columns(chunk.clone()), up.view_mut());
+        self.forward.multiply(inputs, weights.gate.forward.columns(chunk.clone()), gate.view_mut());
+        self.forward.multiply(inputs, weights.up.forward.columns(chunk.clone()), up.view_mut());
     }
 }
 

@@ -129,7 +129,7 @@ impl LatentWeights {
     ) {
         let ([of_queries, of_keys], config) = (&mut room.bottlenecks, &model.config);
         let (height, unturned) = (tile.height(), config.rotary_range().start);
-        let inputs = room.inputs.pack(model.products, rows.view());
+        let inputs = room.inputs.pack(model.forward, rows.view());
         let d_queries = d_heads.read_all(model, Part::Query, tile, &mut room.outputs);
         of_queries.d_raw.zeroed(height, self.queries.offsets.first_width);
         let d_raw = self.queries.backward(model, inputs, tile, d_queries.view(), &sums[0], of_queries);
@@ -159,11 +159,11 @@ impl Bottleneck {
     fn forward(&self, model: &Model, inputs: LeftView, outputs: ViewMut, room: &mut BottleneckRoom) {
         preemption_point();
         let Some((norm, second)) = &self.expansion else {
-            return model.products.multiply(inputs, self.first.forward.all(), outputs);
+            return model.forward.multiply(inputs, self.first.forward.all(), outputs);
         };
         let mut latent = room.latent.shaped(outputs.height(), norm.weight.len());
         self.compress(model, norm, inputs, latent.view_mut(), &mut room.raw);
-        model.products.multiply(room.left.pack(model.products, latent.view()), second.forward.all(), outputs);
+        model.forward.multiply(room.left.pack(model.forward, latent.view()), second.forward.all(), outputs);
     }
 
     /// Writes the normed `latent`, and returns the outputs of the first projection.
@@ -176,7 +176,7 @@ impl Bottleneck {
         room: &'a mut Matrix,
     ) -> ViewMut<'a> {
         let (mut raw, rank) = (room.shaped(latent.height(), self.offsets.first_width), latent.width());
-        model.products.multiply(inputs, self.first.forward.all(), raw.view_mut());
+        model.forward.multiply(inputs, self.first.forward.all(), raw.view_mut());
         for row in 0..raw.height() {
             dispatch!(
                 model.path(),

@@ -60,7 +60,7 @@ impl QkvWeights {
     /// Applies the projection that has `index` in [`PROJECTED`], with its bias.
     fn project(&self, model: &Model, index: usize, inputs: LeftView, mut outputs: ViewMut) {
         by_columns(outputs.view_mut(), model.config.hidden, &|columns, block| {
-            model.products.multiply(inputs, self.linears[index].forward.columns(columns), block);
+            model.forward.multiply(inputs, self.linears[index].forward.columns(columns), block);
         });
         if let Some(bias) = &self.biases[index] {
             for row in 0..outputs.height() {
@@ -80,7 +80,7 @@ impl QkvWeights {
             self.norms.each_ref().map(|it| VectorSum::new(it.as_ref().map_or(0, |it| it.weight.len())));
         let tile_backward = |tile: &Tile, rows: ViewMut, room: &mut TileRoom| {
             if model.config.qk_norm {
-                room.inputs.pack(model.products, rows.view());
+                room.inputs.pack(model.forward, rows.view());
             }
             for (index, part) in PROJECTED.into_iter().enumerate() {
                 let mut d_outputs = d_heads.read_all(model, part, tile, &mut room.rows);

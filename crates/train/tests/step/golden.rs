@@ -79,12 +79,14 @@ async fn a_sampled_head_on_any_hosts() {
 
 #[tokio::test]
 async fn products_of_bytes() {
-    const DIGESTS: &[(u32, [&str; 3])] = &[(6, ["5f5f720b7c399003", "5cac11a587c3df9e", "2433e45adbd55bb9"])];
+    const DIGESTS: &[(u32, [&str; 4])] =
+        &[(6, ["5f5f720b7c399003", "5cac11a587c3df9e", "2433e45adbd55bb9", "871348e722bf89a6"])];
     let mut digests = Vec::new();
     for factors in [
         "numerics.backward_factors='int7'",
         "numerics.backward_factors='int8'",
         "numerics.logit_factors='int7'",
+        "numerics.forward_factors='int7'",
     ] {
         let fixture = Fixture::new(&[
             "model.hidden=200",
@@ -98,7 +100,7 @@ async fn products_of_bytes() {
         assert_eq!(fixture.last_step(1).await.state_digest(), digest);
         digests.push(digest);
     }
-    assert_eq!((NUMERICS_VERSION, [&*digests[0], &*digests[1], &*digests[2]]), DIGESTS[DIGESTS.len() - 1]);
+    assert_eq!((NUMERICS_VERSION, std::array::from_fn(|it| &*digests[it])), DIGESTS[DIGESTS.len() - 1]);
 }
 
 #[tokio::test]
