@@ -21,6 +21,8 @@ pub enum Bug {
     LotCountedTwice,
     /// Those of its first experts are left out.
     LotPartlyAdded,
+    /// A step's lots are freed by its update, before that has a copy.
+    LotFreedByTheUpdate,
     /// A delivery copies the sums without waiting for all of its microbatches to have added to them.
     LotCopiedUnaligned,
     /// A delivery replaces the last one before it has its second copy.

@@ -17,7 +17,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::files::{FileError, Source};
-use trimtab_checkpoint::sabotage::Tamper;
+use trimtab_checkpoint::sabotage::{Bug, Tamper, planted};
 use trimtab_checkpoint::saved::HashedChunk;
 use trimtab_engine_native::NativeEngine;
 use trimtab_job::Job;
@@ -203,7 +203,11 @@ impl Generation {
                 saver.restore_copies(begun.lent).await?;
             }
             while let Some((output, permit)) = to_save.recv().await {
-                let commit_ack = saver.save(output?, leader).await?;
+                let output = output?;
+                if planted(Bug::LotFreedByTheUpdate) {
+                    lots.forget_up_to(output.step);
+                }
+                let commit_ack = saver.save(output, leader).await?;
                 drop(permit);
                 if let Some(commit_ack) = commit_ack {
                     lots.forget_up_to(commit_ack.step);

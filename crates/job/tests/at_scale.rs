@@ -231,3 +231,24 @@ fn the_hosts_of_a_pipeline_have_even_work_and_level_loads() {
         }
     }
 }
+
+#[test]
+fn a_lost_groups_microbatches_go_to_all_groups_that_the_load_promise_allows() {
+    let file =
+        "steps = 9\ndata.path = 'data'\ntokens_per_step = 786432\nparallelism.microbatch_tokens = 16384";
+    let spec = JobSpec::parse(file, &[]).unwrap();
+    let groups =
+        Vec::from_iter([0, 2, 4, 6, 8, 10, 12, 15].windows(2).map(|it| Vec::from_iter(it[0]..it[1])));
+    // Six microbatches in a group of two, which spill has not levelled exactly.
+    let rows = (3 * 16384 * spec.model.top_k + 500) as u64;
+    let of_rank = |rank| vec![if rank == 14 { 0 } else { rows }];
+    let done = Done { microbatches: (0..42).collect(), rows: (0..15).map(of_rank).collect() };
+    let rest = Schedule::of_rest(
+        &spec.batch_layout(),
+        |_| LoadModel::of(&spec),
+        &groups,
+        &Speeds::new(&[1; 15]),
+        &done,
+    );
+    assert!(rest.overloaded.is_none() && rest.microbatches_of.iter().all(|it| it.len() <= 1));
+}

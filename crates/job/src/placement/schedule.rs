@@ -85,7 +85,7 @@ impl Schedule {
         done: &Done,
     ) -> Self {
         let sizes: Vec<usize> = groups.iter().map(Vec::len).collect();
-        let (limits, hosts) = (count_limits(layout, &load, &sizes), done.rows.len());
+        let hosts = done.rows.len();
         // By group: its busiest rank so far, and that one's load.
         let busiest = Vec::from_iter(groups.iter().enumerate().map(|(group, ranks)| {
             let of_rank =
@@ -94,9 +94,14 @@ impl Schedule {
         }));
         let even_count = |group: usize| (layout.microbatches * sizes[group]) as f64 / hosts as f64;
         let speeds = Vec::from_iter(groups.iter().map(|ranks| speeds.of_group(ranks)));
+        // Drops fall on late microbatches, so they lower the mean but not what was done early.
+        let drops = |group: usize| load(group).with_drops(even_count(group)) / even_count(group);
+        let most = |group: usize, count: usize| {
+            let each = load(group).per_microbatch(layout, sizes[group], hosts);
+            (busiest[group].1 + count as f64 * each) * drops(group)
+        };
         let next = |group: usize, count: usize| {
-            let earlier = busiest[group].1 * even_count(group) / load(group).stage_load();
-            let overload = ((earlier + count as f64) / limits[group] as f64).max(1.0);
+            let overload = most(group, count).max(LOAD_PROMISED);
             Reverse((overload.to_bits(), (count as f64 / speeds[group]).to_bits(), group))
         };
         let mut takers = BinaryHeap::from_iter((0..groups.len()).map(|group| next(group, 1)));
@@ -107,15 +112,11 @@ impl Schedule {
             takers.push(next(group, microbatches_of[group].len() + 1));
         }
         let is_overloaded = |&group: &usize| {
-            let (model, earlier, count) =
-                (load(group), busiest[group].1, microbatches_of[group].len() as f64);
-            // Drops fall on late microbatches, so they lower the mean but not what was done early.
-            let drops = model.with_drops(even_count(group)) / even_count(group);
-            let most = earlier + count * model.per_microbatch(layout, sizes[group], hosts);
-            let expected = earlier + count * model.stage_load() / even_count(group);
-            most * drops > LOAD_PROMISED
-                && expected * drops > PLANNED_LOAD_MAX
-                && expected > model.stage_load() * NEARLY_LEVEL
+            let (stage_load, count) = (load(group).stage_load(), microbatches_of[group].len());
+            let expected = busiest[group].1 + count as f64 * stage_load / even_count(group);
+            most(group, count) > LOAD_PROMISED
+                && expected * drops(group) > PLANNED_LOAD_MAX
+                && expected > stage_load * NEARLY_LEVEL
         };
         let overloaded = (0..groups.len()).filter(is_overloaded).map(|group| busiest[group]);
         let overloaded = overloaded.max_by(|a, b| a.1.total_cmp(&b.1)).map(|(rank, _)| rank);

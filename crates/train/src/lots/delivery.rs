@@ -140,7 +140,8 @@ impl Deliveries<'_> {
         let Some((own, turns, packing)) = own else { return Ok(None) };
         let effort = Effort { length: Some(called_at.elapsed()), ..self.effort(own.bytes(), Some(packing)) };
         let label = own.label.clone();
-        self.keeper.lots.keep(vec![own, Part::from_message(self.mirrored, copy)?], self.batch.context);
+        let parts = vec![own, Part::from_message(self.mirrored, copy)?];
+        self.keeper.lots.keep(parts, self.batch.context.placement.parallelism.delivery_bytes);
         self.note("has taken");
         let effort = self.agree(Round::Done, effort, Effort::max).await?;
         let included = self.batch.own_microbatches()[..turns].iter().chain(&self.batch.carried.of_own_group);

@@ -34,7 +34,6 @@ pub use open::OpenLot;
 
 use self::pace::Effort;
 use self::part::{Author, Label, Part};
-use crate::context::Context;
 
 /// The parts that one host keeps. They belong to the job's process, and so outlive its generations.
 #[derive(Clone, Default)]
@@ -105,17 +104,21 @@ impl Lots {
         self.0.lock().is_checked = true;
     }
 
-    /// Adds the `parts` of a new lot. An older part that is left out to save memory only costs its lot's work.
-    fn keep(&self, parts: Vec<Part>, context: &Context) {
-        let (kept, new) = (&mut *self.0.lock(), parts[0].label.key);
-        // Half of the plan's room is for the delivery that is under way.
-        let room = kept.spare_bytes + context.placement.parallelism.delivery_bytes as usize / 2;
-        kept.parts.retain(|old| old.label.key == new || old.label.key.step.abs_diff(new.step) == 1);
-        kept.parts.sort_by_key(|old| std::cmp::Reverse(old.label.finished.len()));
-        while kept.parts.iter().map(|old| old.bytes()).sum::<usize>() > room {
+    /// Adds the `parts` of a new lot. If memory is short, those with the fewest microbatches go, which only costs their lots' work.
+    fn keep(&self, parts: Vec<Part>, delivery_bytes: u64) {
+        let (kept, Label { key, lot, .. }) = (&mut *self.0.lock(), parts[0].label.clone());
+        kept.parts.retain(|old| old.label.key == key || old.label.key.step.abs_diff(key.step) == 1);
+        // The plan has room for one lot, and with deliveries for another.
+        let largest =
+            kept.parts.iter().map(|old| old.bytes()).fold(parts.iter().map(Part::bytes).sum(), usize::max);
+        let room = largest + delivery_bytes as usize / 2 + kept.spare_bytes;
+        kept.parts.splice(..0, parts.into_iter().map(Arc::new));
+        // The group is about to rely on a delivery.
+        let is_delivery = |part: &Part| part.label.lot == lot && lot.turns.is_some();
+        kept.parts.sort_by_key(|part| std::cmp::Reverse((is_delivery(part), part.label.finished.len())));
+        while kept.parts.iter().map(|part| part.bytes()).sum::<usize>() > room {
             kept.parts.pop();
         }
-        kept.parts.extend(parts.into_iter().map(Arc::new));
     }
 
     /// Frees the parts of the lots that a `new` one with these `microbatches` includes.

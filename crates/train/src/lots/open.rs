@@ -328,7 +328,7 @@ impl<'a> Lot<'a> {
             sums[1].clear();
         }
         if let Some(part) = self.part_without_sums(batch, None) {
-            keeper.lots.keep(vec![part.with_sums(sums)], batch.context);
+            keeper.lots.keep(vec![part.with_sums(sums)], batch.context.placement.parallelism.delivery_bytes);
         }
         let _ = self.is_closed.set(());
     }

@@ -180,3 +180,19 @@ async fn hosts_are_level_in_a_step_that_carries_work_over() {
     let load = pool.start(Some(&first)).await.0.step().await.unwrap().record.busiest_host();
     assert!(load <= 1.3, "the busiest host has {load} times the mean");
 }
+
+#[tokio::test]
+async fn a_loss_early_in_a_step_leaves_room_for_the_lots_of_the_unsaved_one() {
+    let fixture = in_groups(&[
+        "balance.capacity_factor=inf",
+        "parallelism.microbatches_in_flight=1",
+        "steps=3",
+        "parallelism.expert_parallel_size=1",
+    ]);
+    let mut pool = Pool::new(&fixture, 6);
+    pool.lots.fill_with(|| Lots::new(0, std::time::Duration::from_secs(3600)));
+    let first = pool.start(None).await.0.step().await.unwrap();
+    let second = pool.start(Some(&first)).await.0.step().await.unwrap();
+    pool.lose(&second, Loss { victim: 3, messages: 60, is_called_in: true }).await;
+    assert_eq!(pool.finish(&first).await, (second.digest(), 10));
+}
