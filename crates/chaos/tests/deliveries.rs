@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use rayon::prelude::*;
 use trimtab_chaos::history::Step;
-use trimtab_chaos::nemesis::{Disruption, Node, Testbed};
+use trimtab_chaos::nemesis::{Disruption, Node, Phase, Testbed, Trigger};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::sabotage::{Bug, plant};
 
@@ -30,7 +30,7 @@ fn run(seed: u64, (variant, settings): Job, script: impl FnOnce(&mut Scripted<'_
     let mut scenario = Scenario { hosts_wanted: HOSTS, ..Scenario::clean(variant) };
     (scenario.layout.host_count, scenario.layout.copies) = (HOSTS + 2, 3);
     (scenario.weather.phase_ms_max, scenario.weather.network_ms_max) = (200, 4);
-    let (mut steps, settings) = (BTreeMap::new(), [settings, &["tokens_per_step=512"]].concat());
+    let (mut steps, settings) = (BTreeMap::new(), [&["tokens_per_step=512"], settings].concat());
     SIMULATOR.run_script(seed, &scenario, &settings, |cluster| {
         cluster.answers_while_computing = true;
         cluster.poll_until("it is under way", 1, |it| it.committed_step() >= Some(STEP - 1));
@@ -120,4 +120,26 @@ fn a_lot_that_is_freed_before_the_next_has_its_copy_is_caught() {
     assert!(
         losses().into_iter().any(|(stage, victim)| run(1, ONE_GROUP, |it| lose_at(it, stage, victim)).1 == 0)
     );
+}
+
+/// A host that has no tokens of the last microbatches reduces its dense sums while the others still compute.
+#[test]
+fn a_delivery_at_the_end_of_a_pass_has_all_its_sums() {
+    let job: Job = (
+        8,
+        &[
+            "tokens_per_step=128",
+            "parallelism.microbatch_tokens=8",
+            "parallelism.expert_parallel_size=3",
+            "parallelism.microbatches_in_flight=2",
+        ],
+    );
+    let (clean, _) = run(0, job, |_| ());
+    let during_the_save =
+        Trigger { phase: Phase::Write, skip: 0, disruption: Disruption::Kill, victim: None };
+    let is_right =
+        |seed| run(seed, job, |it| assert!(it.await_trigger(during_the_save, 60_000).is_some())).0 == clean;
+    assert!((0..8).all(is_right));
+    plant(Some(Bug::LotCopiedAfterTheReduction));
+    assert!(!(0..8).all(is_right));
 }

@@ -25,6 +25,8 @@ pub enum Bug {
     LotFreedByTheUpdate,
     /// A delivery copies the sums without waiting for all of its microbatches to have added to them.
     LotCopiedUnaligned,
+    /// A delivery copies sums that have already left for their owners.
+    LotCopiedAfterTheReduction,
     /// A delivery replaces the last one before it has its second copy.
     LotFreedBeforeItsSuccessorIsMirrored,
     /// Revisions of the register that are newer than the store's are ignored.

@@ -193,7 +193,7 @@ impl Trainer {
             if replicas.holds_any(bucket) {
                 drop(passes.acquire_many(batch.own_microbatches().len() as u32).await);
             }
-            lot.adopted().await;
+            lot.release(batch, replicas, bucket).await;
             let sums = replicas.take_sums(context, model, bucket).await;
             let packed = if lot.is_kept() { sums.pack(context).await } else { Vec::new() };
             let to_owners = replicas.reduce(context, peers, sums);

@@ -7,6 +7,7 @@
 //!
 //! Invariants:
 //! - The running sums are only read, so a delivery changes nothing about the pass but its time.
+//! - There is none once any host has taken its sums away to reduce them.
 //! - Until step 4 the last lot stays whole, so the loss of any one host leaves every part of one of the two.
 
 use std::time::Duration;
@@ -123,7 +124,8 @@ impl Deliveries<'_> {
             let is_checked = self.keeper.lots.0.lock().is_checked;
             let vote = Some(lot.gates.close_from(0)).filter(|_| is_checked);
             let turns = self.agree(Round::Turns, vote, |a, b| Some(a?.max(b?))).await?;
-            let Some(turns) = turns.filter(|&turns| turns > self.turns_delivered) else {
+            let possible = self.turns_delivered + 1..=self.batch.own_microbatches().len();
+            let Some(turns) = turns.filter(|turns| possible.contains(turns)) else {
                 lot.gates.open(0..=lot.gates.last());
                 return peers.send(self.mirror, address, Vec::new()).map(|()| None);
             };

@@ -26,7 +26,7 @@ use crate::accounting::Accounts;
 use crate::batch::{Batch, Microbatch};
 use crate::context::Context;
 use crate::exec::{Address, Place, decode, encode};
-use crate::replicas::PackedSum;
+use crate::replicas::{PackedSum, Replicas};
 use crate::routing::{Speculation, Told, waits_for};
 
 /// A host's hold on the lot that its trainer is computing.
@@ -176,9 +176,14 @@ impl<'a> Lot<'a> {
         work.told.extend(told);
     }
 
-    /// Waits until this host's sums include those of the lots that its group adopts.
-    pub async fn adopted(&self) {
+    /// Waits until a bucket's sums may be taken away. Call it once every microbatch has passed the bucket.
+    pub async fn release(&self, batch: &Batch<'_>, replicas: &Replicas, bucket: Bucket) {
         self.has_adopted.wait().await;
+        let is_guarded = self.keeper_if_delivered().is_some() && !planted(Bug::LotCopiedAfterTheReduction);
+        if is_guarded && replicas.has_sums(batch.context, &batch.model, bucket).await {
+            // The reduction counts as one more turn, which no delivery may include.
+            self.gates.enter(bucket.index(), self.given_up.len()).await;
+        }
     }
 
     /// Call it before a microbatch adds to a bucket's sums.

@@ -21,6 +21,17 @@ pub(super) struct Running {
 }
 
 impl Replicas {
+    /// Whether anything has been added to the bucket's sums.
+    pub async fn has_sums(&self, context: &Context, model: &LoadedModel, bucket: Bucket) -> bool {
+        for &chunk in &self.routes[bucket.index()].held {
+            let Running { sums, index, .. } = self.running(context, model, chunk).await;
+            if sums.with(index, |it| *it != ChunkGradient::default()) {
+                return true;
+            }
+        }
+        false
+    }
+
     /// Packs the bucket's sums as they are. Also returns the threads' time for that.
     pub async fn copy_sums(
         &self,
