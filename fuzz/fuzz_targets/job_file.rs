@@ -29,7 +29,8 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     assert!(decoded == job && decoded.fingerprint() == job.fingerprint());
 
     let [alone, _] = [1, job.spec.hosts.unwrap_or(2)].map(|hosts| footprint(&job, hosts));
-    let tokens = (job.spec.tokens_per_step + job.spec.eval.tokens + job.spec.model.seq_len.pow(2)) as u64;
+    let tokens =
+        (job.spec.tokens_per_step.largest() + job.spec.eval.tokens + job.spec.model.seq_len.pow(2)) as u64;
     if alone.parameters.saturating_mul(tokens) <= TRAINED_WORK_MAX
         && alone.memory.bytes(1) <= TRAINED_MEMORY_BYTES_MAX
     {

@@ -30,12 +30,17 @@ def prepare(
     field: str | None = None,
     separator: str | None = None,
     chat_template: Path | None = None,
+    from_: Path | None = None,
 ) -> DataSummary:
-    """Makes a data set from text, conversations or token files, as `trimtab data prepare` does."""
+    """Makes a data set from text, conversations or token files, as `trimtab data prepare` does.
+
+    With `from_`, it also has the sources and the tokenizer of that data set.
+    """
     named = [f"--source={name}={folder}" for name, folder in sources.items()]
     flags = options(
         vocab=vocab, tokenizer=tokenizer, field=field, separator=separator, chat_template=chat_template
     )
+    flags += options(**{"from": from_})
     return cast(DataSummary, run("data", "prepare", out, *named, *flags)[0])
 
 

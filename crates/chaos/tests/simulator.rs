@@ -6,6 +6,7 @@ use rayon::prelude::*;
 use tracing_subscriber::filter::Targets;
 use trimtab_chaos::history::Promise;
 use trimtab_chaos::nemesis::Fault;
+use trimtab_chaos::nemesis::Testbed;
 use trimtab_chaos::sim::{Outcome, Scenario, Simulator};
 use trimtab_checkpoint::sabotage::{Bug, plant};
 
@@ -110,6 +111,18 @@ fn jobs_with_frozen_weights_pass() {
 #[test]
 fn jobs_that_deliver_their_sums_pass_on_spot_hosts() {
     assert_all_pass(0..24u64, |seed| Scenario::of(seed).and_deliveries(seed).and_spot_hosts(seed));
+}
+
+#[test]
+fn jobs_with_a_ramp_a_spike_and_skipped_updates_pass() {
+    SIMULATOR.run_script(0, &Scenario::clean(0).with_a_spike(), &["steps=24"], |cluster| {
+        cluster.wait_until("the job is done", |it| it.committed_step() == Some(24));
+        let steps =
+            cluster.ask(30_000, |leader| async move { leader.steps(&"job".parse().unwrap(), 1, 24).await });
+        let steps = steps.unwrap();
+        assert!(steps.iter().any(|it| it.update_skipped) && steps[23].spike.unwrap().kept_step.is_some());
+    });
+    assert_all_pass(0..16u64, |seed| with_gradient_log(seed).with_a_spike());
 }
 
 fn with_equal_contents(seed: u64) -> Scenario {

@@ -153,7 +153,8 @@ impl DataConfig {
         Ok(())
     }
 
-    fn draws_on(&self, source: &str) -> bool {
+    /// Whether any phase gives the source a share.
+    pub fn draws_on(&self, source: &str) -> bool {
         self.mixture.is_empty() || self.mixture.iter().any(|phase| phase.weights.get(source) > Some(&0.0))
     }
 

@@ -199,6 +199,29 @@ impl Dataset {
         Ok(json_without)
     }
 
+    /// Fails unless every token means the same as in `other`. `key` names this data set.
+    pub fn check_tokenizer_is_that_of(&self, other: &Self, key: &str) -> Result<(), DataError> {
+        let meaning = |data: &Self| {
+            let mut json: serde_json::Value =
+                serde_json::from_slice(&data.tokenizer_json()?).unwrap_or_default();
+            let parts = ["added_tokens", "normalizer", "pre_tokenizer", "model"];
+            Ok::<_, DataError>(parts.map(|part| json.get_mut(part).map(serde_json::Value::take)))
+        };
+        let is_same_file = self.manifest.tokenizer_blake3 == other.manifest.tokenizer_blake3;
+        if self.vocab() == other.vocab() && (is_same_file || meaning(self)? == meaning(other)?) {
+            return Ok(());
+        }
+        let (path, other) = (self.path.display(), other.path.display());
+        let problem = format!(
+            "({path}) has another tokenizer than {other}; prepare it with --tokenizer or --from {other}"
+        );
+        Err(DataError::invalid(key, problem))
+    }
+
+    pub(crate) fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
     fn first_token(&self, source: usize) -> Result<u32, DataError> {
         let mut token = [0];
         self.read_array(source, 0, &mut token)?;

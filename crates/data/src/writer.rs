@@ -21,6 +21,7 @@ use crate::{DataError, Dataset, SpecialTokens, StagedFolder};
 
 /// Hashing and writing are slow for pieces as short as a conversation.
 const WRITTEN_BYTES_MIN: usize = 1 << 18;
+const COPIED_VALUES: usize = 1 << 22;
 
 /// A data set being written, one source at a time.
 #[derive(Debug)]
@@ -87,6 +88,33 @@ impl DatasetWriter {
         self.end_source(name, tokens, Some(IndexEntry { conversations: values / 2, blake3 }))?;
         let problem = "has nothing to learn from; check that its answers have the role \"assistant\"";
         has_target.then_some(()).ok_or_else(|| DataError::invalid(format!("--source {name}"), problem))
+    }
+
+    /// Adds every source of `old`, which has this one's tokenizer. Its files are linked if they can be, and else copied.
+    pub fn add_sources_of(&mut self, old: &Dataset) -> Result<(), DataError> {
+        let folder = self.staging.path();
+        for (number, array) in old.manifest().arrays().into_iter().enumerate() {
+            let link =
+                |name: &String| fs::hard_link(old.path().join(name).canonicalize()?, folder.join(name));
+            if link(&array.name).is_err() {
+                let mut copy = ArrayWriter::create(folder, Array { values: 0, ..array.clone() })?;
+                for first in (0..array.values).step_by(COPIED_VALUES) {
+                    let mut values = vec![0; COPIED_VALUES.min((array.values - first) as usize)];
+                    old.read_array(number, first, &mut values)?;
+                    copy.append(&values)?;
+                }
+                if copy.finish()?.blake3 != array.blake3 {
+                    return Err(DataError::damaged(
+                        &old.path().join(array.name),
+                        "has changed since it was prepared",
+                    ));
+                }
+            } else if link(&array.sums_name).is_err() {
+                TokenFile::write_sums(folder, &array)?;
+            }
+        }
+        self.manifest.sources.extend(old.manifest().sources.iter().cloned());
+        Ok(())
     }
 
     fn begin_source(&self, name: &str, loss_mask: bool) -> Result<ArrayWriter, DataError> {
@@ -172,7 +200,10 @@ impl ArrayWriter {
 }
 
 pub(crate) fn holds_another(out: &Path) -> DataError {
-    DataError::bad_input(out, "holds a different or damaged data set; delete it, or choose another folder")
+    DataError::bad_input(
+        out,
+        "holds a different or damaged data set; delete it, or choose another folder, which gets its sources with --from",
+    )
 }
 
 /// Checks the names of a data set's sources.

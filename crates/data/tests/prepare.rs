@@ -299,3 +299,29 @@ fn an_empty_file_is_reported_or_refused_if_its_kind_is_never_empty() {
         fs::remove_file(at("corpus").join(name)).unwrap();
     }
 }
+
+#[test]
+fn adding_a_source_gives_the_data_set_that_preparing_both_gives() {
+    let top = tempfile::tempdir().unwrap();
+    let path = |name: &str| top.path().join(name);
+    fs::write(path("a.txt"), String::from_iter((0..3000).map(|number| format!("{number} is a number. "))))
+        .unwrap();
+    fs::write(path("b.txt"), "Grüße aus der Stadt. ".repeat(500)).unwrap();
+    let sources =
+        |names: &[&str]| Vec::from_iter(names.iter().map(|it| (it.to_string(), path(&format!("{it}.txt")))));
+    for vocab in [256, 300] {
+        let make = |out: &str, names: &[&str], vocabulary| {
+            let recipe = Recipe { sources: sources(names), ..recipe(top.path(), vocabulary) };
+            prepare(&path(&format!("{out}{vocab}")), &recipe, &|_| ())
+        };
+        let old = Arc::new(make("old", &["a"], Vocabulary::Size(vocab)).unwrap());
+        let added = make("added", &["b"], Vocabulary::Dataset(old.clone())).unwrap();
+        let both = make("both", &["a", "b"], Vocabulary::File(old.path().into())).unwrap();
+        assert_eq!([0, 1].map(|source| added.find_source_of(&both, source)), [Some(0), Some(1)]);
+        assert_eq!((added.vocab(), added.special_tokens()), (vocab, old.special_tokens()));
+        assert!(make("twice", &["a"], Vocabulary::Dataset(old.clone())).unwrap_err().is_bad_input());
+        both.check_tokenizer_is_that_of(&old, "data.path").unwrap();
+        fs::remove_dir_all(old.path()).unwrap();
+        added.verify_all().unwrap();
+    }
+}

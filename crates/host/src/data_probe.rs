@@ -37,8 +37,9 @@ pub(crate) async fn serve(starter: Starter, connection: Connection) -> Result<()
 /// The work itself, in the job's process.
 pub(crate) async fn read(host: &Host, Request { job, data_roots, step }: Request) -> Answer {
     let read = async move {
-        let (batches, layout) = (job.batches(job.open_data(&data_roots)?)?, job.batch_layout());
-        for sequence in (0..layout.sequences).step_by(layout.sequences.div_ceil(SEQUENCES_MAX)) {
+        let batches = job.batches(job.open_data(&data_roots)?)?;
+        let sequences = batches.sequences(step);
+        for sequence in (0..sequences).step_by(sequences.div_ceil(SEQUENCES_MAX)) {
             batches.read(step, sequence)?;
         }
         Ok::<_, JobError>(())

@@ -127,7 +127,7 @@ impl ManifestWriter {
         if self.shown.iter().any(|(shown, _)| shown.step == step && shown.digest != record.digest) {
             return Err(Fault::Refused(format!("step {step} was shown with another digest")));
         }
-        self.loss_watch.observe(step, record.loss, self.job.spec.data.begins_phase(step));
+        self.loss_watch.observe(step, record.loss, self.job.spec.begins_phase(step));
         record.spike = self.loss_watch.spike;
         self.unsaved.push((record, drops.encode()));
         Ok(())

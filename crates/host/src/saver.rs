@@ -131,7 +131,9 @@ impl<'a> Saver<'a> {
         if carried_microbatches > 0
             || self.assignment.follows_a_fault && step == self.assignment.saved_step + 1
         {
-            summary.note_recomputed(self.assignment.job.batch_layout().microbatches - carried_microbatches);
+            summary.note_recomputed(
+                self.assignment.job.spec.batch_layout_at(step).microbatches - carried_microbatches,
+            );
         }
         let machine = &self.host.config.machine;
         if let Some(meter) = &machine.memory_meter {

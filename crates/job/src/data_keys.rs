@@ -29,7 +29,7 @@ impl JobSpec {
     }
 
     /// Wrapped conversations can only be masked at a token, which must not be the one that closes each turn.
-    fn check_mask_shows_prompts(&self, data: &Dataset) -> Result<(), JobError> {
+    pub(crate) fn check_mask_shows_prompts(&self, data: &Dataset) -> Result<(), JobError> {
         let masks_at_end_of_text = self.model.document_mask && self.model.end_of_text.is_none();
         let may_close_turns = data.special_tokens().eos_token.is_none();
         if self.data.packing == Some(Packing::Wrapped) && masks_at_end_of_text && may_close_turns {

@@ -1,15 +1,15 @@
 //! The job file of a fork: its parent's, with changes that take effect after the step it is forked at.
 //!
 //! Invariants:
-//! - A fork has its parent's model and code, controller, data and seed, so the saved state fits it.
-//! - Each source goes on with the sequence that it would have given next, whatever the new mixture and batch are.
-//! - A fork that changes neither of those two reads exactly its parent's batches.
+//! - A fork has its parent's tensors and code, controller, tokenizer and seed, so the saved state fits it.
+//! - Each source goes on with the sequence that it would have given next, whatever the new data, mixture and batch are.
+//! - A fork that changes none of those reads exactly its parent's batches.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
-use trimtab_data::Dataset;
+use trimtab_data::{Dataset, Packing};
 
 use crate::parse::{apply_override, explain, parse_table};
 use crate::{Job, JobError, JobSpec, retired};
@@ -19,6 +19,10 @@ const CHANGEABLE: &[&str] = &[
     "steps",
     "tokens_per_step",
     "optimizer",
+    "model.seq_len",
+    "model.rope_theta",
+    "model.document_mask",
+    "model.end_of_text",
     "data.mixture",
     "data.skip_steps",
     "spikes",
@@ -131,18 +135,19 @@ impl Job {
         &self,
         point: ForkPoint,
         overrides: &[String],
-        open_data: impl FnOnce(&std::path::Path) -> Result<Dataset, E>,
+        open_data: impl Fn(&std::path::Path) -> Result<Dataset, E>,
     ) -> Result<Self, E> {
-        self.fork_again(point, overrides, None, open_data)
+        self.fork_again(point, overrides, None, |_, path| open_data(path))
     }
 
     /// Like [`Job::fork`], for a request that may have `made` its fork already, perhaps in an earlier version.
+    /// `open_data` is also given the key that names the path.
     pub fn fork_again<E: From<JobError>>(
         &self,
         point: ForkPoint,
         overrides: &[String],
         made: Option<&Self>,
-        open_data: impl FnOnce(&std::path::Path) -> Result<Dataset, E>,
+        open_data: impl Fn(&str, &std::path::Path) -> Result<Dataset, E>,
     ) -> Result<Self, E> {
         // The initial weights are not needed again, so the fork does not depend on their folder.
         let parent = JobSpec { init: None, fork: None, ..self.spec.clone() };
@@ -167,11 +172,34 @@ impl Job {
             spec.save.copies = 2;
         }
 
-        let data = Arc::new(open_data(&spec.data.path)?);
-        self.check_data(&data)?;
+        if spec.model.rope_theta != parent.model.rope_theta {
+            if self.runs_code() {
+                let problem = "is for the built-in model, and a fork cannot change model.args; start a new job from an export";
+                return Err(JobError::key("model.rope_theta", problem).into());
+            }
+            spec.base.iter_mut().for_each(|base| base.set_rope_theta(spec.model.rope_theta));
+        }
+
+        let data = Arc::new(open_data("data.path", &spec.data.path)?);
+        let is_new = data.digest() != self.data_digest && data.path() != parent.data.path;
+        let old_data =
+            if is_new { Arc::new(open_data("data.path", &parent.data.path)?) } else { data.clone() };
+        self.check_data(&old_data)?;
+        if is_new {
+            spec.change_data(
+                &old_data,
+                &data,
+                named.get("data").is_some_and(|it| it.get("mixture").is_some()),
+            )?;
+        }
+        if data.has_loss_mask() && (is_new || !parent.model.document_mask) {
+            let mut as_packed = spec.clone();
+            as_packed.data.packing.get_or_insert(Packing::Wrapped);
+            as_packed.check_mask_shows_prompts(&data)?;
+        }
         let step = point.step;
         spec.fork = Some(point);
-        spec.take_up_data(&parent, step, &data)?;
+        spec.take_up_data(&parent, step, [&old_data, &data])?;
         // A fork that changes nothing has its parent's digests. Only one that makes small gradients count decides anew.
         let earlier = made.or(parent.small_gradients_count().then_some(self));
         Ok(Self { upload: self.upload.clone(), ..Self::bind_again(spec, &data, earlier)? })

@@ -1,79 +1,113 @@
 //! Where a fork's data goes on.
+//!
+//! A fork that changes only the mixture or a constant batch gets phases that lead from step 1 to its parent's place in the data.
+//! Any other gets that place itself, as a [`Position`].
 
 use std::sync::Arc;
 
-use trimtab_data::{Dataset, Phase, Position};
+use trimtab_data::{Dataset, Packing, Phase, Position};
 
 use crate::{JobError, JobSpec};
 
 impl JobSpec {
-    /// Makes this spec's batches go on from `step` of its `parent`.
+    /// Makes this spec's batches of `data` go on from `step` of its `parent`, which read `old_data`.
     pub(crate) fn take_up_data(
         &mut self,
         parent: &Self,
         step: u64,
-        data: &Arc<Dataset>,
+        [old_data, data]: [&Arc<Dataset>; 2],
     ) -> Result<(), JobError> {
+        let has_new_data = data.digest() != old_data.digest();
+        let has_new_sequences = has_new_data || self.model.seq_len != parent.model.seq_len;
         let has_new_batch = self.tokens_per_step != parent.tokens_per_step;
         let has_new_mixture = self.data.mixture != parent.data.mixture;
         let has_new_skips = self.data.skip_steps != parent.data.skip_steps;
-        if !(has_new_batch || has_new_mixture || has_new_skips) {
+        if !(has_new_sequences || has_new_batch || has_new_mixture || has_new_skips) {
             return Ok(());
         }
-        self.validate_batches()?;
-        if self.has_plain_batches() && parent.has_plain_batches() {
+        if !has_new_sequences && self.has_plain_batches() && parent.has_plain_batches() {
             let old_batch = has_new_batch.then(|| parent.batch_layout().sequences as u64);
             self.data.mixture = splice(parent.data.phases(data), self.data.phases(data), step, old_batch);
             return Ok(());
         }
 
-        // The fork's batches are numbered from its step, so what it inherits comes earlier by those that were skipped.
-        let skipped = parent.data.skip_steps.batch_of(step) - step;
+        let fork = Renumbering { step, skipped: parent.data.skip_steps.batch_of(step) - step };
         if !has_new_skips {
             self.data.skip_steps = parent.data.skip_steps.after(step);
         }
-        let inherited = still_to_come(&parent.data.mixture, step, skipped, |it| &mut it.from_step);
-        let inherited =
-            Vec::from_iter(inherited.into_iter().map(|it| Phase { sequences_per_step: None, ..it }));
-        self.data.mixture = match self.data.mixture.first() {
-            _ if !has_new_mixture => inherited,
-            Some(first) if first.from_step > step + 1 => {
-                let in_force = inherited.into_iter().chain(parent.data.phases(data)).take(1);
-                in_force.chain(self.data.mixture.clone()).collect()
-            }
-            _ => still_to_come(&self.data.mixture, step, 0, |it| &mut it.from_step),
-        };
+        let old_mixture =
+            if has_new_mixture { parent.data.phases(data) } else { parent.data.mixture.clone() };
+        self.data.mixture = fork.phases(&old_mixture, &self.data.mixture, |it| &mut it.from_step);
+        self.data.mixture.iter_mut().take(1).for_each(|in_force| in_force.sequences_per_step = None);
+        self.tokens_per_step.0 =
+            fork.phases(&parent.tokens_per_step.0, &self.tokens_per_step.0, |it| &mut it.from_step);
         self.data.position = Some(Position { step: step as u32, ..Position::default() });
-        self.check_fork()?;
-        let (before, after) = (parent.batches(data.clone())?, self.batches(data.clone())?);
+        self.validate()?;
+        let (before, after) = (parent.batches(old_data.clone())?, self.batches(data.clone())?);
         self.data.position = Some(before.position_for(&after, step));
+        Ok(())
+    }
+
+    /// Refuses `data` that cannot follow `old_data`, and forgets what binding had found in that.
+    pub(crate) fn change_data(
+        &mut self,
+        old_data: &Dataset,
+        data: &Dataset,
+        names_mixture: bool,
+    ) -> Result<(), JobError> {
+        data.check_tokenizer_is_that_of(old_data, "data.path")?;
+        let is_unused = |name: &&str| !old_data.source_names().contains(name) && !self.data.draws_on(name);
+        if let Some(name) = data.source_names().into_iter().find(is_unused).filter(|_| !names_mixture) {
+            let problem = format!("is the parent's, which gives the new source {name} no share; set it too");
+            return Err(JobError::key("data.mixture", problem));
+        }
+        if !old_data.has_loss_mask() && data.has_loss_mask() {
+            self.data.packing.get_or_insert(Packing::Whole);
+        }
+        self.data.stop_tokens = None;
+        self.model.end_of_text.take_if(|token| Some(*token) == old_data.end_of_text());
         Ok(())
     }
 
     /// Whether the mixture's phases alone say what each step has read.
     fn has_plain_batches(&self) -> bool {
-        self.data.skip_steps.is_empty() && self.data.position.is_none()
+        let is_constant = self.tokens_per_step == self.tokens_per_step.largest().into();
+        is_constant && self.data.skip_steps.is_empty() && self.data.position.is_none()
     }
 }
 
-/// The phase that is in force after `step`, as the first, and the later ones. All come earlier by the `skipped` batches.
-fn still_to_come<T: Clone>(
-    phases: &[T],
+/// A fork numbers its batches from its `step`, so what it inherits comes earlier by those that its parent has `skipped`.
+struct Renumbering {
     step: u64,
     skipped: u64,
-    from_step: fn(&mut T) -> &mut u64,
-) -> Vec<T> {
-    let mut rest = Vec::new();
-    for mut phase in phases.iter().cloned() {
-        let from_step = from_step(&mut phase);
-        *from_step = from_step.saturating_sub(skipped);
-        if *from_step <= step + 1 {
-            *from_step = 1;
-            rest.clear();
-        }
-        rest.push(phase);
+}
+
+impl Renumbering {
+    /// The phase that is in force after the fork's step, as the first, and then the later ones.
+    fn phases<T: Clone + PartialEq>(
+        &self,
+        old: &[T],
+        new: &[T],
+        from_step: fn(&mut T) -> &mut u64,
+    ) -> Vec<T> {
+        let split = |phases: &[T], skipped: u64| {
+            let (mut in_force, mut later) = (None, Vec::new());
+            for mut phase in phases.iter().cloned() {
+                let from_step = from_step(&mut phase);
+                *from_step = from_step.saturating_sub(skipped);
+                if *from_step <= self.step + 1 && later.is_empty() {
+                    *from_step = 1;
+                    in_force = Some(phase);
+                } else {
+                    later.push(phase);
+                }
+            }
+            (in_force, later)
+        };
+        let (in_force, later) = split(new, if new == old { self.skipped } else { 0 });
+        let inherited = split(old, self.skipped).0.filter(|_| !new.is_empty());
+        in_force.or(inherited).into_iter().chain(later).collect()
     }
-    rest
 }
 
 /// The phases of `old` up to `step`, and those of `new` after it. `old_batch` is given if the batch changes there too.

@@ -77,7 +77,7 @@ impl JobSpec {
 
     /// The assignments that one of `hosts` hosts routes in a step, over all layers.
     pub fn assignments_per_host(&self, hosts: usize) -> u64 {
-        (self.tokens_per_step as u64 * (self.model.top_k * self.model.moe_layers()) as u64)
+        (self.tokens_per_step.largest() as u64 * (self.model.top_k * self.model.moe_layers()) as u64)
             .div_ceil(hosts as u64)
     }
 

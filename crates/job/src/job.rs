@@ -126,7 +126,7 @@ impl Job {
         crate::fingerprint::fingerprint(&self.spec, self.data_digest)
     }
 
-    /// The units of this job's steps.
+    /// The units of this job's largest steps.
     pub fn batch_layout(&self) -> BatchLayout {
         self.spec.batch_layout()
     }
@@ -177,7 +177,8 @@ impl Job {
 
 impl JobSpec {
     pub(crate) fn batches(&self, data: Arc<Dataset>) -> Result<Batches, JobError> {
-        let ramp = [(1, self.batch_layout().sequences as u64)];
+        let sizes = self.tokens_per_step.0.iter();
+        let ramp = Vec::from_iter(sizes.map(|it| (it.from_step, (it.tokens / self.model.seq_len) as u64)));
         Ok(Batches::planned(data, &self.data, self.seed, self.model.seq_len, &ramp)?)
     }
 }

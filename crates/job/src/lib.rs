@@ -27,6 +27,7 @@ mod numerics;
 mod own_model;
 mod parse;
 pub mod placement;
+mod ramp;
 mod record;
 mod retired;
 mod self_test;
@@ -41,6 +42,7 @@ pub use error::JobError;
 pub use fork::{Change, ForkPoint};
 pub use init::InitConfig;
 pub use job::Job;
+pub use ramp::TokensPerStep;
 pub use record::{Breakdown, LayerRecord, SourceRecord, StepProgress, StepRecord};
 pub use self_test::SelfTest;
 pub use spec::{

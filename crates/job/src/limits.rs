@@ -125,17 +125,9 @@ impl JobSpec {
         self.check_spikes()?;
         self.check_fork()?;
         self.check_parallelism()?;
-        self.check_batch()?;
+        self.tokens_per_step.check_order()?;
+        self.tokens_per_step.sizes().try_for_each(|tokens| self.check_batch(tokens as u64))?;
         self.check_model_size(0)
-    }
-
-    /// What must hold before a fork's batches are worked out. Its mixture may begin at any step.
-    pub(crate) fn validate_batches(&self) -> Result<(), JobError> {
-        let mut spec = Self { fork: None, ..self.clone() };
-        spec.data.position = None;
-        spec.data.mixture.iter_mut().for_each(|phase| phase.sequences_per_step = None);
-        spec.data.mixture.iter_mut().take(1).for_each(|first| first.from_step = 1);
-        spec.validate()
     }
 
     fn check_spikes(&self) -> Result<(), JobError> {
@@ -196,8 +188,8 @@ impl JobSpec {
         .try_for_each(|(key, value, most)| within(key, value.unwrap_or(1) as u64, 1..=most))
     }
 
-    fn check_batch(&self) -> Result<(), JobError> {
-        let (tokens, seq_len) = (self.tokens_per_step as u64, self.model.seq_len as u64);
+    fn check_batch(&self, tokens: u64) -> Result<(), JobError> {
+        let seq_len = self.model.seq_len as u64;
         within("tokens_per_step", tokens, seq_len..=ASSIGNMENTS_PER_STEP_MAX / self.model.top_k as u64)?;
         if !tokens.is_multiple_of(seq_len) {
             let nearest = tokens / seq_len * seq_len;
@@ -205,7 +197,7 @@ impl JobSpec {
                 format!("is {tokens}: make it a multiple of model.seq_len ({seq_len}), such as {nearest}");
             return Err(JobError::key("tokens_per_step", problem));
         }
-        let BatchLayout { microbatches, rounds, balance_groups, .. } = self.batch_layout();
+        let BatchLayout { microbatches, rounds, balance_groups, .. } = self.layout_of(tokens as usize);
         at_most(
             "tokens_per_step",
             "over parallelism.microbatch_tokens",

@@ -113,7 +113,7 @@ impl JobSpec {
             seed: self.seed,
             sequences: layout.sequences,
             chunk_sequences: layout.chunk_sequences,
-            expert_chunk_rows: layout.expert_chunk_rows,
+            expert_chunk_rows: self.batch_layouts().map(|it| it.expert_chunk_rows).fold(0, usize::max),
             has_aux_loss: self.balance.controller == ControllerKind::Aux,
             overrides_choices: self.balance.capacity_factor.is_finite() || moves_bias,
             moves_bias,

@@ -11,7 +11,7 @@ use trimtab_model::{Family, LoraConfig, ModelConfig, OptimizerConfig};
 use trimtab_numerics::{IntegerFactors, Precision, RowPrecision};
 
 use crate::parse::apply_override;
-use crate::{ForkPoint, InitConfig};
+use crate::{ForkPoint, InitConfig, TokensPerStep};
 
 /// A job file. Make one with [`JobSpec::parse`], which also checks it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,7 +26,7 @@ pub struct JobSpec {
     /// The last step. Steps count from 1.
     pub steps: u64,
     /// Tokens in the global batch: a multiple of `model.seq_len`.
-    pub tokens_per_step: usize,
+    pub tokens_per_step: TokensPerStep,
     /// Hosts wanted; without it, whoever starts the job chooses. Never changes the result.
     pub hosts: Option<usize>,
     /// The fewest hosts to go on with; see [`JobSpec::min_hosts`].

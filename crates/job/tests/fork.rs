@@ -93,11 +93,58 @@ fn each_fork_skips_the_batches_that_its_parent_reads_at_the_steps_that_it_names(
 }
 
 #[test]
+fn a_ramp_reads_what_a_fork_for_each_size_reads() {
+    let (_folder, ramp) = job(&["tokens_per_step=[{from_step=1, tokens=224}, {from_step=6, tokens=352}]"]);
+    let (_folder, small) = job(&[]);
+    let expected = sequences(&fork(&small, 5, &["tokens_per_step=352"]).unwrap(), 6..=9);
+    assert_eq!((sequences(&ramp, 1..=5), sequences(&ramp, 6..=9)), (sequences(&small, 1..=5), expected));
+    let added = fork(&small, 2, &["tokens_per_step=[{from_step=6, tokens=352}]"]).unwrap();
+    assert_eq!(sequences(&added, 3..=9), sequences(&ramp, 3..=9));
+    for wrong in
+        ["[]", "[{from_step=9, tokens=32}, {from_step=1, tokens=64}]", "[{from_step=9, tokens=33}]", "[32]"]
+    {
+        let error = fork(&small, 2, &[&format!("tokens_per_step={wrong}")]).unwrap_err().to_string();
+        assert!(error.starts_with("`tokens_per_step"), "{error}");
+    }
+}
+
+#[test]
+fn a_source_goes_on_in_its_order_after_another_has_been_added_before_it() {
+    let only_b = "data.mixture=[{from_step=1, weights={b=1}}]";
+    let (folder, parent) = job(&[only_b]);
+    let with_tokenizer = |name: &str, json: &[u8]| {
+        let mut writer = trimtab_data::DatasetWriter::create(&folder.path().join(name), 64, json).unwrap();
+        writer.add_sources_of(&parent.open_data(&Default::default()).unwrap()).unwrap();
+        writer.add_source("added", [Ok(vec![7; 9000])]).unwrap();
+        format!("data.path={}", writer.finish().unwrap().path().display())
+    };
+    let path = with_tokenizer("more", b"{ }");
+    let child = fork(&parent, 5, &[&path, "data.mixture=[{from_step=1, weights={added=1, b=1}}]"]).unwrap();
+    let of_source = |job, steps, source| {
+        BTreeSet::from_iter(sequences(job, steps).into_iter().filter(|it| it.0 == source).map(|it| it.1))
+    };
+    assert_eq!(of_source(&child, 6..=9, 2), of_source(&parent, 6..=7, 1));
+    assert!(
+        fork(&parent, 5, &[&path]).unwrap_err().to_string().contains("gives the new source added no share")
+    );
+    let other = with_tokenizer("other", br#"{"model": {}}"#);
+    assert!(fork(&parent, 5, &[&other, only_b]).unwrap_err().to_string().contains("another tokenizer"));
+}
+
+#[test]
+fn longer_sequences_go_on_from_the_next_token_of_a_source_that_is_read_in_order() {
+    let (_folder, parent) = job(&["data.order=sequential", "data.mixture=[{from_step=1, weights={b=1}}]"]);
+    let child = fork(&parent, 4, &["model.seq_len=112"]).unwrap();
+    let inputs = |job| Vec::from_iter(sequences(job, 5..=7).into_iter().flat_map(|it| it.1[1..].to_vec()));
+    assert_eq!(inputs(&child), inputs(&parent));
+}
+
+#[test]
 fn what_a_fork_cannot_change_is_refused_with_its_key() {
     let (_folder, parent) = job(&[]);
     for setting in [
         "model.experts=4",
-        "model.seq_len=16",
+        "model.norm_eps=0.1",
         "seed=2",
         "data.order=sequential",
         "balance.controller=pid",

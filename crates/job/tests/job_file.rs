@@ -220,7 +220,7 @@ fn binding_refuses_a_mixture_of_unknown_sources() {
 
 #[test]
 fn the_default_batch_suits_any_sequence_length() {
-    assert_eq!(parse(LEAST, &["model.seq_len=100"]).unwrap().tokens_per_step, 16_300);
+    assert_eq!(parse(LEAST, &["model.seq_len=100"]).unwrap().tokens_per_step.largest(), 16_300);
 }
 
 fn hostile_override() -> impl Strategy<Value = String> {
@@ -242,7 +242,7 @@ proptest! {
         let Ok(spec) = JobSpec::parse(LEAST, &overrides) else { return Ok(()) };
         prop_assert_eq!(&JobSpec::parse(&spec.to_toml(), &[]).unwrap(), &spec);
         let units = spec.batch_layout();
-        prop_assert_eq!(units.tokens(), spec.tokens_per_step);
+        prop_assert_eq!(units.tokens(), spec.tokens_per_step.largest());
         for sequence in (0..units.sequences).take(100) {
             let rounds = (0..units.rounds).map(|round| units.round_positions(sequence, round).len());
             prop_assert_eq!(rounds.sum::<usize>(), units.seq_len);

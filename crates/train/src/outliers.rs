@@ -20,7 +20,7 @@ pub(crate) fn skips_update(spec: &JobSpec, step: u64, figures: [f64; 2], saved: 
         saved.clear();
         return false;
     };
-    let known = postcard::from_bytes(saved).ok().filter(|_| !spec.data.begins_phase(step));
+    let known = postcard::from_bytes(saved).ok().filter(|_| !spec.begins_phase(step));
     let mut window: Vec<[f32; 2]> = known.unwrap_or_default();
     let is_outlier = |kind: usize| {
         let values = || window.iter().map(|figures| f64::from(figures[kind]));

@@ -96,7 +96,7 @@ pub fn check_step(
     }
     let room = room_below_the_mean(&reports);
     for (layer, figures) in record.layers.iter_mut().enumerate() {
-        let assignments = job.spec.tokens_per_step as u64 * job.spec.model.top_k as u64;
+        let assignments = job.spec.tokens_at(step) as u64 * job.spec.model.top_k as u64;
         check_layer(layer, figures, assignments, &reports, &drops)
             .map_err(|problem| TrainError::Refused(format!("in layer {layer}, {problem}")))?;
         figures.spilled = reports.iter().filter_map(|report| report.spilled.get(layer)).sum();

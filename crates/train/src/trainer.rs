@@ -20,7 +20,7 @@ use crate::lots::{Keeper, Lots, Offers, OpenLot};
 use crate::replicas::Replicas;
 use crate::routing::Speculation;
 use crate::serving::Serving;
-use crate::state::{GradientScales, State};
+use crate::state::State;
 use crate::{Boundary, Checkpoint, Checks, LateChunks, Origin, Resident, TrainError, cross_check};
 
 /// One rank of a job's training. All ranks of a mesh start together and take each step together.
@@ -28,6 +28,7 @@ use crate::{Boundary, Checkpoint, Checks, LateChunks, Origin, Resident, TrainErr
 /// Dropping one of its futures cancels the work promptly. The trainer is then spent, as it is after an error.
 pub struct Trainer {
     pub(crate) context: Context,
+    /// Of the step at hand.
     pub(crate) layout: BatchLayout,
     pub(crate) batches: Batches,
     pub(crate) heldout: Heldout,
@@ -83,8 +84,7 @@ impl Trainer {
         context.pool.limit_token_chunks(chunks_at_once.min(context.pool.threads()));
         let replicas = connect(&context, &communicator);
 
-        let (state, common, measured) =
-            State::start(&context, &communicator, GradientScales::new(&job), origin).await?;
+        let (state, common, measured) = State::start(&context, &communicator, origin).await?;
         context.pool.timer.take(context.pool.threads());
         Ok(Self {
             layout: job.batch_layout(),

@@ -40,6 +40,9 @@ pub struct PrepareArgs {
     /// Use this Hugging Face tokenizer, or that of this folder or model on the hub, with its end-of-text token and chat template
     #[arg(long, value_name = "tokenizer.json")]
     tokenizer: Option<PathBuf>,
+    /// Add the sources to those of this data set, with its tokenizer. It stays as it is, and its files are linked
+    #[arg(long, value_name = "DATA", conflicts_with_all = ["vocab", "tokenizer"])]
+    from: Option<PathBuf>,
     /// The field or column that holds the text or the messages [default: text, or else messages]
     #[arg(long, value_name = "NAME")]
     field: Option<String>,
@@ -78,7 +81,10 @@ pub(super) fn failure(error: DataError) -> Failure {
 }
 
 fn prepare_with_bar(args: PrepareArgs, output: Output) -> Result<Dataset, DataError> {
-    let vocabulary = args.tokenizer.map_or(Vocabulary::Size(args.vocab), Vocabulary::File);
+    let vocabulary = match args.from {
+        Some(old) => Vocabulary::Dataset(Dataset::open(old)?.into()),
+        None => args.tokenizer.map_or(Vocabulary::Size(args.vocab), Vocabulary::File),
+    };
     let PrepareArgs { sources, field, separator, chat_template, .. } = args;
     let recipe = Recipe { sources, vocabulary, field, separator, chat_template };
     let bar = ProgressBar::new_spinner().with_message("listing files");

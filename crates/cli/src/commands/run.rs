@@ -266,6 +266,10 @@ fn check_same_job(folder: &Folder, job: &Job) -> Outcome {
                 "{change}. {remedy}. To go on from its last saved step with the change, fork it:\n  {fork}"
             )
         }
+        _ if saved.spec.data.path != job.spec.data.path => format!(
+            "`data.path` names other data. {remedy}. To go on from its last saved step with that, fork it:\n  {fork} --set {}",
+            for_shell(&format!("data.path={}", job.spec.data.path.display()))
+        ),
         _ => format!("the data at `data.path` has changed. {remedy}"),
     };
     Err(Failure::bad_input(format!("{dir} holds a different job: {problem}")))
@@ -289,7 +293,9 @@ fn fork_command(folder: &Folder, saved: &JobSpec, changes: &[Change]) -> String 
         };
         format!(" --set {}", for_shell(&format!("{key}={value}")))
     };
-    let sets: String = changes.iter().filter(|change| change.suits_a_fork()).map(set).collect();
+    // That token goes with the document mask.
+    let is_to_set = |it: &&Change| it.suits_a_fork() && (it.key != "model.end_of_text" || it.new.is_some());
+    let sets: String = changes.iter().filter(is_to_set).map(set).collect();
     format!(
         "trimtab fork {} --dir {}{sets}",
         for_shell(&saved.name),

@@ -262,3 +262,16 @@ fn a_fork_is_refused_with_the_cause_while_too_few_hosts_are_in_service() {
     workspace.run("drain h1 --undo --dir pool");
     workspace.run("fork parent --dir pool --id fork");
 }
+
+#[test]
+fn a_ramp_has_the_digests_of_a_fork_for_each_size() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 3");
+    workspace.run("submit job.toml --id small --set tokens_per_step=64 --set save.keep_every=4 --dir pool");
+    workspace.run("fork id:small --id large --step 4 --set tokens_per_step=8192 --dir pool");
+    let forks = workspace.run("fork large --step 8 --set tokens_per_step=1024 --dir pool");
+    let ramp =
+        "--set tokens_per_step=[{from_step=1,tokens=64},{from_step=5,tokens=8192},{from_step=9,tokens=1024}]";
+    assert_eq!(workspace.solo_digests(ramp), digests(&forks));
+    assert_eq!(digests(&workspace.run(&format!("submit job.toml {ramp} --dir pool"))), digests(&forks));
+}

@@ -26,7 +26,7 @@ impl Cluster {
         let mut job = self.job(0);
         (job.spec.steps, job.spec.save.keep_every, job.spec.save.every) = (steps, 0, 4);
         (job.spec.tokens_per_step, job.spec.balance.capacity_factor, job.spec.eval.tokens) =
-            (32, f64::INFINITY, 16);
+            (32.into(), f64::INFINITY, 16);
         job
     }
 

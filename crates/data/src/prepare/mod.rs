@@ -24,7 +24,7 @@ mod tokenizer;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
 use rayon::prelude::*;
@@ -60,6 +60,11 @@ impl Recipe {
     /// Only the vocabulary of bytes can hold other text as it is.
     fn needs_utf8(&self) -> bool {
         !matches!(self.vocabulary, Vocabulary::Size(256))
+            && self.extended().is_none_or(|old| old.vocab() != 256)
+    }
+
+    fn extended(&self) -> Option<&Dataset> {
+        if let Vocabulary::Dataset(old) = &self.vocabulary { Some(old) } else { None }
     }
 }
 
@@ -71,6 +76,8 @@ pub enum Vocabulary {
     Size(usize),
     /// A `tokenizer.json`, or a folder that has one.
     File(PathBuf),
+    /// That of this data set, whose sources are all taken over too.
+    Dataset(Arc<Dataset>),
 }
 
 /// What [`prepare`] is doing.
@@ -95,6 +102,13 @@ pub fn prepare(
     report: &(dyn Fn(Progress) + Sync),
 ) -> Result<Dataset, DataError> {
     writer::check_names(recipe.sources.iter().map(|(name, _)| name.as_str()))?;
+    let old_names = recipe.extended().map(Dataset::source_names).unwrap_or_default();
+    if let Some((name, _)) = recipe.sources.iter().find(|(name, _)| old_names.contains(&name.as_str())) {
+        return Err(DataError::invalid(
+            format!("--source {name}"),
+            "is a source of --from already; give it another name",
+        ));
+    }
     let upload = is_s3(out).then(|| Upload::start(out)).transpose()?;
     let mut sources = Vec::new();
     let needs_utf8 = recipe.needs_utf8();
@@ -124,6 +138,9 @@ pub fn prepare(
     if has_chat {
         tokenizer.special_tokens.turn_openers = chat::turn_openers(&tokenizer)?;
     }
+    if let Some(old) = recipe.extended().filter(|old| old.has_loss_mask() || !has_chat) {
+        tokenizer.special_tokens = old.special_tokens().clone();
+    }
     let make = |out: &Path| tokenize(out, recipe, &sources, &tokenizer, report);
     match upload {
         Some(upload) => {
@@ -136,7 +153,9 @@ pub fn prepare(
 /// Changes with anything that the data set depends on, without reading the sources.
 fn hash_inputs(recipe: &Recipe, sources: &[(&String, Source)], tokenizer: &Tokenizer) -> blake3::Hash {
     let mut hasher = blake3::Hasher::new();
-    hasher.update(format!("{recipe:?} {:?}", tokenizer.special_tokens).as_bytes()).update(&tokenizer.json);
+    let Recipe { sources: named, field, separator, .. } = recipe;
+    let settings = (named, field, separator, recipe.extended().map(Dataset::digest), tokenizer.vocab);
+    hasher.update(format!("{settings:?} {:?}", tokenizer.special_tokens).as_bytes()).update(&tokenizer.json);
     // Another build may tokenize differently.
     let program = std::env::current_exe().ok().and_then(|path| InputFile::local(path).ok());
     for file in sources.iter().flat_map(|(_, source)| source.files()).chain(&program) {
@@ -157,6 +176,7 @@ fn tokenize(
         (has_chat.then(|| ChatEncoder::new(tokenizer)).transpose()?, recipe.needs_utf8());
     let mut writer = DatasetWriter::create(out, tokenizer.vocab, &tokenizer.json)?;
     writer.set_special_tokens(tokenizer.special_tokens.clone());
+    recipe.extended().into_iter().try_for_each(|old| writer.add_sources_of(old))?;
     report(Progress::Tokenizing(
         sources.iter().flat_map(|(_, source)| source.files()).map(|file| file.bytes).sum(),
     ));
@@ -204,6 +224,9 @@ fn choose_tokenizer(
     let tokenized = sources.iter().filter(|source| matches!(source, Source::Tokens(_))).count();
     match recipe.vocabulary {
         Vocabulary::File(ref path) => Tokenizer::load(Pretrained::read(path)?, separator, chat_template),
+        Vocabulary::Dataset(ref old) => {
+            Tokenizer::of_dataset(old, separator, chat_template, tokenized == sources.len())
+        }
         Vocabulary::Size(256) => Ok(Tokenizer::bytes(separator, chat_template)),
         Vocabulary::Size(vocab) if tokenized == sources.len() => Tokenizer::numbers(vocab),
         Vocabulary::Size(_) if tokenized > 0 => Err(DataError::invalid(

@@ -17,7 +17,7 @@ use tokenizers_trainer::pre_tokenizers::whitespace::WhitespaceSplit;
 use super::pieces::Piece;
 use super::pretrained::Pretrained;
 use crate::special_tokens::{END_OF_TEXT_SPELLINGS, added_token};
-use crate::{DataError, SpecialTokens, Token, VOCAB_MAX};
+use crate::{DataError, Dataset, SpecialTokens, Token, VOCAB_MAX};
 
 /// Keeps long runs of one character, as in tables and indentation, from using up the vocabulary.
 const TOKEN_BYTES_MAX: usize = 64;
@@ -162,6 +162,50 @@ impl Tokenizer {
         let loaded = Self { vocab, json, separator, special_tokens, model: Some(model), older_model: None };
         let older_model = may_strip_a_token(&described).then(|| loaded.with_offsets()).transpose()?;
         Ok(Self { older_model, ..loaded })
+    }
+
+    /// The tokenizer that made `old`, for further sources.
+    pub fn of_dataset(
+        old: &Dataset,
+        separator: Option<&str>,
+        chat_template: Option<String>,
+        are_tokenized: bool,
+    ) -> Result<Self, DataError> {
+        let (json, special, vocab) = (old.tokenizer_json()?, old.special_tokens().clone(), old.vocab());
+        if old.has_loss_mask() && chat_template.is_some() && chat_template != special.chat_template {
+            let problem = "differs from that of the conversations in --from; leave it out";
+            return Err(DataError::invalid("--chat-template", problem));
+        }
+        let bytes = Self::bytes(separator, chat_template.clone().or(special.chat_template.clone()));
+        if are_tokenized || json == bytes.json {
+            return Ok(Self { vocab, json, ..bytes });
+        }
+        if json == Self::numbers(vocab)?.json {
+            return Err(DataError::invalid(
+                "--from",
+                "has tokens and no tokenizer, so only token files can be added",
+            ));
+        }
+        let mut tokens = special.other_tokens.clone();
+        let named = [("bos_token", special.bos_token.as_deref()), ("eos_token", special.eos_token())];
+        tokens.extend(named.into_iter().filter_map(|(name, text)| Some((name.into(), text?.into()))));
+        let SpecialTokens { end_of_text, chat_template: own_template, tool_use_template, .. } = special;
+        let files = Pretrained {
+            path: old.path().into(),
+            json,
+            tokens,
+            chat_template: own_template,
+            tool_use_template,
+        };
+        let separator = separator.or(end_of_text.as_ref().map(|token| &*token.text)).unwrap_or(NEWLINE);
+        let loaded = Self::load(files, Some(separator), chat_template)?;
+        if loaded.special_tokens.end_of_text != end_of_text {
+            return Err(DataError::invalid(
+                "--separator",
+                "does not end the documents in --from; leave it out",
+            ));
+        }
+        Ok(Self { vocab, ..loaded })
     }
 
     pub fn end_of_text(&self) -> Option<&Token> {

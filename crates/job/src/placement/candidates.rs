@@ -19,7 +19,8 @@ const WIDE_STAGE_COUNTS: [usize; 2] = [4, 8];
 
 pub(super) fn groups_max(job: &Job, hosts: usize) -> usize {
     // Without spill, an expert has only one replica.
-    let most = if job.spec.balance.spill { hosts.min(job.batch_layout().microbatches) } else { 1 };
+    let microbatches = job.spec.batch_layouts().map(|layout| layout.microbatches);
+    let most = if job.spec.balance.spill { microbatches.fold(hosts, usize::min) } else { 1 };
     job.spec.parallelism.expert_parallel_size.map_or(most, |size| (hosts / size).clamp(1, most))
 }
 

@@ -64,6 +64,17 @@ impl BaseModel {
         Ok(Self { config, generation_config, tokenizer_config })
     }
 
+    /// For a fork that changes RoPE's base, wherever this version of `config.json` has that.
+    pub fn set_rope_theta(&mut self, theta: f64) {
+        let mut config = Value::Object(keys(&self.config));
+        for table in ["/rope_parameters", "/rope_scaling", ""] {
+            if let Some(Value::Object(table)) = config.pointer_mut(table) {
+                table.insert("rope_theta".into(), json!(theta));
+            }
+        }
+        self.config = Some(config.to_string());
+    }
+
     /// Adds to the `config.json` of a job that trains on sequences of `seq_len`. Submission has checked that the two
     /// compute the same, if they are of one class.
     pub(super) fn add_to_config(&self, config: &mut Value, seq_len: usize) {

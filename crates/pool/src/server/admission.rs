@@ -71,7 +71,7 @@ fn bind(
     upload: Option<Upload>,
     earlier: Option<&Job>,
 ) -> Result<(Job, Dataset), ApiError> {
-    let data = open_checked(roots, &spec.data.path, earlier)?;
+    let data = open_checked(roots, "data.path", &spec.data.path, earlier)?;
     if let Some(path) = spec.init.as_mut().map(|init| &mut init.path) {
         *path = resolve(roots, "init.path", path)?;
         if is_private(&path.canonicalize().unwrap_or_default()) {
@@ -194,15 +194,16 @@ fn check_can_run_code(job: &Job, hosts: &[HostView]) -> Result<(), ApiError> {
 /// the cache.
 pub(super) fn open_checked(
     roots: &DataRoots,
+    key: &str,
     named: &Path,
     earlier: Option<&Job>,
 ) -> Result<Dataset, ApiError> {
     let refusal = |error: DataError| {
         if error.is_outage() { ApiError::unavailable(error.to_string()) } else { ApiError::invalid(error) }
     };
-    let path = resolve(roots, "data.path", named)?;
+    let path = resolve(roots, key, named)?;
     let data = Dataset::open_again(&path, roots.opener(), earlier.map(Job::known_data)).map_err(refusal)?;
-    check_bound(roots, "data.path", data.path())?;
+    check_bound(roots, key, data.path())?;
     let tokens: u64 = (0..data.source_names().len()).map(|source| data.train_tokens(source)).sum();
     if tokens <= CHECKED_TOKENS_MAX {
         data.verify_before_training().map_err(refusal)?;

@@ -68,8 +68,9 @@ async fn queue(
     let made = leader.job(&id).ok().map(|view| view.submission.job);
     // On another thread, so that a fork whose data hangs can still be abandoned, and let go of its parent.
     let derive = async move {
-        parent_job
-            .fork_again(point, &set, made.as_deref(), |path| open_checked(&roots, path, Some(&parent_job)))
+        parent_job.fork_again(point, &set, made.as_deref(), |key, path| {
+            open_checked(&roots, key, path, Some(&parent_job))
+        })
     };
     let mut job = server.budgets.run(&caller, Work::Admission, derive).await?;
     if let Some(upload) = &mut job.upload {

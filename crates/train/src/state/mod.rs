@@ -153,6 +153,7 @@ impl State {
         // While they are shared, the chunks would be copied instead of being changed in place.
         drop(self.resident.take());
         self.step += 1;
+        self.scales = GradientScales::after(&context.job, self.step);
         let update = Update {
             engine: context.engine.clone(),
             scales: self.scales,

@@ -94,8 +94,10 @@ pub(crate) struct GradientScales {
 }
 
 impl GradientScales {
-    pub fn new(job: &Job) -> Self {
-        let (layout, model, is_exact) = (job.batch_layout(), &job.spec.model, job.spec.rounds_nothing());
+    /// For the step that follows `steps_done`.
+    pub fn after(job: &Job, steps_done: u64) -> Self {
+        let (layout, model, is_exact) =
+            (job.spec.batch_layout_at(steps_done + 1), &job.spec.model, job.spec.rounds_nothing());
         let is_muon = job.spec.may_magnify_rounding();
         let small_gradients_count = job.spec.small_gradients_count();
         let resolution = match layout.partitions {

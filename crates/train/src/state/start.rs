@@ -89,16 +89,16 @@ impl State {
     pub async fn start(
         context: &Context,
         communicator: &Communicator,
-        scales: GradientScales,
         origin: Origin,
     ) -> Result<(Self, Common, Vec<Option<f64>>), TrainError> {
+        let scales = |steps_done| GradientScales::after(&context.job, steps_done);
         let Share { common, speed, owned, controllers, hashes, awaited, released } = match origin {
-            Origin::Saved(saved) => restore(context, scales, saved).await?,
+            Origin::Saved(saved) => restore(context, scales(saved.step), saved).await?,
             Origin::Inherited(inheritance) => inheritance.await.unpack(context).await?,
             Origin::Beginning if context.job.spec.fork.is_some() => {
                 return Err(TrainError::Refused("a fork can only go on from a saved step".into()));
             }
-            Origin::Beginning => initialize(context, communicator, scales).await?,
+            Origin::Beginning => initialize(context, communicator, scales(0)).await?,
         };
         let all =
             pool_knowledge(communicator, &Knowledge { common, speeds: vec![speed], controllers }).await?;
@@ -112,7 +112,7 @@ impl State {
             hashes,
             awaited,
             arrivals: None,
-            scales,
+            scales: scales(agreed.step),
             released,
             is_logged: false,
             resident: Resident::default(),

@@ -51,8 +51,12 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         let request = format!("{} {step} {:?}", parent.id, args.sets);
         format!("fork-{:.10}", blake3::hash(request.as_bytes()).to_hex())
     };
-    let set =
-        Vec::from_iter(args.sets.iter().cloned().chain(args.hosts.map(|hosts| format!("hosts={hosts}"))));
+    let set = Vec::from_iter(
+        args.sets
+            .iter()
+            .map(|it| with_absolute_path(it))
+            .chain(args.hosts.map(|hosts| format!("hosts={hosts}"))),
+    );
     let make = async |client: &Client| {
         let request =
             |id| ForkRequest { id, step: args.step, set: set.clone(), skip_damaged: args.skip_damaged };
@@ -99,6 +103,19 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         follow(cluster, &fork, output).await
     };
     with_cluster(&folder, lock, layout, output, train).await
+}
+
+/// A folder that is not on this machine is left for the server to find under its data roots.
+fn with_absolute_path(setting: &str) -> String {
+    let absolute = |(key, value): (&str, &str)| {
+        let (key, value) = (key.trim(), value.trim());
+        let path =
+            if let Ok(toml::Value::String(quoted)) = value.parse() { quoted } else { value.to_owned() };
+        let is_data = key == "data.path" || key.starts_with("eval.sets.");
+        let path = std::path::absolute(path).ok().filter(|path| is_data && path.exists())?;
+        Some(format!("{key}={}", toml::Value::from(path.to_str()?)))
+    };
+    setting.split_once('=').and_then(absolute).unwrap_or(setting.to_owned())
 }
 
 fn hosts_needed(refusal: &ClientError) -> Option<usize> {

@@ -144,6 +144,11 @@ impl JobHealth {
         (self.has_committed, self.waited_s, self.times_stuck, self.stall) = (true, 0.0, 0, None);
     }
 
+    /// Steps of another size say nothing about how long the next ones should take.
+    pub fn forget_pace(&mut self) {
+        self.pace = Pace::default();
+    }
+
     /// The usual seconds between its saved steps, and the number of hosts for which that holds.
     pub fn usual_step(&self) -> Option<(f64, usize)> {
         Some((self.pace.usual_s(self.members.len())?, self.members.len())).filter(|(_, hosts)| *hosts > 0)

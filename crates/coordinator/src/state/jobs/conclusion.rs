@@ -55,7 +55,11 @@ impl State {
         let entry = self.job(&generation.id.job);
         let (commit_ack, live) =
             (CommitAck { step, pinned: entry.pinned_steps().collect() }, &mut entry.live);
-        live.health.note_commit(now, &steps, &entry.record.submission.job.spec.save);
+        let spec = &entry.record.submission.job.spec;
+        live.health.note_commit(now, &steps, &spec.save);
+        if spec.tokens_at(spec.save.next_after(step, spec.steps)) != spec.tokens_at(steps[0].step) {
+            live.health.forget_pace();
+        }
         (live.failures, live.suspicion.refusals, live.strikes.kills, live.trail, live.trouble) =
             Default::default();
         live.awaits_first_step = false;

@@ -1,0 +1,109 @@
+//! `tokens_per_step`: one size of batch, or a ramp.
+//!
+//! Invariant: a step is cut and computed exactly as in a job that has only its size.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BatchLayout, JobError, JobSpec};
+
+const SIZES_MAX: usize = 64;
+
+/// The sizes of a job's batches, of which there is at least one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Written", into = "Written")]
+pub struct TokensPerStep(pub(crate) Vec<BatchSize>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct BatchSize {
+    pub from_step: u64,
+    pub tokens: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(
+    untagged,
+    expecting = "write a whole number, or a list such as [{ from_step = 1, tokens = 4096 }, ...]"
+)]
+enum Written {
+    Constant(usize),
+    Ramp(Vec<BatchSize>),
+}
+
+impl From<usize> for TokensPerStep {
+    fn from(tokens: usize) -> Self {
+        Self(vec![BatchSize { from_step: 1, tokens }])
+    }
+}
+
+impl TryFrom<Written> for TokensPerStep {
+    type Error = String;
+
+    fn try_from(written: Written) -> Result<Self, String> {
+        match written {
+            Written::Constant(tokens) => Ok(tokens.into()),
+            Written::Ramp(sizes) if (1..=SIZES_MAX).contains(&sizes.len()) => Ok(Self(sizes)),
+            Written::Ramp(_) => Err(format!("a ramp has 1 to {SIZES_MAX} sizes")),
+        }
+    }
+}
+
+impl From<TokensPerStep> for Written {
+    fn from(TokensPerStep(sizes): TokensPerStep) -> Self {
+        match sizes[..] {
+            [BatchSize { from_step: 1, tokens }] => Self::Constant(tokens),
+            _ => Self::Ramp(sizes),
+        }
+    }
+}
+
+impl TokensPerStep {
+    /// The size for which hosts, memory and disks are planned.
+    pub fn largest(&self) -> usize {
+        self.sizes().max().unwrap_or(0)
+    }
+
+    pub(crate) fn sizes(&self) -> impl Iterator<Item = usize> {
+        self.0.iter().map(|size| size.tokens)
+    }
+
+    pub(crate) fn check_order(&self) -> Result<(), JobError> {
+        if self.0[0].from_step == 1
+            && self.0.is_sorted_by(|earlier, later| earlier.from_step < later.from_step)
+        {
+            return Ok(());
+        }
+        Err(JobError::key(
+            "tokens_per_step.from_step",
+            "must be 1 in the first entry, and rise from each to the next",
+        ))
+    }
+}
+
+impl JobSpec {
+    /// The tokens in the batch of `step`.
+    pub fn tokens_at(&self, step: u64) -> usize {
+        let (sizes, batch) = (&self.tokens_per_step.0, self.data.skip_steps.batch_of(step));
+        sizes.iter().rfind(|size| size.from_step <= batch).unwrap_or(&sizes[0]).tokens
+    }
+
+    /// Whether `step` has other data or another size than the step before.
+    pub fn begins_phase(&self, step: u64) -> bool {
+        self.data.begins_phase(step) || self.tokens_at(step) != self.tokens_at(step - 1)
+    }
+
+    /// The layout of this job's largest steps.
+    pub fn batch_layout(&self) -> BatchLayout {
+        self.layout_of(self.tokens_per_step.largest())
+    }
+
+    /// The layout of `step`.
+    pub fn batch_layout_at(&self, step: u64) -> BatchLayout {
+        self.layout_of(self.tokens_at(step))
+    }
+
+    /// The layout of each size.
+    pub(crate) fn batch_layouts(&self) -> impl Iterator<Item = BatchLayout> {
+        self.tokens_per_step.sizes().map(|tokens| self.layout_of(tokens))
+    }
+}
