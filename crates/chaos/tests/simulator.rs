@@ -5,8 +5,7 @@ use std::sync::LazyLock;
 use rayon::prelude::*;
 use tracing_subscriber::filter::Targets;
 use trimtab_chaos::history::Promise;
-use trimtab_chaos::nemesis::Fault;
-use trimtab_chaos::nemesis::Testbed;
+use trimtab_chaos::nemesis::{Fault, Testbed};
 use trimtab_chaos::sim::{Outcome, Scenario, Simulator};
 use trimtab_checkpoint::sabotage::{Bug, plant};
 

@@ -13,6 +13,9 @@ use trimtab_job::StepRecord;
 use trimtab_model::METRICS_MAX;
 use utoipa::ToSchema;
 
+/// In a bucket, the losses of `eval.sets` lie among those of the sources, under names that no source can have. Summaries
+/// that were saved without them therefore stay readable.
+const SET_PREFIX: &str = "set:";
 /// About the width of a plot in pixels.
 const POINTS_MAX: usize = 400;
 const HEAT_ROWS_MAX: usize = 256;
@@ -58,6 +61,8 @@ pub struct Point {
     pub heldout_loss: Option<f32>,
     /// The same for each source.
     pub heldout_by_source: BTreeMap<String, f32>,
+    /// The same for each of `eval.sets`.
+    pub heldout_by_set: BTreeMap<String, f32>,
     /// The mean learning rate.
     pub learning_rate: f32,
     /// The mean norm of the gradient, before clipping.
@@ -287,6 +292,12 @@ impl Bucket {
                 .heldout_by_source
                 .iter()
                 .map(|(name, &loss)| (name.clone(), loss as f32))
+                .chain(
+                    record
+                        .heldout_by_set
+                        .iter()
+                        .map(|(name, &loss)| (format!("{SET_PREFIX}{name}"), loss as f32)),
+                )
                 .collect(),
             learning_rate_sum: record.learning_rate,
             gradient_norm_sum: record.gradient_norm,
@@ -340,12 +351,16 @@ impl Bucket {
 
     fn point(&self) -> Point {
         let mean = |sum: f64| (sum / self.steps as f64) as f32;
+        let losses = || self.heldout_by_source.clone().into_iter();
         Point {
             first_step: self.first_step,
             last_step: self.first_step + self.steps - 1,
             loss: mean(self.loss_sum),
             heldout_loss: self.heldout_loss.map(|loss| loss as f32),
-            heldout_by_source: self.heldout_by_source.clone(),
+            heldout_by_source: losses().filter(|(name, _)| !name.starts_with(SET_PREFIX)).collect(),
+            heldout_by_set: losses()
+                .filter_map(|(name, it)| Some((name.strip_prefix(SET_PREFIX)?.into(), it)))
+                .collect(),
             learning_rate: mean(self.learning_rate_sum),
             gradient_norm: mean(self.gradient_norm_sum),
             gradient_norm_peak: self.gradient_norm_peak as f32,

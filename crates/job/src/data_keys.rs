@@ -24,6 +24,7 @@ impl JobSpec {
             let saved = earlier.and_then(|saved| saved.stop_tokens.clone());
             self.data.stop_tokens = Some(saved.map_or_else(|| data.stop_tokens(), Ok)?);
         }
+        self.bind_eval_sets(data)?;
         self.bind_vocabulary(data)?;
         self.bind_end_of_text(data)
     }
@@ -77,6 +78,7 @@ impl JobSpec {
     pub fn to_report(&self) -> String {
         let mut spec = self.clone();
         (spec.data.truncated_share, spec.data.stop_tokens) = (None, None);
+        spec.eval.digests.clear();
         spec.to_toml()
     }
 

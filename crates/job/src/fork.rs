@@ -197,6 +197,7 @@ impl Job {
             as_packed.data.packing.get_or_insert(Packing::Wrapped);
             as_packed.check_mask_shows_prompts(&data)?;
         }
+        spec.find_eval_sets(|key, path| open_data(key, path).map(|set| set.path().to_owned()))?;
         let step = point.step;
         spec.fork = Some(point);
         spec.take_up_data(&parent, step, [&old_data, &data])?;

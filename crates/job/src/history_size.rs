@@ -20,6 +20,9 @@ const RECORD_BYTES_PER_HOST: u64 = 24;
 /// Beside its name, a source has `"":{"tokens":12345,"dropped":0},` in every record, and 17 digits of loss in an evaluation's.
 const RECORD_BYTES_PER_SOURCE: u64 = 32;
 const RECORD_BYTES_PER_HELDOUT_LOSS: u64 = 22;
+/// An evaluation's record also counts each source's assignments to each expert.
+const RECORD_BYTES_PER_SOURCE_COUNT: u64 = 4;
+const SEALED_BYTES_PER_SOURCE_COUNT: u64 = 1;
 /// A sealed record, as measured with 4 million tokens a step. Smaller batches have smaller counts, and take less.
 const SEALED_BYTES: u64 = 512;
 const SEALED_BYTES_PER_EXPERT: u64 = 3;
@@ -39,16 +42,20 @@ impl JobSpec {
         };
         let (count, names) =
             (sources.len() as u64, sources.iter().map(|name| name.len() as u64).sum::<u64>());
+        let source_counts = self.source_counts(sources.len()) as u64;
         let as_json = over_the_job(
             self.record_bytes(hosts) + names + count * RECORD_BYTES_PER_SOURCE,
-            names + count * RECORD_BYTES_PER_HELDOUT_LOSS,
+            names
+                + count * RECORD_BYTES_PER_HELDOUT_LOSS
+                + layers * names
+                + source_counts * RECORD_BYTES_PER_SOURCE_COUNT,
         );
         let sealed = over_the_job(
             SEALED_BYTES
                 + layers * experts * SEALED_BYTES_PER_EXPERT
                 + (layers + 1) * hosts as u64 * SEALED_BYTES_PER_HOST
                 + count * SEALED_BYTES_PER_SOURCE,
-            count * SEALED_BYTES_PER_HELDOUT_LOSS,
+            count * SEALED_BYTES_PER_HELDOUT_LOSS + source_counts * SEALED_BYTES_PER_SOURCE_COUNT,
         );
         as_json.min(sealed.saturating_add(unsealed_bytes))
     }

@@ -158,7 +158,7 @@ impl Job {
     /// Opens the job's data, and follows no link that leads out of `roots`. Data on S3 that this machine has cached needs no server.
     pub fn open_data(&self, roots: &DataRoots) -> Result<Arc<Dataset>, JobError> {
         let bound = [&self.spec.data.path].into_iter().chain(self.spec.init.iter().map(|init| &init.path));
-        let opener = roots.opener_for(bound.cloned().collect());
+        let opener = roots.opener_for(bound.chain(self.spec.eval.sets.values()).cloned().collect());
         let data = Dataset::open_expecting(&self.spec.data.path, opener, self.data_digest)?;
         self.check_data(&data).map(|()| Arc::new(data))
     }

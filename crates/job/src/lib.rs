@@ -12,6 +12,7 @@
 mod batch_layout;
 mod data_keys;
 mod error;
+mod eval_sets;
 pub mod export;
 mod fingerprint;
 mod fork;
@@ -39,6 +40,7 @@ mod upload;
 
 pub use batch_layout::BatchLayout;
 pub use error::JobError;
+pub use eval_sets::EvalSet;
 pub use fork::{Change, ForkPoint};
 pub use init::InitConfig;
 pub use job::Job;

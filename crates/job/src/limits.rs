@@ -123,6 +123,7 @@ impl JobSpec {
         }
         self.check_head_samples()?;
         self.check_spikes()?;
+        self.check_eval_sets()?;
         self.check_fork()?;
         self.check_parallelism()?;
         self.tokens_per_step.check_order()?;

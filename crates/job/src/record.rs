@@ -30,6 +30,9 @@ pub struct StepRecord {
     pub layers: Vec<LayerRecord>,
     /// Held-out loss of each source; empty on steps that do not evaluate.
     pub heldout_by_source: BTreeMap<String, f64>,
+    /// Held-out loss of each of `eval.sets`, with its sources weighted by their sizes; empty on steps that do not evaluate.
+    #[serde(default)]
+    pub heldout_by_set: BTreeMap<String, f64>,
     /// The learning rate that the step applied.
     pub learning_rate: f64,
     /// Norm of the whole gradient, before clipping.
@@ -140,6 +143,9 @@ pub struct LayerRecord {
     pub spilled: u64,
     /// Each expert's saved bias in ten-thousandths, rounded: for plots. An export has the exact values.
     pub bias_e4: Vec<i32>,
+    /// For each source, each expert's assignments in the held-out sample; empty on steps that do not evaluate.
+    #[serde(default)]
+    pub demand_by_source: BTreeMap<String, Vec<u64>>,
 }
 
 /// One data source's part in a step.

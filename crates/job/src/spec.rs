@@ -1,5 +1,6 @@
 //! The keys of a job file, and their defaults.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -167,7 +168,11 @@ impl JobSpec {
     /// The folders that the job reads, each with its key.
     pub fn paths_mut(&mut self) -> impl Iterator<Item = (&'static str, &mut PathBuf)> {
         let init = self.init.as_mut().map(|init| &mut init.path);
-        [("data.path", &mut self.data.path)].into_iter().chain(init.map(|path| ("init.path", path)))
+        let sets = self.eval.sets.values_mut().map(|path| ("eval.sets", path));
+        [("data.path", &mut self.data.path)]
+            .into_iter()
+            .chain(init.map(|path| ("init.path", path)))
+            .chain(sets)
     }
 
     /// The spec as it is saved. [`JobSpec::parse_saved`] gives it back.
@@ -327,6 +332,12 @@ pub struct EvalConfig {
     pub every: u64,
     /// The size of the held-out sample, over all sources.
     pub tokens: usize,
+    /// Further data sets by name, each of which gives a held-out sample of that size.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub sets: BTreeMap<String, PathBuf>,
+    /// Binding fills in their digests.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub digests: BTreeMap<String, String>,
 }
 
 impl EvalConfig {
@@ -338,7 +349,7 @@ impl EvalConfig {
 
 impl Default for EvalConfig {
     fn default() -> Self {
-        Self { every: 100, tokens: 65_536 }
+        Self { every: 100, tokens: 65_536, sets: BTreeMap::new(), digests: BTreeMap::new() }
     }
 }
 

@@ -3,7 +3,7 @@
 import { byId, get } from "./api.js";
 import { badge, element, jobLink, show, table } from "./dom.js";
 import * as format from "./format.js";
-import { heldoutSources, linePlot, metricPlots, middle, own, swatch } from "./plots.js";
+import { linePlot, metricPlots, middle, namesIn, own, swatch } from "./plots.js";
 
 /** One for each colour. */
 export const COMPARED_MAX = 8;
@@ -32,12 +32,13 @@ const PLOTS = [
   { title: "Goodput", unit: format.compact, floor: 0, ceiling: 1, value: (point) => point.goodput },
 ];
 
-const sourcePlot = (source) => ({
-  title: `Held-out loss on ${source}`,
-  unit: format.shortLoss,
-  value: (point) => own(point.heldout_by_source, source),
-  dots: true,
-});
+const heldoutPlots = (points, field, words) =>
+  namesIn(points, field).map((name) => ({
+    title: `Held-out loss on ${words}${name}`,
+    unit: format.shortLoss,
+    value: (point) => own(point[field], name),
+    dots: true,
+  }));
 
 export const compareAddress = (ids) => `#/compare/${ids.map(encodeURIComponent).map(byId).join(",")}`;
 
@@ -56,9 +57,10 @@ export function comparePage(main, wake, ids) {
   function draw() {
     const timeline = overlay(runs);
     if (timeline.points.length === 0) return;
-    const sources = heldoutSources(runs.flatMap((run) => run.points));
-    const metrics = metricPlots(runs.flatMap((run) => run.points));
-    for (const { value, dots, ...plot } of [...PLOTS, ...sources.map(sourcePlot), ...metrics]) {
+    const points = runs.flatMap((run) => run.points);
+    const sources = heldoutPlots(points, "heldout_by_source", "");
+    const sets = heldoutPlots(points, "heldout_by_set", "the set ");
+    for (const { value, dots, ...plot } of [...PLOTS, ...sets, ...sources, ...metricPlots(points)]) {
       if (plots.has(plot.title)) continue;
       const series = runs.map((run, index) => ({
         label: label(run, runs),

@@ -2,8 +2,9 @@
 
 import { byId, get } from "./api.js";
 import { badge, element, jobLink, notice, show, table, tile } from "./dom.js";
+import { sharesPicture } from "./experts.js";
 import * as format from "./format.js";
-import { heatPlot, heldoutSources, linePlot, metricPlots, own } from "./plots.js";
+import { heatPlot, linePlot, metricPlots, namesIn, own } from "./plots.js";
 
 const BALANCE_PROMISE = 1.3;
 const KINDS_OF_WORK = [
@@ -86,10 +87,10 @@ const LINE_PLOTS = [
   },
 ];
 
-const sourcesPlot = (sources) => ({
-  title: "Held-out loss by source",
+const heldoutPlot = (kind, labels) => ({
+  title: `Held-out loss by ${kind}`,
   unit: format.shortLoss,
-  series: sources.map((label) => ({ label, value: (point) => own(point.heldout_by_source, label), dots: true })),
+  series: labels.map((label) => ({ label, value: (point) => own(point[`heldout_by_${kind}`], label), dots: true })),
 });
 
 const HEAT_PLOTS = [
@@ -162,9 +163,11 @@ export function jobPage(main, wake, id) {
     ariaLabel: "Layer",
     onchange: () => change({ layer: layers.selectedIndex }),
   });
+  const shares = sharesPicture();
   const grid = element(
     "div.plots",
     plots.map((plot) => plot.card),
+    shares.card,
   );
   const history = element("div.stack", { hidden: true }, element("div.row", span, showAll, layers), grid);
   const logLines = element("div");
@@ -179,13 +182,17 @@ export function jobPage(main, wake, id) {
     element("details.card", element("summary", "Job file"), jobFile),
   );
 
-  // The sources are known from the first evaluation on.
-  let bySource = null;
-  function addSourcesPlot(sources) {
-    if (bySource || sources.length === 0) return;
-    bySource = linePlot(sourcesPlot(sources), zoom);
-    plots[0].card.after(bySource.card);
-    plots.push(bySource);
+  // The sources and the sets are known from the first evaluation on, and a fork may have more than its parent.
+  const heldout = new Map();
+  function addHeldoutPlot(points, kind) {
+    const [labels, old] = [namesIn(points, `heldout_by_${kind}`), heldout.get(kind)];
+    if (labels.every((label) => old?.labels.includes(label))) return;
+    const plot = linePlot(heldoutPlot(kind, labels), zoom);
+    (old?.plot ?? plots[0]).card.after(plot.card);
+    old?.plot.close();
+    old?.plot.card.remove();
+    plots[old ? plots.indexOf(old.plot) : plots.length] = plot;
+    heldout.set(kind, { labels, plot });
   }
 
   const plottedMetrics = new Set();
@@ -217,9 +224,10 @@ export function jobPage(main, wake, id) {
     showAll.hidden = !view.range;
     show(span, describeSpan(timeline, hasMore));
     while (layers.length < timeline.layers) layers.add(new Option(`Heat maps of layer ${layers.length}`));
-    addSourcesPlot(heldoutSources(timeline.points));
+    ["set", "source"].forEach((kind) => addHeldoutPlot(timeline.points, kind));
     addMetricPlots(timeline.points);
     plots.forEach((plot) => plot.draw({ ...timeline, parent: job.parent, spike }));
+    if (!hasMore) await shares.update(job, timeline.points, view.layer);
     return hasMore;
   }
 

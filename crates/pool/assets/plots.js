@@ -17,8 +17,8 @@ const channels = (name) => [1, 3, 5].map((at) => parseInt(colour(name).slice(at,
 const tintOf = (index) => colour(`series-${index % SERIES_COLOURS}`);
 
 export const middle = (point) => (point.first_step + point.last_step) / 2;
-export const heldoutSources = (points) =>
-  [...new Set(points.flatMap((point) => Object.keys(point.heldout_by_source)))].sort();
+/** The names under `heldout_by_source` or `heldout_by_set`. */
+export const namesIn = (points, field) => [...new Set(points.flatMap((point) => Object.keys(point[field])))].sort();
 
 /** A user's name may be one that every object inherits, such as `constructor`. */
 export const own = (table, name) => (Object.hasOwn(table, name) ? table[name] : undefined);
@@ -123,7 +123,7 @@ export function heatPlot({ title, scale }, zoom) {
 }
 
 /** One pixel for each cell, expert 0 at the bottom. */
-function paint({ cells, shade }, rows) {
+export function paint({ cells, shade }, rows) {
   const [cold, even, hot] = ["cold", "even", "hot"].map(channels);
   const pixels = new ImageData(cells.length, rows);
   cells.forEach((column, x) =>

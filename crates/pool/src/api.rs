@@ -169,6 +169,9 @@ pub struct Recent {
     pub loss: f64,
     /// The newest held-out loss among these steps.
     pub heldout_loss: Option<f64>,
+    /// The same for each of `eval.sets`.
+    #[serde(default)]
+    pub heldout_by_set: BTreeMap<String, f64>,
     /// From the median time between saves.
     pub tokens_per_second: Option<f64>,
     /// The busiest host's load in all layers together, over the mean.

@@ -36,6 +36,7 @@ fn scalars(record: &StepRecord, gap_seconds: Option<f64>) -> Vec<(String, f64)> 
         .extend(record.heldout_by_source.iter().map(|(source, &loss)| (format!("heldout/{source}"), loss)));
     scalars
         .extend(record.metrics.iter().filter_map(|(name, &mean)| Some((format!("metrics/{name}"), mean?))));
+    scalars.extend(record.heldout_by_set.iter().map(|(set, &loss)| (format!("heldout_sets/{set}"), loss)));
     scalars.extend(record.seconds.parts().map(|(kind, seconds)| (format!("seconds/{kind}"), seconds)));
     for (index, layer) in record.layers.iter().enumerate() {
         let assignments = layer.demand.iter().sum::<u64>().max(1) as f64;

@@ -32,6 +32,7 @@ impl Batches {
         // The batches depend on neither the initial weights nor the model's code.
         let mut spec = JobSpec { init: None, torch: None, ..spec };
         (spec.model.code, spec.model.digest, spec.model.args) = Default::default();
+        spec.eval.sets.clear();
         let data = Arc::new(Dataset::open(&spec.data.path).map_err(value_error)?);
         let job = Job::bind(spec, &data).map_err(value_error)?;
         let sources = data.source_names().into_iter().map(str::to_owned).collect();

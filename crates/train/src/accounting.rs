@@ -11,6 +11,7 @@ use trimtab_net::collectives::Communicator;
 use trimtab_numerics::ExactSum;
 
 use crate::TrainError;
+use crate::batch::TokenChunk;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Accounts {
@@ -19,6 +20,8 @@ pub(crate) struct Accounts {
     /// By data source.
     pub sources: Vec<SourceRecord>,
     pub heldout: Vec<SourceLoss>,
+    /// Whether the layers get their `demand_se`.
+    pub counts_by_source: bool,
     /// The sum over this host's tokens, in training.
     pub loss: ExactSum,
     /// The multiply-adds of this host's units.
@@ -44,6 +47,8 @@ pub(crate) struct LayerAccounts {
     /// Of the partitions whose last microbatch this host has led.
     pub demand_e: Vec<i64>,
     pub dropped: i64,
+    /// By source and expert, of the tokens that this host holds. It is empty until it has some to count.
+    pub demand_se: Vec<i64>,
     /// What the controller is told at the end of the step.
     pub statistics: Vec<i64>,
 }
@@ -63,6 +68,7 @@ impl Accounts {
             spilled: 0,
             demand_e: vec![0; controller.bias().len()],
             dropped: 0,
+            demand_se: Vec::new(),
             rerouted: 0,
             statistics: vec![0; controller.step_words()],
         };
@@ -84,15 +90,30 @@ impl Accounts {
         self.layers.iter().map(|layer| layer.assignments.forward.count as u64).collect()
     }
 
+    /// Counts the experts that the tokens of a chunk have chosen in a layer, if that is wanted.
+    pub fn note_choices(&mut self, layer: usize, TokenChunk { sources, experts_tk, .. }: &TokenChunk) {
+        if !self.counts_by_source {
+            return;
+        }
+        let LayerAccounts { demand_se, demand_e, .. } = &mut self.layers[layer];
+        demand_se.resize(self.sources.len() * demand_e.len(), 0);
+        for (source, experts) in sources.iter().zip(experts_tk.chunks(experts_tk.len() / sources.len())) {
+            experts.iter().for_each(|&expert| demand_se[source * demand_e.len() + expert as usize] += 1);
+        }
+    }
+
     pub fn merge(&mut self, other: &Self) {
         let Self { layers, drop_log, sources, heldout, loss, macs, metrics, .. } = other;
         for (sum, layer) in self.layers.iter_mut().zip(layers) {
-            let LayerAccounts { assignments, spilled, rerouted, demand_e, dropped, statistics } = layer;
+            let LayerAccounts { assignments, spilled, rerouted, demand_e, demand_se, dropped, statistics } =
+                layer;
             sum.assignments.merge(assignments);
             sum.spilled += spilled;
             sum.rerouted += rerouted;
             sum.dropped += dropped;
             add_words(&mut sum.demand_e, demand_e);
+            sum.demand_se.resize(sum.demand_se.len().max(demand_se.len()), 0);
+            add_words(&mut sum.demand_se, demand_se);
             add_words(&mut sum.statistics, statistics);
         }
         self.drop_log.extend(drop_log);
@@ -124,7 +145,11 @@ impl Accounts {
             fields.extend([&mut source.loss.0[..], std::slice::from_mut(&mut source.targets)]);
         }
         for layer in &mut self.layers {
+            if self.counts_by_source {
+                layer.demand_se.resize(self.sources.len() * layer.demand_e.len(), 0);
+            }
             fields.extend([
+                &mut layer.demand_se[..],
                 &mut layer.demand_e[..],
                 std::slice::from_mut(&mut layer.dropped),
                 std::slice::from_mut(&mut layer.rerouted),

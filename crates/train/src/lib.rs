@@ -26,6 +26,7 @@ mod context;
 mod cross_check;
 mod dispatch;
 mod error;
+mod evaluation;
 mod exec;
 mod hidden;
 mod lots;

@@ -30,6 +30,8 @@ pub(crate) struct Purpose {
     /// `None` in an evaluation.
     pub training: Option<PassKey>,
     pub carried: Carried,
+    /// Which of `eval.sets` is evaluated, if not the job's own data.
+    pub set: Option<usize>,
 }
 
 /// Shares out the microbatches of `step` that are not `done`.
@@ -58,7 +60,7 @@ impl Trainer {
         peers: Peers,
         layout: BatchLayout,
         read: Reader<'_>,
-        Purpose { training, carried }: Purpose,
+        Purpose { training, carried, set }: Purpose,
     ) -> Result<(Accounts, Gradients), TrainError> {
         let (context, parallelism) = (&self.context, &self.context.placement.parallelism);
         let (step, capacity) = training.map_or((self.state.step, u64::MAX), |key| (key.step, key.capacity));
@@ -73,7 +75,7 @@ impl Trainer {
                 (0..context.model().moe_layers()).filter_map(|it| context.holders.ep_rank(context.rank, it));
             context.pool.progress.begin(step, turns * layers.count(), parallelism.pipeline_stages > 1);
         }
-        let empty = Accounts::new(&self.state.controllers, self.source_names.len());
+        let empty = self.empty_accounts(training.is_some(), set);
         let batch = Batch {
             context,
             peers,

@@ -9,7 +9,7 @@ use tokio::sync::Semaphore;
 use tokio::sync::{Notify, watch};
 use trimtab_data::{Batches, Dataset, Heldout};
 use trimtab_job::placement::{Chunks, Holders, Placement, Speeds};
-use trimtab_job::{BatchLayout, Job};
+use trimtab_job::{BatchLayout, EvalSet, Job};
 use trimtab_model::Engine;
 use trimtab_net::collectives::Communicator;
 use trimtab_numerics::wire::RowFormat;
@@ -32,6 +32,7 @@ pub struct Trainer {
     pub(crate) layout: BatchLayout,
     pub(crate) batches: Batches,
     pub(crate) heldout: Heldout,
+    pub(crate) eval_sets: Vec<EvalSet>,
     pub(crate) source_names: Vec<String>,
     pub(crate) has_loss_mask: bool,
     /// The tokens of the step at hand that have a loss.
@@ -92,6 +93,7 @@ impl Trainer {
             source_names: data.source_names().into_iter().map(str::to_owned).collect(),
             has_loss_mask: data.has_loss_mask(),
             targets: job.batch_layout().tokens() as u64,
+            eval_sets: job.spec.open_eval_sets(data.opener())?,
             heldout: job.heldout(data)?,
             state,
             replicas,

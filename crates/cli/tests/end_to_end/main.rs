@@ -10,6 +10,7 @@ mod budgets;
 mod cluster;
 mod confirmed_jobs;
 mod etcd;
+mod evaluation;
 mod folders;
 mod fork;
 mod gradient_log;

@@ -72,6 +72,7 @@ fn bind(
     earlier: Option<&Job>,
 ) -> Result<(Job, Dataset), ApiError> {
     let data = open_checked(roots, "data.path", &spec.data.path, earlier)?;
+    spec.find_eval_sets(|key, path| open_checked(roots, key, path, None).map(|set| set.path().to_owned()))?;
     if let Some(path) = spec.init.as_mut().map(|init| &mut init.path) {
         *path = resolve(roots, "init.path", path)?;
         if is_private(&path.canonicalize().unwrap_or_default()) {

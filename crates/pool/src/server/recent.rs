@@ -69,6 +69,7 @@ pub(super) fn summarize(records: &[StepRecord], forked_at: u64) -> Option<Recent
         to_step: last.step,
         loss: last.loss,
         heldout_loss: records.iter().rev().find_map(|record| record.heldout_loss),
+        heldout_by_set: records.iter().flat_map(|record| record.heldout_by_set.clone()).collect(),
         tokens_per_second: median_speed(
             &records[records.partition_point(|record| record.step <= forked_at)..],
         ),

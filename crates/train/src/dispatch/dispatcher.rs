@@ -164,6 +164,7 @@ impl Dispatcher {
         let (Routes { permutation, top_k, chunk_tokens, .. }, layer) = (&*self.routes, self.at.layer);
         let mut accounts = batch.lot.accounts(self.at.microbatch);
         accounts.layers[layer].assignments.routed.merge(routed);
+        chunks.iter().for_each(|chunk| accounts.note_choices(layer, chunk));
         for &(assignment, expert) in &permutation.dropped {
             let (chunk, offset) = (
                 &chunks[assignment as usize / top_k / chunk_tokens],

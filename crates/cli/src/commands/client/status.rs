@@ -134,6 +134,7 @@ fn recent_lines(recent: &Recent) -> Vec<(&'static str, String)> {
         .map(|(source, &share)| format!("{source} {}", percent(share)))
         .collect();
     let mut lines = vec![("loss", format!("{:.4}{heldout}", recent.loss))];
+    lines.extend(recent.heldout_by_set.iter().map(|(set, loss)| ("", format!("{loss:.4} on {set}"))));
     if recent.skipped_updates > 0 {
         lines.push(("", format!("{} outliers made no update {window}", recent.skipped_updates)));
     }

@@ -21,6 +21,7 @@ const ASSETS: &[(&str, &str)] = &assets![
     "app.js",
     "compare.js",
     "dom.js",
+    "experts.js",
     "format.js",
     "job.js",
     "plots.js",
