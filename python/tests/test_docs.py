@@ -1,12 +1,19 @@
 """Runs the documents' blocks as written. Only `console` blocks, which install things, are left out."""
 
+import contextlib
+import json
+import os
 import re
+import signal
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 import pytest
 from fixed_text import fixed_text
+
+import trimtab
 
 GUIDE = Path(__file__).parents[2] / "docs" / "guide"
 INTERPRETERS = {"sh": ["bash", "-euo", "pipefail", "-c"], "python": [sys.executable, "-c"]}
@@ -31,6 +38,46 @@ def test_a_tutorial_goes_from_text_to_generated_text(page, tmp_path, shell_env):
     printed = [(language, run(language, code, tmp_path, shell_env)) for language, code in blocks(page)]
     generated = dict(printed)["python"]
     assert generated.startswith("The class") and len(generated) > 40
+
+
+def kill_hosts(pool, kills, has_ended):
+    """Kills a host, the next one each time, whenever the pool's jobs have saved 25 more steps."""
+    while not has_ended.wait(0.1):
+        with contextlib.suppress(OSError, KeyError, trimtab.TrimtabError):
+            listing = json.loads((pool / "cluster.json").read_text())
+            queue = trimtab.Pool(url=listing["url"], token=listing["token"])._run("queue", timeout=5)
+            steps = sum(job["saved_step"] - job.get("parent", {"step": 0})["step"] for job in queue)
+            if steps >= max(kills, default=0) + 25:
+                hosts = [it for it in listing["processes"] if it["role"] == "host"]
+                os.kill(hosts[len(kills) % len(hosts)]["pid"], signal.SIGKILL)
+                kills.append(steps)
+
+
+def test_a_run_that_is_steered_has_the_same_history_while_hosts_are_killed(tmp_path, shell_env):
+    def history(folder):
+        folder.mkdir()
+        printed = "".join(run(*block, folder, shell_env) for block in blocks("steering.md"))
+        assert re.search(r"spiked .* in steps 14\d to \d+; step 100 is kept", printed)
+        return [json.loads(line) for line in (folder / "history.jsonl").read_text().splitlines()]
+
+    calm, kills, has_ended = history(tmp_path / "calm"), [], threading.Event()
+    assert [step["tokens"] for step in calm] == [512] * 40 + [1024] * 40 + [2048] * 220
+    wide = trimtab.Pool(tmp_path / "calm/pool").job("wide").steps(300).iloc[0]
+    assert wide.spike is None and wide.heldout_by_set["old"] > 0 and wide.sources["code"]["tokens"] == 1024
+    config = json.loads((tmp_path / "calm/model/config.json").read_text())
+    assert (config["max_position_embeddings"], config["rope_parameters"]["rope_theta"]) == (64, 40000)
+
+    threading.Thread(target=kill_hosts, args=(tmp_path / "rough/pool", kills, has_ended)).start()
+    try:
+        assert history(tmp_path / "rough") == calm and kills
+    finally:
+        has_ended.set()
+
+
+def test_a_sweep_of_twelve_rates_is_compared(tmp_path, shell_env):
+    printed = [run(*block, tmp_path, shell_env) for block in blocks("sweeps.md")]
+    assert len(re.findall(r"^[a-l]  .* \d+/300 ", printed[0], re.MULTILINE)) == 12
+    assert "held-out loss" in printed[0] and "choices,top_k=" in printed[2]
 
 
 def test_the_python_guide_runs_as_one_script(tmp_path, shell_env):

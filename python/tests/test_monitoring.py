@@ -145,6 +145,30 @@ def test_a_job_page_plots_the_saved_steps_and_zooms(pool, page):
     eventually(lambda: heat_map.evaluate("canvas => canvas.toDataURL()") != before)
 
 
+def test_a_sweep_has_a_page_and_its_jobs_show_their_sets_spikes_and_shares(pool, page):
+    keys = [
+        "name=group",
+        "steps=24",
+        "model.experts=4",
+        "sweep.stop=false",
+        f"eval.sets.same={pool.folder}/data",
+    ]
+    sets = [f"--set={key}" for key in keys]
+    _, wild = pool.ask("sweep", pool.folder / "job.toml", "--vary=optimizer.lr=0.01,9", *sets)
+    page.goto(f"{pool.url}/#/&token={pool.token}")
+    page.get_by_role("link", name="sweep group").first.click()
+    expect(page.locator(".plot .legend b")).to_have_count(2)
+    expect(page.get_by_role("row").last).to_contain_text(f"{wild['heldout_loss']:.3f}")
+
+    page.get_by_role("link", name="group,lr=9").click()
+    expect(page.locator(".notice", has_text="the loss spiked")).to_be_visible()
+    expect(page.locator(".plot", has_text="Held-out loss by set")).to_contain_text("same")
+    demand = pool.ask("steps", wild["id"])[-1]["layers"][0]["demand_by_source"]["code"]
+    page.locator(".shares canvas").hover(position={"x": 5, "y": 5})
+    shown = re.search(r"expert 0 gets ([\d.]+)% of code", page.locator(".whole").inner_text())
+    assert float(shown[1]) == pytest.approx(100 * demand[0] / sum(demand), rel=0.05)
+
+
 def test_two_runs_are_overlaid_with_the_keys_in_which_they_differ(pool, page):
     # So long that each of its points covers two steps, and none lies where the other job has one.
     longer = pool.submit("longer", "--set=steps=402", "--set=optimizer.lr=0.0002", "--set=model.experts=4")

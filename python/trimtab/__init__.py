@@ -8,6 +8,7 @@ from .data import Batches, DataSummary, Sequences, prepare
 from .job import Job, JobFailed, Status
 from .models import ModelSummary, upcycle
 from .pool import Cluster, Pool
+from .sweep import Sweep
 
 __all__ = [
     "BadInput",
@@ -20,6 +21,7 @@ __all__ = [
     "Pool",
     "Sequences",
     "Status",
+    "Sweep",
     "TrimtabError",
     "TrimtabWarning",
     "prepare",

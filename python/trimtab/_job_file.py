@@ -45,6 +45,13 @@ def settings(keys: Mapping[str, Any], prefix: str = "", keeps_tables: bool = Tru
             )
 
 
+def axis(key: str, values: Iterable[object]) -> str:
+    """`KEY=A,B,...`, as `trimtab sweep --vary` takes it."""
+    if isinstance(values, str):
+        raise BadInput(f"give the values of `{key}` as a list")
+    return f"{key}={','.join(map(_toml, values))}"
+
+
 def has_other_keys(value: object) -> bool:
     """Whether any key is not a string, and so would become one."""
     if isinstance(value, Mapping):

@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import contextlib
 import os
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Self
 
-from ._job_file import JobFile, file_and_overrides, has_other_keys
+from ._job_file import JobFile, axis, file_and_overrides, has_other_keys
 from ._program import BadInput, Path, TrimtabError, TrimtabWarning, options, run, stream
 from .job import Job, table
+from .sweep import Sweep
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -63,10 +64,21 @@ class Pool:
         self, job: JobFile, *, hosts: int | None = None, set: Mapping[str, Any] | None = None
     ) -> dict[str, Any]:
         """What a job would need here, its `plan` and the `alternatives` that lost. Queues nothing."""
-        path, overrides = file_and_overrides(job, set)
-        flags = [*options(hosts=hosts), *["--other-keys"] * has_other_keys([job, set])]
-        sets = (f"--set={override}" for override in overrides)
-        return dict(self._run("submit", path, "--dry-run", *flags, *sets)[0])
+        return dict(self._run("submit", *_job_arguments(job, hosts, set), "--dry-run")[0])
+
+    def sweep(
+        self,
+        job: JobFile,
+        vary: Mapping[str, Iterable[Any]],
+        *,
+        hosts: int | None = None,
+        set: Mapping[str, Any] | None = None,
+    ) -> Sweep:
+        """Queues a job for each combination of `vary`, such as `{"optimizer.lr": [1e-3, 3e-3]}`, and returns."""
+        axes = (f"--vary={axis(key, values)}" for key, values in vary.items())
+        return Sweep(
+            self, self._run("sweep", *_job_arguments(job, hosts, set), *axes, "--no-wait")[0]["sweep"]
+        )
 
     def _has_admitted(self, id: str) -> bool:
         """As `is_admitted` in crates/cli/src/commands/client/submit.rs."""
@@ -92,6 +104,12 @@ class Pool:
 
     def _stream(self, *arguments: Path) -> Iterator[Any]:
         return stream(*arguments, *options(dir=self.dir), env=self._env)
+
+
+def _job_arguments(job: JobFile, hosts: int | None, set: Mapping[str, Any] | None) -> list[Path]:
+    path, overrides = file_and_overrides(job, set)
+    flags = [*options(hosts=hosts), *["--other-keys"] * has_other_keys([job, set])]
+    return [path, *flags, *(f"--set={override}" for override in overrides)]
 
 
 class Cluster(Pool):

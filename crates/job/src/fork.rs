@@ -150,7 +150,7 @@ impl Job {
         open_data: impl Fn(&str, &std::path::Path) -> Result<Dataset, E>,
     ) -> Result<Self, E> {
         // The initial weights are not needed again, so the fork does not depend on their folder.
-        let parent = JobSpec { init: None, fork: None, ..self.spec.clone() };
+        let parent = JobSpec { init: None, fork: None, sweep: None, ..self.spec.clone() };
         let mut table = parent.to_current_table();
         for argument in overrides {
             apply_override(&mut table, argument)

@@ -34,6 +34,7 @@ mod retired;
 mod self_test;
 mod spec;
 mod spike;
+mod sweep;
 mod tensors;
 mod tuning;
 mod upload;
@@ -52,6 +53,7 @@ pub use spec::{
     SpikesConfig,
 };
 pub use spike::{LossWatch, Spike};
+pub use sweep::SweepConfig;
 pub use tensors::{Import, ImportSum};
 pub use trimtab_data::DataRoots;
 pub use upload::Upload;

@@ -106,7 +106,8 @@ impl JobSpec {
         self.check_bytes()?;
         self.balance.validate()?;
         self.data.validate()?;
-        self.check_name()?;
+        check_name("name", &self.name)?;
+        self.check_sweep()?;
         within("steps", self.steps, 1..=STEPS_MAX)?;
         // `trimtab run --hosts 1` has nowhere to put a second copy.
         let copies_min = if self.hosts == Some(1) { 1 } else { 2 };
@@ -154,21 +155,6 @@ impl JobSpec {
             ));
         }
         within(KEY, samples as u64, HEAD_SAMPLES)
-    }
-
-    fn check_name(&self) -> Result<(), JobError> {
-        let allowed = |c: char| c.is_alphanumeric() || "-_.+=@, ".contains(c);
-        let name = &self.name;
-        if name.len() <= NAME_BYTES_MAX
-            && name.starts_with(char::is_alphanumeric)
-            && name.chars().all(allowed)
-        {
-            return Ok(());
-        }
-        let problem = format!(
-            "must start with a letter or digit, and have at most {NAME_BYTES_MAX} of those, spaces and - _ . + = @ ,"
-        );
-        Err(JobError::key("name", problem))
     }
 
     fn check_parallelism(&self) -> Result<(), JobError> {
@@ -251,6 +237,17 @@ impl JobSpec {
             ),
         })
     }
+}
+
+pub(crate) fn check_name(key: &str, name: &str) -> Result<(), JobError> {
+    let allowed = |c: char| c.is_alphanumeric() || "-_.+=@, ".contains(c);
+    if name.len() <= NAME_BYTES_MAX && name.starts_with(char::is_alphanumeric) && name.chars().all(allowed) {
+        return Ok(());
+    }
+    let problem = format!(
+        "must start with a letter or digit, and have at most {NAME_BYTES_MAX} of those, spaces and - _ . + = @ ,"
+    );
+    Err(JobError::key(key, problem))
 }
 
 fn within(key: &str, value: u64, range: RangeInclusive<u64>) -> Result<(), JobError> {

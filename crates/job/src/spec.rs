@@ -12,7 +12,7 @@ use trimtab_model::{Family, LoraConfig, ModelConfig, OptimizerConfig};
 use trimtab_numerics::{IntegerFactors, Precision, RowPrecision};
 
 use crate::parse::apply_override;
-use crate::{ForkPoint, InitConfig, TokensPerStep};
+use crate::{ForkPoint, InitConfig, SweepConfig, TokensPerStep};
 
 /// A job file. Make one with [`JobSpec::parse`], which also checks it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +71,8 @@ pub struct JobSpec {
     /// What is done about outliers among the steps.
     #[serde(default, skip_serializing_if = "SpikesConfig::is_default")]
     pub spikes: SpikesConfig,
+    /// The group that it is compared with. A fork leaves it.
+    pub sweep: Option<SweepConfig>,
     /// Weights to start from; without it, they are drawn from the seed.
     pub init: Option<InitConfig>,
     /// What that folder declared beside its weights, for exports. Binding fills it in, and forks inherit it.
@@ -114,6 +116,7 @@ impl JobSpec {
             save: SaveConfig::default(),
             eval: EvalConfig::default(),
             base: None,
+            sweep: None,
             checks: ChecksConfig::default(),
             torch: self.torch.as_ref().map(TorchConfig::result_keys),
             ..self.clone()

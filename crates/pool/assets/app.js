@@ -8,6 +8,7 @@ import { comparePage } from "./compare.js";
 import { element, notice } from "./dom.js";
 import { jobPage } from "./job.js";
 import { hostsPage, queuePage } from "./pool.js";
+import { sweepPage } from "./sweep.js";
 
 const REFRESH_MS = 1500;
 
@@ -24,7 +25,7 @@ function open(problem) {
     token.set(given);
     history.replaceState(null, "", `#${address || "/"}`);
   }
-  const [, section, job] = address.split("/");
+  const [, section, job, sweep] = address.split("/");
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = (link.hash === "#/hosts") === (section === "hosts") ? "page" : null;
   }
@@ -38,6 +39,8 @@ function open(problem) {
   if (section === "jobs" && job) current = jobPage(main, () => wake(), decodeURIComponent(job));
   else if (section === "compare" && job)
     current = comparePage(main, () => wake(), job.split(",").map(decodeURIComponent));
+  else if (section === "sweeps" && sweep)
+    current = sweepPage(main, () => wake(), ...[job, sweep].map(decodeURIComponent));
   else current = section === "hosts" ? hostsPage(main) : queuePage(main, () => wake());
   keepFresh(current);
 }

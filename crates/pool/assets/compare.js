@@ -5,7 +5,6 @@ import { badge, element, jobLink, show, table } from "./dom.js";
 import * as format from "./format.js";
 import { linePlot, metricPlots, middle, namesIn, own, swatch } from "./plots.js";
 
-/** One for each colour. */
 export const COMPARED_MAX = 8;
 /** No model has this layer, so the server leaves the heat maps out. */
 const NO_LAYER = 1 << 30;

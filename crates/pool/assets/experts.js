@@ -13,7 +13,7 @@ export function sharesPicture() {
   const [where, pointed, rows] = [element("span.muted.push"), element("span"), element("div.shares")];
   const ramp = element("span", format.times(1 / REACH), element("i.ramp"), `${format.times(REACH)} an even share`);
   const card = element(
-    "section.card.plot.whole",
+    "section.card.stack.whole",
     { hidden: true },
     element("div.row", element("h2", "Each expert's share of each source"), where),
     element("div.legend", ramp, pointed),

@@ -5,6 +5,7 @@ import { badge, element, jobLink, notice, show, table, tile } from "./dom.js";
 import { sharesPicture } from "./experts.js";
 import * as format from "./format.js";
 import { heatPlot, linePlot, metricPlots, namesIn, own } from "./plots.js";
+import { sweepLink } from "./sweep.js";
 
 const BALANCE_PROMISE = 1.3;
 const KINDS_OF_WORK = [
@@ -242,7 +243,8 @@ export function jobPage(main, wake, id) {
     const parent =
       job.parent &&
       element("span.muted", "fork of ", jobLink(job.parent.id), ` at step ${format.count(job.parent.step)}`);
-    show(heading, element("h1", job.name), badge(job.state), element("span.muted", origin), parent, digest);
+    const about = [element("span.muted", origin), parent, sweepLink(job), digest];
+    show(heading, element("h1", job.name), badge(job.state), about);
     if (log.open) {
       const { lines } = await get(["jobs", byId(job.id), "logs"]);
       show(logLines, table(LOG_COLUMNS, lines.toReversed(), "Nothing has happened yet."));

@@ -9,7 +9,7 @@ const WHOLE_STEPS = [0, 1, 2, 3, 4, 5, 6, 7].flatMap((power) =>
   [1, 2, 5].map((first) => first * 10 ** power),
 );
 const HEADROOM = 1.12;
-const SERIES_COLOURS = 8;
+const SERIES_COLOURS = 12;
 const METRIC_PLOTS_MAX = 48;
 
 const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
@@ -39,13 +39,14 @@ export function swatch(index) {
 /**
  * Lines, or with `stacked` areas. Each of `series` is { label, value(point), shown(point)?, faint?, dots? }, where
  * `shown` is for the legend. `floor` pins the bottom of the axis, `ceiling` is the least that its top may be, and
- * `limit` draws a line. A plot with no floor can be switched to a logarithmic axis.
+ * `limit` draws a line. A plot with no floor can be switched to a logarithmic axis. On its linear one, the top is at most
+ * `spread` times the bottom.
  */
-export function linePlot({ title, series, unit, floor, ceiling = 0, limit, stacked }, zoom) {
+export function linePlot({ title, series, unit, floor, ceiling = 0, limit, spread, stacked }, zoom) {
   const tint = (index) => tintOf(series[index].tint ?? index);
   const range = (_, low, high) =>
     floor == null
-      ? uPlot.rangeNum(low, high, 0.1, true)
+      ? uPlot.rangeNum(low, spread && !isLog() ? Math.min(high, spread * low) : high, 0.1, true)
       : [floor, floor + HEADROOM * (Math.max(high ?? 0, limit?.value ?? 0, ceiling) - floor || 1)];
   const lines = series.map(({ faint, dots }, index) => ({
     stroke: tint(index) + (faint ? "66" : ""),

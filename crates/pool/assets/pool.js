@@ -4,6 +4,7 @@ import { get } from "./api.js";
 import { COMPARED_MAX, compareAddress } from "./compare.js";
 import { badge, element, jobLink, show, table, tile } from "./dom.js";
 import * as format from "./format.js";
+import { sweepLink } from "./sweep.js";
 
 const ENDED_SHOWN = 100;
 const STATE_ORDER = ["unconfirmed", "stalled", "running", "queued", "paused"];
@@ -11,7 +12,7 @@ const STATE_ORDER = ["unconfirmed", "stalled", "running", "queued", "paused"];
 const inState = (items, ...states) => items.filter((item) => states.includes(item.state));
 
 const JOB_COLUMNS = {
-  Job: (job) => [jobLink(job.id, job.name), " ", element("code.muted", job.id)],
+  Job: (job) => [jobLink(job.id, job.name), " ", element("code.muted", job.id), " ", sweepLink(job)],
   User: (job) => job.user,
   State: (job) => badge(job.state),
   "Saved steps": (job) =>

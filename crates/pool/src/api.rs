@@ -81,6 +81,9 @@ pub struct JobStatus {
     pub generation: u64,
     /// Unix time in seconds.
     pub submitted_at: f64,
+    /// The name of its sweep, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sweep: Option<String>,
     /// Only a fork has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub parent: Option<Parent>,
@@ -104,6 +107,7 @@ pub struct Parent {
 /// A job in the queue.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(untagged)]
+#[expect(clippy::large_enum_variant, reason = "nearly every entry is of the large kind")]
 pub enum QueueEntry {
     /// The usual case, in which the job's status is known.
     Confirmed(JobStatus),

@@ -12,10 +12,11 @@ mod job_log;
 mod printable;
 mod scalars;
 mod server;
+pub mod sweep;
 pub mod tensorboard;
 mod token;
 
-pub use client::{Client, ClientConfig, ClientError};
+pub use client::{Client, ClientConfig, ClientError, fresh_job_id};
 pub use job_log::collect_job_logs;
 pub use printable::printable;
 pub use scalars::Scalars;

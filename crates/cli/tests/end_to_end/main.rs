@@ -36,5 +36,6 @@ mod security;
 mod spikes;
 mod spot;
 mod support;
+mod sweep;
 mod takeover;
 mod upgrade;

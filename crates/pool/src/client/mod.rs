@@ -23,6 +23,7 @@ use crate::api::{
     NewSequencer, NewUser, OptionalTicket, PruneQuery, Pruned, QueueEntry, ReroutedPage, RestoreQuery, Role,
     SpeedsQuery, StepsPage, StepsQuery, Submission, Ticket, User, Verification, VerifyQuery, by_id,
 };
+use crate::sweep::Sweep;
 use crate::token::{Token, random_hex};
 
 /// Long enough for a new server to take the lead, or for a pool to be restarted.
@@ -170,6 +171,16 @@ impl Client {
         self.ask(Method::POST, &["jobs", job, "cancel"], QUICK).await
     }
 
+    /// The jobs of a user's sweep, with their held-out losses.
+    pub async fn sweep(&self, user: &str, name: &str) -> Answer<Sweep> {
+        self.ask(Method::GET, &["sweeps", user, name], SLOW).await
+    }
+
+    /// Cancels those of them that have not ended, and lists those.
+    pub async fn cancel_sweep(&self, user: &str, name: &str) -> Answer<Vec<JobStatus>> {
+        self.ask(Method::POST, &["sweeps", user, name, "cancel"], SLOW).await
+    }
+
     /// Deletes a job that has ended, and frees its space. This call has no timeout while the job is being archived.
     /// Returns whether its files stay until hosts that are away let it be archived.
     pub async fn delete(&self, id: &str, mut query: DeleteQuery) -> Answer<bool> {
@@ -291,7 +302,8 @@ impl Client {
     }
 }
 
-pub(crate) fn fresh_job_id() -> String {
+/// Random hexadecimal digits.
+pub fn fresh_job_id() -> String {
     format!("j{}", random_hex(JOB_ID_BYTES))
 }
 

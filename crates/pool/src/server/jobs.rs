@@ -47,6 +47,7 @@ impl From<&JobView> for JobStatus {
             hosts: view.hosts.iter().map(ToString::to_string).collect(),
             submitted_at: view.submission.submitted_at,
             parent: job.spec.fork.clone().map(|fork| Parent { id: fork.job, step: fork.step }),
+            sweep: job.spec.sweep.as_ref().map(|sweep| sweep.name.clone()),
             loss: None,
             model_notes: job.spec.probe().and_then(|probe| probe.notes.clone()).unwrap_or_default(),
         }

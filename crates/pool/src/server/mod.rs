@@ -32,6 +32,7 @@ mod routes;
 mod save_cost;
 mod sequencer;
 mod stable_room;
+mod sweeps;
 mod tls;
 mod users;
 
@@ -110,6 +111,7 @@ pub(crate) struct Server {
     summaries: Arc<dashboard::Summaries>,
     recent: Arc<recent::RecentCache>,
     losses: Arc<losses::Losses>,
+    curves: Arc<sweeps::Curves>,
     held_steps: Arc<held_steps::HeldSteps>,
     fork_names: Arc<fork::Names>,
     logs: Arc<JobLogs>,
@@ -177,6 +179,7 @@ async fn run(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(), Serve
         summaries: Arc::default(),
         recent: Arc::default(),
         losses: Arc::default(),
+        curves: Arc::default(),
         held_steps: Arc::default(),
         fork_names: Arc::default(),
         logs: Arc::new(JobLogs::new(config.store)),
@@ -184,6 +187,7 @@ async fn run(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(), Serve
     let (logs, role) = (server.logs.clone(), server.role.clone());
     let _logging = AbortOnDropHandle::new(tokio::spawn(async move { logs.keep_current(role).await }));
     let _following = AbortOnDropHandle::new(tokio::spawn(dashboard::keep_current(server.clone())));
+    let _trimming = AbortOnDropHandle::new(tokio::spawn(sweeps::keep_trimmed(server.clone())));
     let listener = TcpListener::bind(config.listen).await.map_err(cannot_listen)?;
     let allows_plain = is_on_loopback && config.tls.is_none_or(|tls| tls.is_optional);
     Err(cannot_listen(listener::serve(listener, tls, allows_plain, routes::router(server)).await))

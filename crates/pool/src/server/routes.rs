@@ -19,7 +19,7 @@ use utoipa_axum::routes;
 use super::error::ApiError;
 use super::{
     BODY_BYTES_MAX, Server, archive, dashboard, export, fork, forward, history, hosts, jobs, metrics, pace,
-    sequencer, tls, users,
+    sequencer, sweeps, tls, users,
 };
 use crate::api::{Health, Problem, SEQUENCER_HEADER};
 
@@ -60,6 +60,8 @@ fn leader_routes() -> OpenApiRouter<Server> {
         .routes(routes!(jobs::pause))
         .routes(routes!(jobs::resume))
         .routes(routes!(jobs::cancel))
+        .routes(routes!(sweeps::show))
+        .routes(routes!(sweeps::cancel))
         .routes(routes!(history::report))
         .routes(routes!(history::steps))
         .routes(routes!(history::fields))

@@ -13,6 +13,7 @@ mod queue;
 mod status;
 mod steps;
 mod submit;
+mod sweep;
 mod table;
 mod tensorboard;
 mod user;
@@ -37,6 +38,8 @@ pub enum Command {
     Submit(submit::Args),
     /// Go on from a job's saved step as a new job, with more steps or other settings
     Fork(fork::Args),
+    /// Queue a job for each combination of some settings, compare them, and stop the hopeless ones
+    Sweep(sweep::Args),
     /// List the pool's jobs
     Queue(queue::Args),
     /// Show a job's progress, drops and copies, or why it waits
@@ -80,6 +83,7 @@ impl Command {
         match self {
             Self::Submit(args) => submit::run(args, output).await,
             Self::Fork(args) => fork::run(args, output).await,
+            Self::Sweep(args) => sweep::run(args, output).await,
             Self::Queue(args) => queue::run(args, output).await,
             Self::Status(target) => status::run(target, output).await,
             Self::Steps(args) => steps::run(args, output).await,

@@ -20,7 +20,7 @@ use crate::process::memory;
 use crate::session::Session;
 
 /// A job file, and changes to it.
-#[derive(Default, clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 pub struct JobFile {
     /// The job file; docs/reference/job-file.md lists its keys
     #[arg(value_name = "JOB.toml")]
@@ -59,11 +59,27 @@ impl JobFile {
         code.map(|_| spec.name)
     }
 
-    fn parse(&self) -> Outcome<JobSpec> {
-        let text = match self.text.get() {
-            Some(text) => text,
-            None => JobSpec::read_text(&self.path).map(|text| self.text.get_or_init(|| text)).bad_input()?,
-        };
+    /// The same file, with further settings.
+    pub(super) fn with(&self, sets: Vec<String>) -> Self {
+        Self { sets: [self.sets.clone(), sets].concat(), ..self.clone() }
+    }
+
+    /// What queues it as a new job.
+    pub(super) fn submission(&self) -> Outcome<Submission> {
+        let (mut spec, code) = self.read(&[], false)?;
+        make_paths_absolute(&mut spec)?;
+        Ok(Submission::new(None, &spec, code))
+    }
+
+    pub(super) fn text(&self) -> Outcome<&String> {
+        match self.text.get() {
+            Some(text) => Ok(text),
+            None => JobSpec::read_text(&self.path).map(|text| self.text.get_or_init(|| text)).bad_input(),
+        }
+    }
+
+    pub(super) fn parse(&self) -> Outcome<JobSpec> {
+        let text = self.text()?;
         let hosts = self.hosts.map(|hosts| format!("hosts={hosts}"));
         let overrides = Vec::from_iter(self.sets.iter().chain(&hosts).chain(self.fetched.get()).cloned());
         JobSpec::parse_file(&self.path, text, &overrides).bad_input()

@@ -5,8 +5,13 @@ use trimtab_pool::printable;
 
 /// Lines up `rows` under `heading`, with no borders, so that `grep` and `awk` still work.
 pub fn columns<const N: usize>(heading: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    any_columns(heading.map(str::to_owned).into(), rows.into_iter().map(Vec::from))
+}
+
+/// The same for a number of columns that is not fixed.
+pub fn any_columns(heading: Vec<String>, rows: impl Iterator<Item = Vec<String>>) -> String {
     // A line break in one user's cell could pass for another user's row.
-    let rows = rows.into_iter().map(|row| row.map(|cell| printable(&cell).replace(['\n', '\t'], " ")));
+    let rows = rows.map(|row| row.into_iter().map(|cell| printable(&cell).replace(['\n', '\t'], " ")));
     let mut table = Table::new();
     table.load_style(presets::NOTHING).set_header(heading).add_rows(rows);
     for column in table.column_iter_mut() {

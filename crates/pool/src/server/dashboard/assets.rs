@@ -26,6 +26,7 @@ const ASSETS: &[(&str, &str)] = &assets![
     "job.js",
     "plots.js",
     "pool.js",
+    "sweep.js",
     "vendor/uPlot.iife.min.js",
     "vendor/uPlot.min.css",
     "vendor/uPlot.LICENSE",

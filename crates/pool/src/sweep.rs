@@ -1,0 +1,154 @@
+//! A sweep as clients see it, and the rule that trims it. No I/O.
+//!
+//! Stopping a run changes none of its steps. When it is stopped depends on the order in which the pool has run the others.
+//! journal/decisions/scheduling/sweeps.md has the measurements behind the rule.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use trimtab_job::{Job, Spike};
+use utoipa::ToSchema;
+
+use crate::api::JobStatus;
+
+/// In a route's `{user}`, this stands for the caller.
+pub const CALLER: &str = "-";
+/// A run has diverged if a spike has lasted so long, and the loss is still so many times the usual.
+const DIVERGED_STEPS_MIN: u64 = 20;
+const DIVERGED_FACTOR_MIN: f64 = 1.5;
+
+/// One user's jobs that have the same `sweep.name`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Sweep {
+    /// Oldest first.
+    pub runs: Vec<SweepRun>,
+}
+
+/// One job of a sweep.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SweepRun {
+    /// Its line in the queue. If the rule has cancelled it, the `reason` says why.
+    #[serde(flatten)]
+    pub job: JobStatus,
+    /// Its value of each of `sweep.keys`.
+    #[schema(value_type = Object)]
+    pub values: BTreeMap<String, serde_json::Value>,
+    /// Its newest held-out loss.
+    pub heldout_loss: Option<f64>,
+    /// Its evaluations in order. Of a long job's, only some are listed, among them the newest.
+    pub evaluations: Vec<Evaluation>,
+    /// Whether all of its saved steps have been read. If not, ask again.
+    pub is_complete: bool,
+}
+
+/// A step that measured held-out loss.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Evaluation {
+    /// Counts from 1.
+    pub step: u64,
+    /// As in its record.
+    pub heldout_loss: f64,
+}
+
+/// The fields of a record that the rule needs.
+#[derive(Deserialize)]
+pub(crate) struct Losses {
+    step: u64,
+    loss: f64,
+    heldout_loss: Option<f64>,
+    spike: Option<Spike>,
+}
+
+/// What is known of one run's losses.
+#[derive(Clone, Default)]
+pub(crate) struct Curve {
+    pub last_step: u64,
+    pub loss: Option<f64>,
+    pub evaluations: Vec<Evaluation>,
+    /// The last step at which it counted as diverged, with its spike.
+    diverged: Option<(u64, Spike)>,
+}
+
+impl Curve {
+    pub const FIELDS: &str = "loss,heldout_loss,spike";
+
+    pub fn push(&mut self, Losses { step, loss, heldout_loss, spike }: Losses) {
+        (self.last_step, self.loss) = (step, Some(loss));
+        self.evaluations.extend(heldout_loss.map(|heldout_loss| Evaluation { step, heldout_loss }));
+        let has_lasted = |it: &Spike| it.last_step.is_none() && step >= it.first_step + DIVERGED_STEPS_MIN;
+        if let Some(spike) = spike.filter(|it| has_lasted(it) && loss > DIVERGED_FACTOR_MIN * it.usual_loss) {
+            self.diverged = Some((step, spike));
+        }
+    }
+
+    fn heldout_at(&self, step: u64) -> Option<f64> {
+        let found = self.evaluations.binary_search_by_key(&step, |it| it.step).ok()?;
+        Some(self.evaluations[found].heldout_loss)
+    }
+}
+
+/// Why a run should stop, given all `runs` of its sweep. One that `has_stopped` may have saved more steps after it was
+/// judged, so its earlier steps count too.
+pub(crate) fn reason_to_stop(
+    (job, curve): (&Job, &Curve),
+    runs: &[(&Job, &Curve)],
+    has_stopped: bool,
+) -> Option<String> {
+    let (spec, rule) = (&job.spec, job.spec.sweep.as_ref().filter(|rule| rule.stop)?);
+    if let Some((_, spike)) = curve.diverged.filter(|(step, _)| has_stopped || *step == curve.last_step) {
+        let Spike { usual_loss, peak_loss, first_step, .. } = spike;
+        return Some(format!(
+            "diverged: its loss rose from {usual_loss:.2} to {peak_loss:.2} after step {first_step}"
+        ));
+    }
+    let is_a_rival = |(other, its): &&(&Job, &Curve)| {
+        (other.data_digest, &other.spec.data.mixture, other.spec.steps)
+            == (job.data_digest, &spec.data.mixture, spec.steps)
+            && its.diverged.is_none()
+    };
+    let rivals = Vec::from_iter(runs.iter().filter(is_a_rival));
+    let judged = curve.evaluations.iter().rev().take(if has_stopped { usize::MAX } else { 1 });
+    judged.filter(|it| it.step >= rule.grace_steps.unwrap_or(spec.steps / 4)).find_map(
+        |&Evaluation { step, heldout_loss }| {
+            let best = rivals.iter().filter_map(|(_, its)| its.heldout_at(step)).reduce(f64::min)?;
+            (heldout_loss > best * (1.0 + rule.behind))
+                .then(|| format!("behind: {heldout_loss:.3} at step {step}, where the best had {best:.3}"))
+        },
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn run(setting: &str, heldout: &[f64], spike: Option<Spike>) -> (Job, Curve) {
+        let spec = trimtab_job::JobSpec::parse("steps = 200\ndata.path = 'data'\n[sweep]", &[setting.into()]);
+        let mut curve = Curve::default();
+        for (step, &loss) in (25..).step_by(25).zip(heldout) {
+            curve.push(Losses { step, loss, heldout_loss: Some(loss), spike });
+        }
+        (Job { spec: spec.unwrap(), vocab: 256, data_digest: blake3::hash(b""), upload: None }, curve)
+    }
+
+    #[test]
+    fn a_run_stops_only_if_it_is_diverged_or_behind_a_sound_rival_now() {
+        let stops = |own: &(Job, Curve), other: &(Job, Curve)| {
+            let runs = [(&own.0, &own.1), (&other.0, &other.1)];
+            reason_to_stop(runs[0], &runs, false).is_some()
+        };
+        let spike =
+            Spike { first_step: 51, last_step: None, usual_loss: 2.0, peak_loss: 9.0, kept_step: None };
+        let (best, slow) = (run("seed=1", &[3.0, 2.0, 2.0], None), run("seed=1", &[5.0, 2.4], None));
+        let diverged = run("sweep.behind=inf", &[3.0, 2.0, 9.0], Some(spike));
+        assert!(stops(&slow, &best) && stops(&diverged, &best));
+        assert!(!stops(&best, &slow) && !stops(&slow, &diverged));
+        for (setting, losses) in [
+            ("seed=1", &[5.0][..]),
+            ("seed=1", &[5.0, 2.4, 2.1]),
+            ("steps=100", &[5.0, 2.4]),
+            ("sweep.stop=false", &[5.0, 2.4]),
+        ] {
+            assert!(!stops(&run(setting, losses, None), &best), "{setting} {losses:?}");
+        }
+    }
+}
