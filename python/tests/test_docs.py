@@ -62,8 +62,9 @@ def test_a_run_that_is_steered_has_the_same_history_while_hosts_are_killed(tmp_p
 
     calm, kills, has_ended = history(tmp_path / "calm"), [], threading.Event()
     assert [step["tokens"] for step in calm] == [512] * 40 + [1024] * 40 + [2048] * 220
-    wide = trimtab.Pool(tmp_path / "calm/pool").job("wide").steps(300).iloc[0]
-    assert wide.spike is None and wide.heldout_by_set["old"] > 0 and wide.sources["code"]["tokens"] == 1024
+    wide = trimtab.Pool(tmp_path / "calm/pool").job("wide").steps(180)
+    assert wide.spike[180] is None
+    assert wide.heldout_by_set[300]["old"] > 0 and wide.sources[300]["code"]["tokens"] == 1024
     config = json.loads((tmp_path / "calm/model/config.json").read_text())
     assert (config["max_position_embeddings"], config["rope_parameters"]["rope_theta"]) == (64, 40000)
 

@@ -11,7 +11,8 @@ use crate::{JobError, JobSpec};
 
 const SETS_MAX: usize = 32;
 const NAME_BYTES_MAX: usize = 64;
-/// A record counts assignments by source and expert only if that takes no more numbers than this.
+/// A record counts assignments by source and expert only for so many sources, and if that takes at most so many numbers.
+const COUNTED_SOURCES_MAX: usize = 256;
 const SOURCE_COUNTS_MAX: usize = 1 << 20;
 
 /// One of `eval.sets`, open for reading.
@@ -89,7 +90,7 @@ impl JobSpec {
     /// How many numbers an evaluation's record has in `demand_by_source`, for data of so many `sources`.
     pub fn source_counts(&self, sources: usize) -> usize {
         let counts = sources * self.model.moe_layers() * self.model.experts;
-        if counts <= SOURCE_COUNTS_MAX { counts } else { 0 }
+        if sources <= COUNTED_SOURCES_MAX && counts <= SOURCE_COUNTS_MAX { counts } else { 0 }
     }
 
     fn config_of(&self, set: &Dataset) -> DataConfig {

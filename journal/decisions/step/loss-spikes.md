@@ -12,9 +12,10 @@ with the leader, and finding it again would have meant reading the history. Ever
 
 | Rate | 0.001 to 0.1 | 0.3 | 1 |
 |---|---|---|---|
-| Spikes | none | three, from 3.2 to about 4, of 2 to 6 steps | two short ones, and then 3.6 to 84 from step 176 on |
+| Spikes | none | three, from 3.2 to about 4, of 2 to 6 steps | two short ones, and then 3.6 to 84 in steps 176 to 586 |
 
 The loss is compared with the lowest running mean. A mean over a window follows a slow rise and never sees it.
+Batches of 128 tokens gave no false spike. Reading the files in order gave seven, since some are much harder than others.
 
 ## Keeping a step
 

@@ -1,7 +1,7 @@
 //! Admission control: the checks that a job must pass before it is queued.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use bytesize::ByteSize;
 use trimtab_checkpoint::saved::history::SEAL_BYTES;
@@ -18,6 +18,7 @@ use super::data_roots::{check_bound, resolve};
 use super::error::ApiError;
 use super::save_cost::save_cost;
 use super::stable_room::check_stable_room;
+use super::sweeps::is_in_sweep;
 use crate::api::{Alternative, Estimate, HostNeeds, ParallelPlan, Role, Submission, User};
 
 /// A job that does not say how many hosts it wants gets the pool, up to this many.
@@ -58,11 +59,24 @@ pub(super) fn admit(
         // A lost fork comes with a new trial's probe, and not with its parent's.
         spec.accept_running_as_written();
     }
-    let (job, data) = bind(&server.data_roots, spec, upload, earlier)?;
+    let checked = data_of_its_sweep(leader, caller, &spec);
+    let (job, data) = bind(&server.data_roots, spec, upload, earlier, &checked)?;
     check_fits(leader, &job, view)?;
     let shapes = host_shapes(trainers(leader).iter().filter_map(|host| host.info.as_ref()));
     let estimate = estimate(&job, &data.source_names(), &shapes, speeds);
     Ok((job, estimate))
+}
+
+/// The data of the unfinished jobs in a job's sweep. Reading it again for each of them would take minutes.
+fn data_of_its_sweep(leader: &Leader, caller: &User, spec: &JobSpec) -> Vec<(PathBuf, blake3::Hash)> {
+    let Some(sweep) = &spec.sweep else { return Vec::new() };
+    let mut views = leader.jobs();
+    views.retain(|view| !view.state.has_ended() && is_in_sweep(view, &caller.user, &sweep.name));
+    views
+        .iter()
+        .map(|view| view.submission.job.known_data())
+        .map(|(path, digest)| (path.into(), digest))
+        .collect()
 }
 
 fn bind(
@@ -70,9 +84,12 @@ fn bind(
     mut spec: JobSpec,
     upload: Option<Upload>,
     earlier: Option<&Job>,
+    checked: &[(PathBuf, blake3::Hash)],
 ) -> Result<(Job, Dataset), ApiError> {
-    let data = open_checked(roots, "data.path", &spec.data.path, earlier)?;
-    spec.find_eval_sets(|key, path| open_checked(roots, key, path, None).map(|set| set.path().to_owned()))?;
+    let data = open_checked(roots, "data.path", &spec.data.path, earlier, checked)?;
+    spec.find_eval_sets(|key, path| {
+        open_checked(roots, key, path, None, &[]).map(|set| set.path().to_owned())
+    })?;
     if let Some(path) = spec.init.as_mut().map(|init| &mut init.path) {
         *path = resolve(roots, "init.path", path)?;
         if is_private(&path.canonicalize().unwrap_or_default()) {
@@ -98,7 +115,7 @@ pub(super) fn bind_archived(roots: &DataRoots, given: Submission) -> Result<Job,
     if spec.fork.is_some() {
         spec.accept_running_as_written();
     }
-    Ok(bind(roots, spec, code.map(|code| Upload { code, is_trusted: false }), None)?.0)
+    Ok(bind(roots, spec, code.map(|code| Upload { code, is_trusted: false }), None, &[])?.0)
 }
 
 pub(super) fn check_may_submit(server: &Server, caller: &User) -> Result<(), ApiError> {
@@ -192,12 +209,13 @@ fn check_can_run_code(job: &Job, hosts: &[HostView]) -> Result<(), ApiError> {
 }
 
 /// The data set that a job file has `named`. `earlier` is the job that is submitted again or forked, whose data may be in
-/// the cache.
+/// the cache. Its tokens are read too, unless it has been `checked` or only gives a held-out sample.
 pub(super) fn open_checked(
     roots: &DataRoots,
     key: &str,
     named: &Path,
     earlier: Option<&Job>,
+    checked: &[(PathBuf, blake3::Hash)],
 ) -> Result<Dataset, ApiError> {
     let refusal = |error: DataError| {
         if error.is_outage() { ApiError::unavailable(error.to_string()) } else { ApiError::invalid(error) }
@@ -206,7 +224,10 @@ pub(super) fn open_checked(
     let data = Dataset::open_again(&path, roots.opener(), earlier.map(Job::known_data)).map_err(refusal)?;
     check_bound(roots, key, data.path())?;
     let tokens: u64 = (0..data.source_names().len()).map(|source| data.train_tokens(source)).sum();
-    if tokens <= CHECKED_TOKENS_MAX {
+    if key == "data.path"
+        && tokens <= CHECKED_TOKENS_MAX
+        && !checked.contains(&(data.path().into(), data.digest()))
+    {
         data.verify_before_training().map_err(refusal)?;
     }
     Ok(data)

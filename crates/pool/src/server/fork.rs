@@ -69,7 +69,7 @@ async fn queue(
     // On another thread, so that a fork whose data hangs can still be abandoned, and let go of its parent.
     let derive = async move {
         parent_job.fork_again(point, &set, made.as_deref(), |key, path| {
-            open_checked(&roots, key, path, Some(&parent_job))
+            open_checked(&roots, key, path, Some(&parent_job), &[])
         })
     };
     let mut job = server.budgets.run(&caller, Work::Admission, derive).await?;

@@ -27,6 +27,8 @@ const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const STEPS_PER_READ: u64 = 1 << 14;
 const READS_AT_ONCE: usize = 8;
+/// Orders that wait together share a revision of the register.
+const ORDERS_AT_ONCE: usize = 16;
 const LISTED_EVALUATIONS_MAX: usize = 400;
 
 /// What has been read of the losses of the sweeps' jobs.
@@ -63,6 +65,10 @@ fn name_of(view: &JobView) -> Option<&str> {
     Some(&view.submission.job.spec.sweep.as_ref()?.name)
 }
 
+pub(super) fn is_in_sweep(view: &JobView, user: &str, name: &str) -> bool {
+    view.submission.user == user && name_of(view) == Some(name)
+}
+
 fn paired<'a>(views: &'a [JobView], curves: &'a [Arc<Curve>]) -> Vec<(&'a Job, &'a Curve)> {
     views.iter().zip(curves).map(|(view, curve)| (&*view.submission.job, &**curve)).collect()
 }
@@ -72,7 +78,7 @@ fn find(leader: &Leader, caller: &User, (user, name): &(String, String)) -> Resu
     let user = if user == CALLER { &caller.user } else { user };
     caller.must_own(user)?;
     let mut views = leader.queue()?;
-    views.retain(|view| view.submission.user == *user && name_of(view) == Some(name));
+    views.retain(|view| is_in_sweep(view, user, name));
     views.sort_by(|one, other| one.submission.submitted_at.total_cmp(&other.submission.submitted_at));
     if views.is_empty() {
         return Err(ApiError::not_found(format!("{user:.80} has no sweep `{name:.80}`")));
@@ -133,19 +139,22 @@ pub(super) async fn cancel(
     let mut views = find(&leader, &caller, &path)?;
     // Those that wait go first, or they would get the hosts of the others.
     views.sort_by_key(|view| view.hosts.len());
-    let order = async move {
-        let mut cancelled = Vec::new();
-        for JobView { id, .. } in views.iter().filter(|view| !view.state.has_ended() || !view.is_current) {
-            match leader.set_desired_state(id, DesiredState::Cancel).await {
-                Err(_) if leader.status(id).is_ok_and(|view| view.state.has_ended()) => continue,
-                outcome => outcome?,
-            }
-            tracing::info!(by = caller.user, job = %id, "asked to cancel, with its sweep");
-            cancelled.push((&leader.status(id)?).into());
-        }
-        Ok(Json(cancelled))
-    };
-    turn.detach(order).await?
+    views.retain(|view| !view.state.has_ended() || !view.is_current);
+    let orders = Vec::from_iter(
+        views.into_iter().map(|view| cancel_run(leader.clone(), view.id, caller.user.clone())),
+    );
+    let outcomes: Vec<_> = turn.detach(stream::iter(orders).buffered(ORDERS_AT_ONCE).collect()).await?;
+    outcomes.into_iter().filter_map(Result::transpose).collect::<Result<_, _>>().map(Json)
+}
+
+/// `None` if it has ended meanwhile.
+async fn cancel_run(leader: Leader, id: JobId, by: String) -> Result<Option<JobStatus>, ApiError> {
+    match leader.set_desired_state(&id, DesiredState::Cancel).await {
+        Err(_) if leader.status(&id).is_ok_and(|view| view.state.has_ended()) => return Ok(None),
+        outcome => outcome?,
+    }
+    tracing::info!(by, job = %id, "asked to cancel, with its sweep");
+    Ok(Some((&leader.status(&id)?).into()))
 }
 
 /// While this server leads, applies the rule to each sweep that has a running job.

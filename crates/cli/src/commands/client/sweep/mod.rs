@@ -112,19 +112,19 @@ fn submissions(file: &JobFile, axes: &[Axis]) -> Outcome<(String, Vec<Submission
     Ok((name, submissions))
 }
 
-/// An id begins with a hash of the job file and its code, by which a job is known again. The rest is random, since ids are never used twice.
+/// An id ends with a hash of the job file and its code, by which a job is known again. The rest is random, since ids are never used twice.
 async fn queue(client: &Client, name: &str, submissions: Vec<Submission>) -> Outcome {
     let known = match client.sweep(CALLER, name).await {
         Err(ClientError::Refused { status: 404, .. }) => Vec::new(),
         answer => answer?.runs,
     };
     for submission in submissions {
-        let stem = format!(
+        let hash = format!(
             "{:.8}",
             blake3::hash(format!("{} {:?}", submission.job_file, submission.code).as_bytes()).to_hex()
         );
-        if !known.iter().any(|run| run.job.id.starts_with(&stem)) {
-            let id = format!("{stem}{:.6}", trimtab_pool::fresh_job_id());
+        if !known.iter().any(|run| run.job.id.ends_with(&hash)) {
+            let id = format!("{:.7}-{hash}", trimtab_pool::fresh_job_id());
             client.submit(Submission { id: Some(id), ..submission }).await?;
         }
     }
