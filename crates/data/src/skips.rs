@@ -68,6 +68,13 @@ impl SkipSteps {
             .fold(step, |batch, &[first, last]| batch + if first <= batch { last - first + 1 } else { 0 })
     }
 
+    /// These runs, and the batches that the given `steps` read with them.
+    pub fn and_steps(&self, steps: &Self) -> Result<Self, String> {
+        let runs =
+            steps.0.iter().map(|run| run.map(|step| self.batch_of(step))).chain(self.0.iter().copied());
+        Vec::from_iter(runs.map(|run| Entry::Run(run.into()))).try_into()
+    }
+
     /// The runs that are still to come after `step`, once that step's batch has been given the step's own number.
     pub fn after(&self, step: u64) -> Self {
         let batch = self.batch_of(step);

@@ -95,18 +95,9 @@ impl JobSpec {
             );
             return Err(JobError::key("steps", problem));
         }
-        if let Some(position) = &self.data.position {
-            let step = u64::from(position.step);
-            if self.fork.is_none() || step > forked_at {
-                return Err(JobError::key("data.position", "is set by `trimtab fork` alone; leave it out"));
-            }
-            if let Some(first) = self.data.skip_steps.first().filter(|&first| first <= step) {
-                let problem = format!(
-                    "names step {first}, and the fork begins after step {step}; fork an earlier --step, or name only later \
-                     steps, since what the parent has skipped stays skipped"
-                );
-                return Err(JobError::key("data.skip_steps", problem));
-            }
+        if self.data.position.as_ref().is_some_and(|it| self.fork.is_none() || u64::from(it.step) > forked_at)
+        {
+            return Err(JobError::key("data.position", "is set by `trimtab fork` alone; leave it out"));
         }
         let phases = &self.data.mixture;
         let past =
@@ -200,6 +191,9 @@ impl Job {
         spec.find_eval_sets(|key, path| open_data(key, path).map(|set| set.path().to_owned()))?;
         let step = point.step;
         spec.fork = Some(point);
+        if named.get("data").is_some_and(|it| it.get("skip_steps").is_some()) {
+            spec.add_skips_to_those_of(&parent, step)?;
+        }
         spec.take_up_data(&parent, step, [&old_data, &data])?;
         // A fork that changes nothing has its parent's digests. Only one that makes small gradients count decides anew.
         let earlier = made.or(parent.small_gradients_count().then_some(self));

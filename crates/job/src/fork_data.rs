@@ -32,9 +32,7 @@ impl JobSpec {
         }
 
         let fork = Renumbering { step, skipped: parent.data.skip_steps.batch_of(step) - step };
-        if !has_new_skips {
-            self.data.skip_steps = parent.data.skip_steps.after(step);
-        }
+        self.data.skip_steps = self.data.skip_steps.after(step);
         let old_mixture =
             if has_new_mixture { parent.data.phases(data) } else { parent.data.mixture.clone() };
         self.data.mixture = fork.phases(&old_mixture, &self.data.mixture, |it| &mut it.from_step);
@@ -46,6 +44,18 @@ impl JobSpec {
         let (before, after) = (parent.batches(old_data.clone())?, self.batches(data.clone())?);
         self.data.position = Some(before.position_for(&after, step));
         Ok(())
+    }
+
+    /// A fork names the steps at which its `parent` reads the batches to skip, beside those that the parent skips itself.
+    pub(crate) fn add_skips_to_those_of(&mut self, parent: &Self, step: u64) -> Result<(), JobError> {
+        let all = match self.data.skip_steps.first().filter(|&first| first <= step) {
+            None => parent.data.skip_steps.and_steps(&self.data.skip_steps),
+            Some(first) => Err(format!(
+                "names step {first}, and the fork begins after step {step}; fork an earlier --step, or name only later \
+                 steps, since what the parent skips stays skipped"
+            )),
+        };
+        all.map(|all| self.data.skip_steps = all).map_err(|problem| JobError::key("data.skip_steps", problem))
     }
 
     /// Refuses `data` that cannot follow `old_data`, and forgets what binding had found in that.

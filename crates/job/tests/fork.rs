@@ -85,7 +85,9 @@ fn each_fork_skips_the_batches_that_its_parent_reads_at_the_steps_that_it_names(
     assert_eq!(sequences(&child, 4..=8), of_parent(&[4, 6, 10, 11, 12]));
     assert_eq!(sequences(&fork(&child, 6, &["steps=30"]).unwrap(), 14..=15), of_parent(&[18, 20]));
     let grandchild = fork(&child, 6, &["data.skip_steps=[[8, 11]]"]).unwrap();
-    assert_eq!(sequences(&grandchild, 7..=11), of_parent(&[11, 16, 17, 18, 19]));
+    assert_eq!(sequences(&grandchild, 7..=11), of_parent(&[11, 16, 17, 18, 20]));
+    let second_try = fork(&child, 3, &["data.skip_steps=[7]"]).unwrap();
+    assert_eq!(sequences(&second_try, 4..=8), of_parent(&[4, 6, 10, 12, 13]));
     for wrong in ["[6]", "[[9, 8]]", "[0]", "[[7, 8, 9]]", "['a']", "7"] {
         let error = fork(&child, 6, &[&format!("data.skip_steps={wrong}")]).unwrap_err().to_string();
         assert!(error.starts_with("`data.skip_steps"), "{error}");

@@ -259,7 +259,10 @@ fn check_same_job(folder: &Folder, job: &Job) -> Outcome {
         let problem = format!("{dir} holds a different job: {file} in `model.code` has changed. {remedy}");
         return Err(Failure::bad_input(problem));
     }
-    let problem = match (changes.iter().find(|change| !change.suits_a_fork()), changes.first()) {
+    // A fork adds to its parent's skips, and a job file replaces them.
+    let is_beyond_a_fork =
+        |it: &&Change| !it.suits_a_fork() || it.key == "data.skip_steps" && it.old.is_some();
+    let problem = match (changes.iter().find(is_beyond_a_fork), changes.first()) {
         (Some(change), _) => format!("{change}. {remedy}"),
         (None, Some(change)) if saved.data_digest == job.data_digest => {
             format!(
@@ -287,7 +290,7 @@ fn fork_command(folder: &Folder, saved: &JobSpec, changes: &[Change]) -> String 
         let value = match new {
             Some(toml::Value::String(word)) => word.clone(),
             Some(value) => value.to_string(),
-            None if key == "data.mixture" || key == "data.skip_steps" => "[]".into(),
+            None if key == "data.mixture" => "[]".into(),
             None if key == "spikes" => "{}".into(),
             None => "VALUE".into(),
         };

@@ -6,7 +6,7 @@ use std::fs;
 use serde_json::Value;
 use trimtab_checkpoint::files::{FileId, Kind};
 
-use crate::support::{Workspace, digests, wait_until};
+use crate::support::{Workspace, digests, wait_for, wait_until};
 
 const ON_JUNK: &str =
     "--set data.path=junk --set data.order=sequential --set steps=160 --set tokens_per_step=256";
@@ -22,6 +22,13 @@ fn workspace_with_junk() -> Workspace {
     writer.add_source("text", [Ok((0..60_000).map(token).collect())]).unwrap();
     writer.finish().unwrap();
     workspace
+}
+
+/// A report lacks its figures while the hosts are slow.
+fn report(workspace: &Workspace, job: &str) -> Value {
+    wait_for("recent figures", || {
+        Some(workspace.ask(&format!("status {job}"))).filter(|it| it["recent"].is_object())
+    })
 }
 
 fn steps_with_manifests(workspace: &Workspace, job: &str) -> BTreeSet<u64> {
@@ -41,7 +48,7 @@ fn a_spike_is_shown_and_a_fork_of_the_step_that_was_kept_passes_over_its_batches
     workspace.process("pool", "h0").kill();
     assert_eq!(records.last().unwrap()["step"], 160);
 
-    let status = workspace.ask("status first");
+    let status = report(&workspace, "first");
     let spike = &status["recent"]["spike"];
     let (first_step, last_step) = (spike["first_step"].as_u64().unwrap(), &spike["last_step"]);
     assert!((120..140).contains(&first_step) && spike["kept_step"] == 100, "{spike}");
@@ -69,6 +76,7 @@ fn a_spike_is_shown_and_a_fork_of_the_step_that_was_kept_passes_over_its_batches
 
     workspace.ask("archive first");
     workspace.ask("restore first --id restored");
+    assert_eq!(report(&workspace, "restored")["recent"]["spike"]["kept_step"], Value::Null);
     assert_eq!(workspace.ask("verify restored")["recomputed"], true);
 
     let without = workspace.run(&format!("submit job.toml {ON_JUNK} --set save.rollback_share=0 --dir pool"));

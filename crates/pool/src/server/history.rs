@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::response::Response;
 use tokio::time::{sleep, timeout};
 use trimtab_balance::{drop_warning, reroute_warning};
-use trimtab_coordinator::{DropPosition, JobView, Leader, Listed};
+use trimtab_coordinator::{DropPosition, JobView, Leader, LeaderError, Listed};
 use trimtab_history::Fields;
 
 use super::Server;
@@ -117,9 +117,20 @@ async fn recent_figures(
     let count = RECENT_STEPS.min(steps_per_page(view));
     let first = view.saved_step.saturating_sub(count as u64) + 1;
     let records = timeout(RECENT_TIMEOUT, read_steps(leader, view, first, count)).await;
-    let records = records.map_err(|_| ApiError::unavailable("the hosts are slow to answer"))??;
+    let slow = |_| ApiError::unavailable("the hosts are slow to answer");
+    let records = records.map_err(slow)??;
     let forked_at = view.submission.job.spec.fork.as_ref().map_or(0, |fork| fork.step);
-    Ok(summarize(&records, forked_at).inspect(|recent| server.recent.insert(view, recent)))
+    let mut recent = summarize(&records, forked_at);
+    // A record that this leader has not committed may have come from an archive, without that step.
+    if let Some(Spike { kept_step: kept_step @ Some(_), .. }) =
+        recent.as_mut().and_then(|it| it.spike.as_mut())
+        && view.latest.is_none()
+        && let Err(LeaderError::NotFound(_)) =
+            timeout(RECENT_TIMEOUT, leader.open(&view.id, *kept_step)).await.map_err(slow)?
+    {
+        *kept_step = None;
+    }
+    Ok(recent.inspect(|recent| server.recent.insert(view, recent)))
 }
 
 /// Waits for the first repair pass, because a new leader knows nothing about any job's copies until then.
