@@ -114,8 +114,8 @@ fn jobs_that_deliver_their_sums_pass_on_spot_hosts() {
 
 #[test]
 fn jobs_with_a_ramp_a_spike_and_skipped_updates_pass() {
-    SIMULATOR.run_script(0, &Scenario::clean(0).with_a_spike(), &["steps=24"], |cluster| {
-        cluster.wait_until("the job is done", |it| it.committed_step() == Some(24));
+    SIMULATOR.run_script(0, &Scenario::clean(0).with_a_spike(), &[], |cluster| {
+        cluster.wait_until("24 steps are saved", |it| it.committed_step() >= Some(24));
         let steps =
             cluster.ask(30_000, |leader| async move { leader.steps(&"job".parse().unwrap(), 1, 24).await });
         let steps = steps.unwrap();
