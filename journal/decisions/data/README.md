@@ -9,3 +9,4 @@
 | [packing-conversations](packing-conversations.md) | Whole conversations are packed block by block, padded with text, and masked at their ends. |
 | [finding-the-corpus](finding-the-corpus.md) | The kind of file with the most bytes decides what a source is, and side files never take its place. |
 | [resuming-uploads](resuming-uploads.md) | A data set waits on disk until it is on S3, and claims its prefix without conditional writes. |
+| [changing-a-runs-data](changing-a-runs-data.md) | A fork's job file holds each source's position, and a ramp's steps are cut as jobs of their sizes are. |

@@ -17,3 +17,4 @@
 | [a-new-leader](a-new-leader.md) | One record hands all grants and each user's recent use to the next leader. |
 | [adopting-generations](adopting-generations.md) | A new leader lets running generations go on, and learns which hosts were set aside. |
 | [four-thousand-hosts](four-thousand-hosts.md) | What grew with the square of the hosts on the leader, and what replaced it. |
+| [sweeps](sweeps.md) | A sweep is a section of its jobs' files, and the leader cancels those that diverge or fall 15% behind. |

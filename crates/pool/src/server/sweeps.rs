@@ -27,8 +27,6 @@ const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const STEPS_PER_READ: u64 = 1 << 14;
 const READS_AT_ONCE: usize = 8;
-/// Orders that wait together share a revision of the register.
-const ORDERS_AT_ONCE: usize = 16;
 const LISTED_EVALUATIONS_MAX: usize = 400;
 
 /// What has been read of the losses of the sweeps' jobs.
@@ -143,7 +141,7 @@ pub(super) async fn cancel(
     let orders = Vec::from_iter(
         views.into_iter().map(|view| cancel_run(leader.clone(), view.id, caller.user.clone())),
     );
-    let outcomes: Vec<_> = turn.detach(stream::iter(orders).buffered(ORDERS_AT_ONCE).collect()).await?;
+    let outcomes: Vec<_> = turn.detach(stream::iter(orders).buffered(1).collect()).await?;
     outcomes.into_iter().filter_map(Result::transpose).collect::<Result<_, _>>().map(Json)
 }
 
