@@ -9,6 +9,8 @@
 //!
 //! Where chunks are too large for that, [`Plan::in_turns`] has the hosts take turns at the remainder. Each then has exactly
 //! an even share on average over the turns. If all chunks are full, it is never a whole chunk above that.
+//!
+//! Where hosts need only be level over a step, [`Plan::with_leeway`] lets the excess of one microbatch cancel against others.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -38,6 +40,33 @@ pub struct Plan {
     /// Queue `q` has `segments[queue_starts[q]..queue_starts[q + 1]]`.
     queue_starts: Vec<usize>,
     loads: Vec<u64>,
+}
+
+/// By how many rows each host may still pass its targets, over a run of microbatches that one host plans in one layer.
+#[derive(Clone, Debug)]
+pub struct Leeway {
+    microbatches: usize,
+    excess_max: f64,
+    /// Empty before the first microbatch.
+    rows: Vec<f64>,
+}
+
+impl Leeway {
+    /// It begins as the tolerance of all `microbatches` together. Each then adds `excess_max` of its targets.
+    pub fn new(microbatches: usize, excess_max: f64) -> Self {
+        Self { microbatches, excess_max, rows: Vec::new() }
+    }
+
+    fn add(&mut self, targets: &[u64]) {
+        if self.rows.is_empty() {
+            let tolerance = self.microbatches as f64 * TOLERANCE_PERCENT as f64 / 100.0;
+            self.rows.extend(targets.iter().map(|&target| target as f64 * tolerance));
+        }
+        self.rows
+            .iter_mut()
+            .zip(targets)
+            .for_each(|(rows, &target)| *rows += target as f64 * (1.0 + self.excess_max));
+    }
 }
 
 impl Plan {
@@ -77,6 +106,25 @@ impl Plan {
         }
         let mut draft = Draft::without_spill(kept, chunk_rows, holders, speeds.len());
         draft.level_on_average(turn);
+        Self::of_draft(draft, holders)
+    }
+
+    /// The plan without spill if the hosts have the `leeway` for it, and otherwise the one with spill.
+    pub fn with_leeway(
+        kept: &[u64],
+        chunk_rows: u64,
+        holders: &[u32],
+        speeds: &[u32],
+        leeway: &mut Leeway,
+    ) -> Self {
+        let (mut draft, rows) =
+            (Draft::without_spill(kept, chunk_rows, holders, speeds.len()), kept.iter().sum());
+        let targets = targets(rows, chunk_rows, speeds, rows);
+        leeway.add(&targets);
+        if draft.loads.iter().zip(&leeway.rows).any(|(&load, &rows)| load as f64 > rows) {
+            draft.level(&targets);
+        }
+        leeway.rows.iter_mut().zip(&draft.loads).for_each(|(rows, &load)| *rows -= load as f64);
         Self::of_draft(draft, holders)
     }
 

@@ -159,3 +159,16 @@ fn a_few_fast_hosts_take_work_up_to_the_ceiling() {
     assert!(plan.loads()[1] as f64 <= 0.91 * case.mean(), "{:?}", plan.loads());
     assert!(busiest(&plan) <= 1.25 * case.mean());
 }
+
+#[test]
+fn with_leeway_an_excess_that_cancels_is_not_spilled_and_one_that_lasts_is() {
+    let run = |kept: &dyn Fn(usize) -> [u64; 2]| {
+        let mut leeway = trimtab_balance::Leeway::new(40, 0.125);
+        let plans =
+            Vec::from_iter((0..40).map(|it| Plan::with_leeway(&kept(it), 10, &[0, 1], &[1, 1], &mut leeway)));
+        let spilled = plans.iter().filter(|plan| plan.of_queue(0).len() + plan.of_queue(1).len() > 2).count();
+        (spilled, plans.iter().map(|plan| plan.loads()[0]).sum::<u64>())
+    };
+    assert_eq!(run(&|microbatch| [[1400, 600], [600, 1400]][microbatch % 2]), (0, 40_000));
+    assert_eq!(run(&|_| [1400, 600]), (25, 46_000));
+}

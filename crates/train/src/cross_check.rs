@@ -9,7 +9,7 @@
 //! - A host verifies the weights that it used before its result counts against it, so a flipped bit in them is
 //!   reported as damaged memory and not as wrong arithmetic.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -17,7 +17,8 @@ use bytes::Bytes;
 use futures::future::{try_join, try_join_all, try_join4};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use tokio::sync::{Semaphore, mpsc};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SetOnce, mpsc};
 use trimtab_model::{Directions, Weights};
 
 use crate::TrainError;
@@ -35,6 +36,9 @@ const TO_THIRD: usize = 1;
 
 /// A sample's unit and results, which come with the last piece of its input.
 type Header = Option<(Unit, Results)>;
+
+/// A layer, and an index in it.
+type ExpertName = (usize, u32);
 
 /// The ranks before and after this host in a span's ring, if it is in that.
 fn neighbours(context: &Context, span: usize) -> Option<[usize; 2]> {
@@ -61,7 +65,8 @@ async fn run_ring(
     TakenSamples(mut taken): TakenSamples,
 ) -> Result<(), TrainError> {
     let Some([previous, next]) = neighbours(batch.context, span) else { return Ok(()) };
-    let (ring, peers) = (Ring { batch, span, previous, next, sent: Default::default() }, &batch.peers);
+    let (sent, watched_by_next, watched) = Default::default();
+    let (ring, peers) = (Ring { batch, span, previous, next, sent, watched_by_next, watched }, &batch.peers);
     let (sizes, mut unsettled) = mpsc::unbounded_channel();
     let send_own = async {
         let sizes = sizes;
@@ -80,7 +85,7 @@ async fn run_ring(
                         Unit::ExpertChunk { .. } => None,
                     };
                     let message = begun.unwrap_or_else(|| ring.begin(TO_SECOND));
-                    let _ = sizes.send((message.number, sample.bytes()));
+                    let _ = sizes.send((message.number, batch.samplings[span].bytes_of(&sample)));
                     ring.send(message, sample).await?;
                 }
                 Taken::End => break,
@@ -105,7 +110,7 @@ async fn run_ring(
     try_join4(send_own, note_settled, check, ring.review_all(TO_THIRD)).await.map(drop)
 }
 
-/// A message is a [`Header`], a piece of a sample's input, and its expert unless the receiver holds that. An empty
+/// A message is a [`Header`], a piece of a sample's input, and its expert unless the receiver has that. An empty
 /// message is the last.
 struct Ring<'a> {
     batch: &'a Batch<'a>,
@@ -114,6 +119,10 @@ struct Ring<'a> {
     next: usize,
     /// Samples begun so far, for the second host and for the third.
     sent: [AtomicUsize; 2],
+    /// The watched experts whose weights have left.
+    watched_by_next: Mutex<BTreeSet<ExpertName>>,
+    /// The packed weights of the previous rank's.
+    watched: Mutex<BTreeMap<ExpertName, Arc<SetOnce<Vec<Bytes>>>>>,
 }
 
 impl Ring<'_> {
@@ -127,7 +136,7 @@ impl Ring<'_> {
         let context = self.batch.context;
         self.verify_weights(expert.clone()).await?;
         let mut parts = vec![encode(&Header::Some((unit, results))), input];
-        if let Some(expert) = expert.filter(|_| !self.holds_weights(self.next, unit)) {
+        if let Some(expert) = expert.filter(|_| self.sends_weights(message.hop, unit)) {
             let pack = move || expert.pack();
             parts.extend(context.pool.run(task(URGENT), pack).await.map_err(|error| error.on(context.rank))?);
         }
@@ -138,9 +147,28 @@ impl Ring<'_> {
         self.batch.peers.send(self.next, Address::Sample(self.begin(hop)), Vec::new())
     }
 
-    fn holds_weights(&self, rank: usize, unit: Unit) -> bool {
-        let (context, Unit::ExpertChunk { layer, expert }) = (self.batch.context, unit) else { return true };
-        context.holders.of_expert(context.holders.coordinates[rank].group, layer, expert as usize) == rank
+    /// Whether the next rank needs the weights with this sample. Call it once for each.
+    fn sends_weights(&self, hop: usize, unit: Unit) -> bool {
+        let Unit::ExpertChunk { layer, expert, is_watched } = unit else { return false };
+        let holders = &self.batch.context.holders;
+        holders.of_expert(holders.coordinates[self.next].group, layer, expert as usize) != self.next
+            && (!is_watched || hop == TO_THIRD || self.watched_by_next.lock().insert((layer, expert)))
+    }
+
+    /// The weights that came with this sample or with an earlier one. Empty if this host holds them.
+    async fn sent_weights(&self, unit: Unit, sent: Vec<Bytes>) -> Vec<Bytes> {
+        let (context, Unit::ExpertChunk { layer, expert, is_watched: true }) = (self.batch.context, unit)
+        else {
+            return sent;
+        };
+        if context.holders.of_expert(context.group(), layer, expert as usize) == context.rank {
+            return Vec::new();
+        }
+        let kept = self.watched.lock().entry((layer, expert)).or_default().clone();
+        if !sent.is_empty() {
+            let _ = kept.set(sent);
+        }
+        kept.wait().await.clone()
     }
 
     async fn verify_weights(&self, expert: Option<Arc<LoadedExpert>>) -> Result<(), TrainError> {
@@ -191,8 +219,9 @@ impl Ring<'_> {
         let Batch { context, step, .. } = self.batch;
         let ((unit, mut results), pieces, expert, result) = match self.open(&parts)? {
             (Some(header @ (unit, _)), input) => {
+                let weights = self.sent_weights(unit, parts[2..].to_vec()).await;
                 let _turn = reviews.acquire().await;
-                let expert = self.expert_of(unit, parts[2..].to_vec()).await?;
+                let expert = self.expert_of(unit, weights).await?;
                 let result = self.compute(input.clone(), expert.clone()).await?;
                 (header, vec![input], expert, result)
             }
@@ -244,7 +273,7 @@ impl Ring<'_> {
     }
 
     async fn expert_of(&self, unit: Unit, sent: Vec<Bytes>) -> Result<Option<Arc<LoadedExpert>>, TrainError> {
-        let (context, Unit::ExpertChunk { layer, expert }) = (self.batch.context, unit) else {
+        let (context, Unit::ExpertChunk { layer, expert, .. }) = (self.batch.context, unit) else {
             return Ok(None);
         };
         if sent.is_empty() {

@@ -4,7 +4,9 @@ use futures::future::{try_join, try_join_all, try_join3, try_join5};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use trimtab_job::BatchLayout;
-use trimtab_job::placement::{Bucket, Done, LoadModel, SavePlan, Schedule, Speeds, TokenHolders};
+use trimtab_job::placement::{
+    Bucket, Done, LoadModel, PLANNED_ONE_IN_MIN, SavePlan, Schedule, Speeds, TokenHolders,
+};
 use trimtab_model::ChunkGradient;
 
 use crate::accounting::Accounts;
@@ -13,13 +15,10 @@ use crate::context::Context;
 use crate::exec::Peers;
 use crate::lots::{Carried, Lot, PassKey, deliver};
 use crate::replicas::LoadedModel;
-use crate::routing::lead_capacity;
-use crate::sampling::{Sampler, Sampling, TakenSamples};
+use crate::routing::{lead_capacity, leeways};
+use crate::sampling::{Sampling, TakenSamples};
 use crate::state::Gradients;
 use crate::{TrainError, Trainer, cross_check, microbatch};
-
-/// A plan's memory has room for the cross-check of one unit in this many.
-const PLANNED_ONE_IN_MIN: u64 = 32;
 
 /// With so many more bytes of tokens, a save that starts after the forward pass still ends within the step.
 const TOKEN_OVER_SAVED_BYTES_MIN: f64 = 4.0;
@@ -64,9 +63,7 @@ impl Trainer {
     ) -> Result<(Accounts, Gradients), TrainError> {
         let (context, parallelism) = (&self.context, &self.context.placement.parallelism);
         let (step, capacity) = training.map_or((self.state.step, u64::MAX), |key| (key.step, key.capacity));
-        let one_in = context.checks_one_in(context.rank, step);
-        let sampler = || training.map(|_| Sampler::new(&context.checks, one_in, peers.pass()));
-        let sampling = |_| Sampling::new(sampler(), context.checks.tamper, context.rank);
+        let sampling = |span| Sampling::new(context, span, training.map(|_| (step, peers.pass())));
         let (samplings, samples) = context.holders.spans.iter().map(sampling).unzip();
         let schedule = schedule(context, &layout, &self.speeds, step, &carried.done);
         let turns = schedule.microbatches_of[context.group()].len();
@@ -75,6 +72,8 @@ impl Trainer {
                 (0..context.model().moe_layers()).filter_map(|it| context.holders.ep_rank(context.rank, it));
             context.pool.progress.begin(step, turns * layers.count(), parallelism.pipeline_stages > 1);
         }
+        let token_holders = TokenHolders::new(&layout, &schedule, &context.holders, &self.speeds);
+        let leeways = leeways(context, &schedule, &token_holders);
         let empty = self.empty_accounts(training.is_some(), set);
         let batch = Batch {
             context,
@@ -85,7 +84,8 @@ impl Trainer {
             target_share: self.target_share(),
             layout,
             read,
-            token_holders: TokenHolders::new(&layout, &schedule, &context.holders, &self.speeds),
+            token_holders,
+            leeways,
             schedule,
             speeds: &self.speeds,
             controllers: &self.state.controllers,

@@ -14,8 +14,8 @@ use super::stragglers::{LIMITED_TOKEN_SHARE, TOKEN_SHARE_MAX};
 use super::{MemoryPlan, SavePlan};
 use crate::{BatchLayout, Job};
 
-/// A host begins no further microbatch while the next rank has more of its cross-check's samples than this to compute.
-pub const UNSETTLED_BYTES_MAX: usize = 8 << 20;
+/// A plan's memory has room for the cross-check of one unit in this many.
+pub const PLANNED_ONE_IN_MIN: u64 = 32;
 /// A plan that spends memory on speed leaves a little room for a wrong estimate. A job that passes its limit all the
 /// same starts again with the leanest plan.
 pub(super) const PLANNED_SHARE: f64 = 0.95;
@@ -55,6 +55,11 @@ impl super::Placement {
             (self.hosts[rank].memory_bytes / 4 * 3).saturating_sub(most_bytes).min(expected_bytes);
         if self.parallelism.memory.recompute { 0 } else { spare_bytes }
     }
+}
+
+/// A host begins no further microbatch while the next rank has more of its cross-check's samples than this to compute.
+pub fn unsettled_bytes_max(model: &ModelDescription) -> usize {
+    (2 * size_of::<i16>() * model.expert.parameters).max(8 << 20)
 }
 
 /// One host's part of a job.
@@ -308,8 +313,11 @@ impl<'a> MemoryModel<'a> {
             self.saved_bytes_per_token(layers, plan.recompute) + 16 * hidden * routed as u64
         };
         let recordings = holding.tokens.iter().map(|(layers, _)| recording_bytes(layers));
+        let watched_experts =
+            (holding.tokens.len() as u64).max(experts / self.job.spec.checks.one_in.max(PLANNED_ONE_IN_MIN));
         let cross_check_bytes = chunk_tokens * (recordings.max().unwrap_or(0) + model.live_bytes_per_token)
-            + 2 * UNSETTLED_BYTES_MAX as u64;
+            + 2 * unsettled_bytes_max(model) as u64
+            + watched_experts * expert_parameters * self.copy_bytes();
         let routers = (in_flight + model.moe_layers()) * layout.balance_groups;
         // In one group of one stage every expert stays with its owner, so none is on the wire.
         let sent = if share.shape.size == share.hosts && !is_pipeline { dense } else { held };

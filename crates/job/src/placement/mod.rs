@@ -30,7 +30,7 @@ pub use cost::Candidate;
 pub use footprint::{Footprint, MemoryNeed, footprint, guaranteed_disk_bytes};
 pub use holders::{Coordinates, Holders, Span};
 pub use load::LoadModel;
-pub use memory::UNSETTLED_BYTES_MAX;
+pub use memory::{PLANNED_ONE_IN_MIN, unsettled_bytes_max};
 pub use owners::OwnerHint;
 pub use pipeline::{Part, Pipeline};
 pub use resident::resident_bytes;

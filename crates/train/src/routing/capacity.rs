@@ -34,14 +34,27 @@ pub(crate) fn waits_for_other_groups(context: &Context, layout: &BatchLayout) ->
 }
 
 /// Tells each microbatch how much room the earlier ones have left in each expert.
+///
+/// A microbatch that would fit even if every token that is still uncounted chose the fullest expert is told so at once, and can
+/// then overtake a late one. Among several groups it waits, since their lots rely on the order.
 async fn share_capacity(batch: &Batch<'_>, layer: usize) -> Result<(), TrainError> {
     let mut room_e = vec![batch.capacity; batch.context.model().experts];
-    for microbatch in 0..batch.layout.microbatches {
+    let (layout, may_overtake) = (&batch.layout, !waits_for_other_groups(batch.context, &batch.layout));
+    let tokens = |microbatch| (layout.sequences_in(microbatch) * layout.seq_len) as u64;
+    let (mut untold, mut uncounted_tokens) = ((0..layout.microbatches).peekable(), 0);
+    for microbatch in 0..layout.microbatches {
         let at = Place { microbatch, layer };
         let leader = batch.routing_leader(microbatch, layer);
         let count = async {
-            if !batch.carried.done.microbatches.contains(&microbatch) {
-                batch.peers.send(leader, Address::Room(at), vec![encode(&room_e)])?;
+            let least_room = room_e.iter().copied().min().filter(|_| may_overtake).unwrap_or(0);
+            while let Some(next) =
+                untold.next_if(|&it| it == microbatch || uncounted_tokens + tokens(it) <= least_room)
+            {
+                uncounted_tokens += tokens(next);
+                if !batch.carried.done.microbatches.contains(&next) {
+                    let address = Address::Room(Place { microbatch: next, layer });
+                    batch.peers.send(batch.routing_leader(next, layer), address, vec![encode(&room_e)])?;
+                }
             }
             let mut demand_e: Vec<u64> =
                 batch.peers.receive_value(leader, Address::Demand { at, is_rerouted: false }).await?;
@@ -50,6 +63,7 @@ async fn share_capacity(batch: &Batch<'_>, layer: usize) -> Result<(), TrainErro
                     batch.peers.receive_value(leader, Address::Demand { at, is_rerouted: true }).await?;
             }
             room_e.iter_mut().zip(demand_e).for_each(|(room, demand)| *room = room.saturating_sub(demand));
+            uncounted_tokens -= tokens(microbatch);
             Ok(())
         };
         batch.lot.unless_blocked(batch, microbatch, count).await?;

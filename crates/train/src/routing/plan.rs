@@ -4,8 +4,9 @@
 //! that are kept then queue at their expert in the order of their tokens, and spill cuts a queue only between expert
 //! chunks. So neither the drops nor the chunks depend on how the hosts share the microbatch.
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use trimtab_balance::Plan;
+use trimtab_balance::{Leeway, Plan};
 
 /// What one token holder does with its assignments in one layer of one microbatch.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -52,6 +53,8 @@ pub(super) struct Hosts<'a> {
     pub spill: bool,
     /// `None` in a pipeline, whose hosts have unequal shares of a layer, and are level only over all layers.
     pub level: Option<Level>,
+    /// Only in a pipeline, where a host's queue of microbatches evens out their loads.
+    pub leeway: Option<&'a Mutex<Leeway>>,
 }
 
 /// What keeps hosts that have every layer level with the whole job's.
@@ -90,8 +93,11 @@ pub(super) fn plan_dispatch(
 
     let (rows, chunk_rows) = (kept_e.iter().sum::<u64>(), chunk_rows as u64);
     let Hosts { holders_e, shares, .. } = hosts;
-    let segments = match hosts.level {
-        Some(Level { mean_share, turn }) if hosts.spill => {
+    let segments = match (&hosts.level, hosts.leeway) {
+        (_, Some(leeway)) if hosts.spill => {
+            Plan::with_leeway(&kept_e, chunk_rows, holders_e, shares, &mut leeway.lock())
+        }
+        (&Some(Level { mean_share, turn }), _) if hosts.spill => {
             Plan::in_turns(&kept_e, chunk_rows, holders_e, shares, (rows as f64 * mean_share) as u64, turn)
         }
         _ => Plan::new(&kept_e, chunk_rows, holders_e, shares, rows, hosts.spill),

@@ -11,7 +11,7 @@ use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
 use trimtab_model::{Engine, EngineError, ExpertUnits, UnitGradient, Weights};
 use trimtab_numerics::wire::RowFormat;
 
-use super::{ResultChecksum, Results, Sample, Sampling, Unit, UnitKind, from_bytes, to_bytes};
+use super::{ResultChecksum, Results, Sample, Sampling, Unit, from_bytes, to_bytes};
 use crate::exec::encode;
 use crate::replicas::LoadedExpert;
 
@@ -53,8 +53,8 @@ impl ExpertChunk<'_> {
         encoded: impl FnOnce() -> Bytes,
     ) -> Result<(), EngineError> {
         self.call().forward(inputs_rd, outputs_rd)?;
-        if self.sampling.picks_next(UnitKind::ExpertChunk) {
-            self.submit(encoded(), None, checksum([outputs_rd, &[]], 0));
+        if let Some(unit) = self.sampling.picks_expert_chunk(self.layer, self.number) {
+            self.submit(unit, encoded(), None, checksum([outputs_rd, &[]], 0));
         }
         Ok(())
     }
@@ -69,12 +69,12 @@ impl ExpertChunk<'_> {
     ) -> Result<(), EngineError> {
         let sums = [&*self.expert.sums];
         let gradient = &mut Vec::from_iter(self.units.keys.iter().map(|&key| UnitGradient::new(&sums, key)));
-        if !self.sampling.picks_next(UnitKind::ExpertChunk) {
+        let Some(unit) = self.sampling.picks_expert_chunk(self.layer, self.number) else {
             return self.call().backward(inputs_rd, d_rows_rd, gates_r, gradient);
-        }
+        };
         let ([inputs, d_outputs], gates) = (encoded(), to_bytes(gates_r));
         let result = self.call().checked_backward(inputs_rd, d_rows_rd, gates_r, gradient)?;
-        self.submit(inputs, Some((d_outputs, gates)), result);
+        self.submit(unit, inputs, Some((d_outputs, gates)), result);
         Ok(())
     }
 
@@ -82,11 +82,9 @@ impl ExpertChunk<'_> {
         Call { engine: self.engine, weights: self.weights, units: self.units, tamper: self.sampling.tamper }
     }
 
-    fn submit(&self, inputs: Bytes, backward: Option<(Bytes, Bytes)>, result: u32) {
-        let (unit, input) = (
-            Unit::ExpertChunk { layer: self.layer, expert: self.number },
-            encode(&Recording { keys: self.units.keys.clone(), rows: self.units.rows, inputs, backward }),
-        );
+    fn submit(&self, unit: Unit, inputs: Bytes, backward: Option<(Bytes, Bytes)>, result: u32) {
+        let input =
+            encode(&Recording { keys: self.units.keys.clone(), rows: self.units.rows, inputs, backward });
         let results = Results::new(crc32fast::hash(&input), self.sampling.rank, result);
         let expert = Some(self.expert.clone());
         self.sampling.submit(Sample { unit, input, earlier_input_bytes: 0, expert, results });

@@ -13,14 +13,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 use trimtab_checkpoint::sabotage::{NO_TAMPERING, Tamper};
-use trimtab_job::placement::UNSETTLED_BYTES_MAX;
+use trimtab_job::placement::{Span, unsettled_bytes_max};
 
 pub(crate) use expert_chunk::ExpertChunk;
-pub(crate) use sampler::Sampler;
 pub(crate) use token_chunk::CheckedPass;
 pub(crate) use verdict::Results;
 
-use self::sampler::UnitKind;
+use self::sampler::Sampler;
+use crate::context::Context;
 use crate::replicas::LoadedExpert;
 
 /// How a trainer checks its hosts.
@@ -46,8 +46,15 @@ impl Default for Checks {
 /// Which unit a sample is of.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Unit {
-    TokenChunk { first_token: u32 },
-    ExpertChunk { layer: usize, expert: u32 },
+    TokenChunk {
+        first_token: u32,
+    },
+    /// The host that checks keeps the weights of an expert that `is_watched` for the rest of the pass.
+    ExpertChunk {
+        layer: usize,
+        expert: u32,
+        is_watched: bool,
+    },
 }
 
 /// A unit that this host has computed, with all that is needed to compute it again.
@@ -81,21 +88,49 @@ pub(crate) struct Sampling {
     rank: usize,
     taken: mpsc::UnboundedSender<Taken>,
     pub unsettled_bytes: watch::Sender<usize>,
+    unsettled_bytes_max: usize,
 }
 
 /// The other end of [`Sampling`]. What waits in it is bounded by [`Sampling::wait_for_room`].
 pub(crate) struct TakenSamples(pub mpsc::UnboundedReceiver<Taken>);
 
 impl Sampling {
-    pub fn new(sampler: Option<Sampler>, tamper: Tamper, rank: usize) -> (Arc<Self>, TakenSamples) {
-        let tamper = if sampler.is_some() { tamper } else { NO_TAMPERING };
+    /// For one span. `checked` has the step and the number of the pass, unless that is an evaluation.
+    pub fn new(context: &Context, span: &Span, checked: Option<(u64, u64)>) -> (Arc<Self>, TakenSamples) {
+        let Context { checks, rank, .. } = context;
+        let sampler = checked.map(|(step, pass)| {
+            let held = context.holders.held_by(*rank).filter(|(layer, _)| span.layers.contains(layer));
+            Sampler::new(checks, context.checks_one_in(*rank, step), pass, held.collect())
+        });
         let (taken, receiver) = mpsc::unbounded_channel();
-        let sampling = Self { sampler, tamper, rank, taken, unsettled_bytes: watch::Sender::new(0) };
+        let sampling = Self {
+            tamper: if sampler.is_some() { checks.tamper } else { NO_TAMPERING },
+            sampler,
+            rank: *rank,
+            taken,
+            unsettled_bytes: watch::Sender::new(0),
+            unsettled_bytes_max: unsettled_bytes_max(context.model()),
+        };
         (Arc::new(sampling), TakenSamples(receiver))
     }
 
-    fn picks_next(&self, kind: UnitKind) -> bool {
-        self.sampler.as_ref().is_some_and(|sampler| sampler.picks_next(kind))
+    fn picks_token_chunk(&self) -> bool {
+        self.sampler.as_ref().is_some_and(Sampler::picks_token_chunk)
+    }
+
+    fn picks_expert_chunk(&self, layer: usize, expert: u32) -> Option<Unit> {
+        self.sampler.as_ref()?.picks_expert_chunk(layer, expert)
+    }
+
+    /// What a sample counts toward the limit. One large sample alone must not stop all microbatches while one thread checks it.
+    pub fn bytes_of(&self, sample: &Sample) -> usize {
+        match (&sample.expert, sample.unit) {
+            (None, _) => {
+                (sample.earlier_input_bytes + sample.input.len()).min(self.unsettled_bytes_max / 2 + 1)
+            }
+            (_, Unit::ExpertChunk { is_watched: true, .. }) => sample.input.len(),
+            (Some(expert), _) => sample.input.len() + size_of::<i16>() * expert.copies[0].parameters(),
+        }
     }
 
     pub fn picks_all(&self) -> bool {
@@ -107,7 +142,7 @@ impl Sampling {
     }
 
     fn submit(&self, sample: Sample) {
-        self.unsettled_bytes.send_modify(|bytes| *bytes += sample.bytes());
+        self.unsettled_bytes.send_modify(|bytes| *bytes += self.bytes_of(&sample));
         self.hand_over(Taken::Sample(sample));
     }
 
@@ -118,22 +153,12 @@ impl Sampling {
 
     /// Call it before each microbatch.
     pub async fn wait_for_room(&self) {
-        drop(self.unsettled_bytes.subscribe().wait_for(|&bytes| bytes <= UNSETTLED_BYTES_MAX).await);
+        drop(self.unsettled_bytes.subscribe().wait_for(|&bytes| bytes <= self.unsettled_bytes_max).await);
     }
 
     /// Call it when this host has computed all of its units.
     pub fn finish(&self) {
         self.hand_over(Taken::End);
-    }
-}
-
-impl Sample {
-    /// What it counts toward the limit. One large sample alone must not stop all microbatches while one thread checks it.
-    pub fn bytes(&self) -> usize {
-        match &self.expert {
-            Some(expert) => self.input.len() + size_of::<i16>() * expert.copies[0].parameters(),
-            None => (self.earlier_input_bytes + self.input.len()).min(UNSETTLED_BYTES_MAX / 2 + 1),
-        }
     }
 }
 
@@ -143,7 +168,7 @@ impl Unit {
             Self::TokenChunk { first_token } => {
                 format!("the token chunk at token {first_token} of step {step}")
             }
-            Self::ExpertChunk { layer, expert } => {
+            Self::ExpertChunk { layer, expert, .. } => {
                 format!("a chunk of expert {expert} in layer {layer} of step {step}")
             }
         }

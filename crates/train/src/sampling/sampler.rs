@@ -1,65 +1,137 @@
 //! Which of a host's units are computed again.
 //!
 //! Invariants:
-//! - Every unit has the same chance. The sample is every `checks.one_in`th unit from a random start, so its cost is
+//! - Every unit has the same chance. The sample is taken at even intervals from a random start, so its cost is
 //!   even from step to step.
+//! - A pass takes its samples from as few of the host's experts as it can, since their weights must travel too.
 //! - All hosts have the same start. Where each has only a few token chunks, they then lose time in the same few steps,
 //!   instead of one of them holding up every step.
 //! - A host's first pass starts with its first unit, so a host that is always wrong gets no step saved.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use trimtab_job::placement::PLANNED_ONE_IN_MIN;
 use trimtab_numerics::Random;
 
-use super::Checks;
+use super::{Checks, Unit};
 
-#[derive(Clone, Copy)]
-pub(crate) enum UnitKind {
-    TokenChunk,
-    /// Its forward and its backward pass count as a unit each.
-    ExpertChunk,
+/// Picks `picked` of every `among` units.
+struct Picker {
+    picked: u64,
+    among: u64,
+    position: AtomicU64,
+}
+
+impl Picker {
+    fn picks_next(&self) -> bool {
+        self.position.fetch_add(self.picked, Relaxed) % self.among < self.picked
+    }
 }
 
 /// For one pass over a batch.
-pub(crate) struct Sampler {
-    stride: u64,
-    /// By kind, counted from the start.
-    units: [AtomicU64; 2],
+pub(super) struct Sampler {
+    token_chunks: Picker,
+    borrowed_experts: Picker,
+    /// For the units of one in so many held experts as it picks.
+    chosen_experts: Picker,
+    /// By layer and index, ascending.
+    held: Vec<(usize, u32)>,
+    first_chosen: u64,
+    owes_first_expert_chunk: AtomicBool,
 }
 
 impl Sampler {
     /// `pass` counts this generation's passes from 1.
-    pub fn new(checks: &Checks, stride: u64, pass: u64) -> Self {
+    pub fn new(checks: &Checks, one_in: u64, pass: u64, held: Vec<(usize, u32)>) -> Self {
         let random = Random::new(checks.seed as u64, "cross-check").fork(pass);
-        let start = |kind| if pass == 1 { 0 } else { random.bits(kind) % stride };
-        Self { stride, units: [0, 1].map(start).map(AtomicU64::new) }
+        let picker = |kind, picked| {
+            let start = if pass == 1 { 0 } else { random.bits(kind) % one_in };
+            Picker { picked, among: one_in, position: start.into() }
+        };
+        let spacing = (held.len() as u64).clamp(1, one_in);
+        Self {
+            token_chunks: picker(0, 1),
+            borrowed_experts: picker(1, 1),
+            chosen_experts: picker(2, spacing),
+            held,
+            first_chosen: random.bits(3) % spacing,
+            owes_first_expert_chunk: (pass == 1).into(),
+        }
     }
 
-    /// Whether the unit that is about to be computed is a sample.
-    pub fn picks_next(&self, kind: UnitKind) -> bool {
-        self.units[kind as usize].fetch_add(1, Relaxed).is_multiple_of(self.stride)
+    /// Whether the token chunk that is about to be computed is a sample.
+    pub fn picks_token_chunk(&self) -> bool {
+        self.token_chunks.picks_next()
+    }
+
+    /// The same for a chunk of an expert. Its forward and its backward pass count as a unit each.
+    pub fn picks_expert_chunk(&self, layer: usize, expert: u32) -> Option<Unit> {
+        let Picker { picked: spacing, among: one_in, .. } = self.chosen_experts;
+        let (is_picked, is_chosen) = match self.held.binary_search(&(layer, expert)) {
+            Ok(place) if place as u64 % spacing == self.first_chosen => {
+                (self.chosen_experts.picks_next(), true)
+            }
+            Ok(_) => (false, false),
+            Err(_) => (self.borrowed_experts.picks_next(), false),
+        };
+        let is_watched = is_chosen && one_in >= PLANNED_ONE_IN_MIN;
+        (self.owes_first_expert_chunk.swap(false, Relaxed) || is_picked).then_some(Unit::ExpertChunk {
+            layer,
+            expert,
+            is_watched,
+        })
     }
 
     pub fn picks_all(&self) -> bool {
-        self.stride == 1
+        self.token_chunks.among == 1
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     const SAMPLE_ONE_IN: u64 = 64;
 
+    fn sampler(pass: u64, held: u32) -> Sampler {
+        Sampler::new(&Checks::default(), SAMPLE_ONE_IN, pass, (0..held).map(|expert| (0, expert)).collect())
+    }
+
+    fn assert_even(picked: impl Fn(u64) -> Vec<u32>, units: usize) {
+        let mut times = vec![0; units];
+        (2..2 + 100 * SAMPLE_ONE_IN).flat_map(picked).for_each(|place| times[place as usize] += 1);
+        assert!(times.iter().all(|times| (60..140).contains(times)), "{times:?}");
+    }
+
     #[test]
     fn the_very_first_unit_is_sampled_and_later_every_place_equally_often() {
         let picked = |pass| {
-            let sampler = Sampler::new(&Checks::default(), SAMPLE_ONE_IN, pass);
-            Vec::from_iter((0..SAMPLE_ONE_IN).filter(|_| sampler.picks_next(UnitKind::TokenChunk)))
+            let sampler = sampler(pass, 0);
+            Vec::from_iter((0..64).filter(|_| sampler.picks_token_chunk()))
         };
         assert_eq!(picked(1), [0]);
-        let mut times = [0; SAMPLE_ONE_IN as usize];
-        (2..2 + 100 * SAMPLE_ONE_IN).flat_map(picked).for_each(|place| times[place as usize] += 1);
-        assert!(times.iter().all(|times| (60..140).contains(times)), "{times:?}");
+        assert_even(picked, 64);
+    }
+
+    #[test]
+    fn a_pass_samples_few_held_experts_and_yet_every_unit_has_the_same_chance() {
+        for held in [1, 27, 100] {
+            // The last two experts are borrowed, and each has three units.
+            let experts = held + 2;
+            let picked = |pass| {
+                let sampler = sampler(pass, held);
+                Vec::from_iter(
+                    (0..3 * experts).filter(|unit| sampler.picks_expert_chunk(0, unit % experts).is_some()),
+                )
+            };
+            assert_eq!(picked(1)[0], 0);
+            assert_even(picked, 3 * experts as usize);
+            for pass in 2..100 {
+                let sampled = picked(pass).into_iter().map(|unit| unit % experts).filter(|&it| it < held);
+                assert!(BTreeSet::from_iter(sampled).len() as u32 <= held.div_ceil(64));
+            }
+        }
     }
 }

@@ -15,7 +15,7 @@ use trimtab_model::{
     Engine, EngineError, Examples, MetricSums, MoeGradient, Pass, PassOptions, UnitGradient, Weights,
 };
 
-use super::{ResultChecksum, Results, Sample, Sampling, Unit, UnitKind, from_bytes, to_bytes};
+use super::{ResultChecksum, Results, Sample, Sampling, Unit, from_bytes, to_bytes};
 use crate::exec::encode;
 
 /// What a pass began with.
@@ -101,7 +101,7 @@ impl CheckedPass {
         examples: Examples,
         options: PassOptions,
     ) -> Self {
-        let recording = sampling.picks_next(UnitKind::TokenChunk).then(|| {
+        let recording = sampling.picks_token_chunk().then(|| {
             let (sampling, (unsent, sent_bytes, checksum)) = (sampling.clone(), Default::default());
             let mut recording = Recording { sampling, first_token, unsent, sent_bytes, checksum };
             let PassOptions { unit, step, recompute, target_share, .. } = options;
