@@ -240,6 +240,23 @@ pub trait Pass: Send {
     /// Runs stage `layer`, up to the input of that MoE layer's router.
     fn forward(&mut self, stages: &[Arc<dyn Weights>], layer: usize) -> Result<(), EngineError>;
 
+    /// Whether a layer has work that needs nothing from its routed experts, such as shared experts. The step may then do that
+    /// while the tokens travel, with the next three calls. They change no bit.
+    fn has_side_work(&self) -> bool {
+        false
+    }
+
+    /// [`forward`](Self::forward) without the side work, which must follow before [`add_moe_output`](Self::add_moe_output).
+    fn forward_to_router(&mut self, stages: &[Arc<dyn Weights>], layer: usize) -> Result<(), EngineError> {
+        self.forward(stages, layer)
+    }
+
+    /// What [`forward_to_router`](Self::forward_to_router) has left out.
+    fn side_forward(&mut self, _stages: &[Arc<dyn Weights>]) {}
+
+    /// Does a part of the next [`backward`](Self::backward) ahead of it.
+    fn side_backward(&mut self, _stages: &[Arc<dyn Weights>], _gradient: &mut UnitGradient) {}
+
     /// Writes the router's scores, between 0 and 1, for some of the chunk's `tokens`. A token may be scored more than
     /// once, and its scores must not depend on the others in the call.
     fn score(&mut self, stages: &[Arc<dyn Weights>], tokens: &[u32], scores_te: &mut [f32]);

@@ -34,7 +34,7 @@ use trimtab_numerics::{
 };
 
 use crate::model::Model;
-use crate::weights::{LayerWeights, Norm};
+use crate::weights::{ExpertWeights, LayerWeights, Norm};
 
 /// One thread's working memory for the engine's calls.
 #[derive(Default)]
@@ -74,6 +74,8 @@ pub(crate) enum SavedLayer {
 pub(crate) struct Activations {
     tiles: Vec<SavedTile>,
     attention: SavedAttention,
+    /// The gradient of the shared experts' input, once it has been computed ahead. It is exact.
+    d_shared_td: Option<Vec<f32>>,
 }
 
 /// One tile's hidden states before and after attention.
@@ -92,6 +94,7 @@ impl Model {
         hidden_td: &mut [f32],
         normed_td: &mut [f32],
         options: PassOptions,
+        adds_shared: bool,
     ) -> SavedLayer {
         let (tokens, keeps) = (document_starts_t.len(), options.training && !options.recompute);
         let mut tiles = Vec::from_iter(self.by_tile(hidden_td));
@@ -108,22 +111,64 @@ impl Model {
                 self.add_attention(weights, &attention.heads, tile, hidden_td, keeps.then_some(saved));
                 let normed = ViewMut::new(normed_td, self.config.hidden);
                 dispatch!(self.path(), norm::forward(&weights.expert_norm, hidden_td, normed));
-                if let Some(shared) = &weights.shared {
-                    with_room(|TileRoom([outputs, _])| {
-                        let (outputs_td, factor) =
-                            (outputs.flat(hidden_td.len()), self.config.residual_multiplier as f32);
-                        self.expert_forward(shared, normed_td, outputs_td, None);
-                        dispatch!(self.path(), add_scaled(hidden_td, factor, outputs_td));
-                    });
+                if let Some(shared) = weights.shared.as_ref().filter(|_| adds_shared) {
+                    self.add_shared_to_tile(shared, normed_td, hidden_td);
                 }
             },
         );
         let (inputs, tiles) = saved.into_iter().unzip();
         match options.training {
-            true if keeps => SavedLayer::Activations(Activations { tiles, attention }),
+            true if keeps => SavedLayer::Activations(Activations { tiles, attention, d_shared_td: None }),
             true => SavedLayer::Input(inputs),
             false => SavedLayer::Nothing,
         }
+    }
+
+    /// What [`Self::layer_forward`] leaves out unless it `adds_shared`.
+    pub fn add_shared(&self, shared: &ExpertWeights, normed_td: &mut [f32], hidden_td: &mut [f32]) {
+        let macs = self.projection_macs(hidden_td.len() / self.config.hidden);
+        share(
+            macs,
+            self.by_tile(hidden_td).zip(self.by_tile(normed_td)),
+            |((_, hidden_td), (_, normed_td))| {
+                self.add_shared_to_tile(shared, normed_td, hidden_td);
+            },
+        );
+    }
+
+    fn add_shared_to_tile(&self, shared: &ExpertWeights, normed_td: &[f32], hidden_td: &mut [f32]) {
+        with_room(|TileRoom([outputs, _])| {
+            let (outputs_td, factor) =
+                (outputs.flat(hidden_td.len()), self.config.residual_multiplier as f32);
+            self.expert_forward(shared, normed_td, outputs_td, None);
+            dispatch!(self.path(), add_scaled(hidden_td, factor, outputs_td));
+        });
+    }
+
+    /// Takes `d_hidden_td` back through the shared experts alone, and adds the result to what is `saved`.
+    pub fn shared_backward_ahead(
+        &self,
+        weights: &LayerWeights,
+        document_starts_t: &[u32],
+        saved: &mut SavedLayer,
+        d_hidden_td: &mut [f32],
+        gradient: &UnitGradient,
+    ) {
+        let mut activations =
+            self.activations(weights, document_starts_t, std::mem::replace(saved, SavedLayer::Nothing));
+        let mut d_shared_td = vec![0.0; d_hidden_td.len()];
+        with_chunk_room(|room: &mut ChunkRoom| {
+            let normed_td = self.norm_again(weights, &activations.tiles, room.normed.flat(d_hidden_td.len()));
+            self.shared_backward(
+                weights,
+                normed_td,
+                [d_hidden_td, &mut d_shared_td],
+                gradient,
+                &mut room.shared,
+            );
+        });
+        activations.d_shared_td = Some(d_shared_td);
+        *saved = SavedLayer::Activations(activations);
     }
 
     /// Takes `d_hidden_td` back through the router, the shared experts and attention. A dense layer has nothing `routed`.
@@ -136,15 +181,25 @@ impl Model {
         d_hidden_td: &mut [f32],
         gradient: &UnitGradient,
     ) {
-        let Activations { tiles, attention } = match saved {
+        let Activations { tiles, attention, d_shared_td } =
+            self.activations(weights, document_starts_t, saved);
+        with_chunk_room(|room| {
+            self.feed_forward_backward(weights, (&tiles, d_shared_td), routed, d_hidden_td, gradient, room);
+            self.attention_backward(weights, (&tiles, attention), d_hidden_td, gradient, &mut room.attention);
+        });
+    }
+
+    fn activations(
+        &self,
+        weights: &LayerWeights,
+        document_starts_t: &[u32],
+        saved: SavedLayer,
+    ) -> Activations {
+        match saved {
             SavedLayer::Activations(activations) => activations,
             SavedLayer::Input(inputs) => self.recompute(weights, document_starts_t, inputs),
             SavedLayer::Nothing => unreachable!("an evaluation has no backward pass"),
-        };
-        with_chunk_room(|room| {
-            self.feed_forward_backward(weights, &tiles, routed, d_hidden_td, gradient, room);
-            self.attention_backward(weights, (&tiles, attention), d_hidden_td, gradient, &mut room.attention);
-        });
+        }
     }
 
     fn recompute(
@@ -161,14 +216,14 @@ impl Model {
         share(self.projection_macs(tokens), by_tile, |((tile, mut hidden_td), saved)| {
             self.add_attention(weights, &attention.heads, &tile, &mut hidden_td, Some(saved));
         });
-        Activations { tiles, attention }
+        Activations { tiles, attention, d_shared_td: None }
     }
 
     /// The half of a layer that follows attention.
     fn feed_forward_backward(
         &self,
         weights: &LayerWeights,
-        saved: &[SavedTile],
+        (saved, ahead_td): (&[SavedTile], Option<Vec<f32>>),
         routed: Option<(&Choices, MoeGradient)>,
         d_hidden_td: &mut [f32],
         gradient: &UnitGradient,
@@ -176,25 +231,12 @@ impl Model {
     ) {
         let (hidden, offsets, norm, values) =
             (self.config.hidden, weights.offsets, &weights.expert_norm, d_hidden_td.len());
-        let (normed_td, macs) = (room.normed.flat(values), values * MACS_PER_VALUE);
-        share(macs, self.by_tile(normed_td).zip(saved), |((_, normed_td), saved)| {
-            with_room(|TileRoom([middle, _])| {
-                self.norm_saved(norm, &saved.middle, ViewMut::new(normed_td, hidden), middle);
-            });
-        });
-        let d_shared_td = weights.shared.as_ref().map(|shared| {
-            let d_rows_td = room.d_shared.flat(values);
-            let by_tile = self.by_tile(d_rows_td).zip(self.by_tile(d_hidden_td));
-            share(macs, by_tile, |((_, d_rows), (_, d_hidden))| d_rows.copy_from_slice(d_hidden));
-            let gates_t = &mut vec![self.config.residual_multiplier as f32; values / hidden];
-            let place = ExpertPlace {
-                gradients: std::slice::from_ref(gradient),
-                unit_rows: None,
-                vector: offsets.stage,
-                offset: offsets.shared,
-            };
-            self.expert_backward(shared, (normed_td, None), d_rows_td, gates_t, place, &mut room.shared);
-            &*d_rows_td
+        let (normed_td, macs) =
+            (self.norm_again(weights, saved, room.normed.flat(values)), values * MACS_PER_VALUE);
+        let d_shared_td = ahead_td.as_deref().or_else(|| {
+            let d_rows_td = weights.shared.as_ref().map(|_| room.d_shared.flat(values))?;
+            self.shared_backward(weights, normed_td, [d_hidden_td, d_rows_td], gradient, &mut room.shared);
+            Some(d_rows_td)
         });
         let router = routed.map(|routed| RouterBackward::new(self, weights, normed_td, routed));
         let d_norm = VectorSum::new(hidden);
@@ -222,6 +264,55 @@ impl Model {
         if let Some(router) = router.filter(|_| self.trains((offsets.stage, offsets.router))) {
             router.add_gradient(gradient);
         }
+    }
+
+    /// Writes the input of the router and the experts.
+    fn norm_again<'a>(
+        &self,
+        weights: &LayerWeights,
+        saved: &[SavedTile],
+        normed_td: &'a mut [f32],
+    ) -> &'a [f32] {
+        share(
+            normed_td.len() * MACS_PER_VALUE,
+            self.by_tile(normed_td).zip(saved),
+            |((_, normed_td), saved)| {
+                with_room(|TileRoom([middle, _])| {
+                    self.norm_saved(
+                        &weights.expert_norm,
+                        &saved.middle,
+                        ViewMut::new(normed_td, self.config.hidden),
+                        middle,
+                    );
+                });
+            },
+        );
+        normed_td
+    }
+
+    /// Writes the gradient of the shared experts' input to `d_rows_td`.
+    fn shared_backward(
+        &self,
+        weights: &LayerWeights,
+        normed_td: &[f32],
+        [d_hidden_td, d_rows_td]: [&mut [f32]; 2],
+        gradient: &UnitGradient,
+        scratch: &mut expert::Scratch,
+    ) {
+        let (shared, offsets, values) =
+            (weights.shared.as_ref().expect("it has shared experts"), weights.offsets, normed_td.len());
+        let by_tile = self.by_tile(d_rows_td).zip(self.by_tile(d_hidden_td));
+        share(values * MACS_PER_VALUE, by_tile, |((_, d_rows), (_, d_hidden))| {
+            d_rows.copy_from_slice(d_hidden)
+        });
+        let gates_t = &mut vec![self.config.residual_multiplier as f32; values / self.config.hidden];
+        let place = ExpertPlace {
+            gradients: std::slice::from_ref(gradient),
+            unit_rows: None,
+            vector: offsets.stage,
+            offset: offsets.shared,
+        };
+        self.expert_backward(shared, (normed_td, None), d_rows_td, gates_t, place, scratch);
     }
 
     /// Writes the norm of a tile's saved hidden states, and returns those.

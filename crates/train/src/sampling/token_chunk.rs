@@ -50,6 +50,7 @@ enum Call {
         output_td: Bytes,
     },
     LossAndBackward,
+    SideBackward,
     Backward {
         layer: usize,
         d_inputs_td: Bytes,
@@ -139,6 +140,17 @@ impl CheckedPass {
         }
     }
 
+    fn run_forward(
+        &mut self,
+        layer: usize,
+        work: impl FnOnce(&mut dyn Pass) -> Result<(), EngineError>,
+    ) -> Result<(), EngineError> {
+        self.record(|| Call::Forward { layer });
+        work(&mut *self.pass)?;
+        self.checksum.iter_mut().for_each(|checksum| checksum.add_values(self.pass.expert_inputs()));
+        Ok(())
+    }
+
     /// Runs a stage backward with `work`. Unless it is the first stage, it leaves a gradient for the experts.
     fn run_backward<T>(
         &mut self,
@@ -171,10 +183,26 @@ impl Pass for CheckedPass {
     }
 
     fn forward(&mut self, stages: &[Arc<dyn Weights>], layer: usize) -> Result<(), EngineError> {
-        self.record(|| Call::Forward { layer });
-        self.pass.forward(stages, layer)?;
-        self.checksum.iter_mut().for_each(|checksum| checksum.add_values(self.pass.expert_inputs()));
-        Ok(())
+        self.run_forward(layer, |pass| pass.forward(stages, layer))
+    }
+
+    fn has_side_work(&self) -> bool {
+        self.pass.has_side_work()
+    }
+
+    /// The host that checks it does the side work at once.
+    fn forward_to_router(&mut self, stages: &[Arc<dyn Weights>], layer: usize) -> Result<(), EngineError> {
+        self.run_forward(layer, |pass| pass.forward_to_router(stages, layer))
+    }
+
+    fn side_forward(&mut self, stages: &[Arc<dyn Weights>]) {
+        self.pass.side_forward(stages);
+    }
+
+    fn side_backward(&mut self, stages: &[Arc<dyn Weights>], gradient: &mut UnitGradient) {
+        self.record(|| Call::SideBackward);
+        let Some(checksum) = &mut self.checksum else { return self.pass.side_backward(stages, gradient) };
+        checksum.add_word(gradient.with_checksum(|gradient| self.pass.side_backward(stages, gradient)).1);
     }
 
     fn score(&mut self, stages: &[Arc<dyn Weights>], tokens: &[u32], scores_te: &mut [f32]) {
@@ -327,6 +355,10 @@ impl Replay {
             Call::Gates => pass.gates().map(drop),
             Call::AddMoeOutput { output_td } => pass.add_moe_output(&from_bytes(&output_td)),
             Call::LossAndBackward => pass.loss_and_backward(stages, &mut UnitGradient::discarded()).map(drop),
+            Call::SideBackward => {
+                pass.side_backward(stages, &mut UnitGradient::discarded());
+                Ok(())
+            }
             Call::Backward { layer, d_inputs_td, d_gates_tk, aux_e, bias_e } => {
                 let (d_inputs_td, d_gates_tk) = (&from_bytes(&d_inputs_td), &from_bytes(&d_gates_tk));
                 let [aux_e, bias_e] = [aux_e, bias_e].map(|bytes| bytes.map(|bytes| from_bytes(&bytes)));
