@@ -352,9 +352,6 @@ impl<'a> CostModel<'a> {
         let token_bytes =
             shape.rows_sent * *row_bytes as f64 + shape.hand_offs * self.hand_off_bytes_per_token();
         let lent_bytes = shape.experts_lent * model.expert.parameters as f64 * LENT_BYTES_PER_PARAMETER;
-        // A sample of an expert's forward or backward pass takes its weights along to the host that checks it.
-        let samples = if kind.size > 1 { 2.0 / job.spec.checks.one_in as f64 } else { 0.0 };
-        let lent_bytes = lent_bytes + samples * (size_of::<i16>() as u64 * model.expert_parameters()) as f64;
         let microbatches = kind.microbatches as f64 / kind.size as f64;
         Traffic {
             bytes: microbatches

@@ -41,7 +41,7 @@ const DROP_RECORD_BYTES: u64 = 2 * size_of::<trimtab_balance::LogRecord>() as u6
 const STRETCH_USUAL_MAX: f64 = 1.05;
 /// The microbatches in flight that a pipeline may have, over those that would just give every host work. With the last,
 /// half of the hosts idle.
-const PIPELINE_IN_FLIGHT: [f64; 9] = [4.0, 3.0, 2.5, 2.0, 1.7, 1.4, 1.0, 0.7, 0.5];
+const PIPELINE_IN_FLIGHT: [f64; 13] = [5.0, 4.4, 3.9, 3.4, 3.0, 2.6, 2.3, 2.0, 1.7, 1.4, 1.0, 0.7, 0.5];
 const F32_BYTES: u64 = size_of::<f32>() as u64;
 const SUM_BYTES: u64 = size_of::<i32>() as u64;
 

@@ -16,8 +16,8 @@ const BUSY_LINK_SHARE: f64 = 0.25;
 /// (`journal/decisions/step/idle-time.md`).
 const BUSY_TIME_DEVIATION: f64 = 0.1;
 
-/// In a pipeline, a microbatch also waits behind others while some host is idle, and so takes this much longer than alone.
-const QUEUEING: f64 = 1.4;
+/// In a pipeline, a microbatch also waits for lent experts and for the slowest pair, and so takes this much longer than alone.
+const QUEUEING: f64 = 1.2;
 
 /// How fast a job's machines are.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -66,9 +66,14 @@ impl Passage {
     fn idle_s(&self, busy_s: f64, speeds: MachineSpeeds) -> f64 {
         let alone_s = self.thread_flop / speeds.thread_flop_per_s + self.link_bytes / speeds.link_bytes_per_s;
         let turns = self.microbatches.max(1) as f64 / self.in_flight.max(1) as f64;
-        let queued_s = if self.depth > 1.0 { QUEUEING * alone_s } else { alone_s };
         let first_s = f64::max(alone_s * (1.0 - 1.0 / self.depth.max(1.0)), alone_s - busy_s / turns);
-        first_s + (turns - 1.0) * (queued_s - busy_s / turns).max(0.0)
+        // A pipeline's microbatches bunch up, so each further one gains less, and hosts never stop waiting altogether.
+        let turn_s = if self.depth > 1.0 {
+            (QUEUEING * alone_s).hypot(busy_s / turns)
+        } else {
+            alone_s.max(busy_s / turns)
+        };
+        first_s + (turns - 1.0) * (turn_s - busy_s / turns)
     }
 }
 
