@@ -27,6 +27,7 @@
 | [real-machines](real-machines.md) | **Gone.** What limited that step on up to 872 machines. |
 | [crowding](crowding.md) | **Gone.** That step with 1,000 hosts on one machine. |
 | [performance-of-the-first-step](performance-of-the-first-step.md) | **Gone.** Its performance page. |
+| [large-experts-on-the-wire](large-experts-on-the-wire.md) | What a pipeline waits for on machines, and why it takes as many microbatches in flight as fit. |
 | [dry-run](dry-run.md) | A dry run adds the host's own memory, the wait for the slowest machine and every source's records. |
 | [memory-of-threads](memory-of-threads.md) | Admission counts every thread, and hosts learn their limits from cgroups, Slurm and Ray. |
 | [loss-spikes](loss-spikes.md) | Rank 0 finds spikes, and saved steps are deleted late in case of one. Outliers are judged by the median. |

@@ -7,4 +7,41 @@
 2. Of the 9 s for which ocean-16 waits, how much is due to unequal speeds, to slow pairs, to the chain of routing rounds, and to the step's two ends?
    The rig was fitted only to their sum. The same 16 machines answer that.
 3. The first trace showed hosts that wait because too few microbatches are in flight for their latency. What do a shorter chain and more microbatches gain?
-   The same run rehearses the loss of a machine that holds 4 GB of state, and `verify`, before 64 machines are borrowed for the whole model.
+   The same run rehearses the loss of a machine that holds 4 GB of state, and `verify`, before the whole model gets its machines.
+4. Does the whole of abyss fit, save, survive a lost machine and reach 39 tokens/s a machine? Its depth, its head and its disks cannot be scaled down together.
+
+## What was changed
+
+**The cross-check sent an expert with every sample.** By count, a host of abyss sent 40 MB of weights for each microbatch, all to one neighbour, and a single
+such sample stopped its next microbatch. Checking less often would weaken the check. Keeping every sampled expert at the neighbour would double its replicas.
+A pass now draws one of the host's experts and samples only that, correspondingly more often. Every unit keeps its chance, and the weights travel once.
+
+**Spill levelled every microbatch.** A microbatch of abyss is one or two sequences, so it is uneven by chance. Lending an expert moves 39 MB to shift about 300 rows,
+and delays the microbatch by 0.5 s. In a pipeline a host has a queue of microbatches, so only its load over the step matters. Each routing leader now keeps an account
+of the excess, and spills when that passes what the load promise leaves. An account for the whole layer would need a message, and would gain little more.
+
+**The shared experts lay on the microbatch's path.** They are almost half of abyss's dense work, and need nothing from the routed ones. They now run while the
+tokens travel, in both directions, with the same bits.
+
+**A late microbatch held up all later ones,** since capacity is counted in order. In a job of one group, one that fits whatever the others choose now goes ahead.
+
+## Measurements
+
+The job was abyss with seven layers and 32,768 words, on 16 VMs of 8 cores, in one group of two stages. It had 262,144 tokens a step, the sampled head and `int7`
+backward. Each row is one run, and all gave the same digests. The first row had other machines than the rest.
+
+| Program | In flight | Seconds between saves | Arithmetic | Waiting | Rows spilled |
+|---|---|---|---|---|---|
+| Few experts sampled, a leeway of 3%, early room | 10 | 144, 141 | 50 | 63, 67 | 110,000 |
+| That with the whole leeway, and shared experts aside | 10 | 142 | 54 | 59 | 70,000 |
+| The same | 20 | 107, 107 | 53 | 33, 35 | 64,000 |
+
+**The guess was wrong.** The four changes together gain little that these runs can show: the earlier program took 145 to 164 s with one layer less. They were not timed one by one.
+What counted was the number in flight, which the planner had left at 10, since it took a pipeline to be full once its microbatches' work covers their latency.
+In the trace they travel in bunches, with one stage busy and the other idle, as in any closed network of queues. A microbatch took 25 s, of which 7 s were its dense
+arithmetic. The planner now adds latency and work as squares, and so takes as many in flight as fit. Ten more did not raise the peak of memory by more than 1 GB.
+
+Recomputing activations in order to have more in flight was considered and not built. They are in bfloat16 already, and the experts' inputs must stay, so it would give 1.5 times
+as many for 15% more arithmetic.
+
+The last run then lost a machine for good. All copies were back after 19 s, and every expert had processed tokens after 29.9 s. The next step was saved, and `verify` took 86 s.

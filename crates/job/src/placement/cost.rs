@@ -348,7 +348,7 @@ impl<'a> CostModel<'a> {
     }
 
     fn tokens(&self, kind: GroupKind, shape: &GroupShape) -> Traffic {
-        let MemoryModel { job, model, layout, row_bytes, .. } = &self.memory;
+        let MemoryModel { model, layout, row_bytes, .. } = &self.memory;
         let token_bytes =
             shape.rows_sent * *row_bytes as f64 + shape.hand_offs * self.hand_off_bytes_per_token();
         let lent_bytes = shape.experts_lent * model.expert.parameters as f64 * LENT_BYTES_PER_PARAMETER;
