@@ -559,14 +559,24 @@ fn a_row_does_not_depend_on_the_rows_beside_it() {
 #[test]
 fn expert_chunks_that_go_together_or_keep_their_gate_and_up_values_change_no_bit() {
     let (config, optimizer) = (ModelConfig { expert_width: 150, ..odd_sizes() }, OptimizerConfig::default());
-    let mut rig = Rig::new(&config, Int16);
-    let backward_factors = IntegerFactors::Int7;
-    rig.engine = NativeEngine::new(NativeJob { backward_factors, ..job(&config, VOCAB, Int16, &optimizer) });
-    let (engine, expert, hidden) = (&rig.engine, rig.expert(), config.hidden);
+    let job = NativeJob { backward_factors: IntegerFactors::Int7, ..job(&config, VOCAB, Int16, &optimizer) };
+    compare_calls_to_an_expert(job);
+    compare_calls_to_an_expert(NativeJob { lora: Some(&LoraConfig::default()), ..job });
+}
+
+fn compare_calls_to_an_expert(job: NativeJob) {
+    let (engine, hidden, parameters) =
+        (NativeEngine::new(job), job.model.hidden, job.layout().expert_of(0).parameters());
+    let weights =
+        Vec::from_iter(draws("weights", parameters, 1000).iter().map(|&it| it as f32 / 5000.0 - 0.1));
+    let expert = engine.load_expert(0, 0, &Parameters::exact(&weights), Directions::Both).unwrap();
     let inputs = Vec::from_iter(draws("rows", 150 * hidden, 1000).iter().map(|&it| it as f32 / 500.0 - 1.0));
     let results = |rows: usize, together: usize, keeps: bool, forward_inputs: &[f32]| {
-        let (sums, mut d_rows, mut gates) =
-            ([&new_sums(&[engine.description().expert])], inputs.clone(), inputs[..150].to_vec());
+        let (sums, mut d_rows, mut gates) = (
+            [&new_sums(&[ChunkSize { parameters, state_values: parameters }])],
+            inputs.clone(),
+            inputs[..150].to_vec(),
+        );
         for run in trimtab_numerics::tiles(150, together) {
             let keys = Vec::from_iter(run.clone().step_by(rows).map(|row| (row as u64) << 56));
             let mut gradients = Vec::from_iter(keys.iter().map(|&key| UnitGradient::new(&sums, key)));

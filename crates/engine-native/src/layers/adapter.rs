@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use trimtab_model::{UnitGradient, preemption_point};
-use trimtab_numerics::{Left, Matrix, Products, Right, ViewMut, share, tiles, with_room};
+use trimtab_numerics::{Left, Matrix, Products, Right, ViewMut, share, with_room};
 
 use super::linear::TILE_ROWS;
 use super::tile::Tile;
@@ -33,7 +33,7 @@ impl Model {
         &self,
         LoadedAdapter { adapter, values }: &LoadedAdapter,
         sums: &[MatrixSum],
-        tokens: usize,
+        tiles: &[Tile],
         gradient: &UnitGradient,
     ) {
         let (mut inputs, mut d_outputs) = (Pieces::new(), Pieces::new());
@@ -43,11 +43,7 @@ impl Model {
             inputs.insert(column, sum.inputs);
         }
         let (products, [a, b], rank) = (self.adapter_products(), adapter.factors(values), adapter.rank);
-        let (vector, sequences) = (sums[0].place.vector, sums[0].inputs.sequences());
-        let of_sequence = |sequence| {
-            tiles(tokens / sequences, TILE_ROWS).map(move |positions| Tile { sequence, positions })
-        };
-        let tiles = &Vec::from_iter((0..sequences).flat_map(of_sequence));
+        let (vector, tokens) = (sums[0].place.vector, tiles.iter().map(Tile::height).sum::<usize>());
         let narrow_inputs =
             self.narrow(tiles, &inputs, &|right, at| right.pack_transposed(products, a.columns(at)));
         let d_narrow = self.narrow(tiles, &d_outputs, &|right, at| _ = right.pack(products, b.rows(at)));

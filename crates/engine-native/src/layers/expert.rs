@@ -89,7 +89,7 @@ impl Model {
 
     /// As [`trimtab_model::Engine::expert_rows_together`].
     pub fn expert_rows_together(&self) -> usize {
-        if self.has_adapters || self.layout.expert.parameters() <= CACHED_PARAMETERS { 0 } else { TILE_ROWS }
+        if self.layout.expert.parameters() <= CACHED_PARAMETERS { 0 } else { TILE_ROWS }
     }
 
     /// Runs an expert on any number of rows.

@@ -34,8 +34,7 @@ pub(super) struct Columns {
 }
 
 impl Columns {
-    /// With `unit_rows`, the next shape is one tile of several units, each of which counts as a sequence. A model with
-    /// adapters has no such tiles.
+    /// With `unit_rows`, the next shape is one tile of several units, each of which is packed by itself.
     pub fn by_unit(&mut self, unit_rows: Option<usize>) -> &mut Self {
         self.unit_rows = unit_rows;
         self
@@ -59,18 +58,16 @@ impl Columns {
         reshape: fn(&mut Right, Products, usize, usize),
     ) {
         self.width = width;
-        if let Some(unit_rows) = self.unit_rows {
-            assert!(sequences == 1 && height <= TILE_ROWS && !model.has_adapters);
-            self.packed.resize_with(TILE_ROWS.div_ceil(unit_rows), Default::default);
-            let units = self.packed.iter_mut().zip(tiles(height, unit_rows));
-            return units.for_each(|(it, rows)| reshape(it.get_mut(), model.backward, rows.len(), width));
-        }
-        self.packed.resize_with(sequences, Default::default);
+        assert!(self.unit_rows.is_none() || sequences == 1 && height <= TILE_ROWS);
+        self.packed
+            .resize_with(self.unit_rows.map_or(sequences, |it| TILE_ROWS.div_ceil(it)), Default::default);
         if model.has_adapters {
             self.plain.resize_with(sequences, Default::default);
             self.plain.iter_mut().for_each(|it| it.get_mut().reshape(model.precision, height, width));
         } else {
-            self.packed.iter_mut().for_each(|it| reshape(it.get_mut(), model.backward, height, width));
+            let parts =
+                self.packed.iter_mut().zip(tiles(sequences * height, self.unit_rows.unwrap_or(height)));
+            parts.for_each(|(it, rows)| reshape(it.get_mut(), model.backward, rows.len(), width));
         }
     }
 
@@ -78,18 +75,25 @@ impl Columns {
         self.width
     }
 
-    pub fn sequences(&self) -> usize {
-        self.packed.len()
+    /// The tiles of one unit, if all units have so many tokens.
+    fn tiles_of(&self, unit: usize, tokens: usize) -> Vec<Tile> {
+        if let Some(rows) = self.unit_rows {
+            return vec![Tile { sequence: 0, positions: unit * rows..tokens.min((unit + 1) * rows) }];
+        }
+        let of_sequence = |sequence| {
+            tiles(tokens / self.packed.len(), TILE_ROWS).map(move |positions| Tile { sequence, positions })
+        };
+        (0..self.packed.len()).flat_map(of_sequence).collect()
     }
 
     pub fn pack(&self, model: &Model, Tile { sequence, positions }: &Tile, rows: View) {
-        if let Some(unit_rows) = self.unit_rows {
+        if model.has_adapters {
+            self.plain[*sequence].write().write(model.path(), positions.start, rows);
+        } else if let Some(unit_rows) = self.unit_rows {
             let units = self.packed.iter().zip(tiles(rows.height(), unit_rows));
-            return units.for_each(|(it, unit)| it.write().pack_rows(model.backward, 0, rows.rows(unit)));
-        }
-        match model.has_adapters {
-            true => self.plain[*sequence].write().write(model.path(), positions.start, rows),
-            false => self.packed[*sequence].write().pack_rows(model.backward, positions.start, rows),
+            units.for_each(|(it, unit)| it.write().pack_rows(model.backward, 0, rows.rows(unit)));
+        } else {
+            self.packed[*sequence].write().pack_rows(model.backward, positions.start, rows);
         }
     }
 
@@ -150,9 +154,11 @@ impl Model {
                 Training::Nothing => {}
             }
         }
-        by_adapter
-            .values()
-            .for_each(|(adapter, sums)| self.add_adapter_gradient(adapter, sums, tokens, &gradients[0]));
+        for (adapter, sums) in by_adapter.values() {
+            for (unit, gradient) in gradients.iter().enumerate() {
+                self.add_adapter_gradient(adapter, sums, &sums[0].inputs.tiles_of(unit, tokens), gradient);
+            }
+        }
         self.add_whole_gradients(&trained, tokens, gradients);
     }
 
@@ -171,7 +177,7 @@ impl Model {
             with_room(|room: &mut Matrix| {
                 preemption_point();
                 let mut block = room.shaped(rows.len(), columns.len());
-                let sequences = if d_outputs.unit_rows.is_some() { 1 } else { d_outputs.sequences() };
+                let sequences = if d_outputs.unit_rows.is_some() { 1 } else { d_outputs.packed.len() };
                 let mut factors = d_outputs.packed.iter().zip(&inputs.packed);
                 for gradient in gradients {
                     for (sequence, (d_outputs, inputs)) in factors.by_ref().take(sequences).enumerate() {

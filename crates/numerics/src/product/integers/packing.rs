@@ -153,8 +153,11 @@ pub fn pack_transposed<V: Vector>(matrix: View, Place { words, scales, shape }: 
     for rows in tiles(matrix.height(), LANES) {
         for (span, depth) in tiles(matrix.width(), SPAN).enumerate() {
             let scales = shape.scales_and_offsets(scales, span, rows.start);
-            strips.pack(matrix.part(rows.clone(), depth.clone()), &mut by_rows, BLOCK_STEP, scales);
             let words = &mut words[shape.start_of(rows.start) + depth.start / BLOCK * shape.block_step..];
+            for word in 0..depth.len() / 2 {
+                prefetch_line(words.as_ptr().wrapping_add(word * PANEL));
+            }
+            strips.pack(matrix.part(rows.clone(), depth.clone()), &mut by_rows, BLOCK_STEP, scales);
             for run in 0..depth.len().div_ceil(RUN) {
                 let mut square = [V::splat(0.0); LANES];
                 for (row, vector) in square.iter_mut().enumerate() {
