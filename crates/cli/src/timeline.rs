@@ -62,11 +62,11 @@ impl<S: Subscriber> Layer<S> for Timeline {
         let (mut fields, process) = (Fields::default(), std::process::id());
         event.record(&mut fields);
         let now_micros = self.origin_micros + clock_micros();
-        let Fields { host, name, phase, index, began_micros, ended_micros, cpu_micros, flow } = fields;
+        let Fields { host, name, phase, index, began_micros, ended_micros, cpu_micros, bytes, flow } = fields;
         let mut line = match (host, flow) {
             (Some(host), _) => json!({ "name": "process_name", "ph": "M", "args": { "name": host } }),
             (_, Some((end, id))) => {
-                json!({ "name": name, "cat": "message", "ph": "X", "ts": now_micros, "dur": 1, "bind_id": id, end: true })
+                json!({ "name": name, "cat": "message", "ph": "X", "ts": now_micros, "dur": 1, "bind_id": id, end: true, "args": { "bytes": bytes } })
             }
             _ => {
                 json!({ "name": name, "cat": phase, "ph": "X", "ts": self.origin_micros + began_micros, "dur": ended_micros - began_micros, "args": { "index": index, "cpu_micros": cpu_micros } })
@@ -88,6 +88,7 @@ struct Fields {
     began_micros: u64,
     ended_micros: u64,
     cpu_micros: u64,
+    bytes: u64,
     /// Which end of a message this is, in the format's words, and the id that joins the two.
     flow: Option<(&'static str, u64)>,
 }
@@ -99,6 +100,7 @@ impl Visit for Fields {
             "began_micros" => self.began_micros = value,
             "ended_micros" => self.ended_micros = value,
             "cpu_micros" => self.cpu_micros = value,
+            "bytes" => self.bytes = value,
             "sent" => self.flow = Some(("flow_out", value)),
             "received" => self.flow = Some(("flow_in", value)),
             _ => {}

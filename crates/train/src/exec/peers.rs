@@ -64,7 +64,7 @@ impl Peers {
         });
         let tag = address.tag(self.pass);
         if to != self.rank() {
-            tracing::trace!(target: TIMELINE_TARGET, name = <&str>::from(address), sent = flow_id(self.rank(), to, tag));
+            tracing::trace!(target: TIMELINE_TARGET, name = <&str>::from(address), sent = flow_id(self.rank(), to, tag), bytes = parts.iter().map(Bytes::len).sum::<usize>());
         }
         Ok(self.communicator.send_with(address.priority(), to, tag, parts)?)
     }
