@@ -5,7 +5,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use trimtab_job::BatchLayout;
 use trimtab_job::placement::{
-    Bucket, Done, LoadModel, PLANNED_ONE_IN_MIN, SavePlan, Schedule, Speeds, TokenHolders,
+    Bucket, Done, LoadModel, PLANNED_ONE_IN_MIN, SavePlan, Schedule, Speeds, TokenHolders, lane_count,
 };
 use trimtab_model::ChunkGradient;
 
@@ -66,13 +66,18 @@ impl Trainer {
         let sampling = |span| Sampling::new(context, span, training.map(|_| (step, peers.pass())));
         let (samplings, samples) = context.holders.spans.iter().map(sampling).unzip();
         let schedule = schedule(context, &layout, &self.speeds, step, &carried.done);
+        let in_flight = self.in_flight(training.map(|_| step));
+        let lanes = |group: usize| {
+            let counts = [schedule.microbatches_of[group].len(), in_flight];
+            lane_count(&context.job, &layout, &context.placement, group, counts)
+        };
         let turns = schedule.microbatches_of[context.group()].len();
         if training.is_some() {
             let layers =
                 (0..context.model().moe_layers()).filter_map(|it| context.holders.ep_rank(context.rank, it));
             context.pool.progress.begin(step, turns * layers.count(), parallelism.pipeline_stages > 1);
         }
-        let token_holders = TokenHolders::new(&layout, &schedule, &context.holders, &self.speeds);
+        let token_holders = TokenHolders::new(&layout, &schedule, &context.holders, &self.speeds, lanes);
         let leeways = leeways(context, &schedule, &token_holders);
         let empty = self.empty_accounts(training.is_some(), set);
         let batch = Batch {
@@ -112,6 +117,13 @@ impl Trainer {
     pub(crate) fn checks_many(&self, step: u64) -> bool {
         (0..self.context.placement.hosts.len())
             .any(|rank| self.context.checks_one_in(rank, step) < PLANNED_ONE_IN_MIN)
+    }
+
+    /// The microbatches that a group works on at once, in a `trained_step` or else in an evaluation.
+    fn in_flight(&self, trained_step: Option<u64>) -> usize {
+        let planned = self.context.placement.parallelism.memory.microbatches_in_flight;
+        // A token chunk that is checked also has a recording, on its own host and on the next.
+        if trained_step.is_some_and(|step| self.checks_many(step)) { planned.div_ceil(2) } else { planned }
     }
 
     async fn compute(&self, batch: &Batch<'_>, samples: Vec<TakenSamples>) -> Result<Gradients, TrainError> {
@@ -164,11 +176,8 @@ impl Trainer {
         batch: &Batch<'_>,
         passed: &(dyn Fn(Bucket) + Sync),
     ) -> Result<(), TrainError> {
-        let (mine, planned) =
-            (batch.own_microbatches(), self.context.placement.parallelism.memory.microbatches_in_flight);
-        // A token chunk that is checked also has a recording, on its own host and on the next.
-        let in_flight =
-            if batch.is_training && self.checks_many(batch.step) { planned.div_ceil(2) } else { planned };
+        let (mine, in_flight) =
+            (batch.own_microbatches(), self.in_flight(batch.is_training.then_some(batch.step)));
         let run = |turn| {
             let microbatch = Microbatch { number: mine[turn], turn };
             let passed = move |bucket| {
@@ -177,7 +186,8 @@ impl Trainer {
             };
             batch.lot.run(batch, microbatch, async move { microbatch::run(batch, microbatch, &passed).await })
         };
-        stream::iter(0..mine.len()).map(run).buffer_unordered(in_flight).try_collect::<()>().await?;
+        // Those in flight are consecutive, so that no lane has more than its part of them.
+        stream::iter(0..mine.len()).map(run).buffered(in_flight).try_collect::<()>().await?;
         batch.samplings.iter().for_each(|sampling| sampling.finish());
         batch.lot.end(batch);
         Ok(())

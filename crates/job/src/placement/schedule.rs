@@ -13,6 +13,7 @@ use std::ops::Range;
 use crate::BatchLayout;
 
 use super::candidates::PLANNED_LOAD_MAX;
+use super::lanes::deal_chunks;
 use super::{Holders, LoadModel, Speeds};
 
 /// The most expert work that a host may have, over the mean.
@@ -155,16 +156,22 @@ impl Schedule {
 }
 
 impl TokenHolders {
-    /// Deals each group's token chunks among the hosts of each span, by their shares.
-    pub fn new(layout: &BatchLayout, schedule: &Schedule, hosts: &Holders, speeds: &Speeds) -> Self {
+    /// Deals each group's token chunks among the hosts of each span, by their shares. `lanes` is by group.
+    pub fn new(
+        layout: &BatchLayout,
+        schedule: &Schedule,
+        hosts: &Holders,
+        speeds: &Speeds,
+        lanes: impl Fn(usize) -> usize,
+    ) -> Self {
         let in_layer = |layer: usize| {
             let mut holders = vec![Vec::new(); layout.microbatches];
             for (group, microbatches) in schedule.microbatches_of.iter().enumerate() {
                 let ranks = hosts.hosts_of(group, layer);
-                let mut dealer = Dealer::new(&hosts.token_shares(group, layer, speeds));
-                for &microbatch in microbatches {
-                    let (mut counts, mut end) = (vec![0; ranks.len()], 0);
-                    (0..layout.chunks_in(microbatch)).for_each(|_| counts[dealer.deal(|_, _| true)] += 1);
+                let chunks = Vec::from_iter(microbatches.iter().map(|&it| layout.chunks_in(it)));
+                let dealt = deal_chunks(&chunks, &hosts.token_shares(group, layer, speeds), lanes(group));
+                for (&microbatch, counts) in microbatches.iter().zip(dealt) {
+                    let mut end = 0;
                     for (&rank, count) in ranks.iter().zip(counts).filter(|&(_, count)| count > 0) {
                         end += count;
                         holders[microbatch]
@@ -214,8 +221,7 @@ fn count_limits(layout: &BatchLayout, model: impl Fn(usize) -> LoadModel, sizes:
         (0..sizes.len()).map(|group| model(group).per_microbatch(layout, sizes[group], hosts)).collect();
     // If the promise cannot be kept, the limit is the least load at which all microbatches find a group.
     let mut by_load = Dealer::new(&Vec::from_iter(loads.iter().map(|load| 1.0 / load)));
-    let mut limits = vec![0; sizes.len()];
-    (0..layout.microbatches).for_each(|_| limits[by_load.deal(|_, _| true)] += 1);
+    let mut limits = by_load.deal_many(layout.microbatches);
     for (group, (limit, load)) in limits.iter_mut().zip(loads).enumerate() {
         *limit = usize::max(*limit, model(group).count_within(LOAD_MAX / load));
     }
@@ -246,16 +252,23 @@ fn deal_microbatches(microbatches: usize, counts: &[usize], step: u64) -> Vec<Ve
 }
 
 /// Gives equal pieces of work, one at a time, to whoever would finish the next one first.
-struct Dealer {
+pub(super) struct Dealer {
     /// The bits of each taker's next finishing time, which sort as the times do; the taker; and its count so far.
     next: BinaryHeap<Reverse<(u64, usize, usize)>>,
     speeds: Vec<f64>,
 }
 
 impl Dealer {
-    fn new(speeds: &[f64]) -> Self {
+    pub fn new(speeds: &[f64]) -> Self {
         let first = |(taker, speed): (usize, &f64)| Reverse(((1.0 / speed).to_bits(), taker, 0));
         Self { next: speeds.iter().enumerate().map(first).collect(), speeds: speeds.to_vec() }
+    }
+
+    /// How many of the next `pieces` each taker gets.
+    pub fn deal_many(&mut self, pieces: usize) -> Vec<usize> {
+        let mut counts = vec![0; self.speeds.len()];
+        (0..pieces).for_each(|_| counts[self.deal(|_, _| true)] += 1);
+        counts
     }
 
     /// A taker that `may_take` refuses, given its count so far, is never asked again.
