@@ -10,9 +10,12 @@ use trimtab_model::{Engine, ModelDescription};
 use trimtab_numerics::wire::RowFormat;
 
 use crate::Checks;
-use crate::exec::ComputePool;
+use crate::exec::{ComputePool, Task};
 use crate::lots::Keeper;
 use crate::serving::Serving;
+
+/// The multiply-adds of a brief task, times the threads that could have shared it. One thread takes about 2 ms for them.
+const BRIEF_MACS_MAX: usize = 1 << 28;
 
 pub(crate) struct Context {
     /// That of the job's data, for its initial weights.
@@ -47,6 +50,22 @@ impl Context {
         let is_doubted =
             self.checks.confirm_step == Some(step) || self.checks.ranks_on_probation.contains(&rank);
         if is_doubted { 1 } else { self.job.spec.checks.one_in }
+    }
+
+    /// Whether a task of so many multiply-adds, for which other hosts wait, ends sooner on the thread that passes the
+    /// messages than it could by way of a compute thread.
+    pub fn is_brief(&self, macs: usize) -> bool {
+        macs * self.pool.threads() <= BRIEF_MACS_MAX
+    }
+
+    /// Runs such a task wherever it ends sooner.
+    pub async fn run_soonest<Output: Send + 'static>(
+        &self,
+        task: Task,
+        macs: usize,
+        work: impl FnOnce() -> Output + Send + 'static,
+    ) -> Output {
+        if self.is_brief(macs) { self.pool.timer.time(task, work) } else { self.pool.run(task, work).await }
     }
 
     /// The hosts of a layer in this host's group, by `ep_rank`.

@@ -20,6 +20,8 @@ use crate::routing::DispatchPlan;
 
 /// Rows lie scattered over buffers far larger than the cache, so they are fetched this many assignments ahead.
 const ROWS_AHEAD: usize = 16;
+/// Sorting rows into their messages takes as long as so many multiply-adds.
+const PERMUTING_MACS_PER_BYTE: usize = 40;
 
 /// It lives from a layer's forward pass to its backward pass.
 pub(crate) struct Dispatcher {
@@ -58,6 +60,7 @@ impl Dispatcher {
         let (ranks, format) = (context.hosts_of(layer).to_vec(), context.format);
         let (top_k, holders_e) =
             (context.model().top_k, context.holders.of_layer(context.group(), layer).to_vec());
+        let macs = permuting_macs(batch, &chunks);
         let permute = move || {
             let permutation = Permutation::new(&layout, &chunks, &plan, holders_e.len(), ranks.len())?;
             let routes = Routes {
@@ -73,7 +76,8 @@ impl Dispatcher {
             chunks.iter_mut().for_each(|chunk| chunk.rows = Vec::new());
             Some((routes, messages, sum_routed(&chunks, top_k), chunks))
         };
-        let permuted = context.pool.run(batch.urgent(microbatch, Phase::Exchange, "permute"), permute).await;
+        let permuted =
+            context.run_soonest(batch.urgent(microbatch, Phase::Exchange, "permute"), macs, permute).await;
         let misfit = || garbled(batch.routing_leader(microbatch, layer));
         let (routes, messages, routed, chunks) = permuted.ok_or_else(misfit)?;
 
@@ -90,6 +94,7 @@ impl Dispatcher {
         mut chunks: Vec<TokenChunk>,
     ) -> Result<Vec<TokenChunk>, TrainError> {
         let routes = self.routes.clone();
+        let macs = permuting_macs(batch, &chunks);
         let permute = move || {
             let gates_tk: Vec<f32> =
                 chunks.iter_mut().flat_map(|it| it.gates_tk.pop().expect("one for each layer")).collect();
@@ -104,7 +109,7 @@ impl Dispatcher {
             (messages, chunks)
         };
         let task = batch.urgent(self.at.microbatch, Phase::Exchange, "permute");
-        let (messages, chunks) = batch.context.pool.run(task, permute).await;
+        let (messages, chunks) = batch.context.run_soonest(task, macs, permute).await;
         self.send(batch, Address::OutputGradients(self.at), messages).map(|()| chunks)
     }
 
@@ -182,6 +187,11 @@ impl Dispatcher {
             accounts.drop_log.push(LogRecord::Dropped(drop));
         }
     }
+}
+
+fn permuting_macs(batch: &Batch, chunks: &[TokenChunk]) -> usize {
+    let assignments: usize = chunks.iter().map(|chunk| chunk.experts_tk.len()).sum();
+    assignments * batch.context.format.bytes() * PERMUTING_MACS_PER_BYTE
 }
 
 fn sum_routed(chunks: &[TokenChunk], top_k: usize) -> AssignmentSum {
