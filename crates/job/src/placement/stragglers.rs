@@ -10,6 +10,10 @@ use super::Placement;
 const EVEN_SHARE: f64 = 1000.0;
 /// The weight of the newest measurement. A host at half speed is noticed after four steps.
 const SMOOTHING: f64 = 0.25;
+/// The guess that speeds follow threads weighs as much as a measurement of so many seconds, so long steps soon replace it.
+const GUESS_WORTH_S: f64 = 2.0;
+/// A greater fixed part would turn the noise of the speeds into very unequal shares.
+const FIXED_TIME_SHARE_MAX: f64 = 0.55;
 /// One measurement counts as at most this factor off the host's usual speed, since a single pause is not slowness.
 const OUTLIER: f64 = 4.0;
 /// A host this close to the median counts as a median host.
@@ -28,6 +32,11 @@ pub struct Speeds {
     speeds: Vec<f64>,
     /// The part of all computing time that the experts take.
     expert_time_share: f64,
+    /// The part of all processor time that a host spends however few tokens it has. It includes the experts'.
+    fixed_time_share: f64,
+    /// The mean thread's processor seconds: in the newest step, and in all that the speeds rest on.
+    newest_s: f64,
+    measured_s: f64,
     /// By rank.
     token_shares_max: Vec<f64>,
 }
@@ -42,7 +51,14 @@ impl Speeds {
         sorted.sort_unstable();
         let median = f64::from(sorted[sorted.len() / 2].max(1));
         let speeds = threads.iter().map(|&threads| f64::from(threads.max(1)) / median).collect();
-        Self { speeds, expert_time_share: 0.0, token_shares_max: vec![TOKEN_SHARE_MAX; threads.len()] }
+        Self {
+            speeds,
+            expert_time_share: 0.0,
+            fixed_time_share: 0.0,
+            newest_s: 0.0,
+            measured_s: GUESS_WORTH_S,
+            token_shares_max: vec![TOKEN_SHARE_MAX; threads.len()],
+        }
     }
 
     /// The speeds with which a generation starts.
@@ -61,7 +77,8 @@ impl Speeds {
             .iter_mut()
             .zip(measured)
             .for_each(|(speed, measured)| *speed = measured.unwrap_or(*speed));
-        Self { expert_time_share, ..self }
+        let measured_s = if measured.iter().any(Option::is_some) { f64::INFINITY } else { self.measured_s };
+        Self { expert_time_share, measured_s, ..self }
     }
 
     /// The part of all computing time that the experts take.
@@ -75,17 +92,27 @@ impl Speeds {
         self.speeds.iter().map(most)
     }
 
+    /// Takes the mean thread's processor time in the last step, and the part of it that went to its own tokens. Call it before
+    /// [`Self::observe`].
+    pub fn note_processor_time(&mut self, all_s: f64, own_tokens_s: f64) {
+        (self.newest_s, self.measured_s) = (all_s, self.measured_s + all_s);
+        if all_s > 0.0 {
+            self.fixed_time_share = (1.0 - own_tokens_s / all_s).min(FIXED_TIME_SHARE_MAX);
+        }
+    }
+
     /// Takes each host's work per second in the last step (0 if unknown), and the part of all hosts' computing time that went to experts.
     pub fn observe(&mut self, rates: &[i64], expert_time_share: f64) {
         let mut measured: Vec<i64> = rates.iter().copied().filter(|&rate| rate > 0).collect();
         measured.sort_unstable();
         let Some(&median) = measured.get(measured.len() / 2) else { return };
+        let weight = SMOOTHING.max(self.newest_s / self.measured_s);
         for (speed, &rate) in
             self.speeds.iter_mut().zip(rates).filter(|(_, rate)| **rate != Self::NOT_REPORTED)
         {
             // An idle host drifts back to the median, so that it is tried again.
             let newest = if rate > 0 { rate as f64 / median as f64 } else { 1.0 };
-            *speed += SMOOTHING * (newest.clamp(*speed / OUTLIER, *speed * OUTLIER) - *speed);
+            *speed += weight * (newest.clamp(*speed / OUTLIER, *speed * OUTLIER) - *speed);
         }
         self.expert_time_share = expert_time_share.clamp(0.0, 0.9);
     }
@@ -110,13 +137,14 @@ impl Speeds {
         self.expert_work(ranks).into_iter().map(|work| (work * EVEN_SHARE).ceil() as u32).collect()
     }
 
-    /// Each host's share of its group's tokens: what its speed leaves after its expert work.
+    /// Each host's share of its group's tokens: what its speed leaves after its expert work, its update and its messages.
     pub fn token_shares(&self, ranks: &[u32]) -> Vec<f64> {
         let (mean_speed, expert_work) = (self.of_group(ranks) / ranks.len() as f64, self.expert_work(ranks));
         let mean_work = expert_work.iter().sum::<f64>() / ranks.len() as f64;
+        let other_share = (self.fixed_time_share - self.expert_time_share).max(0.0);
         let share = |(&rank, work): (&u32, f64)| {
-            let left = self.of(rank) / mean_speed - self.expert_time_share * work / mean_work;
-            (left / (1.0 - self.expert_time_share))
+            let left = self.of(rank) / mean_speed - other_share - self.expert_time_share * work / mean_work;
+            (left / (1.0 - other_share - self.expert_time_share))
                 .clamp(TOKEN_SHARE_MIN, self.token_shares_max[rank as usize])
         };
         ranks.iter().zip(expert_work).map(share).collect()
