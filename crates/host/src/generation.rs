@@ -9,7 +9,7 @@
 
 use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
-use futures::future::{BoxFuture, OptionFuture, select, try_join};
+use futures::future::{BoxFuture, Either, OptionFuture, maybe_done, select, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
@@ -34,8 +34,8 @@ use crate::successor::Will;
 use crate::winding_up::{LotControl, WindingUp};
 use trimtab_protocol::{Assignment, Fault, Report, Role};
 use trimtab_train::{
-    Checkpoint, Checks, Compute, Inheritance, LateChunks, Lots, OpenLot, Origin, Resident, StepOutput,
-    Trainer,
+    Checkpoint, Checks, Compute, Inheritance, LateChunks, Lots, OpenLot, Origin, Resident, StepEnding,
+    StepOutput, Trainer,
 };
 
 const TRAIN_CHANNEL: u8 = 0;
@@ -380,49 +380,60 @@ async fn train(training: Training, compute: Compute) -> Result<(), Fault> {
         experts_served,
     });
 
-    // The last step's output, until the saver may have it.
-    let mut held: Option<Computed> = None;
+    // The last step, until the saver may have it.
+    let mut held: Option<(StepEnding, OwnedSemaphorePermit)> = None;
+    let mut last: Option<Computed> = None;
     for number in first + 1..=job.spec.steps {
-        let waiting_since = Instant::now();
-        let permit = unsaved.clone().acquire_owned().await.expect("the semaphore is never closed");
-        trainer.note_save_wait(waiting_since.elapsed());
-        tracing::debug!(target: "step", rank, begins = number);
         let quiet = trainer.next_lull();
-        let mut step = pin!(trainer.step());
-        // Both would use the network at once, and the next step cannot begin without its weights. A generation's first
-        // step does not wait for that, since faults may leave it little time.
-        let may_wait = held.is_some() && number > first + 2;
-        let early = tokio::select! {
-            biased;
-            output = &mut step, if may_wait => Some(output),
-            () = quiet, if may_wait => None,
-            () = save_orders.given(), if may_wait => None,
-            else => None,
+        let step = async {
+            let waiting_since = Instant::now();
+            let permit = unsaved.clone().acquire_owned().await.expect("the semaphore is never closed");
+            trainer.note_save_wait(waiting_since.elapsed());
+            tracing::debug!(target: "step", rank, begins = number);
+            (trainer.step_ahead().await, permit)
         };
-        if let Some(held) = held.take() {
+        let mut step = pin!(maybe_done(step));
+        if let Some((ending, permit)) = held.take() {
+            let output = match select(ending, &mut step).await {
+                Either::Left((output, _)) => output,
+                Either::Right(((), ending)) => ending.await,
+            };
+            let output = output.map_err(fault)?;
+            // Both would use the network at once, and the next step cannot begin without its weights. A generation's first
+            // step does not wait for that, since faults may leave it little time.
+            if number > first + 2 {
+                tokio::select! {
+                    biased;
+                    () = &mut step => {}
+                    () = quiet => {}
+                    () = save_orders.given() => {}
+                }
+            }
             // If the saver has ended, this future is about to be dropped.
-            let _ = computed.send(held).await;
+            let _ = computed.send((Ok(output), permit)).await;
         }
-        let output = match early {
-            Some(output) => output,
-            None => step.await,
-        };
-        match output.map_err(fault) {
-            Err(other) if !matches!(other, Fault::Diverged { .. }) => return Err(other),
-            output => held = Some((output, permit)),
+        step.as_mut().await;
+        let (ending, permit) = step.take_output().expect("it has ended");
+        match ending.map_err(fault) {
+            Ok(ending) if number == job.spec.steps || save_orders.boundary.last_step().is_some() => {
+                last = Some((Ok(ending.await.map_err(fault)?), permit));
+            }
+            Ok(ending) => held = Some((ending, permit)),
+            Err(diverged @ Fault::Diverged { .. }) => last = Some((Err(diverged), permit)),
+            Err(other) => return Err(other),
         }
         reporter.report_output(&*engine, number).await;
-        if matches!(held, Some((Err(_), _))) || save_orders.boundary.last_step().is_some() {
+        if last.is_some() {
             break;
         }
     }
-    if matches!(held, Some((Ok(_), _))) && save_orders.boundary.last_step().is_some() {
+    if matches!(last, Some((Ok(_), _))) && save_orders.boundary.last_step().is_some() {
         will.execute(trainer).await.map_err(fault)?;
     }
     // No update will follow that the saver could wait for.
     save_orders.computed_step.send_replace(u64::MAX);
-    if let Some(held) = held {
-        let _ = computed.send(held).await;
+    if let Some(last) = last {
+        let _ = computed.send(last).await;
     }
     Ok(())
 }

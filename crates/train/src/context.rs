@@ -28,7 +28,7 @@ pub(crate) struct Context {
     pub holders: Holders,
     pub rank: usize,
     pub checks: Checks,
-    pub pool: ComputePool,
+    pub pool: Arc<ComputePool>,
     pub serving: Serving,
     /// What is left of [`Placement::spare_bytes`].
     pub spare_kib: Arc<Semaphore>,

@@ -56,5 +56,5 @@ pub use progress::ProgressMeter;
 pub use report::{HostReport, StepSummary, check_step, read_drop_log};
 pub use sampling::Checks;
 pub use state::{Checkpoint, Inheritance, LateChunks, Origin, Parcel, Replayer, Replaying, Resident};
-pub use step::StepOutput;
+pub use step::{StepEnding, StepOutput};
 pub use trainer::Trainer;

@@ -132,7 +132,8 @@ impl Trainer {
 
         // Weights go out from their owners, and microbatches start on each layer as soon as it has arrived.
         let weights = async {
-            replicas.broadcast(context, peers, &self.state.working_copies(), model).await?;
+            let owned = |bucket| self.state.working_copies(context, bucket);
+            replicas.broadcast(context, peers, owned, model).await?;
             if !is_forward_busy {
                 self.lull.notify_waiters();
             }

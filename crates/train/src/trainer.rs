@@ -72,7 +72,7 @@ impl Trainer {
             format: RowFormat::new(job.spec.exchange.precision, chunks.description().hidden),
             holders,
             rank: communicator.rank(),
-            pool: ComputePool::new(compute).map_err(TrainError::Threads)?,
+            pool: Arc::new(ComputePool::new(compute).map_err(TrainError::Threads)?),
             checks: Checks::default(),
             spare_kib: Arc::new(Semaphore::new((placement.spare_bytes(communicator.rank()) >> 10) as usize)),
             keeper: None,

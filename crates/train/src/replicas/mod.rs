@@ -73,15 +73,16 @@ impl Replicas {
     }
 
     /// Sends the changes in the `owned` chunks to their replicas, receives those of the others, and fills `model`.
-    pub async fn broadcast(
+    pub async fn broadcast<Owned: Future<Output = Copies>>(
         &self,
         context: &Context,
         peers: &Peers,
-        owned: &Copies,
+        owned: impl Fn(Bucket) -> Owned,
         model: &LoadedModel,
     ) -> Result<(), TrainError> {
         let arrivals: Vec<SetOnce<()>> = context.chunks.buckets().map(|_| SetOnce::new()).collect();
         let one = async |bucket: Bucket| {
+            let owned = &owned(bucket).await;
             let differences = self.pack_differences(context, owned, bucket).await?;
             if let Some(earlier) = bucket.index().min(URGENT_BUCKETS).checked_sub(1) {
                 arrivals[earlier].wait().await;

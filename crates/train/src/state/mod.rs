@@ -9,6 +9,7 @@ mod replay;
 mod resident;
 mod scales;
 mod start;
+mod update;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,19 +26,17 @@ pub use replay::{Replayer, Replaying};
 pub use resident::Resident;
 pub(crate) use scales::{GradientScales, Shift};
 pub use start::{Checkpoint, Origin};
+pub(crate) use update::Snapshot;
 
-use self::owned::{OwnedChunk, Update, squared_norm};
+use self::owned::{OwnedChunk, squared_norm};
 use crate::TrainError;
 use crate::context::Context;
 use crate::error::TaskError;
 use crate::exec::{Phase, Task, URGENT};
-use crate::replicas::Copies;
 use crate::totals::Totals;
 use trimtab_numerics::ExactSum;
 use trimtab_numerics::wire::WorkingCopy;
 
-/// While the saver still reads a smaller state than this, an update copies it. For a larger one the update waits.
-const COPY_ON_WRITE_BYTES_MAX: usize = 64 << 20;
 const RESCALED_AT_ONCE_PER_THREAD: usize = 4;
 
 /// The complete gradients of the chunks that a host owns.
@@ -59,21 +58,10 @@ pub(crate) struct State {
     /// Whether updates also make entries for the gradient log.
     pub is_logged: bool,
     resident: Resident,
-}
-
-/// A host's chunks after an update.
-pub(crate) struct Snapshot {
-    /// The step's entries for the gradient log.
-    pub gradients: Vec<(u32, Bytes, blake3::Hash)>,
-    /// The first chunk whose weights are no longer finite, and the name of the tensor.
-    pub not_finite: Option<(u32, String)>,
+    updating: Option<update::Updating>,
 }
 
 impl State {
-    pub fn working_copies(&self) -> Copies {
-        self.owned.iter().map(|(&chunk, owned)| (chunk, owned.working.clone())).collect()
-    }
-
     /// This host's part of the squared norm of the summed loss's gradient, and of the squared steps of those of its
     /// integers that could be finer.
     pub async fn measure(&self, context: &Context, gradients: &mut Gradients) -> [ExactSum; 2] {
@@ -141,72 +129,20 @@ impl State {
         Ok(())
     }
 
-    /// Applies the next step's gradients, multiplied by `gradient_factor`, to the chunks that this host owns.
-    pub async fn update(
-        &mut self,
-        context: &Context,
-        gradients: Gradients,
-        gradient_factor: f64,
-    ) -> Result<Snapshot, TrainError> {
-        self.await_late_chunks(context).await?;
-        self.await_saver(context).await;
-        // While they are shared, the chunks would be copied instead of being changed in place.
-        drop(self.resident.take());
-        self.step += 1;
-        self.scales = GradientScales::after(&context.job, self.step);
-        let update = Update {
-            engine: context.engine.clone(),
-            scales: self.scales,
-            step: self.step,
-            gradient_factor,
-            is_logged: self.is_logged,
-            tamper: context.checks.tamper,
-        };
-        assert!(self.owned.keys().eq(gradients.keys()), "every chunk has a gradient");
-        let chunks = std::mem::take(&mut self.owned).into_iter().zip(gradients.into_values()).collect();
-        let apply = move |((chunk, mut owned), sums): ((u32, OwnedChunk), ChunkGradient)| {
-            owned.update(&update, sums).map(|updated| (chunk, owned, updated))
-        };
-        let task = Task { phase: Phase::Optimizer, priority: URGENT, name: "update", index: 0 };
-        let updated =
-            context.pool.try_map(task, chunks, apply).await.map_err(|error| error.on(context.rank))?;
-
-        let mut snapshot = Snapshot { gradients: Vec::new(), not_finite: None };
-        for (chunk, owned, updated) in updated {
-            let name = |offset| (chunk, context.engine.tensor_name(owned.id, offset));
-            snapshot.not_finite = snapshot.not_finite.or_else(|| updated.not_finite_at.map(name));
-            self.hashes.insert(chunk, updated.hash);
-            snapshot.gradients.extend(updated.entry.map(|(bytes, hash)| (chunk, bytes, hash)));
-            self.owned.insert(chunk, owned);
-        }
-        self.share_through(self.resident.clone());
-        Ok(snapshot)
-    }
-
     /// From now on, `resident` has this host's chunks between updates.
     pub fn share_through(&mut self, resident: Resident) {
         resident.fill(self.owned.iter().map(|(&chunk, owned)| (chunk, owned.to_bytes(()))).collect());
         self.resident = resident;
     }
 
-    async fn await_saver(&mut self, context: &Context) {
-        let bytes: usize = self.owned.values().map(|owned| size_of_val(&owned.values[..])).sum();
-        for mut released in self.released.drain(..).filter(|_| bytes > COPY_ON_WRITE_BYTES_MAX) {
-            let (timer, since) = (&context.pool.timer, context.pool.timer.now());
-            released.recv().await;
-            timer.note_save_wait(timer.now() - since);
-        }
-    }
-
-    /// The chunks that this host saves, each with its hash, but for those that are late.
+    /// The chunks that this host saves, each with its hash, but for those that are late or are being updated.
     pub fn share_chunks(&mut self, context: &Context) -> Vec<(u32, Bytes, blake3::Hash)> {
-        let (lease, released) = mpsc::channel(1);
-        self.released.push(released);
+        let lease = self.lease();
         let first_controller = context.chunks.controllers().start;
         let encode = |chunk: u32| match self.owned.get(&chunk) {
             Some(owned) => Some((chunk, owned.to_bytes(lease.clone()), *self.hashes.get(&chunk)?)),
             None => {
-                let bytes = self.controllers[(chunk - first_controller) as usize].to_bytes();
+                let bytes = self.controllers[chunk.checked_sub(first_controller)? as usize].to_bytes();
                 let hash = blake3::hash(&bytes);
                 self.hashes.insert(chunk, hash);
                 Some((chunk, bytes.into(), hash))

@@ -116,6 +116,7 @@ impl State {
             released,
             is_logged: false,
             resident: Resident::default(),
+            updating: None,
         };
         Ok((state, agreed, all.speeds))
     }

@@ -11,6 +11,7 @@ mod hand_over;
 mod heldout;
 mod lots;
 mod lull;
+mod overlap;
 mod pipelines;
 mod range;
 mod rerouting;
@@ -163,6 +164,11 @@ impl Fixture {
 impl Cluster {
     async fn step(&mut self) -> Result<Saved, TrainError> {
         let outputs = try_join_all(self.trainers.iter_mut().map(Trainer::step)).await?;
+        self.save(outputs)
+    }
+
+    /// `outputs` is by rank.
+    fn save(&self, outputs: Vec<StepOutput>) -> Result<Saved, TrainError> {
         assert!(outputs.iter().all(|output| output.summary == outputs[0].summary));
         let ids: Vec<String> = (0..outputs.len()).map(|rank| format!("h{rank}")).collect();
         let reports = outputs.iter().map(|output| output.report.clone()).collect();
