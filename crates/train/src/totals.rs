@@ -2,7 +2,7 @@
 //!
 //! It is short: the gradients themselves have already gone to their owners, and the hosts' rates take 2 KiB at most.
 
-use trimtab_job::placement::{Bucket, Speeds};
+use trimtab_job::placement::{Bucket, Placement, Speeds};
 use trimtab_numerics::ExactSum;
 
 use crate::accounting::Accounts;
@@ -31,22 +31,22 @@ pub(crate) struct Totals {
     /// Chunks whose gradient did not suit its scales.
     pub rescaled_chunks: i64,
     /// Multiply-adds a second, by rank, as [`Speeds::observe`] takes them.
-    rates: Vec<i64>,
+    pub rates: Vec<i64>,
     /// The hosts that want this step to be the generation's last.
     pub wishes_to_end: i64,
     /// Microseconds of computing: all of it, and the experts' part.
     busy_micros: [i64; 2],
-    /// Microseconds of processor time for each thread: all of it, and that for the host's own tokens.
-    processor_micros: [i64; 2],
 }
 
 impl Totals {
-    /// Tells `speeds` what the step has shown.
-    pub fn inform(&self, speeds: &mut Speeds) {
-        let [all_s, own_tokens_s] =
-            self.processor_micros.map(|sum| sum as f64 / 1e6 / self.rates.len() as f64);
-        speeds.note_processor_time(all_s, own_tokens_s);
-        speeds.observe(&self.rates, self.busy_micros[1] as f64 / self.busy_micros[0].max(1) as f64);
+    /// How long the mean thread has computed.
+    pub fn thread_seconds(&self, placement: &Placement) -> f64 {
+        let threads: u32 = placement.hosts.iter().map(|host| host.threads.max(1)).sum();
+        self.busy_micros[0] as f64 / 1e6 / f64::from(threads)
+    }
+
+    pub fn expert_time_share(&self) -> f64 {
+        self.busy_micros[1] as f64 / self.busy_micros[0].max(1) as f64
     }
 }
 
@@ -58,8 +58,7 @@ impl Trainer {
         gradients: &mut Gradients,
         rescaled_chunks: usize,
     ) -> Result<Totals, TrainError> {
-        let pool = &self.context.pool;
-        let seconds = pool.timer.task_seconds();
+        let seconds = self.context.pool.timer.task_seconds();
         let busy_s = seconds.dense + seconds.routing + seconds.experts;
         let [squared_norm, squared_steps] = self.state.measure(&self.context, gradients).await;
         let mut totals = Totals {
@@ -69,10 +68,6 @@ impl Trainer {
             rates: Vec::new(),
             wishes_to_end: self.boundary.is_wanted().into(),
             busy_micros: [busy_s, seconds.experts].map(|seconds| (seconds * 1e6) as i64),
-            processor_micros: pool
-                .timer
-                .processor_seconds()
-                .map(|it| (it * 1e6) as i64 / pool.threads() as i64),
         };
         let turns = RateTurns::new(self.context.placement.hosts.len(), self.state.step);
         let rate = if busy_s < MEASURABLE_SECONDS { 0 } else { self.macs_per_second(accounts, busy_s) };
@@ -85,7 +80,6 @@ impl Trainer {
             std::slice::from_mut(&mut totals.rescaled_chunks),
             std::slice::from_mut(&mut totals.wishes_to_end),
             &mut totals.busy_micros,
-            &mut totals.processor_micros,
             &mut hosts_not_finite,
             &mut rates,
         ];

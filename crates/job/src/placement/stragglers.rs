@@ -12,8 +12,8 @@ const EVEN_SHARE: f64 = 1000.0;
 const SMOOTHING: f64 = 0.25;
 /// The guess that speeds follow threads weighs as much as a measurement of so many seconds, so long steps soon replace it.
 const GUESS_WORTH_S: f64 = 2.0;
-/// A greater fixed part would turn the noise of the speeds into very unequal shares.
-const FIXED_TIME_SHARE_MAX: f64 = 0.55;
+/// A first step also touches all of its memory for the first time, so it is not trusted wholly.
+const FIRST_WEIGHT_MAX: f64 = 0.7;
 /// One measurement counts as at most this factor off the host's usual speed, since a single pause is not slowness.
 const OUTLIER: f64 = 4.0;
 /// A host this close to the median counts as a median host.
@@ -32,9 +32,7 @@ pub struct Speeds {
     speeds: Vec<f64>,
     /// The part of all computing time that the experts take.
     expert_time_share: f64,
-    /// The part of all processor time that a host spends however few tokens it has. It includes the experts'.
-    fixed_time_share: f64,
-    /// The mean thread's processor seconds: in the newest step, and in all that the speeds rest on.
+    /// How long the newest measurement took, and all that the speeds rest on.
     newest_s: f64,
     measured_s: f64,
     /// By rank.
@@ -54,7 +52,6 @@ impl Speeds {
         Self {
             speeds,
             expert_time_share: 0.0,
-            fixed_time_share: 0.0,
             newest_s: 0.0,
             measured_s: GUESS_WORTH_S,
             token_shares_max: vec![TOKEN_SHARE_MAX; threads.len()],
@@ -92,13 +89,9 @@ impl Speeds {
         self.speeds.iter().map(most)
     }
 
-    /// Takes the mean thread's processor time in the last step, and the part of it that went to its own tokens. Call it before
-    /// [`Self::observe`].
-    pub fn note_processor_time(&mut self, all_s: f64, own_tokens_s: f64) {
-        (self.newest_s, self.measured_s) = (all_s, self.measured_s + all_s);
-        if all_s > 0.0 {
-            self.fixed_time_share = (1.0 - own_tokens_s / all_s).min(FIXED_TIME_SHARE_MAX);
-        }
+    /// Says how long the mean thread has computed in the step that is observed next.
+    pub fn note_duration(&mut self, seconds: f64) {
+        (self.newest_s, self.measured_s) = (seconds, self.measured_s + seconds);
     }
 
     /// Takes each host's work per second in the last step (0 if unknown), and the part of all hosts' computing time that went to experts.
@@ -106,7 +99,7 @@ impl Speeds {
         let mut measured: Vec<i64> = rates.iter().copied().filter(|&rate| rate > 0).collect();
         measured.sort_unstable();
         let Some(&median) = measured.get(measured.len() / 2) else { return };
-        let weight = SMOOTHING.max(self.newest_s / self.measured_s);
+        let weight = (self.newest_s / self.measured_s).clamp(SMOOTHING, FIRST_WEIGHT_MAX);
         for (speed, &rate) in
             self.speeds.iter_mut().zip(rates).filter(|(_, rate)| **rate != Self::NOT_REPORTED)
         {
@@ -137,14 +130,13 @@ impl Speeds {
         self.expert_work(ranks).into_iter().map(|work| (work * EVEN_SHARE).ceil() as u32).collect()
     }
 
-    /// Each host's share of its group's tokens: what its speed leaves after its expert work, its update and its messages.
+    /// Each host's share of its group's tokens: what its speed leaves after its expert work.
     pub fn token_shares(&self, ranks: &[u32]) -> Vec<f64> {
         let (mean_speed, expert_work) = (self.of_group(ranks) / ranks.len() as f64, self.expert_work(ranks));
         let mean_work = expert_work.iter().sum::<f64>() / ranks.len() as f64;
-        let other_share = (self.fixed_time_share - self.expert_time_share).max(0.0);
         let share = |(&rank, work): (&u32, f64)| {
-            let left = self.of(rank) / mean_speed - other_share - self.expert_time_share * work / mean_work;
-            (left / (1.0 - other_share - self.expert_time_share))
+            let left = self.of(rank) / mean_speed - self.expert_time_share * work / mean_work;
+            (left / (1.0 - self.expert_time_share))
                 .clamp(TOKEN_SHARE_MIN, self.token_shares_max[rank as usize])
         };
         ranks.iter().zip(expert_work).map(share).collect()
@@ -199,6 +191,21 @@ mod tests {
             (speeds.token_shares(&RANKS), speeds.expert_shares(&RANKS)),
             (vec![1.0; 4], vec![1000; 4])
         );
+    }
+
+    #[test]
+    fn long_steps_replace_the_first_guess_sooner_than_short_ones_or_than_inherited_speeds() {
+        let after_two_steps = |mut speeds: Speeds, seconds| {
+            for _ in 0..2 {
+                speeds.note_duration(seconds);
+                observe(&mut speeds, [60, 100, 100, 100]);
+            }
+            speeds.measured()[0]
+        };
+        let (new, usual) = (|| Speeds::new(&[1; 4]), 0.6 + 0.4 * (1.0 - SMOOTHING).powi(2));
+        assert!(after_two_steps(new(), 15.0) < 0.67);
+        assert!((after_two_steps(new(), 0.5) - usual).abs() < 1e-9);
+        assert!((after_two_steps(new().with_measured(&[Some(1.0); 4], 0.5), 15.0) - usual).abs() < 1e-9);
     }
 
     #[test]

@@ -167,14 +167,6 @@ impl Timer {
         self.totals.lock().wall
     }
 
-    /// The processor seconds so far in this step: of the whole process, and of its tasks on its own tokens.
-    pub fn processor_seconds(&self) -> [f64; 2] {
-        let Totals { began: [_, began, _], processor: tasks, .. } = *self.totals.lock();
-        // The tasks' time includes that of PyTorch's workers, which are other processes.
-        let all_s = (self.clocks.process)().saturating_sub(began).as_secs_f64().max(tasks.total());
-        [all_s, tasks.dense + tasks.routing]
-    }
-
     /// Returns the breakdown since the last call.
     pub fn take(&self, threads: usize) -> Breakdown {
         let now = self.clocks.read();
