@@ -6,8 +6,6 @@
 //! Invariant: the lanes divide the microbatches in flight. So any run of that many gives each lane equally many, and a
 //! host holds about as many token chunks at once as with one lane.
 
-use std::collections::BinaryHeap;
-
 use trimtab_numerics::wire::RowFormat;
 
 use super::Placement;
@@ -59,21 +57,19 @@ pub(super) fn deal_chunks(chunks: &[usize], shares: &[f64], lanes: usize) -> Vec
     chunks.iter().enumerate().map(|(turn, &chunks)| dealers[turn % lanes].deal_many(chunks)).collect()
 }
 
-/// By lane, each host's chunks. Fast hosts join slow ones, and only the last few are split between lanes.
+/// By lane, each host's chunks. The hosts fill the lanes in order, so those of one machine mostly share a lane.
 fn fill_lanes(chunks: &[usize], shares: &[f64], lanes: usize) -> Vec<Vec<f64>> {
-    let mut room =
-        Vec::from_iter((0..lanes).map(|lane| chunks.iter().skip(lane).step_by(lanes).sum::<usize>()));
-    let mut left =
-        BinaryHeap::from_iter(Dealer::new(shares).deal_many(chunks.iter().sum()).into_iter().zip(0..));
-    let mut parts = vec![vec![0.0; shares.len()]; lanes];
-    while let Some((count @ 1.., host)) = left.pop() {
-        let lane = (0..lanes).max_by_key(|&lane| (room[lane] == count, room[lane])).expect("there is a lane");
-        let part = count.min(room[lane]);
-        room[lane] -= part;
-        parts[lane][host] = part as f64;
-        left.push((count - part, host));
-    }
-    parts
+    let mut left = Dealer::new(shares).deal_many(chunks.iter().sum());
+    let fill = |lane| {
+        let mut room: usize = chunks.iter().skip(lane).step_by(lanes).sum();
+        let take = |left: &mut usize| {
+            let part = room.min(*left);
+            (room, *left) = (room - part, *left - part);
+            part as f64
+        };
+        left.iter_mut().map(take).collect()
+    };
+    (0..lanes).map(fill).collect()
 }
 
 #[cfg(test)]
@@ -99,9 +95,9 @@ mod tests {
             let shares = Vec::from_iter((0..hosts).map(|host| 0.7 + (host * 7 % 10) as f64 / 20.0));
             let [wide, narrow] = [1, lanes].map(|lanes| deal_chunks(&[64; 32], &shares, lanes));
             assert_eq!(totals(&narrow), totals(&wide));
-            for counts in &narrow {
-                assert_eq!(counts.iter().sum::<usize>(), 64);
-                assert!(counts.iter().filter(|&&count| count > 0).count() <= hosts / lanes + 2, "{counts:?}");
+            assert!(narrow.iter().all(|counts| counts.iter().sum::<usize>() == 64));
+            for in_flight in narrow.windows(lanes) {
+                assert!(in_flight.iter().flatten().filter(|&&count| count > 0).count() < hosts + lanes);
             }
             let most_held = |dealt: &[Vec<usize>]| dealt.windows(4).flat_map(totals).max().unwrap();
             assert!(most_held(&narrow) <= most_held(&wide) + 1, "{hosts} hosts");
