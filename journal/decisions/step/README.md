@@ -15,6 +15,9 @@
 | [keeping-freed-memory](keeping-freed-memory.md) | A large job keeps freed memory while it is far from its limit. |
 | [idle-time](idle-time.md) | Where cores still idle on separate machines, and which remedies were kept. |
 | [priorities](priorities.md) | Messages leave by priority, and their queue forms in the host. |
+| [where-ocean-waits](where-ocean-waits.md) | An account of a step on 16 machines, and what fifteen remedies would gain. |
+| [lanes](lanes.md) | Where messages are small, only some of a group's hosts hold each microbatch's tokens. |
+| [overlapping-the-update](overlapping-the-update.md) | The next forward pass begins while later layers are still being updated. |
 | [the-worst-of-many](the-worst-of-many.md) | A mild symptom must lie beyond the spread of the pool's machines. |
 | [a-thousand-hosts](a-thousand-hosts.md) | What 1,000 hosts and 100,000 seeds showed, and what to try next. |
 | [planning-for-memory](planning-for-memory.md) | Plan for 95% of the memory limit, and fall back to the leanest plan. |

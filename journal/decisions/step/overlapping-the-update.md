@@ -14,7 +14,7 @@ part of the first layer. In the forward pass that followed, threads had no task 
 | **After the norm, update bucket by bucket, just ahead of the next forward pass** | Built. |
 
 `Trainer::step_ahead` returns once the gradients are complete, with a future that updates the chunks and yields the step's output. The host polls it beside the next step, whose broadcast waits for each
-bucket's working copies. The saver loses nothing, since it waited for a lull in the next step anyway.
+bucket's working copies. From a generation's second step on the saver loses nothing, since it waits for a lull in the next step anyway.
 
 An earlier sketch spawned the update as a task of the trainer. An error in it would then have surfaced as the next step's, and it would have escaped the simulator's busy hosts.
 
