@@ -165,6 +165,23 @@ fn conversations_of_format_2_give_the_same_step_again() {
 }
 
 #[test]
+fn a_data_set_or_a_manifest_of_a_later_format_is_refused() {
+    let workspace = Workspace::new();
+    let file = workspace.path("data/dataset.json");
+    let mut manifest: serde_json::Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    manifest["format"] = 99.into();
+    fs::write(file, manifest.to_string()).unwrap();
+    let ended = workspace.try_run("run job.toml --dir run");
+    assert!(ended.status == Some(2) && ended.stderr.contains("has format 99"), "{ended:?}");
+
+    let step = Manifest::before_first_step(0, blake3::hash(b"")).to_file("j".parse().unwrap(), 1);
+    let later =
+        File::new(step.id().job.clone(), 0, 1, Kind::Manifest, [&[99], &step.bytes()[1..]].concat().into());
+    assert!(Manifest::from_file(&step).is_ok());
+    assert!(Manifest::from_file(&later).unwrap_err().to_string().contains("use the version that wrote it"));
+}
+
+#[test]
 fn a_migration_that_was_interrupted_is_finished_by_the_next_start_and_never_repeated() {
     let (workspace, step) = with_the_old_job("ea8e7e9_wide");
     let path = |name: &str| workspace.path("run").join(name);

@@ -54,7 +54,7 @@ const JOIN_PAUSE_FIRST: Duration = Duration::from_millis(500);
 const JOIN_PAUSE_MAX: Duration = Duration::from_secs(16);
 const SEAL_RENEWAL: Duration = Duration::from_millis(500);
 const MAJORITY_LOST: &str = "etcd has lost its majority: too many disks are empty, copies or moved. \
-    Run `trimtab recover-etcd --dir DIR` on one member, as docs/operations/pools.md describes";
+    Run `trimtab recover-etcd --dir DIR` on one member, as docs/operations/etcd.md describes";
 
 /// One member's settings.
 pub struct Config {

@@ -126,7 +126,7 @@ pub fn check_nothing_is_refused(config: &Config) -> Outcome {
         {
             return Err(Failure::bad_input(format!(
                 "etcd's --{name} and {variable} are not supported: a member's files must all be in --dir, \
-                 and be checked before it votes; see docs/operations/pools.md"
+                 and be checked before it votes; see docs/operations/etcd.md"
             )));
         }
     }
