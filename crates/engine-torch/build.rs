@@ -13,10 +13,11 @@ fn main() -> std::io::Result<()> {
     for (folder, left_out) in [("trimtab/torch", &LEFT_OUT[..]), ("trimtab/torch/_worker", &[])] {
         println!("cargo::rerun-if-changed=../../python/{folder}");
         for entry in fs::read_dir(python.join(folder))? {
-            let (entry_path, name) =
-                entry.map(|it| (it.path(), it.file_name().to_string_lossy().into_owned()))?;
+            let name = entry?.file_name().to_string_lossy().into_owned();
             if name.ends_with(".py") && !left_out.contains(&name.as_str()) {
-                entries.push(format!("(\"{folder}/{name}\", include_str!({entry_path:?}))"));
+                // Checkouts that share a target folder also share this list, so it must not name one of them.
+                let path = format!(r#"concat!(env!("CARGO_MANIFEST_DIR"), "/../../python/{folder}/{name}")"#);
+                entries.push(format!("(\"{folder}/{name}\", include_str!({path}))"));
             }
         }
     }
