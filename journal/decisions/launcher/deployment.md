@@ -34,3 +34,11 @@ Debian and PyPI have no kubelet or API server as a program. An API server can be
 `policy/v1`, and it runs no containers. What can be wrong in a chart like this is mostly inside the containers: a flag, a path, a name that the certificate lacks, or a
 write to a read-only root. So a stand-in for the kubelet runs the rendered containers in namespaces, and schemas check the rest.
 [The guide](../../../docs/operations/deployment.md#what-has-been-tested) lists what that leaves untested.
+
+## Installing outside the checkout
+
+At `f7a5d82d`, `pip install git+file://...` and a wheel from `pip wheel` each went into a new environment, in the dev profile, with torch and transformers borrowed from another.
+Both ran every block of the tutorial once the sources were gone, and ended with the digest `1680f7788664e61b`.
+
+- **The wheel at first failed to build,** since it shared a target folder with the other. `engine-torch`'s build script had listed its Python files by the first checkout's absolute path. The list now names no checkout.
+- **A shallow local repository is no source for pip.** Its partial clone made git fetch from it again and again, for twenty minutes. A full one took seconds.
