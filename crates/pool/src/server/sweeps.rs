@@ -138,10 +138,9 @@ pub(super) async fn cancel(
     // Those that wait go first, or they would get the hosts of the others.
     views.sort_by_key(|view| view.hosts.len());
     views.retain(|view| !view.state.has_ended() || !view.is_current);
-    let orders = Vec::from_iter(
-        views.into_iter().map(|view| cancel_run(leader.clone(), view.id, caller.user.clone())),
-    );
-    let outcomes: Vec<_> = turn.detach(stream::iter(orders).buffered(1).collect()).await?;
+    let orders =
+        stream::iter(views).then(move |view| cancel_run(leader.clone(), view.id, caller.user.clone()));
+    let outcomes: Vec<_> = turn.detach(orders.collect()).await?;
     outcomes.into_iter().filter_map(Result::transpose).collect::<Result<_, _>>().map(Json)
 }
 
