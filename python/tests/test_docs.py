@@ -54,9 +54,12 @@ def kill_hosts(pool, kills, has_ended):
 
 
 def test_a_run_that_is_steered_has_the_same_history_while_hosts_are_killed(tmp_path, shell_env):
-    def history(folder):
+    def history(folder, after_training=lambda: None):
         folder.mkdir()
-        printed = "".join(run(*block, folder, shell_env) for block in blocks("steering.md"))
+        *training, checking = blocks("steering.md")
+        printed = "".join(run(*block, folder, shell_env) for block in training)
+        after_training()
+        run(*checking, folder, shell_env)
         assert re.search(r"spiked .* in steps 14\d to \d+; step 100 is kept", printed)
         return [json.loads(line) for line in (folder / "history.jsonl").read_text().splitlines()]
 
@@ -68,9 +71,16 @@ def test_a_run_that_is_steered_has_the_same_history_while_hosts_are_killed(tmp_p
     config = json.loads((tmp_path / "calm/model/config.json").read_text())
     assert (config["max_position_embeddings"], config["rope_parameters"]["rope_theta"]) == (64, 40000)
 
-    threading.Thread(target=kill_hosts, args=(tmp_path / "rough/pool", kills, has_ended)).start()
+    killer = threading.Thread(target=kill_hosts, args=(tmp_path / "rough/pool", kills, has_ended))
+
+    def await_all_copies():
+        has_ended.set()
+        killer.join()
+        run("sh", "until trimtab verify wide --dir pool; do sleep 0.2; done", tmp_path / "rough", shell_env)
+
+    killer.start()
     try:
-        assert history(tmp_path / "rough") == calm and kills
+        assert history(tmp_path / "rough", await_all_copies) == calm and kills
     finally:
         has_ended.set()
 

@@ -320,6 +320,8 @@ fn adding_a_source_gives_the_data_set_that_preparing_both_gives() {
         assert_eq!([0, 1].map(|source| added.find_source_of(&both, source)), [Some(0), Some(1)]);
         assert_eq!((added.vocab(), added.special_tokens()), (vocab, old.special_tokens()));
         assert!(make("twice", &["a"], Vocabulary::Dataset(old.clone())).unwrap_err().is_bad_input());
+        let in_place = make("old", &["b"], Vocabulary::Dataset(old.clone())).unwrap_err();
+        assert!(in_place.to_string().contains("name a new folder"), "{in_place}");
         both.check_tokenizer_is_that_of(&old, "data.path").unwrap();
         fs::remove_dir_all(old.path()).unwrap();
         added.verify_all().unwrap();

@@ -102,7 +102,13 @@ impl Removals {
             let named = Named {
                 state: manifest.shard_files().cloned().collect(),
                 history: manifest.history_files().cloned().collect(),
-                earlier: manifest.retained().cloned().collect(),
+                earlier: manifest
+                    .kept
+                    .iter()
+                    .chain(&manifest.previous)
+                    .chain(&manifest.rollback_steps)
+                    .cloned()
+                    .collect(),
             };
             self.manifests.retain(|known, _| {
                 known.job != id.job || known.step >= id.step || named.earlier.binary_search(known).is_ok()

@@ -102,6 +102,11 @@ pub fn prepare(
     report: &(dyn Fn(Progress) + Sync),
 ) -> Result<Dataset, DataError> {
     writer::check_names(recipe.sources.iter().map(|(name, _)| name.as_str()))?;
+    let real_out = if is_s3(out) { crate::canonical_s3_url(out) } else { out.canonicalize().ok() };
+    if recipe.extended().is_some_and(|old| Some(old.path()) == real_out.as_deref()) {
+        let problem = "is the data set in --from, which stays as it is since jobs may read it; name a new folder to write";
+        return Err(DataError::bad_input(out, problem));
+    }
     let old_names = recipe.extended().map(Dataset::source_names).unwrap_or_default();
     if let Some((name, _)) = recipe.sources.iter().find(|(name, _)| old_names.contains(&name.as_str())) {
         return Err(DataError::invalid(
