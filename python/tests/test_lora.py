@@ -1,5 +1,6 @@
 """Adapters and frozen weights on real hosts, against PEFT and stock transformers."""
 
+import json
 import sysconfig
 from fnmatch import fnmatch
 from pathlib import Path
@@ -132,6 +133,12 @@ def test_a_job_with_adapters_is_verified_forked_archived_and_pruned(cluster, roo
     assert list(fork.steps().digest) == digests
     (verified,) = cluster._run("verify", fork.id)
     assert verified["recomputed"] and not verified["problems"]
+    fork.export(tmp_path / "adapter", adapter=True)
+    config = json.loads((tmp_path / "adapter" / "adapter_config.json").read_text())
+    assert config["base_model_name_or_path"] == str(plain["init.path"])
+    stretched = job.fork(set={"model.rope_theta": 777.0, "steps": STEPS + 1}).wait(timeout=600)
+    with pytest.raises(trimtab.TrimtabError, match="rope_theta"):
+        stretched.export(tmp_path / "stretched", adapter=True)
 
 
 @pytest.mark.parametrize(
@@ -143,6 +150,7 @@ def test_a_job_with_adapters_is_verified_forked_archived_and_pruned(cluster, roo
         ({"model.freeze": ["[0-"]}, "for any text"),
         ({"model.freeze": ["*.gate.*"], "balance.controller": "steer"}, "those are frozen"),
         ({"model.freeze": ["*.gate.*"], "lora.rank": 4}, "freezes the whole model"),
+        ({"lora.rank": 4, "model.code": "transformers:auto"}, "PyTorch engine"),
         ({"lora.rank": 0}, "set it from 1"),
         ({"lora.targets": ["lm_head"]}, "choose among .*q_proj"),
         ({"lora.targets": ["up_proj"]}, "name both"),

@@ -19,7 +19,7 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_coordinator::{DesiredState, Marks};
 use utoipa::ToSchema;
 
@@ -191,7 +191,13 @@ impl Pruner<'_> {
             for step in catalog.steps(lineage) {
                 for entry in self.archive.entries(catalog, lineage, step).await? {
                     self.read_states(&entry).await?;
-                    let lasting = lasting_steps(&entry).map(|name| (name.step, self.states[name].digest));
+                    // A frozen shard is named after the step that wrote it, so only the manifest shows who lacks it.
+                    let is_whole = |name: &&FileId| {
+                        !self.states[*name].shards.iter().any(|it| entry.index.lost.contains(it))
+                    };
+                    let lasting = lasting_steps(&entry)
+                        .filter(is_whole)
+                        .map(|name| (name.step, self.states[name].digest));
                     let is_needed = given.add(&entry, lasting.collect());
                     self.extend(if is_needed { &mut staying } else { &mut going }, &entry, catalog);
                 }
@@ -229,7 +235,12 @@ impl Pruner<'_> {
         for name in manifest.iter().flat_map(|it| it.earlier()).chain([&index.manifest]) {
             if !is_there(&name) {
                 // A disk may return with the manifest alone.
-                let of_its_step = catalog.files.keys().filter(|file| file.step == name.step);
+                let may_be_frozen =
+                    |file: &FileId| file.kind == Kind::Shard && index.submission.job.spec.freezes_weights();
+                let of_its_step = catalog
+                    .files
+                    .keys()
+                    .filter(|file| file.step == name.step || file.step < name.step && may_be_frozen(file));
                 reach.files.extend(of_its_step.filter(is_there).cloned());
             } else if !reach.whole.contains(name) {
                 reach.files.extend(self.states[name].shards.iter().chain([name]).filter(is_there).cloned());

@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use toml::Value;
 use trimtab_data::{Dataset, Opener, canonical_s3_url, is_s3};
 use trimtab_model::ModelConfig;
-use trimtab_model::weights::{BaseModel, FolderFile, ModelFolder, OpenFile, with_twin_experts};
+use trimtab_model::weights::{
+    AdaptedFolder, BaseModel, FolderFile, ModelFolder, OpenFile, with_twin_experts,
+};
 
 use crate::{JobError, JobSpec};
 
@@ -35,10 +37,14 @@ impl JobSpec {
         let Some(init) = &self.init else { return Ok(()) };
         let is_admitted = earlier.is_some_and(|spec| spec.init.is_some());
         let folder = init.open(self, data.vocab(), data.opener())?;
-        self.init = Some(init.bind(self, &folder, data, is_admitted)?);
+        let init = init.bind(self, &folder, data, is_admitted)?;
         if !is_admitted {
-            self.base = Some(BaseModel::read(&folder, data.special_tokens().chat_template.is_some())?);
+            let mut base = BaseModel::read(&folder, data.special_tokens().chat_template.is_some())?;
+            let (path, rope_theta) = (init.path.clone(), self.model.rope_theta);
+            base.adapted = self.lora.is_some().then_some(AdaptedFolder { path, rope_theta });
+            self.base = Some(base);
         }
+        self.init = Some(init);
         Ok(())
     }
 }

@@ -57,6 +57,29 @@ fn published_shapes_fit_also_after_the_loss_of_a_host() {
 }
 
 #[test]
+fn adapters_of_qwen3_fit_on_eight_machines_and_on_one_of_100_gibibytes() {
+    let job = job(
+        QWEN3_30B,
+        8,
+        &[
+            "model.family='qwen3_moe'",
+            "lora.rank=16",
+            "model.seq_len=2048",
+            "balance.controller='none'",
+            "balance.capacity_factor=inf",
+        ],
+    );
+    for hosts in [machines(8), vec![HostShape { memory_bytes: 100 << 30, threads: 32, ..machines(1)[0] }]] {
+        let chosen = Parallelism::candidates(&job, &hosts).remove(0);
+        assert!(!chosen.is_uneven && chosen.excess_bytes == 0, "{chosen:?}");
+        // The frozen weights alone take 61 GB.
+        let (needs, share) = (footprint(&job, hosts.len()), 61_000_000_000 / hosts.len() as u64);
+        assert!((share..hosts[0].memory_bytes).contains(&needs.memory.bytes(8)), "{needs:?}");
+        assert!((share..5 * share).contains(&needs.disk_bytes), "{needs:?}");
+    }
+}
+
+#[test]
 fn ernie_is_admitted_to_64_disks_of_24_gigabytes() {
     assert!(footprint(&job(ERNIE_21B, 64, &[]), 64).disk_bytes <= 24_000_000_000);
 }

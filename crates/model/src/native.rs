@@ -85,8 +85,8 @@ impl NativeJob<'_> {
         let attention_macs = seq_len * (query_width + result_width) / 2;
         let backward_words =
             if self.samples_head() { WORDS_PER_SAMPLE_MIN * self.head_samples } else { vocab };
-        let head_products = products_with(layout.stages[layout.head.0].is_frozen_at(layout.head.1));
-        let head_words = (vocab + (head_products - 1) * backward_words) / PRODUCTS_BOTH_WAYS;
+        let is_head_frozen = layout.stages[layout.head.0].is_frozen_at(layout.head.1);
+        let head_words = (vocab + (products_with(is_head_frozen) - 1) * backward_words) / PRODUCTS_BOTH_WAYS;
         let choice_bytes = top_k * (size_of::<u32>() + F32_BYTES);
         let saved_layer_bytes = 2 * SavedMatrix::row_bytes(self.precision, hidden)
             + saved_attention_bytes_per_token(self.model, self.precision);
@@ -102,7 +102,7 @@ impl NativeJob<'_> {
             let weights_bytes = layout.stages[stage].tensors().iter().map(tensor_bytes).sum::<usize>()
                 + if stage == layout.head.0 { linear_bytes(products, vocab, hidden) } else { 0 };
             let [scratch_bytes_per_token, scratch_bytes] = match stage {
-                _ if is_head => [0, head_scratch_bytes(self, vocab, hidden)],
+                _ if is_head => [0, head_scratch_bytes(self, vocab, hidden, is_head_frozen)],
                 0 => [self.layer_scratch_bytes_per_token(0).max(layer_scratch_bytes), 0],
                 _ => [layer_scratch_bytes, 0],
             };
@@ -156,12 +156,12 @@ fn chunk_size(parameters: usize) -> ChunkSize {
 }
 
 /// The exponentials and, if they take several bands, the head's gradient, for a token chunk of a thousand tokens or one sequence.
-fn head_scratch_bytes(job: &NativeJob, vocab: usize, hidden: usize) -> usize {
+fn head_scratch_bytes(job: &NativeJob, vocab: usize, hidden: usize, is_frozen: bool) -> usize {
     let tokens = job.model.seq_len.max(1024);
     let backward_bytes = match job.samples_head() {
         // The sample by token, with room to grow, and by word.
         true => tokens * 3 * (job.head_samples + LANES) * SparseMatrix::ENTRY_BYTES,
-        false if vocab * tokens > BAND_LOGITS_MAX => vocab * hidden * F32_BYTES,
+        false if vocab * tokens > BAND_LOGITS_MAX && !is_frozen => vocab * hidden * F32_BYTES,
         false => 0,
     };
     // A band also has its inputs and their gradient, each in two forms.
@@ -177,4 +177,22 @@ fn saved_attention_bytes_per_token(config: &ModelConfig, precision: Precision) -
     (config.heads + config.kv_heads()) * (key_bytes + value_bytes)
         + config.heads * 2 * F32_BYTES
         + if config.document_mask { size_of::<u32>() } else { 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ChunkId, Family};
+
+    /// Its update adds the offsets to the first rows of its chunk.
+    #[test]
+    fn a_router_that_absorbs_its_bias_is_a_chunk_by_itself_without_the_projection() {
+        let model = ModelConfig { family: Some(Family::Mixtral), ..Default::default() };
+        let layout = ModelLayout::new(&model, 300).for_training(&model, None, false);
+        let last = ChunkId::Dense { stage: 1, index: layout.chunks[1].len() - 1 };
+        assert_eq!(
+            Vec::from_iter(layout.parts_of(last).map(|part| part.role)),
+            [Role::Router, Role::RouterInput]
+        );
+    }
 }

@@ -4,6 +4,8 @@
 //! - It is read once, when the job is submitted, and is stored with the job. No export needs the folder.
 //! - An export keeps every key, except those that describe the folder's own files and those that the job has changed.
 
+use std::path::PathBuf;
+
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
@@ -33,6 +35,18 @@ pub struct BaseModel {
     config: Option<String>,
     generation_config: Option<String>,
     tokenizer_config: Option<String>,
+    /// Only for a job with adapters.
+    pub adapted: Option<AdaptedFolder>,
+}
+
+/// The model that exported adapters are loaded into.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AdaptedFolder {
+    /// Where it was.
+    pub path: PathBuf,
+    /// Its base of RoPE, which a fork may change.
+    pub rope_theta: f64,
 }
 
 impl BaseModel {
@@ -61,7 +75,7 @@ impl BaseModel {
             )));
         }
         let [config, generation_config, tokenizer_config] = texts;
-        Ok(Self { config, generation_config, tokenizer_config })
+        Ok(Self { config, generation_config, tokenizer_config, adapted: None })
     }
 
     /// For a fork that changes RoPE's base, wherever this version of `config.json` has that.

@@ -15,7 +15,7 @@ mod upcycle;
 use std::path::{Path, PathBuf};
 
 use crate::{Layout, ModelConfig, ModelLayout, Role};
-pub use base::BaseModel;
+pub use base::{AdaptedFolder, BaseModel};
 pub use digest::TensorSum;
 pub use export::{
     ExportDtype, ExportFile, TOKENIZER_MODULE, config_json, generation_config_json, safetensors_header,

@@ -59,7 +59,7 @@ impl<'a> AdapterGroup<'a> {
 }
 
 /// The contents of [`ExportFile::AdapterConfig`](super::ExportFile::AdapterConfig), for a job that began from the folder `base`.
-pub fn adapter_config_json(model: &ModelLayout, lora: &LoraConfig, base: Option<&Path>) -> Vec<u8> {
+pub fn adapter_config_json(model: &ModelLayout, lora: &LoraConfig, base: &Path) -> Vec<u8> {
     let modules =
         Vec::from_iter(model.stages.iter().flat_map(Layout::adapters).map(|adapter| &adapter.module));
     let (mut parameters, mut ranks, mut alphas) = (Vec::new(), Map::new(), Map::new());
