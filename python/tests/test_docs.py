@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from fixed_text import fixed_text
+from transformers import AutoConfig
 
 import trimtab
 
@@ -89,6 +90,28 @@ def test_a_sweep_of_twelve_rates_is_compared(tmp_path, shell_env):
     printed = [run(*block, tmp_path, shell_env) for block in blocks("sweeps.md")]
     assert len(re.findall(r"^[a-l]  .* \d+/300 ", printed[0], re.MULTILINE)) == 12
     assert "held-out loss" in printed[0] and "choices,top_k=" in printed[2]
+
+
+def test_smollm2_is_upcycled_tuned_through_a_killed_host_and_answers(tmp_path, shell_env):
+    """The job is shorter here. The last block runs only if LLAMA_CPP names llama.cpp's source."""
+    try:
+        AutoConfig.from_pretrained("HuggingFaceTB/SmolLM2-135M", force_download=True)
+    except OSError:
+        pytest.skip("the hub is out of reach")
+    *ours, in_llama_cpp = blocks("upcycling-tutorial.md")
+    env = {**shell_env, "TRIMTAB_MODEL_CACHE": str(tmp_path / "cache"), "TRIMTAB_THREADS": "2"}
+    try:
+        for language, code in ours:
+            shorter = code.replace("steps = 30", "steps = 4").replace("= 1024", "= 256")
+            printed = run(language, shorter, tmp_path, env)
+    finally:
+        subprocess.run(["trimtab", "cluster", "down", "--dir", tmp_path / "pool"], env=env, check=False)
+    answer = printed.split("assistant:")[1].split()
+    assert len(answer) >= 3
+    if "LLAMA_CPP" in os.environ:
+        (tmp_path / "llama.cpp").symlink_to(os.environ["LLAMA_CPP"])
+        printed = run(*in_llama_cpp, tmp_path, env)
+        assert printed.split("assistant:")[1].split()[:3] == answer[:3]
 
 
 def test_the_python_guide_runs_as_one_script(tmp_path, shell_env):
