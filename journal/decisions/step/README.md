@@ -9,6 +9,7 @@
 | [following-speed](following-speed.md) | Tokens and expert work follow each host's measured speed. |
 | [hosts-for-each-layer](hosts-for-each-layer.md) | One step for every placement: groups, layers with their own hosts, and generations as views. |
 | [lots](lots.md) | A lost host costs its own group's part of a step. The others' work is carried into the next generation. |
+| [deliveries](deliveries.md) | A long step mirrors its sums on other hosts without draining its pipeline, so that one group too keeps its work. |
 | [hiding-the-exchange](hiding-the-exchange.md) | Tasks that other hosts wait for preempt the long dense stages. |
 | [sharing-a-token-chunk](sharing-a-token-chunk.md) | Idle threads take pieces of a task's loops, and every sum keeps its order. |
 | [postponed-gradients](postponed-gradients.md) | **Gone.** Leaving the weights' gradients for idle threads showed no gain. |

@@ -28,7 +28,7 @@ in which one token holder has its last plan and another has not. The hosts' list
 
 **Parts stay where they were computed.** Delivered to the owners, they would all be void after the next loss of any owner. Kept at their hosts, a loss voids only
 the lots that this host had a part in. The price is 1.2 to 2 bytes for each parameter that a host holds, from the end of a pass until its commit. Those are the same
-bytes that it sends, so they are packed once. Older parts may take a 32nd of its memory.
+bytes that it sends, so they are packed once. Older parts may take a 32nd of its memory. Long steps also [deliver their sums](deliveries.md).
 
 **Keeping them until the commit covers the save too.** A host that dies with an update that is not yet durable forces the step to be taken again. That was
 going to need the partner to hold the total before any update. Now the other groups' lots of that step are simply still there.
@@ -48,11 +48,21 @@ peer would let intact groups go on routing for each other, but every wait betwee
 A host now reports a lost peer before its trainer ends, so reports had to be limited to one. The first version marked a report as made before it had waited for
 the generation's start. A successor's report could be cancelled there, nobody made another, and the job hung. One of 2,336 fresh seeds found that.
 
+## Keeping the load promise
+
+Ten of 2,336 fresh simulator seeds had a host above 1.3 times the mean, and up to 2.1. There were two causes.
+
+- Spill levelled the rest of a step as if no host had done anything yet. With few microbatches left, that allowed almost any imbalance. It now starts from the rows that each host has computed.
+- If the job has grown, or each new group mixes hosts with and without parts, no schedule of the rest is level. Lots are then left out, beginning with the busiest host's.
+  A budget over 100 steps would waste less, but a host may leave after any step, so each step must hold by itself. Hosts that join could instead wait for the next step, but would idle.
+
+A host that has left gets no entry in the step's `host_load`, since scripts count a step's hosts by those. Its rows count for the hosts below the mean.
+
+## Where the seconds of a loss go
+
+MEASUREMENTS
+
 ## What is missing
 
-- A job with one group gains nothing, and with few groups and long steps a loss still costs much. Parts are plain bytes, so a lot could be closed several times
-  in a step and copied to another group. A host whose notice is shorter than the step could hand in its part in the same way.
 - While a step applies the capacity, every microbatch waits for all earlier ones, so only those that have been routed go on.
-- Sharing out the rest cannot always level the step, for example if the job has grown, or if each new group mixes hosts with and without parts. Ten of 2,336 fresh
-  simulator seeds, whose jobs have about 24 steps, then passed 1.3 times the mean. Dropping such lots would keep that figure by computing the same work twice. It is the known issue K15.
 - A pipeline drains before the next generation fills it again.

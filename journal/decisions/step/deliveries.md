@@ -1,0 +1,54 @@
+# A long step delivers its sums several times
+
+## The problem
+
+With [lots](lots.md), a loss cost all that its own group had done in the step, so a job of one group gained nothing. abyss is one or two groups, with steps of ten minutes or more.
+If 6% of 128 machines go each hour, one goes every 450 s, and no usual notice outlasts the step. A step of 600 s then takes 450 (e^(600/450) − 1) = 1,260 s, before any cost of restarting.
+
+The difficulty is that a host's sums never stand for whole microbatches. abyss has about a hundred in flight, and each has added to some layers only.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Drain the pipeline, and then copy the sums | Each delivery idles the group for most of a microbatch's passage, which the planner puts at about two minutes. |
+| A second set of running sums for the later microbatches | It costs 4 bytes a weight, against 1.2 for a packed copy. |
+| Each host copies whenever it likes, and lists the units that are in the copy. Microbatches that are computed again skip those. | It needs half the memory and no agreement, and suits the shortest notice. But the token accounting could no longer show that each unit counts once. |
+| **A gate for each bucket.** Later microbatches wait there until the earlier ones have passed and the bucket is packed. | It was built. The oldest microbatch goes first anyway, so a gate is closed for little more than the packing. |
+
+| Where the copy goes | Verdict |
+|---|---|
+| To the owners | A lost owner takes everybody's sums of its chunks with it, so they need a second place all the same. |
+| **To one other host of the group** | It was built. The host half way round is in another rack if any is, and the fullest stages are paired with lighter ones. |
+| To parity over several hosts, or to the disks | Either would save about half the memory or more. They are the next things to try. |
+
+Only the chosen options were built.
+
+- **A delivery is agreed on when it is due,** and not fixed when the pass begins. Under churn most passes are a generation's first and have no measured pace, and a notice needs one at once.
+- **Copies are cumulative.** A difference is hardly shorter, since a sum's width grows with the logarithm of its terms, and differences would pile up.
+- **A group's lots include those that it has carried over.** Before, parts never included each other, so each loss in a step added one to every host, and all but the newest had to fit in a 32nd of its memory.
+- **The interval is the cost over 1.5%.** Packing and checking the weights are timed on the slowest host. The bytes on the link are priced by constants, since they travel when no tokens wait
+  and their delay says little about their cost. Those constants have not been checked on separate machines.
+
+## Memory is the price
+
+A host keeps its own part and a mirrored one, of the last lot and of the one under way. The first planner reserved that for every long step. abyss on 128 hosts of 25 GiB then
+lost its plan of one group with 104 microbatches in flight, and its modelled step grew from 891 to 976 s. So only spot hosts now make a plan pay for it.
+
+## What went wrong
+
+**A delivery copied sums that had already left.** A host without tokens of the last microbatch takes its dense sums away to reduce them, while the others still compute. A delivery
+that was under way then copied nothing, and the token accounting, which does not see sums, passed the step. Killing each role at each message of a delivery in the middle of a step
+did not show it. Three of 250 random seeds did, by their digests. The reduction now goes through the gates as one more turn.
+
+The first random scenario had steps of 7 to 11 s and saved every third or fourth. That alone comes to about the 30 s in which a job must save, and two seeds failed by it. It now saves every step.
+
+## Measurements
+
+MEASUREMENTS
+
+## What is missing
+
+- The microbatches in flight are lost, and the pipeline must fill again. For abyss we estimate 150 s for a sudden loss and 90 s for a notice, which would leave about 73% and **miss 90%**. It has not been run.
+- A last delivery waits for the backward passes that have begun. For abyss that is probably longer than a notice of 25 s.
+- After a loss, two parts have only one copy until the next delivery.
