@@ -56,10 +56,12 @@ impl<T: Testbed> Nemesis<'_, T> {
             return None;
         }
         // A pool waits for an administrator once it has lost its majority, which one of two racks has. Host 0 breaks ties.
-        while layout.racks == 2
-            && layout.copies == 2
-            && 2 * victims.len() + usize::from(victims.contains(&0)) > layout.host_count
-        {
+        let spot_hosts = self.testbed.spot_hosts();
+        let are_a_majority = |victims: &[Node]| {
+            let votes = victims.iter().filter(|host| !spot_hosts.contains(host)).count();
+            2 * votes + usize::from(victims.contains(&0)) > layout.host_count - spot_hosts.len()
+        };
+        while layout.racks == 2 && layout.copies == 2 && are_a_majority(&victims) {
             victims.pop();
         }
         let remedy = self.disrupt(&victims, Disruption::CutPower);
