@@ -45,7 +45,18 @@ The first random scenario had steps of 7 to 11 s and saved every third or fourth
 
 ## Measurements
 
-MEASUREMENTS
+These are single runs of `bench/pool/churn.py --spot --stable 2` with one group and a development build. Every digest that was compared equalled the clean run's.
+
+On eight hosts with a core each and steps of 23 s, a delivery came about every 5 s. Its cost, as the hosts reckoned it, was 44 to 94 ms, and once 158. Whole steps were not timed with and without
+deliveries, since the machine's speed drifted by far more than 2%.
+
+The next runs shared very busy cores, so they show mainly what is carried over.
+
+| Job | Scenario | Share of clean goodput, and by processor time | Microbatches that remained in interrupted steps |
+|---|---|---|---|
+| Four hosts, 32 s a step | `kill:1` | 69%, 87% | 28 and 12 of 40 |
+| The same | `term:1`, with 12 s of notice | 99%, 102% | 8 of 40 |
+| A PyTorch model with tied embeddings, 27 s a step | `kill:0.7` | 44%, 65% | 133 of 256 |
 
 ## What is missing
 

@@ -60,7 +60,24 @@ A host that has left gets no entry in the step's `host_load`, since scripts coun
 
 ## Where the seconds of a loss go
 
-MEASUREMENTS
+`bench/pool/churn.py --spot --stable 2` ran 16 hosts in eight groups on eight cores, with a development build, for 9 to 12 step times. Its logs showed two faults.
+
+- **The rest of a step went to one or two groups.** Limits were in whole microbatches, so a group that was a few rows above its share counted as full. Seven microbatches of 48 once took 6.9 s of a
+  10 s step. Limits are now loads.
+- **A nearly empty part pushed out the unsaved step's.** The newest part was always kept, so a loss early in a step could cost the one before it too. Now the part with fewer microbatches goes.
+
+Both were changed at once. These are shares of a clean run's goodput, and every digest that was compared was equal.
+
+| Steps of | Scenario | Before: seeds 1 and 2 | After: seeds 1 and 3 |
+|---|---|---|---|
+| 10 s | `kill:0.75` | 56%, not run | 73%, 91% |
+| 4 to 6 s | `kill:0.75` | 44%, 47% | 60%, not run |
+| 4 to 6 s | `kill:3` | 74%, 71% | **73%**, not run |
+
+In the last run the machine had slowed down since the clean one, and at equal speed it kept 89%. Seed 2 with 10 s steps was cut off. No step's busiest host had more than 1.27 times the mean.
+
+From the logs, a loss in a 10 s step now costs about 0.6 s for the restart, 1.3 s to send and arrange all weights again, 0.6 s of forward passes that are given up, and 0.6 s for the lost group's work.
+Keeping the replicas across generations would gain the most.
 
 ## What is missing
 
