@@ -74,7 +74,7 @@ Both were changed at once. These are shares of a clean run's goodput, and every 
 | 4 to 6 s | `kill:0.75` | 44%, 47% | 60%, not run |
 | 4 to 6 s | `kill:3` | 74%, 71% | **73%**, not run |
 
-In the last run the machine had slowed down since the clean one, and at equal speed it kept 89%. Seed 2 with 10 s steps was cut off. No step's busiest host had more than 1.27 times the mean.
+In the last run the machine had slowed down since the clean one, and at equal speed it kept 89%. With 10 s steps and seed 2, `kill:3` kept 87%, and `kill:0.75` was cut off. No step's busiest host had more than 1.27 times the mean.
 
 From the logs, a loss in a 10 s step now costs about 0.6 s for the restart, 1.3 s to send and arrange all weights again, 0.6 s of forward passes that are given up, and 0.6 s for the lost group's work.
 Keeping the replicas across generations would gain the most.
