@@ -1197,7 +1197,13 @@ fn fill_disks_in_turn_and_restart(full: usize, wait_ms: u64) {
         (0..HOSTS - 3).for_each(|host| cluster.set_full(host, true));
         cluster.wait(WATCH_MS);
         let step = cluster.committed_step().unwrap() + 5;
-        let step = await_shown(cluster, step).step;
+        // A later step that has its records may need no more room, and would then be committed after the disks have filled.
+        let shown = |it: &Scripted<'_>| it.recorder().newest().unwrap().step;
+        cluster.poll_until("a step is shown before the next is written", 1, |it| {
+            let newest = shown(it);
+            newest >= step && holders(it, |file| file.kind == Kind::Records && file.step > newest).is_empty()
+        });
+        let step = shown(cluster);
         (0..full).for_each(|host| cluster.set_full(host, true));
         cluster.wait(wait_ms);
         let files = cluster.files(HOSTS - 2).into_keys().filter_map(|it| FileId::parse(&it));
