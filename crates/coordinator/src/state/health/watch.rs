@@ -106,6 +106,11 @@ impl JobHealth {
         !self.work.is_empty() && self.work.iter().all(|work| work.has_begun && work.idle_for >= time)
     }
 
+    /// Likewise, but hosts that load count too, and a part of a file is progress.
+    pub fn has_stood_still_for(&self, time: Duration) -> bool {
+        self.work.iter().all(|work| work.without_progress_for() >= time)
+    }
+
     pub fn computing(&self) -> Option<Computing> {
         progress::computing(&self.work)
     }

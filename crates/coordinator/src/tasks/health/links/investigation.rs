@@ -154,7 +154,7 @@ fn leave_out_for_other_links(term: &Arc<Term>, round: &ProbeRound, found: &DeadL
     }
 }
 
-/// Probes a running generation's `members` once for each step that is overdue. Leaving one out ends the generation.
+/// Probes a running generation's `members` once for each step that is overdue and stands still. Leaving one out ends the generation.
 ///
 /// Hosts notice a link that dies in use sooner than this does. But they give one that has been idle up to a minute to
 /// open, since they cannot tell it from a network that is slow to open many at once.
@@ -163,7 +163,9 @@ pub(crate) async fn probe_when_overdue(term: &Arc<Term>, job: &JobId, members: &
     loop {
         let step = saved_step();
         let due_at = Instant::now() + 2 * usual_step_time(&term.state().jobs[job].live) + OVERDUE_SLACK;
-        while saved_step() == step && Instant::now() < due_at {
+        // Thousands of probes would take turns with the work, and busy hosts would seem unreachable.
+        let stands_still = || term.state().jobs[job].live.health.has_stood_still_for(IDLE_MIN);
+        while saved_step() == step && (Instant::now() < due_at || !stands_still()) {
             sleep(POLL).await;
         }
         if saved_step() == step {

@@ -17,7 +17,7 @@ use crate::state::health::links::round::{ProbeRound, Probed};
 use crate::tasks::term::Term;
 
 /// A round makes so many probes for each of its hosts at most.
-const PROBES_PER_HOST: usize = 1024;
+const PROBES_PER_HOST: usize = 128;
 /// So many of the other hosts at most are asked to probe the subjects, since the leader has to call each.
 const OTHERS_ASKED_MAX: usize = 128;
 
