@@ -107,9 +107,12 @@ class Pool:
     def start(self, role: str, name: str, *flags: str) -> None:
         command = [TRIMTAB, role, f"--id={name}", f"--dir={self.dir / name}", *flags]
         with open(self.dir / f"{name}.log", "a") as log:
-            process = subprocess.Popen(command, env=self.env, stdout=log, stderr=log, start_new_session=True)
+            process = subprocess.Popen(command, env=self.env, stdout=log, stderr=log, **self.detachment())
         self.processes[name] = process
         self.sessions.add(process.pid)
+
+    def detachment(self) -> dict[str, Any]:
+        return {"start_new_session": True}
 
     def start_server(self, n: int) -> None:
         layout = self.layout
@@ -204,7 +207,7 @@ class Pool:
         for pid in filter(str.isdigit, os.listdir("/proc")):
             with contextlib.suppress(OSError, IndexError):
                 stat = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-                if int(stat[3]) in self.sessions or int(stat[1]) in self.sessions:
+                if self.sessions.intersection(map(int, stat[1:4])):
                     self.ticks[pid, stat[19]] = int(stat[11]) + int(stat[12])
         return sum(self.ticks.values()) / os.sysconf("SC_CLK_TCK")
 
