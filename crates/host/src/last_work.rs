@@ -53,7 +53,9 @@ impl LastWork {
     }
 
     pub fn begin(&mut self, assignment: &Assignment) {
-        self.rank = Some(assignment.last_rank());
+        let (generation, rank) = (assignment.generation.clone(), assignment.rank);
+        self.rank =
+            Some(LastRank { generation, rank, owned_chunks: assignment.placement.owned_by(rank).collect() });
         self.current = Some(Current {
             running: assignment.running(),
             is_led: true,

@@ -255,12 +255,6 @@ impl Assignment {
             is_adoptable: !self.job.runs_code() || self.reference.is_some(),
         }
     }
-
-    /// What is remembered of it, so that the next generation moves as little as it can.
-    pub fn last_rank(&self) -> LastRank {
-        let owned_chunks = self.placement.owned_by(self.rank).collect();
-        LastRank { generation: self.generation.clone(), rank: self.rank, owned_chunks }
-    }
 }
 
 /// What a host needs to know to append to a rank's drop log.

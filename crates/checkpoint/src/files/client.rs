@@ -28,6 +28,8 @@ const REQUEST_BYTES_MAX: usize = 4 << 10;
 const IDLE_LINKS_PER_PEER: usize = 4;
 /// An older idle connection may have died unnoticed, and finding that out would take a whole timeout.
 const IDLE_LINK_AGE_MAX: Duration = Duration::from_secs(30);
+/// Closing the old ones looks at every peer.
+const SWEEPS_APART: Duration = Duration::from_secs(1);
 /// This leaves about 13 MB a second to a file that gives way.
 const GIVE_WAY_FOR: Duration = Duration::from_millis(20);
 
@@ -54,6 +56,12 @@ struct Link {
     used_at: Instant,
 }
 
+#[derive(Default)]
+struct IdleLinks {
+    by_peer: BTreeMap<Peer, Vec<Link>>,
+    swept_at: Option<Instant>,
+}
+
 /// A client of the file service that keeps connections for reuse. Cheap to clone.
 #[derive(Clone)]
 pub struct FileClient {
@@ -61,7 +69,7 @@ pub struct FileClient {
     own: Option<BlobStore>,
     limit: Option<DiskLimit>,
     gives_way_to: Option<Communicator>,
-    idle: Arc<Mutex<BTreeMap<Peer, Vec<Link>>>>,
+    idle: Arc<Mutex<IdleLinks>>,
     hedging: Arc<Hedging>,
     activity: Arc<Activity>,
 }
@@ -291,7 +299,7 @@ impl FileClient {
                     };
                 }
                 Err(why) => {
-                    self.idle.lock().remove(peer);
+                    self.idle.lock().by_peer.remove(peer);
                     // If a reused connection fails at once, the peer has probably restarted, so a new
                     // connection is tried.
                     if !reused || asked_at.elapsed() >= PEER_TIMEOUT {
@@ -314,17 +322,19 @@ impl FileClient {
 
     fn take_idle(&self, peer: &Peer) -> Option<Link> {
         let mut idle = self.idle.lock();
-        let links = idle.get_mut(peer)?;
+        let links = idle.by_peer.get_mut(peer)?;
         links.retain(|link| link.used_at.elapsed() < IDLE_LINK_AGE_MAX);
         links.pop()
     }
 
     fn keep_idle(&self, peer: &Peer, link: Link) {
         let mut idle = self.idle.lock();
-        if !idle.contains_key(peer) {
-            idle.retain(|_, links| links.iter().any(|link| link.used_at.elapsed() < IDLE_LINK_AGE_MAX));
+        if !idle.by_peer.contains_key(peer) && idle.swept_at.is_none_or(|at| at.elapsed() >= SWEEPS_APART) {
+            idle.swept_at = Some(Instant::now());
+            idle.by_peer
+                .retain(|_, links| links.iter().any(|link| link.used_at.elapsed() < IDLE_LINK_AGE_MAX));
         }
-        let links = idle.entry(peer.clone()).or_default();
+        let links = idle.by_peer.entry(peer.clone()).or_default();
         if links.len() < IDLE_LINKS_PER_PEER {
             links.push(Link { used_at: Instant::now(), ..link });
         }

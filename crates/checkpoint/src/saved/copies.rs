@@ -9,7 +9,7 @@
 //! - Copysets lie within blocks of ranks whose width is a power of two, so adding or removing a host changes
 //!   few of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A host that could take a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,7 +120,7 @@ pub fn scattered_copysets(
 fn copysets_beside(sites: &[Site<'_>], copies: usize, earlier: &[Vec<Vec<usize>>]) -> Vec<Vec<usize>> {
     let members = earlier.len();
     let mut sets: Vec<Vec<usize>> = vec![Vec::new(); members];
-    let mut load = vec![0_usize; sites.len()];
+    let mut loads = Loads::new(sites, members);
     let (mut stride, mut block_end) = (1, 0);
     for founder in 0..members {
         if founder == block_end {
@@ -135,22 +135,39 @@ fn copysets_beside(sites: &[Site<'_>], copies: usize, earlier: &[Vec<Vec<usize>>
             // Hosts with adjacent names often share a switch or a rack, even if their failure domains do not
             // say so.
             let far_away = (founder + set.len() * stride + earlier[founder].len()) % sites.len();
+            let times_met = |site: usize| earlier[founder].iter().filter(|set| set.contains(&site)).count();
             let preference = |&site: &usize| {
                 let adds_stable = spread.gains_a_stable_host(sites[site]);
                 let is_last_resort = site >= members && !(adds_stable && sites[founder].is_spot);
-                let times_met = earlier[founder].iter().filter(|set| set.contains(&site)).count();
                 let distance = (site + sites.len() - far_away) % sites.len();
                 (
                     !adds_stable,
                     !spread.gains_a_domain(sites[site]),
                     is_last_resort,
-                    load[site],
-                    times_met,
+                    loads.by_site[site],
+                    times_met(site),
                     distance,
                 )
             };
-            let helps = |site: &usize| !set.contains(site) && spread.gains_from(sites[*site]);
-            let Some(best) = (0..sites.len()).filter(helps).min_by_key(preference) else { break };
+            let mut shortlist = Vec::new();
+            for class in &loads.classes {
+                let adds_a_domain = class.domains.values().any(|&site| spread.gains_a_domain(site));
+                let is_open = |site: &usize| {
+                    !set.contains(site) && spread.gains_a_domain(sites[*site]) == adds_a_domain
+                };
+                // They all help, or none does.
+                for site in class
+                    .emptiest_from(far_away)
+                    .filter(is_open)
+                    .take_while(|&it| spread.gains_from(sites[it]))
+                {
+                    shortlist.push(site);
+                    if times_met(site) == 0 {
+                        break;
+                    }
+                }
+            }
+            let Some(best) = shortlist.into_iter().min_by_key(preference) else { break };
             spread.add(sites[best]);
             set.push(best);
         }
@@ -159,11 +176,60 @@ fn copysets_beside(sites: &[Site<'_>], copies: usize, earlier: &[Vec<Vec<usize>>
         for (place, &site) in set.iter().enumerate().take(sharers) {
             if site < members && sets[site].is_empty() {
                 sets[site] = [&set[place..], &set[..place]].concat();
-                set.iter().for_each(|&holder| load[holder] += 1);
+                set.iter().for_each(|&holder| loads.add_to(holder));
             }
         }
     }
     sets
+}
+
+/// How many copysets each site is in, kept so that choosing a partner looks at few sites.
+struct Loads<'a> {
+    by_site: Vec<usize>,
+    class_of: Vec<usize>,
+    classes: Vec<Class<'a>>,
+}
+
+/// Sites that are alike in being spot and in being members. A large domain has classes of its own, since it would take long to pass over.
+#[derive(Default)]
+struct Class<'a> {
+    /// One site of each.
+    domains: BTreeMap<&'a str, Site<'a>>,
+    by_load: BTreeMap<usize, BTreeSet<usize>>,
+}
+
+impl<'a> Loads<'a> {
+    fn new(sites: &[Site<'a>], members: usize) -> Self {
+        let (mut sizes, mut numbers) = (BTreeMap::<&str, usize>::new(), BTreeMap::new());
+        sites.iter().for_each(|site| *sizes.entry(site.domain).or_default() += 1);
+        let mut loads = Self { by_site: vec![0; sites.len()], class_of: Vec::new(), classes: Vec::new() };
+        for (index, &site) in sites.iter().enumerate() {
+            let (large_domain, next) =
+                (Some(site.domain).filter(|it| sizes[it] > sites.len().isqrt()), numbers.len());
+            let number = *numbers.entry((site.is_spot, index < members, large_domain)).or_insert(next);
+            loads.classes.resize_with(numbers.len(), Class::default);
+            loads.class_of.push(number);
+            loads.classes[number].domains.insert(site.domain, site);
+            loads.classes[number].by_load.entry(0).or_default().insert(index);
+        }
+        loads
+    }
+
+    fn add_to(&mut self, site: usize) {
+        let (load, by_load) = (self.by_site[site], &mut self.classes[self.class_of[site]].by_load);
+        if by_load.get_mut(&load).is_some_and(|sites| sites.remove(&site) && sites.is_empty()) {
+            by_load.remove(&load);
+        }
+        by_load.entry(load + 1).or_default().insert(site);
+        self.by_site[site] += 1;
+    }
+}
+
+impl Class<'_> {
+    /// Those with equal loads come in turn from the site `first`.
+    fn emptiest_from(&self, first: usize) -> impl Iterator<Item = usize> {
+        self.by_load.values().flat_map(move |sites| sites.range(first..).chain(sites.range(..first))).copied()
+    }
 }
 
 /// Chooses the sites that should receive a file which `holders` have, to make it as safe as it should be. There are

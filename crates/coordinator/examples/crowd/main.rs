@@ -145,6 +145,7 @@ async fn measure([hosts, stable, notice, step, seconds, every]: [u64; 6]) -> Out
         notices.push_back(join(&crowd, number, number >= stable, Duration::from_secs(notice)));
         sleep(Duration::from_millis(1)).await;
     }
+    println!("{hosts} hosts: {:.2} s of processor time while they joined", processor_s(leader.id())?);
     let _stable = Vec::from_iter(notices.drain(..stable as usize));
     let mut saved_step = crowd.saved_step.subscribe();
     tokio::time::timeout(Duration::from_secs(60 + step), saved_step.changed())

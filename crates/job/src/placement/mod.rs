@@ -165,6 +165,13 @@ impl Placement {
         }
     }
 
+    /// [`Self::owned_by`] for every rank at once.
+    pub fn chunks_by_owner(&self) -> Vec<Vec<u32>> {
+        let mut by_owner = vec![Vec::new(); self.hosts.len()];
+        (0..).zip(&self.owners).for_each(|(chunk, &owner)| by_owner[owner as usize].push(chunk));
+        by_owner
+    }
+
     /// The chunks that `rank` owns, in order.
     pub fn owned_by(&self, rank: usize) -> impl Iterator<Item = u32> {
         (0..).zip(&self.owners).filter(move |&(_, &owner)| owner as usize == rank).map(|(chunk, _)| chunk)

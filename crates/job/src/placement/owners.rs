@@ -132,20 +132,25 @@ impl StateSizes {
         for (owners, hints) in owners.chunks_mut(self.experts).zip(hints.chunks(self.experts)) {
             let mut in_layer = vec![0; ranks.len()];
             owners.iter().flatten().for_each(|&rank| in_layer[rank as usize] += 1);
-            for needs_copy in [true, false] {
-                for (owner, hint) in owners.iter_mut().zip(hints).filter(|(owner, _)| owner.is_none()) {
-                    let candidates = if needs_copy { &hint.on_disk } else { ranks };
-                    let with_room = candidates.iter().filter(|&&rank| in_layer[rank as usize] < share);
-                    let fullness = |&&rank: &&u32| (in_layer[rank as usize], in_all[rank as usize]);
-                    if let Some(&rank) = with_room.min_by_key(fullness) {
-                        *owner = Some(rank);
-                        in_layer[rank as usize] += 1;
-                        in_all[rank as usize] += 1;
-                    }
+            for (owner, hint) in owners.iter_mut().zip(hints).filter(|(owner, _)| owner.is_none()) {
+                let with_room = hint.on_disk.iter().filter(|&&rank| in_layer[rank as usize] < share);
+                *owner =
+                    with_room.min_by_key(|&&rank| (in_layer[rank as usize], in_all[rank as usize])).copied();
+                if let Some(rank) = *owner {
+                    in_layer[rank as usize] += 1;
+                    in_all[rank as usize] += 1;
                 }
             }
+            let taker =
+                |(order, &rank): (usize, &u32)| (in_layer[rank as usize], in_all[rank as usize], order);
+            let mut takers = BTreeSet::from_iter(ranks.iter().enumerate().map(taker));
+            for owner in owners.iter_mut().filter(|owner| owner.is_none()) {
+                let (of_layer, of_all, order) = takers.pop_first().expect("a job has hosts");
+                in_all[*owner.insert(ranks[order]) as usize] += 1;
+                takers.insert((of_layer + 1, of_all + 1, order));
+            }
         }
-        owners.into_iter().map(|rank| rank.expect("the emptiest host is below the share")).collect()
+        owners.into_iter().map(|rank| rank.expect("every expert has been dealt")).collect()
     }
 
     /// Gives the surplus of each host to the emptiest. That has fewer in some layer, so each layer can stay level.

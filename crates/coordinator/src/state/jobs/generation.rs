@@ -257,8 +257,11 @@ impl State {
         let manifest_holders = copyset.iter().map(|peer| peer.id.clone()).collect();
         let roster = Roster { id, mesh_id: *mesh_id, members, sessions, manifest_holders };
         let generation = Generation { saved_at, ..self.watch_generation(roster, is_self_test) };
-        for (member, assignment) in generation.members.iter().zip(assignments) {
-            self.hosts.entry(member.clone()).and_modify(|host| host.last_rank = Some(assignment.last_rank()));
+        let chunks = assignments[0].placement.chunks_by_owner();
+        for ((member, assignment), owned_chunks) in generation.members.iter().zip(assignments).zip(chunks) {
+            let last_rank =
+                LastRank { generation: generation.id.clone(), rank: assignment.rank, owned_chunks };
+            self.hosts.entry(member.clone()).and_modify(|host| host.last_rank = Some(last_rank));
             self.order([Order::Tell(member.clone(), protocol::Order::Start(assignment.into()))]);
         }
         // The hosts load and compute while the register is published, so that adds no delay.

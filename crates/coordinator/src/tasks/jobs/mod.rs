@@ -30,6 +30,8 @@ use crate::tasks::term::Term;
 const TICK: Duration = Duration::from_millis(250);
 /// Hosts often join or leave together, so the scheduler waits this long to handle them in one decision.
 const SETTLE: Duration = Duration::from_millis(10);
+/// A decision looks at every host, so a larger pool gathers more changes for each.
+const SETTLE_PER_HOST: Duration = Duration::from_micros(50);
 
 /// Runs the jobs until the term ends.
 pub(crate) async fn run(term: &Arc<Term>) -> Infallible {
@@ -38,7 +40,8 @@ pub(crate) async fn run(term: &Arc<Term>) -> Infallible {
         loop {
             term.handle(Event::Tick);
             if timeout(TICK, changes.changed()).await.is_ok() {
-                sleep(SETTLE).await;
+                let hosts = term.state().hosts.len() as u32;
+                sleep((SETTLE_PER_HOST * hosts).clamp(SETTLE, TICK)).await;
             }
         }
     };
