@@ -27,7 +27,32 @@ They saved one, one and three steps, so they show what the leader costs, and lit
 - **A manifest's contributors** grew with every host ever used. It now keeps 4,096 of those that have left with nothing found against them.
 - **Slurm** took one step for each host. `--hosts-per-step` lets them share one, but is not the default, because they then wait and are preempted together.
 
+## Planning a generation
+
+`cargo run --release --example planning` times each part. These are the milliseconds of the worst of three runs, in a development build on one busy core. Every result has the same hash before and after.
+
+| | 128 hosts | 1,000 | 4,000 |
+|---|---|---|---|
+| Eight copysets, with 99% spot hosts | 9, then 2 | 158, then 53 | 4,109, then 49 |
+| Groups and owners | 13, then 16 | 137, then 83 | 1,794, then 328 |
+| Each host's chunks, for its last rank | 0.9, then 0.1 | 16, then 0.1 | 310, then 0.6 |
+| On a host, once: every group's holders | 0.3 | 2.4 | 13 |
+| On a host, in each step: the schedule | 0.1 | 0.8 | 4.4 |
+
+Partners and owners now come from sets that are sorted by load. A host's share still grows with the job, but is too small to be worth a message.
+
+A profile of the leader found two costs that we had not suspected. Its file client swept all idle connections for nearly each one that it kept, which took 9% of its time. And the scheduler, which
+looks at every host, ran 10 ms after every change, which took 23% while hosts registered. The sweep now runs once a second, and the scheduler's pause grows with the pool.
+
+## Probes that found their own load
+
+In `bench/pool/many_hosts.py`, with 128 hosts on an overloaded machine, three generations in a quarter of an hour were ended for dead links that worked again seconds later. A step that had not been timed counted as
+overdue after 15 s, so all pairs of hosts opened connections in the middle of its work, and some did not answer in time. A step is now probed only once no host makes progress,
+and a host makes 128 probes in a round and not 1,024.
+
 ## What is left
 
-A pass still lists every file. Choosing copysets, placing owners and finding the last rank still take time that grows with the square of the hosts, once for each generation. Every stable host gets
-a revision of the register that names every stable host.
+- **A repair pass looks at every file,** but hosts send only their changes, and its own work was about 4% of the leader's time.
+- **Every stable host gets each revision of the register, which names every stable host.** With 4,000 of those, that would be over 100 MB for each generation. A bounded number of voters would end it. But witnesses and
+  the detection of restored disks rely on every host having each revision, so that needs the simulator's full set of seeds first.
+- **Rank 0 gets a report from every host in each step,** and the step's record names them all.
