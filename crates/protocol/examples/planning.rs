@@ -62,7 +62,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 &speeds,
                 1,
             );
-            TokenHolders::new(&layout, &schedule, &holders, &speeds).routing_leader(0, 0)
+            TokenHolders::new(&layout, &schedule, &holders, &speeds, |_| 1).routing_leader(0, 0)
         });
     }
     Ok(())
