@@ -44,11 +44,15 @@ Partners and owners now come from sets that are sorted by load. A host's share s
 A profile of the leader found two costs that we had not suspected. Its file client swept all idle connections for nearly each one that it kept, which took 9% of its time. And the scheduler, which
 looks at every host, ran 10 ms after every change, which took 23% while hosts registered. The sweep now runs once a second, and the scheduler's pause grows with the pool.
 
+**All this did not lower the leader's total.** With `seconds=30 step=10` it used 1.19 cores before and 1.23 after, in one run each. With 128 and 1,000 hosts it now uses 0.17 and 0.50.
+Registering 128, 1,000 and 4,000 hosts takes it 0.4, 1.5 and 7.7 s of processor time.
+
 ## Probes that found their own load
 
 In `bench/pool/many_hosts.py`, with 128 hosts on an overloaded machine, three generations in a quarter of an hour were ended for dead links that worked again seconds later. A step that had not been timed counted as
 overdue after 15 s, so all pairs of hosts opened connections in the middle of its work, and some did not answer in time. A step is now probed only once no host makes progress,
-and a host makes 128 probes in a round and not 1,024.
+and a host makes 128 probes in a round and not 1,024. The next run, with steps of 46 s, two losses and two joins, set no host aside and had equal digests. It kept 109% of the clean goodput by the clock and 67% by processor time,
+but other work on the machine made its clean steps vary from 20 to 55 s, so neither figure counts.
 
 ## What is left
 
