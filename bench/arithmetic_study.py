@@ -73,6 +73,8 @@ ARMS: dict[str, Keys] = {
     "aux": {"balance.controller": "aux", "balance.capacity_factor": "inf", "balance.aux.weight": 0.01},
     "sampled": {"numerics.head_samples": 256},
     "back7": {"numerics.backward_factors": "int7"},
+    "logits7": {"numerics.logit_factors": "int7"},
+    "forward7": {"numerics.forward_factors": "int7"},
     "back8": {"numerics.backward_factors": "int8"},
 }
 

@@ -7,11 +7,12 @@
 | [integer-products](integer-products.md) | Products with weights take scaled 16-bit integers. |
 | [products-of-bytes](products-of-bytes.md) | Backward products can take rotated factors of 7 bits. |
 | [arranging-weights](arranging-weights.md) | The engine reads the working copies directly, so a replica can take six bytes a parameter. |
-| [forward-products-of-bytes](forward-products-of-bytes.md) | The layers' forward products keep 16 bits, and the head may take bytes. |
+| [forward-products-of-bytes](forward-products-of-bytes.md) | Forward products keep 16 bits by default, and may take bytes. |
 | [native-engine-speed](native-engine-speed.md) | For large models, keep the innermost loop and change what surrounds it. |
 | [speed](speed.md) | Outside the kernels, time went to page faults and the page cache. |
 | [silent-data-corruption](silent-data-corruption.md) | State in memory has checksums, and a sample of the arithmetic is done twice. |
 | [checked-products](checked-products.md) | Every integer product has an exact checksum, and a host that fails one marks its jobs. |
 | [sampled-head](sampled-head.md) | The head's backward pass takes an unbiased sample of each token's words. |
 | [loss-of-cheaper-arithmetic](loss-of-cheaper-arithmetic.md) | Paired runs from scratch, at length and in tuning decide which arithmetic is the default. |
+| [around-the-kernels](around-the-kernels.md) | The kernels are at their limit, so experts keep values in spare memory, and short chunks go together. |
 | [cost-of-muon](cost-of-muon.md) | Muon goes by tiles that threads share, and is now bound by its products. |

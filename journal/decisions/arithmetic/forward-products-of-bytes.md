@@ -2,7 +2,7 @@
 
 **Problem.** With [bytes in the backward products](products-of-bytes.md) and [a sampled head](sampled-head.md), the 16-bit kernel is still 39% of reef's passes. But rotated 7 bits in every forward product raise a trained model's loss by over 1%.
 
-**Choice.** The layers keep 16 bits. `numerics.logit_factors` offers bytes in the head, and is off, since no study has trained with it.
+**Choice.** Forward products keep 16 bits by default. `numerics.logit_factors` offers plain bytes in the head, and `numerics.forward_factors` in the layers. Both are off, since no study has trained with them.
 
 ## What each idea costs a trained model
 

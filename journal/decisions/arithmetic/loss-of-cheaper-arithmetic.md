@@ -26,9 +26,18 @@ These are the pairs that have been scored, with standard errors. The last column
 
 | Part | Optimizer | Arm | Seeds | Loss of int16 | Cost, % | In the worst source, % |
 |---|---|---|---|---|---|---|
-| scratch | adamw | sampled | 2 | 3.8665 | -0.686 ± 0.020 | -0.616 ± 0.037 |
+| long | adamw | sampled+back7 | 1 | 2.0847 | +0.272 | +0.475 |
+| scratch | adamw | sampled | 3 | 3.8602 | -0.606 ± 0.081 | -0.502 ± 0.116 |
 | scratch | adamw | sampled+back7 | 6 | 3.8555 | -0.415 ± 0.090 | -0.274 ± 0.118 |
-| scratch | muon | sampled | 1 | 3.4532 | -0.297 | -0.127 |
+| scratch | muon | sampled | 3 | 3.4879 | -0.564 ± 0.142 | -0.378 ± 0.063 |
+| scratch | muon | sampled+back7 | 6 | 3.4903 | -0.502 ± 0.074 | -0.407 ± 0.106 |
+| tuning | adamw | sampled+back7 | 1 | 2.0394 | -0.031 | +0.017 |
+| tuning | muon | sampled+back7 | 1 | 2.0511 | -0.066 | -0.001 |
 
-The long runs are unfinished. `sampled` was 0.25% below `int16` at step 50. `steer` was 0.29% above `aux` at step 50, 0.33% below it at step 100, and 0.02% above it at step 150.
-That says nothing about K10 yet, whose gap opened only later in earlier runs. No tuning run has ended.
+**The long run is close to the limit, and has no standard error.** The gain of the short runs does not survive a large batch. On the job's own, smaller held-out sample, `sampled+back7` was 1.0% above `int16` at step 200,
+3.7% above at step 300, 0.6% above at step 500, and 0.08% below at the end. One seed cannot say whether that lag is the arithmetic's or chance.
+
+The runs of `sampled` alone and of `aux` are unfinished, so the evidence is only for both changes together. `steer` was 0.29% above `aux` at step 50, 0.33% below it at step 100, and 0.02% above it at step 150.
+That says nothing about K10, whose gap opened only later in earlier runs.
+
+The short runs test less than we meant them to. Their expert chunks have 16 rows, and so the routed experts' weight gradients kept 16 bits. Only the long run has bytes there.
