@@ -57,6 +57,20 @@ A routing round's task took 0.15 ms on the rig, but waited 3.3 ms on average for
 threads, and so does the sorting of rows into messages. Part of that gain is the rig's own, because its neighbour starves a busy thread more than one that has just woken, and a hypervisor stops both.
 The rounds of ocean-16 are too long for it.
 
+## Against `14289529`
+
+Release builds took turns on the rig, with equal digests. The new one is `f0a5fabe`, which also has other work on the kernels and the cross-check. **Every aim was missed.**
+
+| Seconds a step, and waiting | `14289529` | `f0a5fabe` | Worst round | Aim |
+|---|---|---|---|---|
+| Like ocean-16, in two rounds | 9.29 and 8.52; 32 and 35% | 8.55 and 7.97; 27 and 30% | 1.07x | 1.15x; 17% |
+| Like ocean-128, in one round | 11.43; 36% | 10.19; 34% | 1.12x, but its arithmetic also ran a sixth faster | 1.3x; 17% |
+| tide-8 on one machine, the mean of seven short rounds | 0.62 | 0.70 | 0.74x | No slower |
+| reef on two hosts of one machine, steps 2 and 3 of one round | 6.23, 5.83 | 7.91, 6.02 | 0.87x | No slower |
+
+tide's loss is older than these changes. In four rounds of all three, `14289529` took 0.66 s, `ab8e1761` 0.75 s and `f0a5fabe` 0.73 s. Their arithmetic took 0.43, 0.47 and 0.49 s.
+The cause has not been found.
+
 ## Wrong guesses
 
 - We expected slow pairs to explain the waiting, because one pair's bytes had taken as long. On these machines they did not.
