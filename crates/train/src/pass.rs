@@ -1,7 +1,7 @@
 //! One pass over a batch on one host: weights come in, the group's microbatches stream through, and gradients go out.
 
 use futures::future::{try_join, try_join_all, try_join3, try_join5};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use trimtab_job::BatchLayout;
 use trimtab_job::placement::{
@@ -179,16 +179,27 @@ impl Trainer {
     ) -> Result<(), TrainError> {
         let (mine, in_flight) =
             (batch.own_microbatches(), self.in_flight(batch.is_training.then_some(batch.step)));
-        let run = |turn| {
+        // The plan has room for so many of the largest. In a pipeline others may be half as large, and would leave it half empty.
+        let is_pipeline = self.context.has_pipelines();
+        let window = &Semaphore::new(in_flight.min(mine.len()) * batch.layout.chunks_in(0));
+        let admit = |turn: usize| {
+            let chunks = batch.layout.chunks_in(if is_pipeline { mine[turn] } else { 0 });
+            window.acquire_many(chunks as u32).map(move |room| (turn, room.ok()))
+        };
+        let run = |(turn, room): (usize, Option<_>)| {
             let microbatch = Microbatch { number: mine[turn], turn };
             let passed = move |bucket| {
                 batch.lot.note_passed(microbatch, bucket);
                 passed(bucket);
             };
-            batch.lot.run(batch, microbatch, async move { microbatch::run(batch, microbatch, &passed).await })
+            // Without a pipeline those in flight are consecutive, so that no lane has more than its part of them.
+            batch
+                .lot
+                .run(batch, microbatch, async move { microbatch::run(batch, microbatch, &passed).await })
+                .map_ok(move |()| room.filter(|_| !is_pipeline))
         };
-        // Those in flight are consecutive, so that no lane has more than its part of them.
-        stream::iter(0..mine.len()).map(run).buffered(in_flight).try_collect::<()>().await?;
+        let mut finished = stream::iter(0..mine.len()).then(admit).map(run).buffered(usize::MAX).boxed();
+        while finished.try_next().await?.is_some() {}
         batch.samplings.iter().for_each(|sampling| sampling.finish());
         batch.lot.end(batch);
         Ok(())

@@ -45,3 +45,20 @@ Recomputing activations in order to have more in flight was considered and not b
 as many for 15% more arithmetic.
 
 The last run then lost a machine for good. All copies were back after 19 s, and every expert had processed tokens after 29.9 s. The next step was saved, and `verify` took 86 s.
+
+## The whole model
+
+abyss ran on 64 VMs of 8 cores and 32 GB, from random weights, with 16,384 tokens a machine and the same arithmetic. Fewer than 58 lack the disk. The planner chose four stages and 50 in flight.
+
+| What | Result, from one run |
+|---|---|
+| Step 1 | 588 s, which is 28 tokens/s a machine: 213 s of arithmetic, 36 of other tasks, 52 in the kernel and 287 of waiting. It was saved 638 s after submission. |
+| The fullest host | 21.0 GiB, where 26.9 were planned |
+| A machine destroyed | All copies were back after 14 s. Every expert had processed tokens after **79 s**, since a microbatch must climb 28 layers. |
+| `verify`, without recomputing | Sound, in 45 s |
+
+A second run on the other 63 was given eight stages and 110 in flight by hand. **It was slower,** and was ended after 640 s with its first step almost done. One VM had lost a quarter of its time to its
+neighbours, and its messages to every peer waited for 15 to 70 s, where the median pair took 0.12 s. The job needed all its hosts, so the leader could not set that one aside. The next run needs spares.
+
+Every trace, the small ones too, was busier in the first half of a step than in the second. The cause is arithmetic: 256 sequences make 192 microbatches, so the first 64 have two sequences and the rest have one.
+The window counted microbatches, and so held half as many tokens for half of the step. A pipeline's window now counts token chunks, within the same memory. That has not been timed on machines.

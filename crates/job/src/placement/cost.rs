@@ -325,13 +325,16 @@ impl<'a> CostModel<'a> {
         // A lone microbatch adds up the times of all its pairs, so the slowest of a chain matters less.
         let link_bytes = shape.lone_rows_sent * *row_bytes as f64 * slowdown(shape.layer_hosts - 1.0, false)
             + hand_off_bytes * slowdown(lone_chunks.min(shape.layer_hosts), false);
+        // In a pipeline, smaller microbatches share the places of the largest.
+        let largest = (chunks as usize).div_ceil(layout.chunks_in(0));
+        let microbatches = if shape.is_pipeline() { largest } else { kind.microbatches };
         let passage = Passage {
             thread_flop: 2.0
                 * (shape.lone_macs[0] * dense_cost / dense_threads + shape.lone_macs[1] * size / threads),
             link_bytes: if kind.spans_machines { link_bytes } else { 0.0 },
             depth: shape.depth(),
-            microbatches: kind.microbatches,
-            in_flight: plan.microbatches_in_flight.min(kind.microbatches),
+            microbatches,
+            in_flight: plan.microbatches_in_flight.min(microbatches),
         };
         let pace = if shape.is_pipeline() { PIPELINE_COST } else { 1.0 };
         StepWork {
