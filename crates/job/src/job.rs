@@ -36,7 +36,7 @@ impl Job {
     /// The folder of `[init]` is not judged anew, so the caller must refuse other initial weights than `earlier` has.
     pub fn bind_again(mut spec: JobSpec, data: &Dataset, earlier: Option<&Self>) -> Result<Self, JobError> {
         spec.settle_left_out(earlier.map(|job| &job.spec));
-        spec.settle_arithmetic(earlier.map(|job| &job.spec));
+        spec.settle_arithmetic(earlier.map(|job| &job.spec), data.vocab());
         let is_asked_for = spec.numerics.tiny_gradients == Some(true);
         if data.path().to_str().is_none() {
             return Err(JobError::key("data.path", "leads to a folder whose path is not UTF-8; rename it"));

@@ -3,9 +3,14 @@
 //! Invariant: in a job that has been bound, a key that is absent means the arithmetic from before there was such a key.
 //! Binding writes the defaults into a new job. So they can change, and a saved job and its forks still keep their bits.
 
+use trimtab_model::WORDS_PER_SAMPLE_MIN;
 use trimtab_numerics::{IntegerFactors, Precision};
 
 use crate::{JobError, JobSpec, NumericsConfig};
+
+const HEAD_SAMPLES: usize = 256;
+/// In a narrower model, packing bytes costs about what their products save.
+const BYTES_HIDDEN_MIN: usize = 256;
 
 impl NumericsConfig {
     /// The values that mean what an absent key does.
@@ -53,16 +58,23 @@ impl NumericsConfig {
 
 impl JobSpec {
     /// What a new job with the built-in model and integer factors gets, unless it names `numerics.factors`.
-    fn default_arithmetic(&self) -> NumericsConfig {
-        NumericsConfig::default()
+    fn default_arithmetic(&self, vocab: usize) -> NumericsConfig {
+        let has_many_words = self.model.padded_vocab(vocab) >= WORDS_PER_SAMPLE_MIN * HEAD_SAMPLES;
+        // The study of loss has passed the two only together.
+        let is_large = has_many_words && self.model.hidden >= BYTES_HIDDEN_MIN;
+        NumericsConfig {
+            head_samples: is_large.then_some(HEAD_SAMPLES),
+            backward_factors: is_large.then_some(IntegerFactors::Int7),
+            ..NumericsConfig::default()
+        }
     }
 
     /// Settles the keys that were left out, for a job that goes on with `earlier` if there is one.
-    pub(crate) fn settle_arithmetic(&mut self, earlier: Option<&Self>) {
+    pub(crate) fn settle_arithmetic(&mut self, earlier: Option<&Self>, vocab: usize) {
         if !self.takes_default_arithmetic() {
             return;
         }
-        let usual = earlier.map_or_else(|| self.default_arithmetic(), |it| it.numerics.clone());
+        let usual = earlier.map_or_else(|| self.default_arithmetic(vocab), |it| it.numerics.clone());
         self.numerics.fill_in(&usual);
         // Keys that mean what the usual ones do are also written like them.
         let mut alike = self.numerics.without_cheaper_arithmetic();

@@ -232,8 +232,6 @@ pub struct NumericsConfig {
     // and `f32` to compare with another trainer. See journal/decisions/arithmetic/integer-products.md.
     pub factors: Option<Precision>,
     /// The factors of both backward products of attention's projections, the MLPs and the experts.
-    // `int7` makes those products about 1.7 times as fast. It is off until the study of its loss has ended. Turn it on for
-    // a `model.hidden` of 256 or more. See journal/decisions/arithmetic/products-of-bytes.md.
     pub backward_factors: Option<IntegerFactors>,
     /// The factors of the head's forward product.
     // `int7` makes that product about 1.7 times as fast. It is off because no study has trained with it, and it raises the
@@ -251,8 +249,6 @@ pub struct NumericsConfig {
     // older job with such weights. See journal/bugs/arithmetic/n265-gradients-below-the-floor.md.
     pub tiny_gradients: Option<bool>,
     /// About how many words of each token the head's backward pass takes. With 0 it takes them all.
-    // With 256 the head is over twice as fast. It is off until the study of its loss has ended. Turn it on where the
-    // vocabulary is large for the model. See journal/decisions/arithmetic/sampled-head.md.
     pub head_samples: Option<usize>,
 }
 

@@ -94,6 +94,25 @@ fn a_job_that_was_saved_without_finer_integers_is_not_taken_for_one_with_them() 
 }
 
 #[test]
+fn only_a_new_job_that_is_large_enough_gets_cheaper_arithmetic() {
+    use trimtab_numerics::IntegerFactors::{Int7, Int16};
+    let folder = tempfile::TempDir::new().unwrap();
+    let data = trimtab_data::write_synthetic(folder.path(), 300, &[("prose", 100_000)]).unwrap();
+    let bound =
+        |keys: &[&str], earlier| Job::bind_again(parse(LEAST, keys).unwrap(), &data, earlier).unwrap();
+    let arithmetic = |job: Job| (job.native().head_samples, job.native().backward_factors);
+    let large = ["model.vocab=4096", "model.hidden=256"];
+    assert_eq!(arithmetic(bound(&[], None)), (0, Int16));
+    assert_eq!(arithmetic(bound(&large[..1], None)), (0, Int16));
+    assert_eq!(arithmetic(bound(&large[1..], None)), (0, Int16));
+    assert_eq!(arithmetic(bound(&large, None)), (256, Int7));
+    assert_eq!(arithmetic(bound(&[large[0], large[1], "numerics.factors=int16"], None)), (0, Int16));
+    let mut saved = bound(&large, None);
+    saved.spec.numerics = Default::default();
+    assert_eq!(bound(&large, Some(&saved)), saved);
+}
+
+#[test]
 fn a_saved_job_and_its_forks_keep_their_backward_factors() {
     use trimtab_numerics::IntegerFactors::{Int7, Int8, Int16};
     let folder = tempfile::TempDir::new().unwrap();

@@ -48,7 +48,9 @@ pub use layout::{
 };
 pub use lora::{Adapter, LoraConfig};
 pub use metrics::{METRICS_MAX, MetricSums};
-pub use native::{ABSORBED_BIAS_SHARE, BAND_LOGITS_MAX, NativeJob, STATE_VALUES_PER_PARAMETER};
+pub use native::{
+    ABSORBED_BIAS_SHARE, BAND_LOGITS_MAX, NativeJob, STATE_VALUES_PER_PARAMETER, WORDS_PER_SAMPLE_MIN,
+};
 pub use optimizer::{OptimizerConfig, OptimizerKind, Schedule};
 pub use parameters::{Directions, Parameters};
 pub use preemption::{preemption_point, set_preemption_handler};

@@ -14,7 +14,7 @@ pub const STATE_VALUES_PER_PARAMETER: usize = 3;
 /// The head computes its logits in bands of at most 128 MB of bfloat16, give or take a tile.
 pub const BAND_LOGITS_MAX: usize = 64 << 20;
 /// A word of a sample costs about as much as so many in an exact head, so a smaller vocabulary is not sampled.
-const WORDS_PER_SAMPLE_MIN: usize = 16;
+pub const WORDS_PER_SAMPLE_MIN: usize = 16;
 /// The part of the controller's bias that a router [absorbs](ModelConfig::absorbs_bias) in one step.
 pub const ABSORBED_BIAS_SHARE: f32 = 0.1;
 const F32_BYTES: usize = size_of::<f32>();

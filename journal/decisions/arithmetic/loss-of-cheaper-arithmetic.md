@@ -20,7 +20,7 @@ The sizes follow from a budget of 25 core-hours. So the first model is narrow, t
 
 ## Results
 
-The runs have not all ended, so both changes are still off by default.
+The two changes together pass the rule in every part. They are the default, and only together, for models that are large enough to gain from both.
 
 These are the pairs that have been scored, with standard errors. The last column is the source with the highest mean cost.
 

@@ -3,7 +3,7 @@
 **Problem.** Products with weights were 63% of an ocean step, and [the 16-bit kernel](integer-products.md) was at 80% of the multipliers' limit. Only narrower factors could give much.
 
 **Choice.** With `numerics.backward_factors = "int7"`, both backward products of attention's projections, the MLPs and the experts take rotated factors of 7 bits. `"int8"` is built too, and gains less.
-The router, the head and Muon keep 16 bits, and so do [the forward products](forward-products-of-bytes.md). Whether it is the default is for the study of loss to say, in `bench/arithmetic_study.py`.
+The router, the head and Muon keep 16 bits, and so do [the forward products](forward-products-of-bytes.md). [The study of loss](loss-of-cheaper-arithmetic.md) has made it the default for larger models.
 
 All timings are from a Zen 5 that was overloaded with other work, and AVX2 was forced there. **No other processor was timed.**
 

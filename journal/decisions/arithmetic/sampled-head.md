@@ -43,7 +43,7 @@ A test makes each multiplication of a product wrong in turn, and all are caught.
 | `large`: 1,024 and 32,000, in two layers | 2.18 to 2.39 | 1.32 to 1.44 | 2.36 to 2.88 | 1.33 to 1.43 |
 | `vocab-150k`: 64 and 150,000 | 1.76 to 1.83 | 1.71 to 1.77 | 2.09 to 2.14 | 2.00 to 2.05 |
 
-The limit is about 3, since the forward product stays. In the narrowest model, storing and drawing from the exponentials take a third of the time. [The study of loss](loss-of-cheaper-arithmetic.md) decides whether sampling is the default.
+The limit is about 3, since the forward product stays. In the narrowest model, storing and drawing from the exponentials take a third of the time. [The study of loss](loss-of-cheaper-arithmetic.md) has made sampling the default for larger models.
 
 ## What went wrong
 
