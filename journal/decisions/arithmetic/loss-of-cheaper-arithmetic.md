@@ -31,8 +31,8 @@ These are the pairs that have been scored, with standard errors. The last column
 | scratch | adamw | sampled+back7 | 6 | 3.8555 | -0.415 ± 0.090 | -0.274 ± 0.118 |
 | scratch | muon | sampled | 3 | 3.4879 | -0.564 ± 0.142 | -0.378 ± 0.063 |
 | scratch | muon | sampled+back7 | 6 | 3.4903 | -0.502 ± 0.074 | -0.407 ± 0.106 |
-| tuning | adamw | sampled+back7 | 1 | 2.0394 | -0.031 | +0.017 |
-| tuning | muon | sampled+back7 | 1 | 2.0511 | -0.066 | -0.001 |
+| tuning | adamw | sampled+back7 | 2 | 2.0360 | -0.044 ± 0.014 | +0.030 ± 0.027 |
+| tuning | muon | sampled+back7 | 2 | 2.0469 | -0.054 ± 0.012 | +0.028 ± 0.035 |
 
 **The long run is close to the limit, and has no standard error.** The gain of the short runs does not survive a large batch. On the job's own, smaller held-out sample, `sampled+back7` was 1.0% above `int16` at step 200,
 3.7% above at step 300, 0.6% above at step 500, and 0.08% below at the end. One seed cannot say whether that lag is the arithmetic's or chance.
