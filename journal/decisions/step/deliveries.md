@@ -63,3 +63,8 @@ The next runs shared very busy cores, so they show mainly what is carried over.
 - The microbatches in flight are lost, and the pipeline must fill again. For abyss we estimate 150 s for a sudden loss and 90 s for a notice, which would leave about 73% and **miss 90%**. It has not been run.
 - A last delivery waits for the backward passes that have begun. For abyss that is probably longer than a notice of 25 s.
 - After a loss, two parts have only one copy until the next delivery.
+
+## A question for separate machines
+
+A hand-over moves gigabytes of state while the step goes on, and on one machine that costs only copies. Does ocean-16 keep 85% for each machine that is present, when one of its spot machines is replaced
+each minute with 30 s of notice? What does it keep without notice? That job needs 16 machines.

@@ -138,8 +138,10 @@ impl Fork {
         let _reservation = leader.reserve_id(&id, point.step).await?;
         leader.check_may_fork(&id, user)?;
         let copies = job.spec.save.copies;
-        // Links take no room.
-        leader.check_can_import(&id, 0, copies).await?;
+        // Links take no room, and a host that has not answered may yet take its copy.
+        if let Err(refusal @ LeaderError::Conflict(_)) = leader.check_can_import(&id, 0, copies).await {
+            return Err(refusal);
+        }
         let _importing = leader.begin_import(&id).await?;
         leader.forkers.lock().insert(id.clone(), user.into());
         let copier = Copier { saved: &saved, names: Names { job: &id, step: saved.manifest().step }, copies };
