@@ -98,8 +98,10 @@ fn work_adds_up_over_several_losses_in_one_step() {
 #[test]
 fn a_notice_that_is_shorter_than_the_step_costs_only_unfinished_microbatches() {
     let (clean, _) = run(0, ONE_GROUP, |_| ());
-    let (digests, carried) = run(3, ONE_GROUP, |cluster| assert!(cluster.give_notice(1, 5000)));
-    assert!(digests == clean && carried >= MICROBATCHES / 4, "{carried} carried");
+    for notice_ms in [2000, 3000, 4000] {
+        let (digests, carried) = run(3, ONE_GROUP, |cluster| assert!(cluster.give_notice(1, notice_ms)));
+        assert!(digests == clean && carried >= MICROBATCHES / 4, "{carried} carried after {notice_ms} ms");
+    }
 }
 
 #[test]
@@ -141,5 +143,7 @@ fn a_delivery_at_the_end_of_a_pass_has_all_its_sums() {
         |seed| run(seed, job, |it| assert!(it.await_trigger(during_the_save, 60_000).is_some())).0 == clean;
     assert!((0..8).all(is_right));
     plant(Some(Bug::LotCopiedAfterTheReduction));
-    assert!(!(0..8).all(is_right));
+    let telling_seed = (0..300).find(|&seed| !is_right(seed)).expect("the planted bug is caught");
+    plant(None);
+    assert!(is_right(telling_seed));
 }
