@@ -87,7 +87,8 @@ fn a_lot_that_is_counted_twice_or_partly_added_is_caught() {
 #[test]
 fn an_update_that_frees_its_lots_before_it_has_a_copy_is_caught() {
     let during_a_save = [Trigger { phase: Phase::Write, skip: 0, ..kill_in_the_backward_pass() }];
-    assert_eq!(run(1, &[DROPLESS], &during_a_save).1[0], MICROBATCHES / 4);
+    let recomputed = || [0, 1, 2, 3].map(|seed| run(seed, &[DROPLESS], &during_a_save).1[0]);
+    assert_eq!(recomputed(), [MICROBATCHES / 4; 4]);
     plant(Some(Bug::LotFreedByTheUpdate));
-    assert!(run(1, &[DROPLESS], &during_a_save).1[0] > MICROBATCHES / 4);
+    assert!(recomputed().iter().any(|&count| count > MICROBATCHES / 4));
 }
