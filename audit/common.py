@@ -39,7 +39,7 @@ def shape(job):
     return job.split("-")[0]
 
 
-def fingerprint(value):
+def fingerprint(value: object) -> str:
     data = value if isinstance(value, bytes) else json.dumps(value, sort_keys=True).encode()
     return hashlib.sha256(data).hexdigest()[:16]
 

@@ -40,7 +40,9 @@ SHAPES = {
 
 
 class Run:
-    def __init__(self, program, seed, folder):
+    shapes, clean_flags = SHAPES, []
+
+    def __init__(self, program: Path, seed: int, folder: Path) -> None:
         self.rng, self.folder, self.pool = random.Random(seed), folder, folder / "pool"
         self.pool.mkdir(parents=True)
         shutil.copy(program, self.pool / "trimtab")
@@ -52,7 +54,7 @@ class Run:
         # Each job's shape and the records that it has shown; the same of archived jobs; and one host's results.
         self.jobs, self.archived, self.clean = {}, {}, {}
 
-    def insist(self, *words):
+    def insist(self, *words: object):
         """A command that a kill has cut short may be given again."""
         answer = patiently(lambda: (it := self.cluster(*words))[0] == 0 and it)
         assert answer, f"{words} keeps failing"
@@ -68,16 +70,16 @@ class Run:
 
     def one_host(self, shape):
         if shape not in self.clean:
-            settings = [f"--set={it}" for it in SHAPES[shape]]
-            flags = ["--hosts=1", "--threads=1", "--json", f"--dir={self.folder}/{shape}"]
+            settings = [f"--set={it}" for it in self.shapes[shape]]
+            flags = ["--hosts=1", "--threads=1", "--json", f"--dir={self.folder}/{shape}", *self.clean_flags]
             command = [self.pool / "trimtab", "run", self.file, *settings, *flags]
             lines = subprocess.check_output(command, stderr=subprocess.DEVNULL)
             self.clean[shape] = [result(json.loads(line)) for line in lines.splitlines()]
         return self.clean[shape]
 
     def submit(self, _):
-        job, shape = next(self.ids), self.rng.choice(sorted(SHAPES))
-        settings = [f"--set={it}" for it in SHAPES[shape]]
+        job, shape = next(self.ids), self.rng.choice(sorted(self.shapes))
+        settings = [f"--set={it}" for it in self.shapes[shape]]
         # The fewest tokens load only two hosts evenly, which is too few for three copies.
         saving = [it for it in self.saving() if "copies" not in it]
         self.insist("submit", self.file, f"--id={job}", "--no-wait", *settings, *saving)
@@ -102,7 +104,7 @@ class Run:
                 self.insist(*(word for word in words if "save.copies" not in word))
         self.jobs[fork] = shape, []
 
-    def archive(self, job):
+    def archive(self, job: str) -> None:
         self.insist("archive", job)
         self.archived[job] = self.jobs[job][0], list(self.jobs[job][1])
 
@@ -142,7 +144,7 @@ class Run:
             self.cluster("resume", job)
         time.sleep(self.rng.uniform(0.1, 1))
 
-    def check(self):
+    def check(self) -> list[str]:
         """Returns the jobs that have ended."""
         for job in self.jobs:
             self.stop(job)
@@ -211,18 +213,23 @@ class Run:
                 self.go_on_without_each_disk()
 
 
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+def main(kind: type[Run], description: str) -> None:
+    name = Path(sys.argv[0]).stem
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("program", type=Path)
     parser.add_argument("seed", type=int)
     parser.add_argument("folder", type=Path, help="a new folder")
     parser.add_argument("--seconds", type=float, default=300)
     options = parser.parse_args()
-    run = Run(options.program, options.seed, options.folder.resolve())
+    run = kind(options.program, options.seed, options.folder.resolve())
     try:
         run.run(options.seconds)
     except AssertionError as error:
-        sys.exit(f"{'equal_files':27} BROKEN  {error}, after {dict(run.done)}")
+        sys.exit(f"{name:27} BROKEN  {error}, after {dict(run.done)}")
     finally:
         run.cluster("cluster", "down")
-    print(f"{'equal_files':27} held    {dict(run.done)}")
+    print(f"{name:27} held    {dict(run.done)}")
+
+
+if __name__ == "__main__":
+    main(Run, __doc__)

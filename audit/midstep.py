@@ -30,6 +30,7 @@ from spot_pool import BUILT_IN, PYTORCH, SpotPool, Verdicts, within
 
 JOB, BUSIEST_HOST, WINDOW = "job", 1.3, 100
 RESULTS = ["step", "digest", "tokens", "loss", "heldout_loss", "gradient_norm", "sources", "metrics"]
+OPTIONAL_RESULTS = ["update_skipped", "heldout_by_set"]
 LAYER_RESULTS = ["demand", "dropped", "rerouted", "overridden", "bias_e4"]
 Record = dict[str, Any]
 draw = random.Random()
@@ -84,8 +85,22 @@ def draw_job(has_code: bool) -> dict[str, object]:
 class MixedPool(SpotPool):
     """Its hosts differ in their threads and their instruction sets."""
 
+    next_release: Path | None = None
+
+    def rehearse_an_upgrade(self) -> None:
+        """Whatever restarts once the job has begun speaks the next protocol."""
+        mark, self.next_release = b"protocols ahead of release: ", self.root / "next-release"
+        program = Path(self.program).read_bytes()
+        assert program.count(mark + b"0") == 1
+        self.next_release.write_bytes(program.replace(mark + b"0", mark + b"1"))
+        self.next_release.chmod(0o755)
+
     def argv(self, node: Node) -> list[str]:
         words = super().argv(node)
+        if self.next_release and self.jobs and words[0] == str(self.program):
+            words[0] = str(self.next_release)
+        if node in self.hosts:
+            words.append(f"--notice={draw.choice([2, 6, 25])}")
         if node in self.hosts and self.model != PYTORCH:
             words[words.index("--threads=1")] = f"--threads={draw.randint(1, 3)}"
             if draw.random() < 0.4 and " avx2 " in Path("/proc/cpuinfo").read_text():
@@ -208,7 +223,8 @@ def objects(printed: str) -> list[Record]:
 
 
 def results(record: Record) -> list[object]:
-    return [record[key] for key in RESULTS] + [it[key] for it in record["layers"] for key in LAYER_RESULTS]
+    of_step = [record[key] for key in RESULTS] + [record.get(key) for key in OPTIONAL_RESULTS]
+    return of_step + [it[key] for it in record["layers"] for key in LAYER_RESULTS]
 
 
 def busiest_host(records: list[Record]) -> float:
@@ -301,11 +317,14 @@ def main() -> bool:
     parser.add_argument("--set", action="append", default=[], help="a key of the job, in place of its draw")
     parser.add_argument("--mbit", type=int, default=10_000, help="narrows each host's link")
     parser.add_argument("--pytorch", action="store_true", help="the job brings its own model")
+    parser.add_argument("--upgrade", action="store_true", help="each restart also upgrades that process")
     options = parser.parse_args()
     isolate()
     draw.seed(options.seed)
     pool = MixedPool(options.program.resolve(), options.folder, PYTORCH if options.pytorch else BUILT_IN, 4)
     narrow_links(pool, options.mbit)
+    if options.upgrade:
+        pool.rehearse_an_upgrade()
     keys = {key: json.dumps(value) for key, value in draw_job(options.pytorch).items()}
     keys.update(setting.split("=", 1) for setting in options.set)
     for path in pool.job_file, pool.logs / "job.toml":

@@ -9,8 +9,10 @@ import os
 import shutil
 import tempfile
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 from common import Log, fingerprint, load, result
 from history import History
@@ -20,7 +22,7 @@ from scenarios.cluster import Cluster
 PATIENCE_SECONDS = 120
 
 
-def patiently(attempt):
+def patiently(attempt: Callable[[], Any]) -> Any:
     deadline = time.time() + PATIENCE_SECONDS
     while not (found := attempt()) and time.time() < deadline:
         time.sleep(0.3)

@@ -516,6 +516,7 @@ def main() -> bool:
     parser.add_argument("--pytorch", action="store_true", help="the jobs bring their own model")
     parser.add_argument("--stable", type=int, default=3, help="the number of stable hosts, from 2 on")
     parser.add_argument("--mbit", type=int, help="narrows each host's link, so that repairs take a while")
+    parser.add_argument("--set", action="append", default=[], help="a further line of the job file")
     options = parser.parse_args()
     isolate()
     draw.seed(options.seed)
@@ -526,6 +527,7 @@ def main() -> bool:
     pool = SpotPool(
         options.program.resolve(), options.folder, PYTORCH if options.pytorch else BUILT_IN, options.stable
     )
+    pool.job_file.write_text("\n".join([*options.set, pool.job_file.read_text()]))
     pool.mbit = options.mbit or pool.mbit
     narrow_links(pool, pool.mbit)
     is_broken = False

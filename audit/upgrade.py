@@ -2,13 +2,14 @@
 
     python3 audit/upgrade.py EARLIER_PROGRAM PROGRAM FOLDER
 
-The upgrade is done three times from the same disks: with the store, with the store lost, and from the archive alone.
+The upgrade is done four times from the same disks: with the store, after many starts that were killed, with the store lost, and from the archive alone.
 An unfinished job may refuse to resume under other arithmetic, but it must be readable, exportable and forkable.
 """
 
 import argparse
 import hashlib
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -16,6 +17,7 @@ import tempfile
 import time
 import urllib.error
 import urllib.request
+from contextlib import suppress
 from pathlib import Path
 
 from orders import SHAPES, job_file
@@ -132,6 +134,29 @@ def check(pool, tokens, views, is_restored):
         yield is_whole, f"a fork of {job} has its records, and trains on {'' if is_whole else error}"
 
 
+def kill_starts(program, folder):
+    """Each start gets a little further. Its processes are known by a mark in their environment."""
+
+    def kill_marked():
+        killed = 0
+        for path in Path("/proc").glob("[0-9]*/environ"):
+            with suppress(OSError):
+                if f"AUDIT_START={os.getpid()}\0".encode() in path.read_bytes():
+                    os.kill(int(path.parent.name), 9)
+                    killed += 1
+        return killed
+
+    environment = os.environ | {"AUDIT_START": str(os.getpid())}
+    for words in ["archive", "init", folder / "archive"], ["cluster", "up", f"--dir={folder}/cluster"]:
+        for number in range(30):
+            quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+            with subprocess.Popen([program, *words], env=environment, **quiet) as process:
+                time.sleep(0.003 * 1.25**number)
+                process.kill()
+                while kill_marked():
+                    pass
+
+
 def run(earlier, later, folder):
     folder.mkdir()
     make_data(earlier, folder / "data")
@@ -140,12 +165,15 @@ def run(earlier, later, folder):
     for name in "cluster", "archive":
         shutil.move(folder / name, folder / f"{name}.earlier")
     is_kept = True
-    for way, removed in ("with the store", []), ("without it", ["cluster/servers"]), ("archive", ["cluster"]):
+    ways = {"with the store": [], "killed": [], "without it": ["cluster/servers"], "archive": ["cluster"]}
+    for way, removed in ways.items():
         for name in "cluster", "archive":
             shutil.rmtree(folder / name, ignore_errors=True)
             subprocess.run(["cp", "-a", folder / f"{name}.earlier", folder / name], check=True)
         for name in removed:
             shutil.rmtree(folder / name)
+        if way == "killed":
+            kill_starts(later, folder)
         with Pool(later, folder) as pool:
             for held, what in check(pool, tokens, views, way == "archive"):
                 print(f"{way:15} {'held' if held else 'BROKEN':7} {what}", flush=True)

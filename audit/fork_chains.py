@@ -1,0 +1,103 @@
+"""Forks jobs with ramps and mixtures again and again, and checks which batches each fork reads.
+
+    python3 audit/fork_chains.py PROGRAM SEED FOLDER [--chains N]
+
+The jobs learn nothing, so a step's loss identifies its batch. A fork must read its parent's batches,
+less those that it is told to skip. It exits with 1 if one does not.
+"""
+
+import argparse
+import json
+import random
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+STEPS, FORKS = 36, 5
+JOB = f"""steps = {STEPS}
+hosts = 2
+model = {{ layers = 1, hidden = 16, heads = 1, seq_len = 16, experts = 4, expert_width = 16, init_std = 1 }}
+optimizer.lr = 0
+balance = {{ controller = "none", capacity_factor = inf }}
+exchange.precision = "f32"
+numerics.factors = "int16"
+eval = {{ every = 0, tokens = 256 }}
+save.keep_every = 1
+"""
+draw = random.Random()
+
+
+def phases(key: str, bodies: list[str]) -> str:
+    starts = [1, *sorted(draw.sample(range(2, STEPS), draw.randint(0, 3)))]
+    return f"--set={key}=[{','.join(f'{{from_step={it},{draw.choice(bodies)}}}' for it in starts)}]"
+
+
+def ramp() -> str:
+    return phases("tokens_per_step", [f"tokens={32 * it}" for it in (8, 11, 13, 17)])
+
+
+def mixture() -> str:
+    return phases("data.mixture", ["weights={a=1}", "weights={a=1,b=2}", "weights={a=7,b=3}"])
+
+
+class Pool:
+    def __init__(self, program: Path, folder: Path) -> None:
+        self.program, self.folder = program, folder
+
+    def __call__(self, *words: str) -> list[Any]:
+        argv = [str(self.program), *words, "--json", *(["--dir=pool"] if words[0] != "data" else [])]
+        done = subprocess.run(argv, cwd=self.folder, capture_output=True, text=True, check=False)
+        assert done.returncode == 0, f"{words}: {done.stderr[-500:]}"
+        return [json.loads(line) for line in done.stdout.splitlines()]
+
+    def batches(self, job: str) -> list[object]:
+        return [(it["tokens"], it["loss"]) for it in self("steps", job)]
+
+
+def chain(pool: Pool, job: str) -> Iterator[tuple[bool, str]]:
+    keys = [ramp(), mixture(), f"--set=data.order={draw.choice(['shuffled', 'sequential'])}"]
+    pool("submit", "job.toml", f"--id={job}", *keys, *draw.choice([[], ["--set=data.skip_steps=[3,[9,12]]"]]))
+    step = 1
+    for _ in range(FORKS):
+        parent, job, step = job, f"{job}f", step + draw.choice([0, 1, 4])
+        fork = ["fork", parent, f"--id={job}", f"--step={step}"]
+        if draw.random() < 0.3:
+            pool(*fork, draw.choice([ramp(), mixture(), "--set=model.seq_len=32"]))
+            continue
+        skipped = draw.sample(range(step + 1, step + 12), draw.randint(0, 3))
+        pool(*fork, *([f"--set=data.skip_steps={skipped}"] if skipped else []))
+        due = [it for number, it in enumerate(pool.batches(parent), 1) if number not in skipped]
+        yield pool.batches(job)[: len(due)] == due, f"{job}, from step {step}, lacks only {sorted(skipped)}"
+    pool("verify", job)
+
+
+def main() -> bool:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("program", type=Path)
+    parser.add_argument("seed", type=int)
+    parser.add_argument("folder", type=Path, help="a new folder")
+    parser.add_argument("--chains", type=int, default=8)
+    options = parser.parse_args()
+    draw.seed(options.seed)
+    (folder := options.folder.resolve()).mkdir()
+    pool = Pool(options.program.resolve(), folder)
+    for name in "ab":
+        (folder / f"{name}.txt").write_text("".join(draw.choices("etaoin shrdlu", k=9000)))
+    (folder / "job.toml").write_text(f'{JOB}data.path = "{folder}/data"\n')
+    pool("data", "prepare", "data", "--source=a=a.txt", "--source=b=b.txt", "--vocab=256")
+    pool("cluster", "up", "--hosts=2", "--threads=1")
+    is_broken = False
+    try:
+        for number in range(options.chains):
+            for held, what in chain(pool, f"j{number}"):
+                print(f"{'held' if held else 'BROKEN':7} {what}", flush=True)
+                is_broken |= not held
+    finally:
+        pool("cluster", "down")
+    return is_broken
+
+
+if __name__ == "__main__":
+    sys.exit(main())
