@@ -7,13 +7,39 @@ An auditor who wrote none of the runtime listed [145 promises](../../../audit/pr
 **A review of that commit found over a hundred bugs, many of them in promises that this page had called held.** Most have been fixed, and the rest are the README's [known issues](../../../docs/known-issues.md).
 Other auditors, who wrote none of the fixes, then repeated [the audit](../../../audit/README.md). What the project's own tests show is in [testing.md](../../../docs/internals/testing.md), and is not counted here.
 
-**The newest audit is of [changes within a step](#changes-within-a-step), and found a hang and uneven loads, but no wrong step.** An earlier one, of [the promises that are newer than that list](#newer-promises), found two wrong answers. The audit before it, of `f95ed55`, was cut short, and found that [no job with its own PyTorch model could start](#misses). That was [fixed](../../bugs/api/n1262-n1263-two-slips-in-the-last-fixes.md) before its release. The last whole audit is of `70367e4`.
+**The newest audit is of [tuning, steering and upgrades](#tuning-steering-and-upgrades), and found three wrong answers, which are fixed.** That of [changes within a step](#changes-within-a-step) found a hang and uneven loads, but no wrong step. An earlier one, of [the promises that are newer than that list](#newer-promises), found two wrong answers. The audit before it, of `f95ed55`, was cut short, and found that [no job with its own PyTorch model could start](#misses). That was [fixed](../../bugs/api/n1262-n1263-two-slips-in-the-last-fixes.md) before its release. The last whole audit is of `70367e4`.
 Each verdict below names the commit on which its checks last held, and only 19 name `f95ed55`. **The verdicts from `70367e4` and earlier commits predate the newest fixes,** among them those of all bugs from N1100 on, and the change from protocol 12 to 13.
 Of the 145 promises, 89 held, 27 held in the part that was checked, 22 have a known issue, and seven were [missed](#misses). Four of those that were missed also have a known issue.
 Independent testers have also found dozens of bugs since `27ee6b4`, many in promises that had held here. Over a dozen of those were in `442b458`, among them lost kept steps after several faults, and [revoked tokens that came back](../../bugs/api/n546-room-that-is-never-freed.md).
 Dozens more were in `70367e4`, among them [wrong steps under `torch.compile`](../../bugs/pytorch/n1102-the-compiled-step-changed-in-place.md) and [a `delete` that freed the last good copies](../../bugs/archive/n1148-the-archive-is-checked-in-the-page-cache.md).
 The seeds, workloads and scenarios did not meet them. After the fixes of the audit of the newer promises, `quick.sh` ran again on `dd746dd`, and all of it held but P156.
 "Held" means only that the named checks found nothing.
+
+## Tuning, steering and upgrades
+
+An auditor who wrote none of these features checked four development builds up to `8f603ea7`, on a machine with two to six times as much work as cores.
+No fault was put into a later build, so the default arithmetic of large jobs, the window in token chunks and the later probing of overdue steps are not covered.
+In nine runs of `midstep.py`, with 61 rounds of faults, all 406 saved steps had a clean run's records and drop logs. Lost experts served within 18.0 s by the pool's own account.
+
+| # | Promise | Verdict | Checks |
+|---|---|---|---|
+| P172 | Frozen weights outlive repair, forks, pruning, restores, a deleted parent and the loss of all spot hosts | Held. Their author found a fault in pruning a damaged job, which these checks do not reach. | `shared_files.py`, `spot.py --set lora.rank=2` |
+| P173 | An adapter with its base is the merged model, and frozen tensors do not move | Broken on `f97fbcdd`: a fork with another `rope_theta` exported an adapter whose logits were off by 2.5. Held on `8f603ea7`. | By hand, with PEFT |
+| P174 | A fork reads its parent's batches, less those that it skips | Broken on `f7a5d82d`: new skips replaced the parent's later ones. Held in 21 forks on `f97fbcdd`. | `fork_chains.py` |
+| P175 | The step that a spike names can be exported and forked | Broken on `f7a5d82d` for a restored job. Held on `8f603ea7`. | `shared_files.py` |
+| P176 | Ramps, `spikes.skip_above` and `eval.sets` give one result through faults | Held | `midstep.py` |
+| P177 | The pool trims a sweep, also after kills of its server and hosts | Held in one sweep of six | By hand |
+| P178 | Deliveries and short notices change no result | Held. One group recomputed 67 to 74 microbatches after each of three losses. With steps of 8 s and late counts it recomputed all. | `midstep.py` |
+| P179 | A job keeps its bits while processes are upgraded in turn | Held, with the rehearsed protocol | `midstep.py --upgrade` |
+| P180 | A pool of `14289529` opens whole, also after starts that were killed | Held in 179 checks. Three unfinished jobs went on with their digests. | `upgrade.py`, and by hand |
+| P181 | A host that always computes wrongly is quarantined | Held with adapters, frozen layers and a pipeline. One that errs in a single expert was not tried. | By hand |
+| P182 | `status` and `verify` work with 1 GB of state a host | Held through a wiped disk. They took about 1 s and 41 to 46 s. | By hand |
+
+Two checks failed on time:
+
+- In `spot.py` with seed 802, `verify` twice gave no answer in 150 s, while all jobs on the machine were several times slower than before. The cause was not traced.
+  The same episodes held on `8f603ea7`, which does not show that anything was fixed.
+- In `midstep.py` with seed 821, 36 s passed without a save. Two starved hosts were set aside, and the next save needed two steps of 13 s. Experts had served after 2.9 s.
 
 ## Changes within a step
 
