@@ -244,7 +244,8 @@ def test_metrics_pass_promtool_and_show_only_what_the_caller_may_read(pool, runn
         series = f'{name}{{id="{running}"' if name.startswith("trimtab_job_") else f"{name}{{"
         eventually(lambda series=series: series in pool.get("/metrics", pool.token)[1])
     text = pool.get("/metrics", pool.token)[1]
-    assert 'trimtab_jobs{state="done"} 1' in text
+    done = [job["state"] for job in pool.ask("queue", "--all")].count("done")
+    assert done > 0 and f'trimtab_jobs{{state="done"}} {done}' in text
     assert running not in pool.get("/metrics", pool.other_token)[1]
     assert pool.get("/metrics", "wrong")[0] == 401
     subprocess.run([installed("promtool"), "check", "metrics"], input=text, text=True, check=True)

@@ -68,3 +68,16 @@ The next runs shared very busy cores, so they show mainly what is carried over.
 
 A hand-over moves gigabytes of state while the step goes on, and on one machine that costs only copies. Does ocean-16 keep 85% for each machine that is present, when one of its spot machines is replaced
 each minute with 30 s of notice? What does it keep without notice? That job needs 16 machines.
+
+**It keeps about a third.** Six of the 16 VMs were stable, and the job had default keys and `min_hosts = 13`. A new host joined as soon as the old one's 30 s were over. This is one run.
+
+| Period | Saved steps | Seconds between saves | Of clean goodput, for each machine present |
+|---|---|---|---|
+| No changes | 3 to 9 | 16, 17, 20, 18, 17, 19, 17 | |
+| Five replaced with notice | 11 to 16 | 40, 27, 27, 16, 114, 107 | 33% |
+| Two replaced without | 17 and 18 | 61, 64 | 29% |
+
+No saved step was lost. Copies were back within 14 s, and every expert served again within 26 s. A step was still computed in 19 to 25 s, but only three of ten planned changes ended as hand-overs, and the rest as restarts.
+The first save of a generation came 15 s or more after its step. The likely cause is that logs get new partners, so that whole states flow to the six stable hosts, but that was not traced. One healthy host that had just joined was set aside for its round trips.
+
+Just before, on the same machines, `14289529` saved its steps 4 to 6 every 26.2 s, so the clean run is 1.5 times as fast. Its steps took 1.25 to 1.45 times their cores' busy time.
