@@ -31,7 +31,7 @@ In nine runs of `midstep.py`, with 61 rounds of faults, all 406 saved steps had 
 | P177 | The pool trims a sweep, also after kills of its server and hosts | Held in one sweep of six | By hand |
 | P178 | Deliveries and short notices change no result | Held. One group recomputed 67 to 74 microbatches after each of three losses. With steps of 8 s and late counts it recomputed all. | `midstep.py` |
 | P179 | A job keeps its bits while processes are upgraded in turn | Held, with the rehearsed protocol | `midstep.py --upgrade` |
-| P180 | A pool of `14289529` opens whole, also after starts that were killed | Held in 179 checks. Three unfinished jobs went on with their digests. | `upgrade.py`, and by hand |
+| P180 | A pool of `14289529` opens whole, also after starts that were killed | Held in 179 checks. Three unfinished jobs went on with their digests. So did one on `c66f2bce` whose shape gives a new job other arithmetic: resumed, without its store, and forked. | `upgrade.py`, and by hand |
 | P181 | A host that always computes wrongly is quarantined | Held with adapters, frozen layers and a pipeline. One that errs in a single expert was not tried. | By hand |
 | P182 | `status` and `verify` work with 1 GB of state a host | Held through a wiped disk. They took about 1 s and 41 to 46 s. | By hand |
 
