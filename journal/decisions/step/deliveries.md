@@ -81,3 +81,10 @@ No saved step was lost. Copies were back within 14 s, and every expert served ag
 The first save of a generation came 15 s or more after its step. The likely cause is that logs get new partners, so that whole states flow to the six stable hosts, but that was not traced. One healthy host that had just joined was set aside for its round trips.
 
 Just before, on the same machines, `14289529` saved its steps 4 to 6 every 26.2 s, so the clean run is 1.5 times as fast. Its steps took 1.25 to 1.45 times their cores' busy time.
+
+## Seeds that miss the limits of time
+
+`sim --deliveries` has only one or two microbatches in flight, so its steps can take 15 s and more. Seeds 6081 and 7061 save every third or fourth such step, and miss the 30 s, which is a known issue. For a while the scenario
+saved every step to avoid that. A review rejected the change, since it also hid deliveries in steps that are not saved.
+
+Even with every step saved, 65 seeds from 3110000, 3120000 and 3130000 on failed `Recovers` or `Finishes`. All had the slowest simulated processors, and 63 were pipelines. Each was still computing when it was ended, so none is a deadlock.
