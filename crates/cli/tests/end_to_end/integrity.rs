@@ -390,6 +390,8 @@ fn sound_hosts_with_different_vector_instructions_never_disagree() {
         let job = "--set model.hidden=40 --set model.expert_width=72 --set model.shared_experts=1";
         assert!(workspace.run(&format!("submit job.toml --dir pool --hosts 3 {job}")).iter().any(is_in));
         let status = workspace.run("status small --dir pool").remove(0);
-        assert!(!status["recoveries"].to_string().contains("computed"), "on {path}: {status}");
+        // A host may be left out because it "computed at" a low speed, which is no disagreement.
+        let causes = status["recoveries"].to_string().replace("computed at", "");
+        assert!(!causes.contains("computed"), "on {path}: {status}");
     }
 }
