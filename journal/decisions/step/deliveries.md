@@ -87,4 +87,5 @@ Just before, on the same machines, `14289529` saved its steps 4 to 6 every 26.2 
 `sim --deliveries` has only one or two microbatches in flight, so its steps can take 15 s and more. Seeds 6081 and 7061 save every third or fourth such step, and miss the 30 s, which is a known issue. For a while the scenario
 saved every step to avoid that. A review rejected the change, since it also hid deliveries in steps that are not saved.
 
-Even with every step saved, 65 seeds from 3110000, 3120000 and 3130000 on failed `Recovers` or `Finishes`. All had the slowest simulated processors, and 63 were pipelines. Each was still computing when it was ended, so none is a deadlock.
+Even with every step saved, 97 of 1,200 seeds failed `Recovers` or `Finishes`, and none failed another check. They were 400 each from 3110000, from 3120000 with `--spot --gradient-log`, and from 3130000 with
+`--faulty-hardware --slow-parts`. We examined 65. All had the slowest simulated processors, and 63 were pipelines. Each was still computing when it was ended, so none of those is a deadlock.
