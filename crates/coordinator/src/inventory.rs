@@ -329,7 +329,11 @@ impl Inventory {
     }
 
     pub fn host(&self, id: &HostId) -> Option<&HostInventory> {
-        self.hosts.binary_search_by(|host| host.peer.id.cmp(id)).ok().map(|index| &self.hosts[index])
+        self.index_of(id).map(|index| &self.hosts[index])
+    }
+
+    pub fn index_of(&self, id: &HostId) -> Option<usize> {
+        self.hosts.binary_search_by(|host| host.peer.id.cmp(id)).ok()
     }
 
     /// Whether the host answered, and has not been lost since.

@@ -47,6 +47,7 @@ mod step;
 mod tests;
 mod totals;
 mod trainer;
+mod window;
 
 pub use boundary::Boundary;
 pub use error::TrainError;
