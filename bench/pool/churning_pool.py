@@ -198,7 +198,7 @@ class Pool:
             return []
 
     def steps(self, after: float = 0) -> list[Any]:
-        fields = "step,saved_at,digest,seconds,host_speed,recomputed_microbatches,busiest_host,bytes_sent"
+        fields = "step,saved_at,digest,seconds,host_speed,recomputed_microbatches,busiest_host"
         steps = self.ask("steps", JOB_NAME, "--fields", fields)
         return [step for step in steps if step["saved_at"] > after]
 

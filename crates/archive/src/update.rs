@@ -293,7 +293,7 @@ impl Archiver {
     }
 }
 
-/// Gives `work` up once the job is deleted, since other jobs' updates wait for it, and the archive may never answer.
+/// Gives `work` up once the job is deleted, since it pins the job's files, and the archive may never answer.
 async fn unless_deleted<T>(
     leader: &Leader,
     id: &JobId,

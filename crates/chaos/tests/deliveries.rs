@@ -22,15 +22,6 @@ type Job = (usize, &'static [&'static str]);
 const ONE_GROUP: Job = (8, &["parallelism.expert_parallel_size=3", "parallelism.microbatches_in_flight=2"]);
 /// With tied embeddings.
 const PIPELINE: Job = (12, &["parallelism.microbatches_in_flight=3"]);
-/// Its hosts have no spare memory, so the experts that they borrow come and go.
-const LEAN: Job = (
-    8,
-    &[
-        "parallelism.expert_parallel_size=3",
-        "parallelism.microbatches_in_flight=2",
-        "parallelism.recompute=true",
-    ],
-);
 
 static SIMULATOR: LazyLock<Simulator> = LazyLock::new(|| Simulator::new().unwrap());
 
@@ -71,7 +62,7 @@ fn losses() -> Vec<(usize, Node)> {
 
 #[test]
 fn the_loss_of_any_role_at_any_message_of_a_delivery_keeps_an_earlier_one_and_changes_no_bit() {
-    for job in [ONE_GROUP, PIPELINE, LEAN] {
+    for job in [ONE_GROUP, PIPELINE] {
         let (clean, _) = run(0, job, |_| ());
         losses().into_par_iter().for_each(|(stage, victim)| {
             let (digests, carried) = run(1, job, |cluster| lose_at(cluster, stage, victim));
@@ -155,26 +146,4 @@ fn a_delivery_at_the_end_of_a_pass_has_all_its_sums() {
     let telling_seed = (0..300).find(|&seed| !is_right(seed)).expect("the planted bug is caught");
     plant(None);
     assert!(is_right(telling_seed));
-}
-
-/// A known issue. Slow layers stand in for many large ones.
-#[test]
-#[should_panic(expected = "the last experts served after")]
-fn all_experts_of_a_deep_pipeline_serve_within_30_s_of_a_loss() {
-    let mut scenario = Scenario { hosts_wanted: 6, ..Scenario::clean(PIPELINE.0) };
-    (scenario.layout.host_count, scenario.layout.copies) = (7, 2);
-    scenario.weather.phase_ms_max = 3000;
-    let settings = ["model.layers=28", "parallelism.pipeline_stages=2", "parallelism.expert_parallel_size=6"];
-    SIMULATOR.run_script(0, &scenario, &settings, |cluster| {
-        cluster.answers_while_computing = true;
-        while cluster.committed_step() < Some(1) {
-            cluster.wait(1000);
-            assert!(cluster.now_s() < 2000.0, "it does not begin");
-        }
-        cluster.disrupt(&[1], Disruption::Kill);
-        let serving_s = |it: &Scripted<'_>| it.job("job")?.recovering?.serving_seconds;
-        cluster.wait_until("every expert has served", |it| serving_s(it).is_some());
-        let seconds = serving_s(cluster).unwrap();
-        assert!(seconds < 30.0, "the last experts served after {seconds} s");
-    });
 }

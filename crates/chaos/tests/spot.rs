@@ -107,26 +107,6 @@ fn a_host_joins_after_the_step_in_progress_has_been_saved() {
 }
 
 #[test]
-fn a_spot_host_waits_for_a_step_until_its_notice_is_nearly_over() {
-    for (spot_hosts, expected_s) in [(0, 12.0..13.5), (2, 13.5..15.0)] {
-        on_a_job(4 - spot_hosts, spot_hosts, 1, |cluster| {
-            (cluster.answers_while_computing, cluster.weather.phase_ms_max) = (true, 2500);
-            let step = saved_step(cluster) + 40;
-            cluster.wait_until("long steps are usual", |it| saved_step(it) == step);
-            (0..4)
-                .for_each(|host| _ = cluster.set_ailing(host, Ailment::SlowProcessor { times: 1000 }, true));
-            cluster.wait(3000);
-            // It ends before such hosts would be taken for stuck.
-            let began_s = cluster.now_s();
-            assert!(cluster.give_notice(3, 15_000));
-            cluster.wait_until("it exits", |it| it.has_exited(3));
-            let took_s = cluster.now_s() - began_s;
-            assert!(expected_s.contains(&took_s), "{took_s} s with {spot_hosts} spot hosts");
-        });
-    }
-}
-
-#[test]
 fn neither_a_pause_nor_a_notice_waits_long_for_a_save_that_does_not_come() {
     on_a_job(5, 0, 1000, |cluster| {
         cluster.answers_while_computing = true;
@@ -256,8 +236,6 @@ fn a_host_that_comes_back_empty_never_counts_with_its_former_files() {
         assert!(cluster.order(Order::Pause, 5000));
         cluster.wait(60_000);
         let former = shards(cluster, 2);
-        // It is asked directly, since the client may spend all ten seconds reading steps over the slow links.
-        let leader = cluster.ask(10_000, async |leader: Leader| Ok(leader)).unwrap();
         cluster.disrupt(&[2], Disruption::Kill);
         cluster.replace_files(2, Files::new());
         (0..3).for_each(|host| cluster.set_full(host, true));
@@ -273,9 +251,7 @@ fn a_host_that_comes_back_empty_never_counts_with_its_former_files() {
         cluster.revive(2);
         let end_s = cluster.now_s() + 10.0;
         while cluster.now_s() < end_s {
-            assert!(leader.copies(&"job".parse().unwrap()).unwrap().files_short >= former.len().max(1));
-            assert!(leader.check_majority().is_ok());
-            cluster.wait(1);
+            assert!(copies(cluster).files_short >= former.len().max(1));
         }
     });
 }

@@ -329,11 +329,7 @@ impl Inventory {
     }
 
     pub fn host(&self, id: &HostId) -> Option<&HostInventory> {
-        self.index_of(id).map(|index| &self.hosts[index])
-    }
-
-    pub fn index_of(&self, id: &HostId) -> Option<usize> {
-        self.hosts.binary_search_by(|host| host.peer.id.cmp(id)).ok()
+        self.hosts.binary_search_by(|host| host.peer.id.cmp(id)).ok().map(|index| &self.hosts[index])
     }
 
     /// Whether the host answered, and has not been lost since.

@@ -5,7 +5,6 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use trimtab_checkpoint::files::{Extent, FileClient, FileError, FileId, Source};
 use trimtab_engine_native::NativeEngine;
 use trimtab_job::Job;
@@ -36,17 +35,11 @@ pub(crate) struct ChunkReader {
     chunks: Arc<OnceLock<Chunks>>,
     /// Made on first use, since most jobs have no log.
     replayer: Arc<OnceLock<Option<Replayer>>>,
-    reads_ahead: bool,
 }
 
 impl ChunkReader {
     pub fn new(files: FileClient, platform: Platform, job: Arc<Job>) -> Self {
-        Self { files, platform, job, chunks: Arc::default(), replayer: Arc::default(), reads_ahead: false }
-    }
-
-    /// The same reader, but it asks for a log's entries together. That suits a disk, whereas another host would need a connection for each.
-    pub fn reading_ahead(self) -> Self {
-        Self { reads_ahead: true, ..self }
+        Self { files, platform, job, chunks: Arc::default(), replayer: Arc::default() }
     }
 
     /// The length of a chunk of the model, and 0 for any other.
@@ -85,14 +78,8 @@ impl ChunkReader {
             self.replayer.get_or_init(|| (!self.job.runs_code()).then(make)).as_ref().ok_or_else(diverges)?;
         let mut chunk = replayer.begin(source.index, snapshot.as_deref()).ok_or_else(diverges)?;
         drop(snapshot);
-        // They take no more memory than the snapshot did.
-        let longest =
-            source.log.iter().map(|it| it.range.end.saturating_sub(it.range.start)).fold(1, u64::max);
-        let at_once = if self.reads_ahead { self.bytes_of(source.index) / longest } else { 1 };
-        for entries in source.log.chunks(at_once.max(1) as usize) {
-            for entry in try_join_all(entries.iter().map(&fetch)).await? {
-                chunk.apply(&entry).ok_or_else(diverges)?;
-            }
+        for entry in &source.log {
+            chunk.apply(&fetch(entry).await?).ok_or_else(diverges)?;
         }
         Some(chunk.finish()).filter(|bytes| blake3::hash(bytes) == source.hash).ok_or_else(diverges)
     }

@@ -9,27 +9,27 @@
 
 use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
-use futures::FutureExt;
 use futures::future::{BoxFuture, Either, OptionFuture, maybe_done, select, try_join};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
     time::{Instant, timeout_at},
 };
 use tokio_util::task::AbortOnDropHandle;
-use trimtab_checkpoint::files::Source;
+use trimtab_checkpoint::files::{FileError, Source};
 use trimtab_checkpoint::sabotage::{Bug, Tamper, planted};
 use trimtab_checkpoint::saved::HashedChunk;
 use trimtab_engine_native::NativeEngine;
+use trimtab_job::Job;
 use trimtab_model::Engine;
 use trimtab_net::collectives::{Communicator, Mesh};
 
-use super::faults::{link_fault, train_fault};
+use super::faults::{crash_fault, link_fault, train_fault};
 use super::leader_link::{LeaderLink, Reporter};
 use super::vitals;
 use super::{Host, saver::Saver};
-use crate::loading::{as_they_arrive, deliver, load};
+use crate::chunk_reader::{ChunkReader, ReadError};
 use crate::save_orders::SaveOrders;
-use crate::state_writer::Lull;
 use crate::successor::Will;
 use crate::winding_up::{LotControl, WindingUp};
 use trimtab_protocol::{Assignment, Fault, Report, Role};
@@ -42,9 +42,11 @@ const TRAIN_CHANNEL: u8 = 0;
 const SAVE_CHANNEL: u8 = 1;
 /// One step being saved, and the next being computed.
 const UNSAVED_STEPS_MAX: usize = 2;
+/// A host with more threads reads a chunk on each.
+const READS_AT_ONCE_MIN: usize = 4;
 
 /// A step on its way to the saver, or why it diverged. The permit is returned once it is saved.
-type Computed = (Result<(StepOutput, Lull), Fault>, OwnedSemaphorePermit);
+type Computed = (Result<StepOutput, Fault>, OwnedSemaphorePermit);
 
 /// What a successor begins from. Any other generation loads the saved step.
 type Inherited = Option<BoxFuture<'static, Inheritance>>;
@@ -201,11 +203,11 @@ impl Generation {
                 saver.restore_copies(begun.lent).await?;
             }
             while let Some((output, permit)) = to_save.recv().await {
-                let (output, lull) = output?;
+                let output = output?;
                 if planted(Bug::LotFreedByTheUpdate) {
                     lots.forget_up_to(output.step);
                 }
-                let commit_ack = saver.save(output, &lull, leader).await?;
+                let commit_ack = saver.save(output, leader).await?;
                 drop(permit);
                 if let Some(commit_ack) = commit_ack {
                     lots.forget_up_to(commit_ack.step);
@@ -267,7 +269,7 @@ async fn load_saved_step(
     let still_owned = sources.iter().filter_map(|source| in_memory.remove_entry(&source.index));
     still_owned.for_each(|(index, chunk)| resident.insert(index, chunk));
     drop(in_memory);
-    load(host, job, as_they_arrive(host, assignment, |_| true), &resident).await?;
+    load(host, job, sources, &resident).await?;
     tracing::debug!(step, chunks = sources.len(), "loaded the saved step");
     if Instant::now() < awaits_repair_until {
         let _ = timeout_at(awaits_repair_until, leader.is_repaired.wait_for(|it| *it)).await;
@@ -279,6 +281,51 @@ async fn load_saved_step(
     *host.winding_up.lock() = None;
     let hashes = sources.iter().map(|source| (source.index, source.hash)).collect();
     Ok((*step > 0).then(|| Checkpoint { step: *step, chunks: resident.take(), hashes }).into())
+}
+
+/// Reads the chunks of `sources` into `resident`, apart from those that it has as they were saved. If the generation ends
+/// meanwhile, the next one finds them there.
+pub(super) async fn load(
+    host: &Host,
+    job: &Arc<Job>,
+    sources: &[Source],
+    resident: &Resident,
+) -> Result<(), Fault> {
+    let reader = &ChunkReader::new(host.files.clone(), host.config.machine.platform, job.clone());
+    let mut reads = Vec::new();
+    for source in sources {
+        reads.push(async move {
+            let chunk = reader.read(source.clone(), resident.get(source.index)).await;
+            chunk.map(|chunk| resident.insert(source.index, chunk))
+        });
+    }
+    read_all(host, reads).await
+}
+
+/// Reads the chunks of which a successor has inherited only the working copies, beside its first step.
+async fn deliver(host: &Host, assignment: &Assignment, late: Arc<LateChunks>) -> Result<(), Fault> {
+    let platform = host.config.machine.platform;
+    let (reader, mut reads) =
+        (&ChunkReader::new(host.files.clone(), platform, assignment.job.clone()), Vec::new());
+    for source @ &Source { index, hash, .. } in assignment.sources.iter().filter(|it| late.contains(it.index))
+    {
+        let late = late.clone();
+        reads.push(async move {
+            let chunk = reader.read(source.clone(), None).await?;
+            tracing::debug!(target: "hand_over", stage = "has read");
+            Ok(platform.compute(async move { late.deliver(index, &chunk, hash) }).await?)
+        });
+    }
+    read_all(host, reads).await
+}
+
+async fn read_all(host: &Host, reads: Vec<impl Future<Output = Result<(), ReadError>>>) -> Result<(), Fault> {
+    let chunks = stream::iter(reads).buffer_unordered(host.config.info.threads.max(READS_AT_ONCE_MIN));
+    chunks.try_collect().await.map_err(|error| match error {
+        ReadError::File(_, FileError::Unreachable(host, _)) => Fault::Cut(host),
+        ReadError::Crashed(crash) => crash_fault(crash),
+        other => Fault::Unreadable(other.to_string()),
+    })
 }
 
 async fn train(training: Training, compute: Compute) -> Result<(), Fault> {
@@ -351,9 +398,7 @@ async fn train(training: Training, compute: Compute) -> Result<(), Fault> {
                 Either::Left((output, _)) => output,
                 Either::Right(((), ending)) => ending.await,
             };
-            let (output, (lull, is_busy)) = (output.map_err(fault)?, Lull::later());
-            // If the saver has ended, this future is about to be dropped.
-            let _ = computed.send((Ok((output, lull)), permit)).await;
+            let output = output.map_err(fault)?;
             // Both would use the network at once, and the next step cannot begin without its weights. A generation's first
             // step does not wait for that, since faults may leave it little time.
             if number > first + 2 {
@@ -364,13 +409,14 @@ async fn train(training: Training, compute: Compute) -> Result<(), Fault> {
                     () = save_orders.given() => {}
                 }
             }
-            drop(is_busy);
+            // If the saver has ended, this future is about to be dropped.
+            let _ = computed.send((Ok(output), permit)).await;
         }
         step.as_mut().await;
         let (ending, permit) = step.take_output().expect("it has ended");
         match ending.map_err(fault) {
             Ok(ending) if number == job.spec.steps || save_orders.boundary.last_step().is_some() => {
-                last = Some((Ok((ending.await.map_err(fault)?, Lull::now())), permit));
+                last = Some((Ok(ending.await.map_err(fault)?), permit));
             }
             Ok(ending) => held = Some((ending, permit)),
             Err(diverged @ Fault::Diverged { .. }) => last = Some((Err(diverged), permit)),

@@ -23,8 +23,8 @@ use trimtab_protocol::{Fault, MESSAGE_BYTES_MAX};
 use trimtab_train::{Checkpoint, Compute, TrainError, Trainer};
 
 use crate::faults::train_fault;
+use crate::generation::load;
 use crate::job_process::{FromJob, JobConfig, Starter, ToJob};
-use crate::loading::load;
 use crate::{Host, data_probe};
 
 /// Nothing says how long the steps may take, but a few sequences of their data must not take this long.
@@ -167,7 +167,7 @@ async fn compute_with(
         Mesh::join(endpoint, &host.mesh_listener, team.mesh_id, team.rank, addresses, info.mesh_options())
     });
     let loaded = trimtab_train::Resident::default();
-    load(host, job, futures::stream::iter(sources.clone()), &loaded).await?;
+    load(host, job, sources, &loaded).await?;
     let chunks = loaded.take();
     let before = (*saved_step > 0).then(|| Checkpoint::unguarded(*saved_step, chunks));
     let communicator = |channel| mesh.as_ref().map_or_else(Communicator::solo, |it| it.communicator(channel));

@@ -41,7 +41,7 @@ impl ReplayService {
         let mut last = self.last.lock();
         if last.as_ref().is_none_or(|(known, _)| *known != job) {
             let reader = ChunkReader::new(self.files.clone(), self.platform, Arc::new(decode_job(&job)?));
-            *last = Some((job, reader.reading_ahead()));
+            *last = Some((job, reader));
         }
         last.as_ref().map(|(_, reader)| reader.clone())
     }

@@ -36,11 +36,6 @@ impl SaveOrders {
         let _ = self.order.subscribe().wait_for(Option::is_some).await;
     }
 
-    /// Whether a host may have to leave before the save of `step` is over.
-    pub fn hurries(&self, step: u64) -> bool {
-        self.boundary.last_step() == Some(step) || self.order.borrow().is_some_and(|order| order.is_urgent)
-    }
-
     /// Whether to save `step` out of turn, after `saved_step`. The answer is no only once the next update is due.
     pub async fn wants(&self, step: u64, saved_step: u64) -> bool {
         let current = |order: &Option<SaveOrder>| order.filter(|order| order.saved_step >= saved_step);

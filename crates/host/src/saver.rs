@@ -33,7 +33,7 @@ use super::{
     leader_link::LeaderLink,
     manifest_writer::ManifestWriter,
     retention::Retention,
-    state_writer::{self, Lull, StateWriter, Written},
+    state_writer::{self, StateWriter, Written},
 };
 use trimtab_protocol::{Assignment, CommitAck, Fault, MESSAGE_BYTES_MAX, NEWEST_RECORDS, Report};
 use trimtab_train as train;
@@ -123,12 +123,8 @@ impl<'a> Saver<'a> {
     pub async fn save(
         &mut self,
         output: StepOutput,
-        lull: &Lull,
         leader: &mut LeaderLink,
     ) -> Result<Option<CommitAck>, Fault> {
-        if !self.assignment.save_plan.has_log() {
-            lull.wait().await;
-        }
         let members = &self.assignment.members;
         let link_fault = |error| link_fault(members, &error);
         let StepOutput { step, chunks, gradients, mut summary, report, carried_microbatches } = output;
@@ -149,7 +145,7 @@ impl<'a> Saver<'a> {
         let hashes = chunks.iter().map(|&(index, _, hash)| (index, hash)).collect();
         self.state_writer.add_gradients(gradients);
         let (files, skipped_chunks) = match is_due {
-            true => (Some(self.write_own_files(step, chunks, lull, leader).await?), None),
+            true => (Some(self.write_own_files(step, chunks).await?), None),
             false => (None, Some(chunks)),
         };
 
@@ -164,7 +160,7 @@ impl<'a> Saver<'a> {
             if !decode::<bool>(&self.communicator.broadcast(encode(&is_wanted)).await.map_err(link_fault)?)? {
                 return Ok(None);
             }
-            let files = encode(&self.write_own_files(step, chunks, lull, leader).await?);
+            let files = encode(&self.write_own_files(step, chunks).await?);
             let gathered = self.communicator.gather(files).await.map_err(link_fault)?;
             all_files = gathered.map(|all| all.iter().map(|files| decode(files)).collect()).transpose()?;
         }
@@ -216,30 +212,23 @@ impl<'a> Saver<'a> {
         Ok((report, Some(self.drop_log.push(records, drops))))
     }
 
-    async fn write_own_files(
-        &mut self,
-        step: u64,
-        chunks: Vec<HashedChunk>,
-        lull: &Lull,
-        leader: &LeaderLink,
-    ) -> Result<HostFiles, Fault> {
+    async fn write_own_files(&mut self, step: u64, chunks: Vec<HashedChunk>) -> Result<HostFiles, Fault> {
         tracing::debug!(target: "phase", step, phase = "write");
         let to_file = self.file_namer(step);
         let flushed = self.drop_log.flush(&self.host.files, |content| to_file(Kind::Drops, content));
         let (appended, drop_files) = flushed.await;
-        let batch = self.state_writer.prepare(step, chunks, leader.save_orders.hurries(step)).await?;
+        let batch = self.state_writer.prepare(step, chunks).await?;
         let drop_bytes: u64 = appended.files.iter().map(|file| file.bytes).sum();
         let bytes = batch.bytes() + drop_bytes;
 
         let (host, client, assignment) = (self.host, &self.files, self.assignment);
         let write_drops = async {
-            lull.wait().await;
             for file in &drop_files {
                 put(host, client, assignment, file).await?;
             }
             Ok(())
         };
-        let written = try_join(self.state_writer.write(batch, lull, to_file), write_drops).await;
+        let written = try_join(self.state_writer.write(batch, to_file), write_drops).await;
         let (Written { files, superseded }, ()) = written.map_err(needing_room_for(bytes))?;
         self.retention.release(superseded.into_iter().filter(|file| !is_kept(assignment, file)));
         self.retention.release(appended.absorbed.iter().cloned());

@@ -4,15 +4,13 @@
 //! - The predecessor never depends on its successor. It saves its last step whatever becomes of that.
 //! - That save waits until the working copies have left the link, or cannot, since the next step waits for them.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{OptionFuture, try_join, try_join_all};
 use parking_lot::Mutex;
-use tokio::sync::{SetOnce, oneshot};
+use tokio::sync::oneshot;
 use trimtab_checkpoint::files::Peer;
 use trimtab_net::collectives::{Communicator, MeshError, Tag};
 use trimtab_protocol::vitals::PYTHON_IS_BLOCKED;
@@ -21,14 +19,10 @@ use trimtab_train::{Inheritance, Parcel, TrainError, Trainer};
 
 use crate::faults::link_fault;
 use crate::leader_link::{LeaderLink, Reporter};
-use crate::prefault::prefault;
 use crate::{Host, generation};
 
 const PYTHON_START_MAX: Duration = Duration::from_secs(12);
 const RECEIPT: Tag = Tag { sequence: 0, kind: 1, indices: [0; 3] };
-
-/// The chunks that only pass through this host, each as soon as it has arrived.
-type Relayed = BTreeMap<u32, SetOnce<Bytes>>;
 
 /// Says who inherits from a generation on this host. Cheap to clone.
 #[derive(Clone, Default)]
@@ -57,11 +51,7 @@ impl Will {
     pub fn name_heir(&self, trade: &Trade) -> oneshot::Receiver<Legacy> {
         let ((legacy, receiver), mut heir) = (oneshot::channel(), self.0.lock());
         if !matches!(*heir, Heir::TooLate) {
-            let relayed = relayed(trade);
-            *heir = Heir::Named {
-                gives: trade.gives.iter().map(|it| own_chunks(it, &relayed)).collect(),
-                legacy,
-            };
+            *heir = Heir::Named { gives: trade.gives.iter().map(|it| it.chunks.clone()).collect(), legacy };
         }
         receiver
     }
@@ -104,14 +94,7 @@ pub(super) async fn run(
     let communicator = host.join_mesh(trade.mesh_id, trade.rank, &peers).communicator(0);
     communicator.open_links(trade.gives.iter().chain(&trade.takes).map(|it| it.rank));
     let trading = async {
-        let newcomer = role.as_ref().filter(|_| legacy.is_none());
-        let warming = OptionFuture::from(newcomer.map(|role| prefault(&host, role)));
-        let traded = tokio::select! {
-            biased;
-            traded = exchange(&communicator, &peers, &trade, legacy) => traded,
-            never = warming.then(|_| std::future::pending()) => never,
-        };
-        match traded {
+        match exchange(&communicator, &peers, &trade, legacy).await {
             Ok(inheritance) => drop(bequeath.send(inheritance)),
             Err(fault) => reporter.report_failure(fault).await,
         }
@@ -120,7 +103,7 @@ pub(super) async fn run(
         drop(communicator);
     };
     let working = async {
-        match role.clone() {
+        match role {
             Some(role) => generation::run(host.clone(), role, Some(inheritance.boxed()), leader, will).await,
             None => drop(inheritance.await),
         }
@@ -145,77 +128,44 @@ fn peers_by_rank(trade: &Trade, own: &Peer) -> Vec<Peer> {
     peers
 }
 
-fn relayed(Trade { gives, takes, .. }: &Trade) -> Relayed {
-    let taken = BTreeSet::from_iter(takes.iter().flat_map(|it| &it.chunks));
-    let given = gives.iter().flat_map(|it| &it.chunks);
-    given.filter(|chunk| taken.contains(chunk)).map(|&chunk| (chunk, SetOnce::new())).collect()
-}
-
-/// Those that this host has owned, or is to own.
-fn own_chunks(Move { chunks, .. }: &Move, relayed: &Relayed) -> Vec<u32> {
-    chunks.iter().copied().filter(|chunk| !relayed.contains_key(chunk)).collect()
-}
-
 async fn exchange(
     communicator: &Communicator,
     peers: &[Peer],
-    trade @ Trade { gives, takes, .. }: &Trade,
+    Trade { gives, takes, .. }: &Trade,
     legacy: Option<oneshot::Receiver<Legacy>>,
 ) -> Result<Inheritance, Fault> {
-    let relayed = &relayed(trade);
     let giving = async {
         let Some(legacy) = OptionFuture::from(legacy).await else { return Ok(Inheritance::default()) };
         let Legacy { kept, parcels, holds_back_the_save } =
             legacy.map_err(|_| Fault::Refused("its predecessor has left it nothing".into()))?;
-        let given = gives.iter().zip(parcels).map(|(to, parcel)| give(communicator, to, parcel, relayed));
+        let given = gives.iter().zip(parcels).map(|(to, parcel)| give(communicator, to, parcel));
         try_join_all(given).await.map_err(|error| link_fault(peers, &error))?;
         drop(holds_back_the_save);
         Ok(kept)
     };
-    let taking = try_join_all(takes.iter().map(|from| take(communicator, from, relayed)));
+    let taking = try_join_all(takes.iter().map(|from| take(communicator, from)));
     let (mut inheritance, taken) =
         try_join(giving, taking.map(|it| it.map_err(|error| link_fault(peers, &error)))).await?;
-    takes.iter().zip(taken).for_each(|(from, parcel)| inheritance.add(own_chunks(from, relayed), parcel));
+    takes.iter().zip(taken).for_each(|(from, parcel)| inheritance.add(from.chunks.clone(), parcel));
     tracing::debug!(target: "hand_over", stage = "has traded");
     Ok(inheritance)
 }
 
-async fn give(
-    communicator: &Communicator,
-    to: &Move,
-    parcel: Parcel,
-    relayed: &Relayed,
-) -> Result<(), MeshError> {
-    let (mut own, mut parts) = (parcel.into_iter(), parts(to, relayed));
-    // Its own go first, since relays could otherwise wait for each other.
-    parts.sort_by_key(|(_, place)| place.is_some());
-    for (tag, place) in parts {
-        let part = match place {
-            Some(place) => place.wait().await.clone(),
-            None => own.next().expect("the parcel was packed for this move"),
-        };
-        communicator.send(to.rank, tag, vec![part])?;
+async fn give(communicator: &Communicator, to: &Move, parcel: Parcel) -> Result<(), MeshError> {
+    for (index, part) in parcel.into_iter().enumerate() {
+        communicator.send(to.rank, part_tag(index), vec![part])?;
     }
     tracing::debug!(target: "hand_over", stage = "has given");
     communicator.receive(to.rank, RECEIPT).await.map(drop)
 }
 
-async fn take(communicator: &Communicator, from: &Move, relayed: &Relayed) -> Result<Parcel, MeshError> {
-    let receive = async |(tag, place): (Tag, Option<&SetOnce<Bytes>>)| {
-        let mut received = communicator.receive(from.rank, tag).await?;
-        if let Some(place) = place {
-            // The new owner refuses a part that is not whole.
-            let _ = place.set(std::mem::take(&mut received).pop().unwrap_or_default());
-        }
-        Ok(received)
-    };
-    let parcel = try_join_all(parts(from, relayed).into_iter().map(receive)).await?.concat();
+async fn take(communicator: &Communicator, from: &Move) -> Result<Parcel, MeshError> {
+    let parts = (0..=from.chunks.len()).map(|index| communicator.receive(from.rank, part_tag(index)));
+    let parcel = try_join_all(parts).await?.concat();
     tracing::debug!(target: "hand_over", stage = "has taken");
     communicator.send(from.rank, RECEIPT, Vec::new()).map(|()| parcel)
 }
 
-/// The header and then the chunks, each with its place if it is relayed.
-fn parts<'a>(Move { chunks, .. }: &Move, relayed: &'a Relayed) -> Vec<(Tag, Option<&'a SetOnce<Bytes>>)> {
-    let tags = (0..).map(|sequence| Tag { sequence, kind: 0, indices: [0; 3] });
-    tags.zip([None].into_iter().chain(chunks.iter().map(|chunk| relayed.get(chunk)))).collect()
+fn part_tag(index: usize) -> Tag {
+    Tag { sequence: index as u64, kind: 0, indices: [0; 3] }
 }

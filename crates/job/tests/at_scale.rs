@@ -177,22 +177,6 @@ fn ocean_fits_128_small_machines_and_the_127_that_a_loss_leaves() {
 }
 
 #[test]
-fn microbatches_overlap_between_machines_and_by_one_more_layer_with_spare_memory() {
-    let job = job(OCEAN, 128 << 15);
-    let mut placement = Placement::fresh(&job, machines(128, 1, 3180 << 20));
-    let overlap =
-        |placement: &Placement, spare| Overlap::new(&job, &job.description(), placement, 0, [4096, spare]);
-    assert_eq!(
-        overlap(&placement, 40 << 20),
-        Overlap { layers_left: vec![6, 5, 4, 3, 2, 1], spare_bytes: 0 }
-    );
-    let ample = overlap(&placement, 50 << 20);
-    assert_eq!((ample.layers_left, ample.spare_bytes >> 20), (vec![7, 6, 5, 4, 3, 2, 1], 41));
-    placement.hosts.iter_mut().for_each(|host| host.machine = 0);
-    assert_eq!(overlap(&placement, 50 << 20), Overlap::default());
-}
-
-#[test]
 fn a_fast_host_takes_many_more_tokens_only_where_its_link_has_room() {
     let share_of_the_fastest = |model, hosts| {
         let placement = Placement::fresh(&job(model, 16 << 15), hosts);

@@ -152,22 +152,3 @@ fn owners_stay_level_in_bytes_as_hosts_leave_and_join_and_few_chunks_move() {
         }
     }
 }
-
-#[test]
-fn the_slow_hosts_of_a_pipeline_shed_no_more_expert_work_than_the_load_promise_allows() {
-    let job = job(ERNIE_21B, 64, &[]);
-    let placement = Placement::fresh(&job, machines(64));
-    let mut speeds = Speeds::of_placement(&placement);
-    let rates = Vec::from_iter((0..64).map(|rank| [100, 30][rank % 2]));
-    (0..30).for_each(|_| speeds.observe(&rates, 0.8));
-    let (holders, mut loads) = (Holders::new(&placement, &Chunks::of(&job), &speeds), [0.0; 64]);
-    assert!(placement.parallelism.groups.len() == 1 && placement.parallelism.pipeline_stages > 1);
-    for layer in 0..job.description().moe_layers() {
-        let shares = holders.expert_shares(0, layer, &speeds);
-        for (&rank, &share) in holders.hosts_of(0, layer).iter().zip(&shares) {
-            loads[rank as usize] += f64::from(share) / f64::from(shares.iter().sum::<u32>());
-        }
-    }
-    let busiest = loads.into_iter().fold(0.0, f64::max) * 64.0 / loads.iter().sum::<f64>();
-    assert!(busiest <= 1.26 && loads[1] < loads[0], "{busiest} of {loads:?}");
-}

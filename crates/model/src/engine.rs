@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkId, Directions, ExpertRows, MetricSums, ModelDescription, Parameters, UnitGradient};
+use crate::{ChunkId, Directions, MetricSums, ModelDescription, Parameters, UnitGradient};
 
 /// A target that adds nothing to the loss, like PyTorch's `ignore_index`.
 pub const IGNORED_TARGET: u32 = u32::MAX;
@@ -114,36 +114,6 @@ pub trait Engine: Send + Sync {
         gradients: &mut [UnitGradient],
     ) -> Result<(), EngineError>;
 
-    /// [`Self::expert_forward`] as a step calls it. An engine that works in tiles should take the rows so.
-    fn expert_forward_by_tile(
-        &self,
-        weights: &dyn Weights,
-        units: &ExpertUnits,
-        rows: &dyn ExpertRows,
-    ) -> Result<(), EngineError> {
-        let mut outcome = Ok(());
-        rows.with_tile(0..rows.count(), &mut |all| {
-            outcome = self.expert_forward(weights, units, all.inputs_rd, all.rows_rd);
-        });
-        outcome
-    }
-
-    /// [`Self::expert_backward`] likewise.
-    fn expert_backward_by_tile(
-        &self,
-        weights: &dyn Weights,
-        units: &ExpertUnits,
-        rows: &dyn ExpertRows,
-        gradients: &mut [UnitGradient],
-    ) -> Result<(), EngineError> {
-        let mut outcome = Ok(());
-        rows.with_tile(0..rows.count(), &mut |all| {
-            outcome =
-                self.expert_backward(weights, units, all.inputs_rd, all.rows_rd, all.gates_r, gradients);
-        });
-        outcome
-    }
-
     /// The lines that the model's own code has printed since the last call, within a bound. They are no result.
     fn take_output(&self) -> Vec<String> {
         Vec::new()
@@ -182,20 +152,11 @@ pub trait Engine: Send + Sync {
         self.update(chunk, step, gradient, state)
     }
 
-    /// What updates any run of a chunk's parameters by itself, if its optimizer treats each of them alone.
-    fn update_by_runs(&self, _chunk: ChunkId, _step: u64) -> Option<Box<RunUpdate<'_>>> {
-        None
-    }
-
     /// For each [`SCALE_BLOCK`](crate::SCALE_BLOCK) parameters of a chunk, the root mean square that the optimizer
     /// has seen in their recent gradients, given its state after `step`. Zero means that it does not know.
     /// Gradients are rounded to a small fraction of this.
     fn gradient_rms(&self, chunk: ChunkId, step: u64, state: &[f32]) -> Vec<f32>;
 }
-
-/// [`Engine::update`] for the parameters from an index on. A chunk's state consists of *planes* with one value for each
-/// parameter, and this takes the run's part of each plane, end to end.
-pub type RunUpdate<'a> = dyn Fn(usize, &[f32], &mut [f32]) -> Result<(), EngineError> + 'a;
 
 /// The weights of one stage or one expert, in whatever form the engine computes with.
 pub trait Weights: Any + Send + Sync {

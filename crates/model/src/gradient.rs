@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use trimtab_numerics::{Path, View, add_rounded, prefetch_during_products};
+use trimtab_numerics::{Path, View, add_rounded};
 
 /// Consecutive parameters of a chunk that share a scale. A chunk's last block may be short.
 pub const SCALE_BLOCK: usize = trimtab_numerics::SCALE_BLOCK;
@@ -128,16 +128,6 @@ impl<'a> UnitGradient<'a> {
     pub fn note_trained(&mut self, vector: usize, chunk: usize, tensor: u16) {
         if let Some(chunk) = self.vectors.get(vector).and_then(|it| it.chunks.get(chunk)) {
             chunk.gradient.lock().trained.insert(tensor);
-        }
-    }
-
-    /// Has the product that computes a tile fetch the sums to which [`Self::add`] will add it, as far as one chunk has them.
-    pub fn prefetch(&self, vector: usize, offset: usize, stride: usize, [height, width]: [usize; 2]) {
-        let Some(GradientSums { chunks }) = self.vectors.get(vector) else { return };
-        let chunk = &chunks[chunks.partition_point(|chunk| chunk.start <= offset) - 1];
-        if let Some(gradient) = chunk.gradient.try_lock() {
-            let starts = (0..height).map(|row| offset - chunk.start + row * stride);
-            prefetch_during_products(starts.map_while(|start| gradient.sums.get(start..start + width)));
         }
     }
 

@@ -17,7 +17,6 @@ pub mod absorption;
 mod config;
 mod description;
 mod engine;
-mod expert_rows;
 mod families;
 mod gradient;
 pub mod hugging_face;
@@ -39,9 +38,8 @@ pub use config::{ConfigError, Gate, ModelConfig};
 pub use description::{ChunkId, ChunkSize, ModelDescription, Stage};
 pub use engine::{
     EVALUATION_UNIT, Engine, EngineError, Examples, ExpertUnits, IGNORED_TARGET, MoeGradient, Pass,
-    PassOptions, RunUpdate, Weights, chosen_scores,
+    PassOptions, Weights, chosen_scores,
 };
-pub use expert_rows::{ExpertRows, ExpertTile, PlainRows};
 pub use families::Family;
 pub use gradient::{ChunkGradient, GradientSums, SCALE_BLOCK, UnitGradient, comparable_bits};
 pub use layout::{

@@ -32,7 +32,7 @@ pub use exact_sum::ExactSum;
 pub use matrix::{Matrix, Strided, View, ViewMut, tiles};
 pub use path::{Path, UnknownPath};
 pub use precision::{IntegerFactors, Precision};
-pub use prefetch::{prefetch, prefetch_during_products};
+pub use prefetch::prefetch;
 pub use product::{Left, LeftView, Products, Right, RightView, Rounding, SPAN, WrongProduct};
 pub use random::Random;
 pub use room::{free_chunk_rooms, with_chunk_room, with_room};
@@ -41,7 +41,7 @@ pub use row_precision::RowPrecision;
 pub use saved::SavedMatrix;
 pub use sharing::{MACS_PER_VALUE, Turn, share, share_in_turns};
 pub use sparse::{Sampler, SparseMatrix};
-pub use vector::{LANES, Vector, add_scaled, dot, exp2_each, scale, sigmoid_each};
+pub use vector::{LANES, Vector, add_scaled, dot, scale};
 
 /// Goes up whenever the same job would give other bits. State saved under another version is not resumed.
 pub const NUMERICS_VERSION: u32 = 6;

@@ -281,11 +281,10 @@ impl Ring<'_> {
             return held.cloned().map(Some).ok_or_else(|| garbled(self.previous));
         }
         let (engine, chunks, from) = (context.engine.clone(), context.chunks.clone(), self.previous);
-        let load =
-            move || LoadedExpert::unpack(engine, &chunks, (layer, expert), from, &sent, false).map(Arc::new);
+        let load = move || LoadedExpert::unpack(engine, &chunks, (layer, expert), from, &sent).map(Arc::new);
         context
             .pool
-            .run(task(review_priority(context)), load)
+            .run(task(Priority::WhenIdle), load)
             .await
             .map(Some)
             .map_err(|error| error.on(context.rank))
@@ -301,9 +300,7 @@ impl Ring<'_> {
             move |weights: &dyn Weights| Ok(expert_chunk::replay(&*engine, weights, format, tamper, &input)?);
         let result = context
             .pool
-            .run(task(review_priority(context)), move || {
-                expert.weights.with_weights(Directions::Both, replay)
-            })
+            .run(task(Priority::WhenIdle), move || expert.weights.with_weights(Directions::Both, replay))
             .await;
         Ok(result.map_err(|error| error.on(context.rank))?.unwrap_or_default())
     }
@@ -314,20 +311,13 @@ impl Ring<'_> {
         let stages = model.stages_to(context.model().moe_layers()).await.weights;
         let mut replay = Replay::new(context.engine.clone(), stages, context.checks.tamper);
         // Left for last, a token chunk would keep one thread busy and all others waiting.
-        let priority = if context.pool.threads() > 1 { Priority::Dense(0) } else { review_priority(context) };
+        let priority = if context.pool.threads() > 1 { Priority::Dense(0) } else { Priority::WhenIdle };
         while let Some(piece) = pieces.next().await {
             let played = context.pool.run(task(priority), move || replay.play(&piece)).await;
             replay = played.map_err(|error| TaskError::from(error).on(context.rank))?;
         }
         Ok(replay.finish().unwrap_or_default())
     }
-}
-
-/// Samples fill the waits for the group's other hosts. A host that is a group by itself has no such waits, and the previous
-/// rank would stand still until it had run out of microbatches.
-pub(crate) fn review_priority(context: &Context) -> Priority {
-    let never_waits = context.others_in_group().next().is_none() && context.placement.hosts.len() > 1;
-    if never_waits { Priority::Dense(0) } else { Priority::WhenIdle }
 }
 
 fn task(priority: Priority) -> Task {

@@ -47,7 +47,6 @@ mod step;
 mod tests;
 mod totals;
 mod trainer;
-mod window;
 
 pub use boundary::Boundary;
 pub use error::TrainError;

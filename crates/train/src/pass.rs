@@ -18,7 +18,6 @@ use crate::replicas::LoadedModel;
 use crate::routing::{lead_capacity, leeways};
 use crate::sampling::{Sampling, TakenSamples};
 use crate::state::Gradients;
-use crate::window::Window;
 use crate::{TrainError, Trainer, cross_check, microbatch};
 
 /// With so many more bytes of tokens, a save that starts after the forward pass still ends within the step.
@@ -80,8 +79,6 @@ impl Trainer {
         }
         let token_holders = TokenHolders::new(&layout, &schedule, &context.holders, &self.speeds, lanes);
         let leeways = leeways(context, &schedule, &token_holders);
-        let mine = &schedule.microbatches_of[context.group()];
-        let window = Window::new(context, &layout, &token_holders, mine, in_flight);
         let empty = self.empty_accounts(training.is_some(), set);
         let batch = Batch {
             context,
@@ -105,7 +102,6 @@ impl Trainer {
                 turns,
                 empty,
             ),
-            window,
             carried,
             samplings,
         };
@@ -181,22 +177,28 @@ impl Trainer {
         batch: &Batch<'_>,
         passed: &(dyn Fn(Bucket) + Sync),
     ) -> Result<(), TrainError> {
-        let (mine, window) = (batch.own_microbatches(), &batch.window);
-        let admit = |turn: usize| window.admit(turn, batch.layout.chunks_in(mine[turn]));
-        let run = |(turn, admission)| {
+        let (mine, in_flight) =
+            (batch.own_microbatches(), self.in_flight(batch.is_training.then_some(batch.step)));
+        // The plan has room for so many of the largest. In a pipeline others may be half as large, and would leave it half empty.
+        let is_pipeline = self.context.has_pipelines();
+        let window = &Semaphore::new(in_flight.min(mine.len()) * batch.layout.chunks_in(0));
+        let admit = |turn: usize| {
+            let chunks = batch.layout.chunks_in(if is_pipeline { mine[turn] } else { 0 });
+            window.acquire_many(chunks as u32).map(move |room| (turn, room.ok()))
+        };
+        let run = |(turn, room): (usize, Option<_>)| {
             let microbatch = Microbatch { number: mine[turn], turn };
             let passed = move |bucket| {
                 batch.lot.note_passed(microbatch, bucket);
-                window.note_passed(turn, bucket);
                 passed(bucket);
             };
+            // Without a pipeline those in flight are consecutive, so that no lane has more than its part of them.
             batch
                 .lot
                 .run(batch, microbatch, async move { microbatch::run(batch, microbatch, &passed).await })
-                .map_ok(move |()| drop(admission))
+                .map_ok(move |()| room.filter(|_| !is_pipeline))
         };
-        let mut finished =
-            stream::iter(0..mine.len()).then(admit).enumerate().map(run).buffered(usize::MAX).boxed();
+        let mut finished = stream::iter(0..mine.len()).then(admit).map(run).buffered(usize::MAX).boxed();
         while finished.try_next().await?.is_some() {}
         batch.samplings.iter().for_each(|sampling| sampling.finish());
         batch.lot.end(batch);

@@ -18,8 +18,6 @@ use crate::state::{Order, State, Task};
 const SPOT_HOSTS_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 /// One part in so many of a notice is kept for handing over.
 const HANDOVER_DIVISOR: u32 = 5;
-/// Stable hosts have all that a spot host has, so it keeps only the time to be stopped and let go.
-const SPOT_HANDOVER_MAX: Duration = Duration::from_millis(1500);
 
 /// What a host has said of its end.
 #[derive(Clone, Copy)]
@@ -30,9 +28,8 @@ pub(crate) struct Notice {
 }
 
 impl Notice {
-    pub fn of(length: Duration, is_spot: bool) -> Self {
-        let kept = (length / HANDOVER_DIVISOR).min(if is_spot { SPOT_HANDOVER_MAX } else { length });
-        Self { works_until: Instant::now() + (length - kept), is_let_go: false }
+    pub fn of(length: Duration) -> Self {
+        Self { works_until: Instant::now() + (length - length / HANDOVER_DIVISOR), is_let_go: false }
     }
 }
 

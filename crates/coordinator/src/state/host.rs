@@ -157,9 +157,7 @@ impl State {
             }
             FromHost::Leaving(within) => {
                 tracing::info!(host = %id, "leaving within {within:.0?}");
-                host.session
-                    .iter_mut()
-                    .for_each(|session| session.notice = Some(Notice::of(within, session.info.is_spot)));
+                host.session.iter_mut().for_each(|session| session.notice = Some(Notice::of(within)));
                 self.order([Order::Announce, Order::Repair]);
             }
             FromHost::Report(generation, Report::Ready(mesh_id, outcome)) => {

@@ -41,8 +41,6 @@ pub(crate) struct Live {
     pub grant: Vec<HostId>,
     /// Further hosts that the policy has given it, and whether the links of each have been verified.
     pub joining: BTreeMap<HostId, bool>,
-    /// Whether its next generation is to start without those hosts, and take them in by a hand-over.
-    pub restarts_on_survivors: bool,
     /// Whether a task is probing those links.
     pub is_probing: bool,
     /// The hosts of its grant that it has only until its next saved step, sorted.

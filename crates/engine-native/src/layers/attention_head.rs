@@ -16,8 +16,8 @@ use std::ops::Range;
 use parking_lot::Mutex;
 use trimtab_model::preemption_point;
 use trimtab_numerics::{
-    LANES, Left, MACS_PER_VALUE, Matrix, Products, Right, Turn, Vector, ViewMut, dispatch, exp2_each,
-    for_groups, for_lanes, prefetch_during_products, share, share_in_turns, tiles, with_room,
+    LANES, Left, MACS_PER_VALUE, Matrix, Products, Right, Turn, Vector, ViewMut, dispatch, for_lanes, share,
+    share_in_turns, tiles, with_room,
 };
 
 use super::heads::{Heads, Part};
@@ -27,7 +27,6 @@ use super::{rope, softmax};
 use crate::model::Model;
 
 const BLOCK_KEYS: usize = 2 * TILE_ROWS;
-const CACHED_KEYS: usize = 2 * BLOCK_KEYS;
 const NARROW_HEAD: usize = 32;
 
 /// What the backward pass needs of a token chunk, besides its input.
@@ -96,11 +95,6 @@ impl Queries<'_> {
             let keys = self.keys.start.max(first)..self.keys.end.min(first + BLOCK_KEYS);
             (block, keys.clone(), counted_from(first, &keys))
         })
-    }
-
-    /// The next block that they see, if they see too many for the cache.
-    fn distant_block_after<'a>(&self, block: usize, blocks: &'a [KeyBlock]) -> Option<&'a KeyBlock> {
-        blocks[..self.keys.end.div_ceil(BLOCK_KEYS)].get(block + 1).filter(|_| self.keys.len() > CACHED_KEYS)
     }
 }
 
@@ -273,26 +267,6 @@ impl<'a> Group<'a> {
         ]
     }
 
-    /// At the start of a tile, asks for the next tile's queries, and for this one's keys and values in the next group.
-    fn prefetch_after(self, Queries { head, tile, .. }: &Queries, d_heads: Option<&Heads>) {
-        let (Self { model, heads, sequence, kv_head, .. }, start) = (self, tile.positions.start);
-        if !start.is_multiple_of(TILE_ROWS) {
-            return;
-        }
-        let prefetch = |heads: &Heads, part: Part, head: usize, position| {
-            let count = part.shape(model).0;
-            heads.prefetch(model, part, head % count..head % count + 1, sequence + head / count, position);
-        };
-        if (head + 1).is_multiple_of(model.config.heads / model.config.kv_heads()) {
-            prefetch(heads, Part::Key, kv_head + 1, start);
-            prefetch(heads, Part::Value, kv_head + 1, start);
-        }
-        let (head, next) =
-            if start + TILE_ROWS < model.config.seq_len { (*head, start + TILE_ROWS) } else { (head + 1, 0) };
-        prefetch(heads, Part::Query, head, next);
-        d_heads.inspect(|d_heads| prefetch(d_heads, Part::Result, head, next));
-    }
-
     fn tile_forward(
         self,
         queries: &Queries,
@@ -305,7 +279,6 @@ impl<'a> Group<'a> {
         let (mut scores, [left, _]) = (room.scores.shaped(tile.height(), seen.len()), &mut room.lefts);
         left.pack(along_head, heads.read(model, Part::Query, *head..head + 1, tile, &mut room.rows).view());
         preemption_point();
-        self.prefetch_after(queries, None);
         for (block, keys, in_block) in queries.blocks() {
             let scores = scores.columns_mut(counted_from(seen.start, &keys));
             along_head.multiply(left.all(), blocks[block].keys_transposed.columns(in_block), scores);
@@ -316,9 +289,6 @@ impl<'a> Group<'a> {
         );
         let mut results = room.rows.shaped(tile.height(), model.config.value_head_dim());
         for (block, keys, in_block) in queries.blocks() {
-            if let Some(next) = queries.distant_block_after(block, blocks) {
-                next.values.prefetch_during_products();
-            }
             let weights = left.pack(over_tokens, scores.columns(counted_from(seen.start, &keys)));
             over_tokens.accumulate(
                 weights,
@@ -350,7 +320,6 @@ impl<'a> Group<'a> {
             left.pack(along_head, rows.view());
             right.pack(model.products_over_tokens(), rows.view());
         }
-        self.prefetch_after(queries, Some(d_heads));
         room.blocks.resize_with(blocks.len(), Default::default);
         let (mut means, scale) = (room.means.zeroed(tile.height(), LANES), model.config.score_scale());
         for ((block, keys, in_block), kept) in queries.blocks().zip(&mut room.blocks) {
@@ -381,14 +350,8 @@ impl<'a> Group<'a> {
         let (products, [of_scores, of_d_scores]) = (model.products_over_tokens(), &mut room.by_key);
         let mut d_queries = room.rows.shaped(tile.height(), model.config.head_dim());
         let (mut means, scale) = (room.means.shaped(tile.height(), LANES), model.config.score_scale());
-        for (index, (block, keys, in_block)) in queries.blocks().enumerate() {
-            if let Some(next) = queries.distant_block_after(block, blocks) {
-                let values = tile.height() * BLOCK_KEYS.min(seen.end - keys.end);
-                prefetch_during_products(room.blocks[index + 1].iter_mut().map(|it| &*it.flat(values)));
-                next.keys.prefetch_during_products();
-            }
-            let [mut scores, mut d_scores] =
-                room.blocks[index].each_mut().map(|it| it.shaped(tile.height(), keys.len()));
+        for ((block, keys, in_block), kept) in queries.blocks().zip(&mut room.blocks) {
+            let [mut scores, mut d_scores] = kept.each_mut().map(|it| it.shaped(tile.height(), keys.len()));
             dispatch!(model.path(), softmax_backward(&mut scores, &mut d_scores, scale, means.lines_mut()));
             let by_query = room.lefts[0].pack_both(products, d_scores.view(), of_d_scores);
             let key_rows = blocks[block].keys.rows(in_block.clone());
@@ -417,18 +380,19 @@ impl<'a> Group<'a> {
 #[inline(always)]
 fn causal_softmax<V: Vector>(mut scores: ViewMut, scale: f32, softmaxes: &mut [Softmax], queries: &Queries) {
     let first_seen = scores.width() - scores.height() + 1;
-    let masked = |row: usize| queries.first_keys[row] as usize - queries.keys.start;
-    let seen = |row: usize| first_seen + row - masked(row);
-    // The keys that are seen move to the front and back again, so that the masked ones touch no bit.
-    for row in (0..scores.height()).filter(|&row| masked(row) > 0) {
-        scores.row_mut(row).copy_within(masked(row)..first_seen + row, 0);
-    }
-    softmax::exponentiate_rows::<V>(scores.view_mut(), seen, scale * LOG2_E, |row, (largest, total)| {
-        softmaxes[row] = Softmax { largest, per_total: 1.0 / total };
-    });
-    for row in (0..scores.height()).filter(|&row| masked(row) > 0) {
-        scores.row_mut(row).copy_within(0..seen(row), masked(row));
-        scores.row_mut(row)[..masked(row)].fill(0.0);
+    for (row, softmax) in softmaxes.iter_mut().enumerate() {
+        let (end, masked) = (first_seen + row, queries.first_keys[row] as usize - queries.keys.start);
+        // The keys that are seen move to the front and back again, so that the masked ones touch no bit.
+        if masked > 0 {
+            scores.row_mut(row).copy_within(masked..end, 0);
+        }
+        let (largest, total) =
+            softmax::exponentiate::<V>(scores.row_lines_mut(row), end - masked, scale * LOG2_E);
+        if masked > 0 {
+            scores.row_mut(row).copy_within(0..end - masked, masked);
+            scores.row_mut(row)[..masked].fill(0.0);
+        }
+        *softmax = Softmax { largest, per_total: 1.0 / total };
     }
 }
 
@@ -445,7 +409,6 @@ fn normalise<V: Vector>(mut results: ViewMut, softmaxes: &[Softmax]) {
 /// Turns the scores of the keys from `first_key` on into probabilities, and adds their part to `means`.
 /// FlashAttention takes those means from the rounded results, and its rows then fail to add up to zero.
 #[inline(always)]
-#[allow(clippy::needless_range_loop)]
 fn to_probabilities<V: Vector>(
     [mut scores, mut d_scores]: [ViewMut; 2],
     scale: f32,
@@ -464,23 +427,17 @@ fn to_probabilities<V: Vector>(
         }
         let (largest, per_total, mut mean) =
             (V::splat(softmax.largest), V::splat(softmax.per_total), V::load(mean_line));
-        let (lines, d_lines) = (scores.row_lines_mut(row), d_scores.row_lines_mut(row));
-        for_groups!(V, lines.len(), |at, N| {
-            let (mut exponents, d) = (V::load_each::<N>(lines, at), V::load_each::<N>(d_lines, at));
-            for i in 0..N {
-                exponents[i] = (exponents[i] - largest) * scale;
+        let lines = scores.row_lines_mut(row).iter_mut().zip(d_scores.row_lines_mut(row));
+        for (index, (line, d_line)) in lines.enumerate() {
+            let (mut probability, mut d) =
+                (((V::load(line) - largest) * scale).exp2() * per_total, V::load(d_line));
+            if index >= seen / LANES {
+                let count = seen.saturating_sub(index * LANES);
+                (probability, d) = (probability.first_or(count, zero), d.first_or(count, zero));
             }
-            let powers = exp2_each(exponents);
-            for i in 0..N {
-                let (mut probability, mut d) = (powers[i] * per_total, d[i]);
-                if at + N > seen / LANES {
-                    let count = seen.saturating_sub((at + i) * LANES);
-                    (probability, d) = (probability.first_or(count, zero), d.first_or(count, zero));
-                }
-                mean = probability.mul_add(d, mean);
-                probability.store(&mut lines[at + i]);
-            }
-        });
+            mean = probability.mul_add(d, mean);
+            probability.store(line);
+        }
         mean.store(mean_line);
         if masked > 0 {
             scores.row_mut(row)[..masked].fill(0.0);

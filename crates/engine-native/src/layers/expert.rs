@@ -8,10 +8,10 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use parking_lot::Mutex;
-use trimtab_model::{ExpertRows, ExpertTile, UnitGradient, preemption_point};
+use trimtab_model::{UnitGradient, preemption_point};
 use trimtab_numerics::{
-    LANES, Left, LeftView, Matrix, SPAN, Vector, View, ViewMut, dispatch, for_groups,
-    prefetch_during_products, share, share_in_turns, sigmoid_each, tiles, with_room,
+    LANES, Left, LeftView, Matrix, SPAN, Vector, View, ViewMut, dispatch, share, share_in_turns, tiles,
+    with_room,
 };
 
 use super::linear::{Place, TILE_ROWS};
@@ -27,8 +27,8 @@ const KEPT_HIDDEN_MIN: usize = 256;
 /// The weights and sums of an expert with at most so many parameters stay in the cache from one expert chunk to the next.
 const CACHED_PARAMETERS: usize = 1 << 17;
 
-/// Gate and up values, by tile and then by chunk.
-type Kept = [Vec<f32>];
+/// Some rows, and if they were kept their gate and up values, by tile and then by chunk.
+type Inputs<'a> = (&'a [f32], Option<&'a [Vec<f32>]>);
 
 /// The factors of the weights' gradients, for all rows.
 #[derive(Default)]
@@ -96,14 +96,37 @@ impl Model {
     pub fn expert_forward(
         &self,
         weights: &ExpertWeights,
-        rows: &dyn ExpertRows,
+        inputs: &[f32],
+        outputs: &mut [f32],
         keep_in: Option<&OnceLock<Vec<Vec<f32>>>>,
     ) {
-        let mut kept = vec![Vec::new(); rows.count().div_ceil(TILE_ROWS) * weights.kept_per_tile()];
-        let tiles = tiles(rows.count(), TILE_ROWS).zip(kept.chunks_mut(weights.kept_per_tile()));
-        share(3 * rows.count() * self.config.hidden * weights.width, tiles, |(positions, kept)| {
-            rows.with_tile(positions, &mut |tile| {
-                with_room(|room| self.expert_tile_forward(weights, tile, (keep_in.is_some(), kept), room));
+        assert_eq!(inputs.len(), outputs.len());
+        let (products, hidden) = (self.forward, self.config.hidden);
+        let tiles = inputs.chunks(TILE_ROWS * hidden).zip(outputs.chunks_mut(TILE_ROWS * hidden));
+        let mut kept = vec![Vec::new(); tiles.len() * weights.kept_per_tile()];
+        let tiles = tiles.zip(kept.chunks_mut(weights.kept_per_tile()));
+        share(3 * inputs.len() * weights.width, tiles, |((inputs, outputs), kept)| {
+            with_room(|room: &mut TileRoom| {
+                let (height, macs) = (inputs.len() / hidden, 2 * inputs.len() * weights.width);
+                let inputs = room.inputs.pack(products, View::new(inputs, hidden));
+                let chunks = weights.chunks_with(&mut room.chunks).zip(kept.as_chunks_mut().0);
+                share(macs, chunks, |((chunk, [inner, _]), kept)| {
+                    with_room(|[gate, up, _]: &mut Activations| {
+                        let [mut gate, mut up] = [gate, up].map(|matrix| matrix.shaped(height, chunk.len()));
+                        self.gate_and_up(weights, inputs, &chunk, [&mut gate, &mut up]);
+                        if keep_in.is_some() {
+                            *kept = [&mut gate, &mut up].map(|it| it.lines_mut().as_flattened().to_vec());
+                        }
+                        dispatch!(self.path(), activate(gate.lines_mut(), up.lines_mut()));
+                        inner.pack(products, gate.view());
+                    });
+                });
+                by_columns(ViewMut::new(outputs, hidden), weights.width, &|columns, mut block| {
+                    for (chunk, [inner, _]) in weights.chunks().zip(&room.chunks) {
+                        let down = weights.down.forward.part(chunk.clone(), columns.clone());
+                        products.accumulate(inner.all(), down, block.view_mut(), chunk.start > 0);
+                    }
+                });
             });
         });
         if let Some(place) = keep_in {
@@ -111,50 +134,22 @@ impl Model {
         }
     }
 
-    fn expert_tile_forward(
-        &self,
-        weights: &ExpertWeights,
-        ExpertTile { inputs_rd, rows_rd, .. }: ExpertTile,
-        (keeps, kept): (bool, &mut Kept),
-        room: &mut TileRoom,
-    ) {
-        let (products, hidden) = (self.forward, self.config.hidden);
-        let (height, macs) = (inputs_rd.len() / hidden, 2 * inputs_rd.len() * weights.width);
-        let inputs = room.inputs.pack(products, View::new(inputs_rd, hidden));
-        let chunks = weights.chunks_with(&mut room.chunks).zip(kept.as_chunks_mut().0);
-        share(macs, chunks, |((chunk, [inner, _]), kept)| {
-            with_room(|[gate, up, _]: &mut Activations| {
-                let [mut gate, mut up] = [gate, up].map(|matrix| matrix.shaped(height, chunk.len()));
-                self.gate_and_up(weights, inputs, &chunk, [&mut gate, &mut up]);
-                if keeps {
-                    *kept = [&mut gate, &mut up].map(|it| it.lines_mut().as_flattened().to_vec());
-                }
-                dispatch!(self.path(), activate(gate.lines_mut(), up.lines_mut()));
-                inner.pack(products, gate.view());
-            });
-        });
-        by_columns(ViewMut::new(rows_rd, hidden), weights.width, &|columns, mut block| {
-            for (chunk, [inner, _]) in weights.chunks().zip(&room.chunks) {
-                let down = weights.down.forward.part(chunk.clone(), columns.clone());
-                products.accumulate(inner.all(), down, block.view_mut(), chunk.start > 0);
-            }
-        });
-    }
-
     /// As [`trimtab_model::Engine::expert_backward`]. The gates scale the inner activations rather than the outputs,
     /// so their gradient needs no output.
     pub fn expert_backward(
         &self,
         weights: &ExpertWeights,
-        rows: &dyn ExpertRows,
-        kept: Option<&Kept>,
+        (inputs, kept): Inputs,
+        d_rows: &mut [f32],
+        gates_r: &mut [f32],
         ExpertPlace { gradients, unit_rows, vector, offset }: ExpertPlace,
         scratch: &mut Scratch,
     ) {
-        let (hidden, height) = (self.config.hidden, rows.count());
-        if height == 0 {
+        assert!(inputs.len() == d_rows.len() && inputs.len() == gates_r.len() * self.config.hidden);
+        if inputs.is_empty() {
             return;
         }
+        let (hidden, height) = (self.config.hidden, gates_r.len());
         scratch.inputs.by_unit(unit_rows).for_inputs(self, [1, height], hidden);
         scratch.d_outputs.by_unit(unit_rows).for_gradients(self, [1, height], hidden);
         for (chunk, [d_gate, d_up, inner]) in weights.chunks_with(&mut scratch.chunks) {
@@ -162,12 +157,15 @@ impl Model {
             d_up.by_unit(unit_rows).for_gradients(self, [1, height], chunk.len());
             inner.by_unit(unit_rows).for_inputs(self, [1, height], chunk.len());
         }
-        share(5 * height * hidden * weights.width, tiles(height, TILE_ROWS), |positions| {
-            let kept = kept.map(|it| &it[positions.start / TILE_ROWS * weights.kept_per_tile()..]);
+        let rows = inputs.chunks(TILE_ROWS * hidden).zip(d_rows.chunks_mut(TILE_ROWS * hidden));
+        let tiles = tiles(height, TILE_ROWS).zip(rows).zip(gates_r.chunks_mut(TILE_ROWS));
+        share(5 * inputs.len() * weights.width, tiles, |((positions, (inputs, d_rows)), gates_r)| {
+            let rows = (
+                (inputs, kept.map(|it| &it[positions.start / TILE_ROWS * weights.kept_per_tile()..])),
+                d_rows,
+            );
             let tile = &Tile { sequence: 0, positions };
-            rows.with_tile(tile.positions.clone(), &mut |rows| {
-                with_room(|room| self.expert_tile_backward(weights, tile, rows, kept, scratch, room));
-            });
+            with_room(|room| self.expert_tile_backward(weights, tile, rows, gates_r, scratch, room));
         });
         let sums = weights.chunks().zip(&scratch.chunks).flat_map(|(chunk, [d_gate, d_up, inner])| {
             [
@@ -196,31 +194,31 @@ impl Model {
         &self,
         weights: &ExpertWeights,
         tile: &Tile,
-        ExpertTile { inputs_rd, rows_rd: d_rows, gates_r }: ExpertTile,
-        kept: Option<&Kept>,
+        ((inputs, kept), d_rows): (Inputs, &mut [f32]),
+        gates_r: &mut [f32],
         columns: &Scratch,
         room: &mut TileRoom,
     ) {
-        let (products, macs) = (self.backward, 3 * inputs_rd.len() * weights.width);
+        let (products, macs) = (self.backward, 3 * inputs.len() * weights.width);
         let (inputs, d_rows) =
-            (View::new(inputs_rd, self.config.hidden), ViewMut::new(d_rows, self.config.hidden));
+            (View::new(inputs, self.config.hidden), ViewMut::new(d_rows, self.config.hidden));
         columns.inputs.pack(self, tile, inputs);
         if kept.is_none() {
             room.inputs.pack(self.forward, inputs);
         }
-        let d_outputs = room.d_outputs.pack(products, d_rows.view());
         columns.d_outputs.pack(self, tile, d_rows.view());
+        let d_outputs = room.d_outputs.pack(products, d_rows.view());
         let d_gates = Mutex::new(room.d_gates.zeroed(tile.height(), LANES));
         let chunks = weights.chunks_with(&mut room.chunks).zip(&columns.chunks);
         share_in_turns(macs, chunks, |((chunk, [d_gate, d_up]), columns), turn| {
             with_room(|activations: &mut Activations| {
                 let mut activations = activations.each_mut().map(|it| it.shaped(tile.height(), chunk.len()));
                 let [gate, up, inner] = &mut activations;
-                let kept = kept.map(|it| &it.as_chunks::<2>().0[chunk.start / CHUNK_WIDTH]);
-                let kept = kept.map(|both| both.each_ref().map(|it| it.as_chunks().0));
                 if let Some(kept) = kept {
                     preemption_point();
-                    prefetch_during_products(kept);
+                    let [kept_gate, kept_up] = &kept.as_chunks().0[chunk.start / CHUNK_WIDTH];
+                    gate.lines_mut().as_flattened_mut().copy_from_slice(kept_gate);
+                    up.lines_mut().as_flattened_mut().copy_from_slice(kept_up);
                 } else {
                     self.gate_and_up(weights, room.inputs.all(), &chunk, [gate, up]);
                 }
@@ -228,7 +226,7 @@ impl Model {
                 turn.add_to(0, &d_gates, |d_gates| {
                     dispatch!(
                         self.path(),
-                        activate_backward([gate, up, inner], kept, gates_r, d_gates.lines_mut())
+                        activate_backward([gate, up, inner], gates_r, d_gates.lines_mut())
                     );
                 });
                 d_gate.pack(products, gate.view());
@@ -266,50 +264,38 @@ impl Model {
 /// Turns `gate` into the inner activation.
 #[inline(always)]
 fn activate<V: Vector>(gate: &mut [[f32; LANES]], up: &[[f32; LANES]]) {
-    for_groups!(V, gate.len(), |at, N| {
-        let (gates, ups) = (V::load_each::<N>(gate, at), V::load_each::<N>(up, at));
-        let sigmoids = sigmoid_each(gates);
-        for i in 0..N {
-            (gates[i] * sigmoids[i] * ups[i]).store(&mut gate[at + i]);
-        }
-    });
+    for (gate_line, up_line) in gate.iter_mut().zip(up) {
+        let gate = V::load(gate_line);
+        (gate * gate.sigmoid() * V::load(up_line)).store(gate_line);
+    }
 }
 
 /// Turns `gate` and `up` into their gradients, and the gradient of the gated inner activation into that activation.
-/// Adds to the lanes of each row's `d_gates`. Gate and up values that were `kept` are read from there.
+/// Adds to the lanes of each row's `d_gates`.
 #[inline(always)]
 fn activate_backward<V: Vector>(
     [gate, up, inner]: [&mut ViewMut; 3],
-    kept: Option<[&[[f32; LANES]]; 2]>,
     gates_r: &[f32],
     d_gates: &mut [[f32; LANES]],
 ) {
-    let (width, zero, row_lines) = (gate.width(), V::splat(0.0), gate.lines_mut().len() / gates_r.len());
+    let (width, zero) = (gate.width(), V::splat(0.0));
     for (row, (&row_gate, d_gate_line)) in gates_r.iter().zip(d_gates).enumerate() {
-        let (row_gate, mut d_gate) = (V::splat(row_gate), V::load(d_gate_line));
-        let (gate_lines, up_lines, inner_lines) =
-            (gate.row_lines_mut(row), up.row_lines_mut(row), inner.row_lines_mut(row));
-        for_groups!(V, width.div_ceil(LANES), |at, N| {
-            let (gates, ups, first) = match kept {
-                Some([gates, ups]) => (gates, ups, row * row_lines + at),
-                None => (&*gate_lines, &*up_lines, at),
-            };
-            let (gates, ups) = (V::load_each::<N>(gates, first), V::load_each::<N>(ups, first));
-            let (gate_lines, up_lines, inner_lines) =
-                (&mut gate_lines[at..at + N], &mut up_lines[at..at + N], &mut inner_lines[at..at + N]);
-            let sigmoids = sigmoid_each(gates);
-            for i in 0..N {
-                let (sigmoid, up, d_gated) = (sigmoids[i], ups[i], V::load(&inner_lines[i]));
-                let silu = gates[i] * sigmoid;
-                let (inner, d_inner) = (silu * up, d_gated * row_gate);
-                let slope = silu.mul_add(V::splat(1.0) - sigmoid, sigmoid);
-                let (term, left) = (inner * d_gated, width - (at + i) * LANES);
-                d_gate = d_gate + if i + 1 == N && left < LANES { term.first_or(left, zero) } else { term };
-                (d_inner * up * slope).store(&mut gate_lines[i]);
-                (d_inner * silu).store(&mut up_lines[i]);
-                (inner * row_gate).store(&mut inner_lines[i]);
-            }
-        });
+        let (row_gate, mut d_gate, mut left) = (V::splat(row_gate), V::load(d_gate_line), width);
+        let lines =
+            gate.row_lines_mut(row).iter_mut().zip(up.row_lines_mut(row)).zip(inner.row_lines_mut(row));
+        for ((gate_line, up_line), inner_line) in lines {
+            let (gate, up, d_gated) = (V::load(gate_line), V::load(up_line), V::load(inner_line));
+            let sigmoid = gate.sigmoid();
+            let silu = gate * sigmoid;
+            let (inner, d_inner) = (silu * up, d_gated * row_gate);
+            let slope = silu.mul_add(V::splat(1.0) - sigmoid, sigmoid);
+            let term = inner * d_gated;
+            d_gate = d_gate + if left < LANES { term.first_or(left, zero) } else { term };
+            (d_inner * up * slope).store(gate_line);
+            (d_inner * silu).store(up_line);
+            (inner * row_gate).store(inner_line);
+            left = left.saturating_sub(LANES);
+        }
         d_gate.store(d_gate_line);
     }
 }

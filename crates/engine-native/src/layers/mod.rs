@@ -27,7 +27,7 @@ pub(crate) use rope::Rope;
 pub(crate) use router::Choices;
 use router::RouterBackward;
 use token_sums::{LEAD_TILES, VectorSum};
-use trimtab_model::{MoeGradient, PassOptions, PlainRows, UnitGradient};
+use trimtab_model::{MoeGradient, PassOptions, UnitGradient};
 use trimtab_numerics::{
     MACS_PER_VALUE, Matrix, SavedMatrix, View, ViewMut, add_scaled, dispatch, share, share_in_turns,
     with_chunk_room, with_room,
@@ -140,11 +140,7 @@ impl Model {
         with_room(|TileRoom([outputs, _])| {
             let (outputs_td, factor) =
                 (outputs.flat(hidden_td.len()), self.config.residual_multiplier as f32);
-            self.expert_forward(
-                shared,
-                &PlainRows::new(self.config.hidden, normed_td, outputs_td, &mut []),
-                None,
-            );
+            self.expert_forward(shared, normed_td, outputs_td, None);
             dispatch!(self.path(), add_scaled(hidden_td, factor, outputs_td));
         });
     }
@@ -316,8 +312,7 @@ impl Model {
             vector: offsets.stage,
             offset: offsets.shared,
         };
-        let rows = PlainRows::new(self.config.hidden, normed_td, d_rows_td, gates_t);
-        self.expert_backward(shared, &rows, None, place, scratch);
+        self.expert_backward(shared, (normed_td, None), d_rows_td, gates_t, place, scratch);
     }
 
     /// Writes the norm of a tile's saved hidden states, and returns those.

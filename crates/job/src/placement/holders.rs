@@ -9,13 +9,9 @@
 
 use std::ops::Range;
 
-use super::schedule::LOAD_MAX;
 use super::{Chunks, Pipeline, Placement, Speeds};
 
 pub(super) const DENSE_HOLDERS_MIN: usize = 3;
-/// The load up to which a pipeline's host need not spill, over the mean host's. The promise is 1.3, and the rest is for slow
-/// hosts, for spill's tolerance and for what groups drop.
-pub const UNSPILLED_LOAD_MAX: f64 = 1.18;
 /// New cuts send all weights once more, so they must promise a group at least this part of its time.
 const RECUT_GAIN_MIN: f64 = 0.04;
 
@@ -158,15 +154,10 @@ impl Holders {
     /// Each host's share of a layer's expert work, by `ep_rank` and in any unit. None is 0.
     pub fn expert_shares(&self, group: usize, layer: usize, speeds: &Speeds) -> Vec<u32> {
         let (Group { ranks, pipeline, .. }, hosts) = (&self.groups[group], self.hosts_of(group, layer).len());
-        // With one stage, the spill plan itself keeps the fast hosts within the load promise.
-        let loads = (self.spans.len() > 1).then(|| (pipeline.loads(), pipeline.busiest_load()));
         let shares = pipeline.parts(layer).iter().flat_map(|part| {
             let weight = (part.experts * hosts) as f64 / (self.experts * part.positions.len()) as f64;
-            let room = loads.as_ref().map_or(f64::INFINITY, |(loads, busiest)| {
-                LOAD_MAX / loads[part.positions.start] / (UNSPILLED_LOAD_MAX / busiest).max(1.0)
-            });
-            let within = evened(speeds.expert_shares(&ranks[part.positions.clone()]), room);
-            within.map(move |share| ((share * weight) as u32).max(1))
+            let within = speeds.expert_shares(&ranks[part.positions.clone()]).into_iter();
+            within.map(move |share| ((f64::from(share) * weight) as u32).max(1))
         });
         shares.collect()
     }
@@ -186,14 +177,6 @@ impl Group {
     fn hosts_of(&self, layer: usize) -> &[u32] {
         &self.ranks[self.pipeline.positions(layer)]
     }
-}
-
-/// Moves `shares` towards their mean, until none is above `room` times that.
-fn evened(shares: Vec<u32>, room: f64) -> impl Iterator<Item = f64> {
-    let mean = f64::from(shares.iter().sum::<u32>()) / shares.len() as f64;
-    let excess = f64::from(shares.iter().copied().max().unwrap_or(0)) / mean - 1.0;
-    let pull = if excess > 0.0 { (1.0 - (room - 1.0) / excess).clamp(0.0, 1.0) } else { 0.0 };
-    shares.into_iter().map(f64::from).map(move |share| share + pull * (mean - share))
 }
 
 fn spans(groups: &[Group], layers: usize) -> Vec<Span> {

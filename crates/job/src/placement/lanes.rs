@@ -14,8 +14,6 @@ use crate::{BatchLayout, Job};
 
 /// A message of this size costs little beside its bytes. Narrower lanes would only wait longer for a host that is held up.
 const MESSAGE_BYTES_AMPLE: usize = 256 << 10;
-/// Where microbatches [overlap](super::Overlap), a lane has a second one to fill those waits.
-const MESSAGE_BYTES_AMPLE_WITH_OVERLAP: usize = 384 << 10;
 /// A lane's microbatches over the mean lane's. A lane with fewer has fewer hosts, each of which then needs more memory.
 const SHORTEST_LANE_MIN: f64 = 0.92;
 
@@ -28,7 +26,10 @@ pub fn lane_count(
     [microbatches, in_flight]: [usize; 2],
 ) -> usize {
     let (ranks, model) = (&placement.parallelism.groups[group], &job.spec.model);
-    if !placement.is_one_stage_across_machines(group) {
+    let machine = |rank: &u32| placement.hosts[*rank as usize].machine;
+    if placement.parallelism.pipeline_stages > 1
+        || ranks.iter().all(|rank| machine(rank) == machine(&ranks[0]))
+    {
         return 1;
     }
     let rows = layout.sequences_in(0) * layout.seq_len * model.top_k;
@@ -38,12 +39,10 @@ pub fn lane_count(
 
 /// With one lane, a token holder sends an expert host so many `message_bytes`.
 fn most_lanes(message_bytes: usize, microbatches: usize, in_flight: usize) -> usize {
-    let ample_bytes =
-        if microbatches > in_flight { MESSAGE_BYTES_AMPLE_WITH_OVERLAP } else { MESSAGE_BYTES_AMPLE };
     let in_flight = in_flight.min(microbatches);
     let suits = |&lanes: &usize| {
         in_flight.is_multiple_of(lanes)
-            && lanes * message_bytes <= ample_bytes
+            && lanes * message_bytes <= MESSAGE_BYTES_AMPLE
             && (microbatches - microbatches % lanes) as f64 >= SHORTEST_LANE_MIN * microbatches as f64
     };
     (1..=in_flight).rfind(suits).unwrap_or(1)
@@ -84,7 +83,6 @@ mod tests {
     #[test]
     fn only_small_messages_get_lanes_and_those_stay_even() {
         assert_eq!([35_000, 100_000, 560_000].map(|bytes| most_lanes(bytes, 32, 4)), [4, 2, 1]);
-        assert_eq!([2, 8].map(|in_flight| most_lanes(140_000, 8, in_flight)), [2, 1]);
         assert_eq!(
             [0, 1, 5, 6, 31, 33].map(|microbatches| most_lanes(1, microbatches, 4)),
             [1, 1, 1, 2, 2, 4]

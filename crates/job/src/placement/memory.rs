@@ -12,7 +12,7 @@ use super::owners::StateSizes;
 use super::saving::packed_gradient_bytes;
 use super::stragglers::{LIMITED_TOKEN_SHARE, TOKEN_SHARE_MAX};
 use super::{MemoryPlan, SavePlan};
-use crate::{BatchLayout, Job, JobSpec};
+use crate::{BatchLayout, Job};
 
 /// A plan's memory has room for the cross-check of one unit in this many.
 pub const PLANNED_ONE_IN_MIN: u64 = 32;
@@ -31,8 +31,6 @@ const IN_FLIGHT_USEFUL: usize = 4;
 const CHUNKS_PER_THREAD_BETWEEN_MACHINES: usize = 4;
 /// The tables that say where an assignment went, at its token's host and at its expert's.
 const TABLE_BYTES_PER_ASSIGNMENT: u64 = 32;
-/// The rows of an assignment that exist only while its layer is being computed.
-pub(super) const WORKING_ROWS_PER_ASSIGNMENT: u64 = 3;
 /// The saver has four shards on their way to a disk, and a large chunk can double a shard's usual 16 MiB.
 const SAVE_BUFFER_BYTES: u64 = 128 << 20;
 /// A routing round's statistics for one expert, as they are counted and as they are sent.
@@ -57,37 +55,11 @@ impl super::Placement {
             (self.hosts[rank].memory_bytes / 4 * 3).saturating_sub(most_bytes).min(expected_bytes);
         if self.parallelism.memory.recompute { 0 } else { spare_bytes }
     }
-
-    /// What it takes of that memory to keep a borrowed expert for a whole pass: its weights, and its sums with a packed copy.
-    pub fn shadow_bytes(&self, spec: &JobSpec, model: &ModelDescription) -> u64 {
-        let trained = model.expert_adapters.unwrap_or(model.expert).parameters as u64;
-        let arranged_bytes =
-            if self.parallelism.memory.keep_experts_loaded { model.expert_weights_bytes } else { 0 };
-        model.expert.parameters as u64 * copy_bytes(spec) + 2 * trained * SUM_BYTES + arranged_bytes
-    }
-}
-
-/// Of a weight in a working copy.
-fn copy_bytes(spec: &JobSpec) -> u64 {
-    if spec.has_exact_weights() { 4 } else { 2 }
 }
 
 /// A host begins no further microbatch while the next rank has more of its cross-check's samples than this to compute.
 pub fn unsettled_bytes_max(model: &ModelDescription) -> usize {
     (2 * size_of::<i16>() * model.expert.parameters).max(8 << 20)
-}
-
-/// What a token's holder keeps of it in these dense stages, for the backward pass.
-pub(super) fn saved_bytes_per_token(
-    model: &ModelDescription,
-    layers: &std::ops::Range<usize>,
-    recompute: bool,
-) -> u64 {
-    let saved = |stage: &Stage| match recompute {
-        true => stage.recomputed_activation_bytes_per_token,
-        false => stage.activation_bytes_per_token,
-    };
-    model.stages[layers.clone()].iter().map(saved).sum()
 }
 
 /// One host's part of a job.
@@ -310,7 +282,7 @@ impl<'a> MemoryModel<'a> {
             + largest_stage_bytes
             + if plan.keep_experts_loaded { experts * model.expert_weights_bytes } else { 0 }
             + expert_threads * (model.expert_weights_bytes + copied_bytes);
-        // An expert that is borrowed by chance stays from its forward pass to its backward pass, and has sums only in that.
+        // A borrowed expert stays from its forward pass to its backward pass, and has sums only in that.
         let borrowed_bytes = holding.experts_borrowed * (in_flight as u64 * self.copy_bytes()) as f64
             + holding.experts_borrowed.min(1.0) * SUM_BYTES as f64;
         let token_share = if holding.width > 1 { surplus.tokens } else { 1.0 };
@@ -338,7 +310,7 @@ impl<'a> MemoryModel<'a> {
         // One token chunk that is computed again, and the samples that wait here and at the next rank.
         let recording_bytes = |layers: &std::ops::Range<usize>| {
             let routed = layers.end.min(model.moe_layers()) - layers.start;
-            saved_bytes_per_token(model, layers, plan.recompute) + 16 * hidden * routed as u64
+            self.saved_bytes_per_token(layers, plan.recompute) + 16 * hidden * routed as u64
         };
         let recordings = holding.tokens.iter().map(|(layers, _)| recording_bytes(layers));
         let watched_experts =
@@ -383,8 +355,17 @@ impl<'a> MemoryModel<'a> {
         )
     }
 
+    /// Of a weight in a working copy.
     fn copy_bytes(&self) -> u64 {
-        copy_bytes(&self.job.spec)
+        if self.job.spec.has_exact_weights() { 4 } else { 2 }
+    }
+
+    fn saved_bytes_per_token(&self, layers: &std::ops::Range<usize>, recompute: bool) -> u64 {
+        let saved = |stage: &Stage| match recompute {
+            true => stage.recomputed_activation_bytes_per_token,
+            false => stage.activation_bytes_per_token,
+        };
+        self.model.stages[layers.clone()].iter().map(saved).sum()
     }
 
     /// `token_share` is the host's tokens over an even share of its stage's. If a pipeline's last stage is its slowest, every
@@ -402,14 +383,13 @@ impl<'a> MemoryModel<'a> {
         let chunks = |part: f64| (in_group * token_share * part).ceil().min(in_group);
         // A chunk that waits before a host's layers has only its hidden states there.
         let saved_bytes = |(layers, part): &(_, f64)| {
-            let bytes = saved_bytes_per_token(model, layers, recompute).max(F32_BYTES * model.hidden as u64);
+            let bytes = self.saved_bytes_per_token(layers, recompute).max(F32_BYTES * model.hidden as u64);
             chunks(*part) * bytes as f64
         };
         // Experts keep their inputs for the backward pass. Their outputs exist for one layer at a time, at both ends.
         let kept_bytes =
             holding.rows * *row_bytes as f64 + holding.assignments * TABLE_BYTES_PER_ASSIGNMENT as f64;
-        let working_bytes =
-            model.live_bytes_per_token + WORKING_ROWS_PER_ASSIGNMENT * model.top_k as u64 * row_bytes;
+        let working_bytes = model.live_bytes_per_token + 3 * model.top_k as u64 * row_bytes;
         let bytes = holding.tokens.iter().map(saved_bytes).sum::<f64>()
             + in_group * kept_bytes
             + chunks(1.0 / share.shape.size as f64) * working_bytes as f64;

@@ -15,7 +15,6 @@ mod lanes;
 mod links;
 mod load;
 mod memory;
-mod overlap;
 mod owners;
 mod pipeline;
 mod resident;
@@ -30,11 +29,10 @@ use serde::{Deserialize, Serialize};
 pub use chunks::{Bucket, Chunks, Content};
 pub use cost::Candidate;
 pub use footprint::{Footprint, MemoryNeed, footprint, guaranteed_disk_bytes};
-pub use holders::{Coordinates, Holders, Span, UNSPILLED_LOAD_MAX};
+pub use holders::{Coordinates, Holders, Span};
 pub use lanes::lane_count;
 pub use load::LoadModel;
 pub use memory::{PLANNED_ONE_IN_MIN, unsettled_bytes_max};
-pub use overlap::Overlap;
 pub use owners::OwnerHint;
 pub use pipeline::{Part, Pipeline};
 pub use resident::resident_bytes;
@@ -98,7 +96,7 @@ pub struct Parallelism {
 /// The choices that trade memory for speed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemoryPlan {
-    /// Microbatches whose activations a group has room for at once.
+    /// Microbatches that a group works on at once.
     pub microbatches_in_flight: usize,
     /// Whether activations are recomputed in the backward pass.
     pub recompute: bool,
@@ -156,13 +154,6 @@ impl Placement {
     /// The placement of a job that has saved nothing, or whose chunks can be read equally well anywhere.
     pub fn fresh(job: &Job, hosts: Vec<HostShape>) -> Self {
         Self::new(job, hosts, |_| OwnerHint::default())
-    }
-
-    /// Whether a group is no pipeline, and its tokens travel between machines.
-    fn is_one_stage_across_machines(&self, group: usize) -> bool {
-        let (ranks, machine) =
-            (&self.parallelism.groups[group], |rank: &u32| self.hosts[*rank as usize].machine);
-        self.parallelism.pipeline_stages <= 1 && ranks.iter().any(|rank| machine(rank) != machine(&ranks[0]))
     }
 
     /// The same without its lists, which grow with the hosts.

@@ -104,14 +104,8 @@ impl Pipeline {
 
     /// The most experts that a host holds, over the group's mean.
     pub fn busiest_load(&self) -> f64 {
-        self.loads().into_iter().fold(0.0, f64::max)
-    }
-
-    /// The experts that each host holds, over the mean.
-    pub(super) fn loads(&self) -> Vec<f64> {
         let held = self.by_host(|_, part| part.experts as f64);
-        let sum = held.iter().sum::<f64>();
-        held.iter().map(|experts| experts * held.len() as f64 / sum).collect()
+        held.iter().copied().fold(0.0, f64::max) * held.len() as f64 / held.iter().sum::<f64>()
     }
 
     /// Adds up each host's even share of what its parts `weigh`.

@@ -4,7 +4,7 @@
 //! take the same form, so where an expert runs cannot change a bit. The first byte lets the receiver notice a row
 //! that is in the place of another.
 
-use crate::{MACS_PER_VALUE, Path, RowPrecision, Vector, dispatch, share};
+use crate::{MACS_PER_VALUE, RowPrecision, share};
 
 /// Threads share a token chunk's rows in runs of so many.
 pub const SHARED_ROWS: usize = 128;
@@ -27,16 +27,15 @@ impl RowFormat {
     }
 
     /// The size of one row.
-    #[inline]
     pub fn bytes(self) -> usize {
         1 + self.precision.bytes(self.hidden)
     }
 
     /// Writes the row of `token` to the start of `row`.
-    #[inline(always)]
-    pub fn encode<V: Vector>(self, token: u32, values_d: &[f32], row: &mut [u8]) {
+    #[inline]
+    pub fn encode(self, token: u32, values_d: &[f32], row: &mut [u8]) {
         row[0] = token as u8;
-        self.precision.encode_with::<V>(values_d, &mut row[1..self.bytes()]);
+        self.precision.encode(values_d, &mut row[1..self.bytes()]);
     }
 
     /// Encodes the rows of consecutive tokens.
@@ -45,24 +44,18 @@ impl RowFormat {
         let runs =
             values_td.chunks(SHARED_ROWS * self.hidden).zip(rows.chunks_mut(SHARED_ROWS * self.bytes()));
         share(values_td.len() * MACS_PER_VALUE, runs.enumerate(), |(run, (values_td, rows))| {
-            let first_token = first_token + (run * SHARED_ROWS) as u32;
-            dispatch!(Path::chosen(), Self::encode_run(self, first_token, values_td, rows));
+            let by_token = values_td.chunks_exact(self.hidden).zip(rows.chunks_exact_mut(self.bytes()));
+            for ((values_d, row), token) in by_token.zip(first_token + (run * SHARED_ROWS) as u32..) {
+                self.encode(token, values_d, row);
+            }
         });
         rows
     }
 
-    #[inline(always)]
-    fn encode_run<V: Vector>(self, first_token: u32, values_td: &[f32], rows: &mut [u8]) {
-        for at in 0..values_td.len() / self.hidden {
-            let values_d = &values_td[at * self.hidden..][..self.hidden];
-            self.encode::<V>(first_token + at as u32, values_d, &mut rows[at * self.bytes()..]);
-        }
-    }
-
     /// Reads the row that should be that of `token`.
-    #[inline(always)]
-    pub fn decode<V: Vector>(self, token: u32, row: &[u8], values_d: &mut [f32]) -> Result<(), Misplaced> {
-        self.precision.decode_with::<V>(self.values(token, row)?, values_d);
+    #[inline]
+    pub fn decode(self, token: u32, row: &[u8], values_d: &mut [f32]) -> Result<(), Misplaced> {
+        self.precision.decode(self.values(token, row)?, values_d);
         Ok(())
     }
 
@@ -75,19 +68,19 @@ impl RowFormat {
     }
 
     /// Adds `factor` times a row to `sums_d`.
-    #[inline(always)]
-    pub fn add_scaled<V: Vector>(
+    #[inline]
+    pub fn add_scaled(
         self,
         token: u32,
         row: &[u8],
         factor: f32,
         sums_d: &mut [f32],
     ) -> Result<(), Misplaced> {
-        self.precision.add_scaled::<V>(self.values(token, row)?, factor, sums_d);
+        self.precision.add_scaled(self.values(token, row)?, factor, sums_d);
         Ok(())
     }
 
-    #[inline(always)]
+    #[inline]
     fn values(self, token: u32, row: &[u8]) -> Result<&[u8], Misplaced> {
         if row[0] == token as u8 { Ok(&row[1..self.bytes()]) } else { Err(Misplaced) }
     }

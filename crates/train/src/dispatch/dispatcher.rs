@@ -8,16 +8,18 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use trimtab_balance::{AssignmentSum, DropReason, DropRecord, LogRecord};
 use trimtab_numerics::wire::{RowFormat, SHARED_ROWS, pack};
-use trimtab_numerics::{MACS_PER_VALUE, Path, Vector, dispatch, prefetch, share};
+use trimtab_numerics::{MACS_PER_VALUE, prefetch, share};
 
 use super::permutation::{Destination, Permutation, Slot};
-use super::{GATE_BYTES, Header, ROWS_AHEAD};
+use super::{GATE_BYTES, Header};
 use crate::TrainError;
 use crate::batch::{Batch, TokenChunk};
 use crate::error::{TaskError, garbled};
 use crate::exec::{Address, Phase, Place, encode};
 use crate::routing::DispatchPlan;
 
+/// Rows lie scattered over buffers far larger than the cache, so they are fetched this many assignments ahead.
+const ROWS_AHEAD: usize = 16;
 /// Sorting rows into their messages takes as long as so many multiply-adds.
 const PERMUTING_MACS_PER_BYTE: usize = 40;
 
@@ -247,7 +249,7 @@ impl Returned {
         gates_tk: &[f32],
         output_td: &mut Vec<f32>,
     ) -> Result<(), TaskError> {
-        self.add_rows(index, chunk, output_td, Some(gates_tk)).map(drop)
+        self.add_rows(index, chunk, output_td, |assignment| gates_tk[assignment]).map(drop)
     }
 
     /// Writes the gradient of the experts' inputs for the holder's chunk at `index`, and returns that of its gates.
@@ -257,69 +259,54 @@ impl Returned {
         chunk: &TokenChunk,
         d_inputs_td: &mut Vec<f32>,
     ) -> Result<Vec<f32>, TaskError> {
-        self.add_rows(index, chunk, d_inputs_td, None)
+        self.add_rows(index, chunk, d_inputs_td, |_| 1.0)
     }
 
     pub fn aux_e(&self) -> Option<&[f32]> {
         self.routes.plan.aux_e.as_deref()
     }
 
-    /// Adds up each token's rows, times their gates if there are any. Returns the `f32` that ends each row, which in the
+    /// `factor` is given each kept assignment of the chunk. Returns the `f32` that ends each one's row, which in the
     /// backward pass is its gate's gradient.
     fn add_rows(
         &self,
         index: usize,
         chunk: &TokenChunk,
         sums_td: &mut Vec<f32>,
-        gates_tk: Option<&[f32]>,
+        factor: impl Fn(usize) -> f32 + Sync,
     ) -> Result<Vec<f32>, TaskError> {
-        let Routes { permutation, format, top_k, chunk_tokens, .. } = &*self.routes;
+        let Routes { plan, permutation, format, top_k, chunk_tokens, ranks } = &*self.routes;
         let slots = &permutation.slots[index * chunk_tokens * top_k..][..chunk.experts_tk.len()];
+        let row_at = |slot: &Slot| {
+            Some(&self.by_run.get(slot.run as usize)?[slot.row as usize * self.row_bytes..][..self.row_bytes])
+        };
         let first_token = chunk.tokens.start;
+        let add_run = |run: usize, sums_td: &mut [f32], ends_tk: &mut [f32]| {
+            let first = run * SHARED_ROWS;
+            for (offset, sums_d) in (first..).zip(sums_td.chunks_exact_mut(format.hidden)) {
+                sums_d.fill(0.0);
+                for (assignment, slot) in slots.iter().enumerate().skip(offset * top_k).take(*top_k) {
+                    prefetch(slots.get(assignment + ROWS_AHEAD).and_then(row_at).unwrap_or_default());
+                    if let Some(row) = row_at(slot) {
+                        let from = || ranks[plan.runs[slot.run as usize].ep_rank as usize] as usize;
+                        let added =
+                            format.add_scaled(first_token + offset as u32, row, factor(assignment), sums_d);
+                        added.map_err(|_| TaskError::Garbled { from: from() })?;
+                        ends_tk[assignment - first * top_k] =
+                            row.last_chunk().copied().map_or(0.0, f32::from_le_bytes);
+                    }
+                }
+            }
+            Ok(())
+        };
         sums_td.resize(chunk.tokens.len() * format.hidden, 0.0);
         let (mut ends_tk, macs) = (vec![0.0; slots.len()], sums_td.len() * MACS_PER_VALUE);
         let mut outcomes = Vec::from_iter(chunk.tokens.clone().step_by(SHARED_ROWS).map(|_| Ok(())));
         let runs =
             sums_td.chunks_mut(SHARED_ROWS * format.hidden).zip(ends_tk.chunks_mut(SHARED_ROWS * top_k));
         share(macs, runs.enumerate().zip(&mut outcomes), |((run, (sums_td, ends_tk)), outcome)| {
-            let (token, first) = (first_token + (run * SHARED_ROWS) as u32, run * SHARED_ROWS * top_k);
-            let (slots, gates_tk) = (&slots[first..], gates_tk.map(|it| &it[first..]));
-            *outcome =
-                dispatch!(Path::chosen(), Self::add_run(self, token, slots, gates_tk, sums_td, ends_tk));
+            *outcome = add_run(run, sums_td, ends_tk);
         });
         outcomes.into_iter().collect::<Result<(), _>>().map(|()| ends_tk)
-    }
-
-    /// The same for some tokens, with which all arguments begin.
-    #[inline(always)]
-    fn add_run<V: Vector>(
-        &self,
-        first_token: u32,
-        slots: &[Slot],
-        gates_tk: Option<&[f32]>,
-        sums_td: &mut [f32],
-        ends_tk: &mut [f32],
-    ) -> Result<(), TaskError> {
-        let Routes { ref plan, format, top_k, ref ranks, .. } = *self.routes;
-        sums_td.fill(0.0);
-        for (offset, sums_d) in sums_td.chunks_exact_mut(format.hidden).enumerate() {
-            for at in offset * top_k..(offset + 1) * top_k {
-                if let Some(later) = slots.get(at + ROWS_AHEAD) {
-                    prefetch(self.row_at(later).unwrap_or_default());
-                }
-                let Some(row) = self.row_at(&slots[at]) else { continue };
-                let from = || ranks[plan.runs[slots[at].run as usize].ep_rank as usize] as usize;
-                let factor = gates_tk.map_or(1.0, |it| it[at]);
-                let added = format.add_scaled::<V>(first_token + offset as u32, row, factor, sums_d);
-                added.map_err(|_| TaskError::Garbled { from: from() })?;
-                ends_tk[at] = row.last_chunk().copied().map_or(0.0, f32::from_le_bytes);
-            }
-        }
-        Ok(())
-    }
-
-    #[inline(always)]
-    fn row_at(&self, slot: &Slot) -> Option<&[u8]> {
-        Some(&self.by_run.get(slot.run as usize)?[slot.row as usize * self.row_bytes..][..self.row_bytes])
     }
 }

@@ -1,35 +1,36 @@
 //! An expert host's side of one layer of one microbatch: it runs its experts on the rows that it receives.
 //!
 //! A *segment* is the run of an expert's queue that this host computes. It starts at the start of an expert chunk, and
-//! is the token holders' runs end to end. Where spill has brought a segment here, the expert's holder
-//! [lends](super::lending) a shadow of its weights.
+//! is the token holders' runs end to end. Where spill has brought a segment here, the expert's holder lends a shadow of
+//! its weights, and gets their gradient back.
 //!
 //! Invariant: the counts and checksums are taken from the rows that really went through an expert.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join_all;
 use tokio::sync::OwnedSemaphorePermit;
 use trimtab_balance::AssignmentSum;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_job::placement::Bucket;
 use trimtab_model::{Directions, Engine, ExpertUnits, Weights};
-use trimtab_numerics::Random;
 use trimtab_numerics::wire::{RowFormat, unpack};
+use trimtab_numerics::{Random, prefetch};
 
-use super::lending::Lending;
-use super::wire_rows::{Messages, Row, WireRows};
 use super::{GATE_BYTES, Header};
 use crate::TrainError;
 use crate::batch::{Batch, Direction, Microbatch};
 use crate::error::{TaskError, garbled};
-use crate::exec::{Address, Place};
+use crate::exec::{Address, Phase, Place};
 use crate::replicas::LoadedExpert;
 use crate::routing::Shadow;
 use crate::sampling::{ExpertChunk, Sampling};
+
+const ROWS_AHEAD: usize = 16;
 
 /// It lives from a layer's forward pass to its backward pass.
 pub(crate) struct Experts {
@@ -77,13 +78,24 @@ struct InboundGradients {
 struct Segment {
     number: u32,
     expert: Arc<LoadedExpert>,
-    is_borrowed: bool,
+    /// The rank that lent the expert, if this host does not hold it.
+    lender: Option<usize>,
     /// Each token holder that has some of it, with those of its assignments.
     runs: Vec<(usize, Range<usize>)>,
     /// For each call to the engine.
     units: OnceLock<Vec<ExpertUnits>>,
     /// The host's spare memory in which those keep activations, if it had enough.
     spare_kib: Option<OwnedSemaphorePermit>,
+}
+
+/// One row of a segment.
+#[derive(Clone, Copy)]
+struct Row {
+    holder: u32,
+    assignment: u32,
+    /// In the holder's messages.
+    index: u32,
+    token: u32,
 }
 
 impl Experts {
@@ -101,6 +113,7 @@ impl Experts {
         let holders = batch.token_holders.of(microbatch.number, layer);
         let mut inbound = try_join_all(holders.iter().map(|holder| receive(holder.rank))).await?;
         let shadows = std::mem::take(&mut inbound[0].header.shadows);
+        lend(batch, at, &shadows).await?;
         let segments = segments(batch, at, &inbound).await?;
 
         let work = Arc::new(Work {
@@ -113,23 +126,20 @@ impl Experts {
             inbound,
         });
         let experts = Self { microbatch, layer, work: work.clone(), segments, shadows };
-        let computed = experts.run(batch, Direction::Forward, move |segment| work.forward(&segment));
-        let ((), processed) = try_join(Lending { batch, at }.lend(&experts.shadows), computed).await?;
-        if !batch.is_training {
-            experts.borrowed().for_each(|it| _ = batch.model.shadows[layer].leave(it.number));
-        }
+        let processed = experts.run(batch, Direction::Forward, move |segment| work.forward(&segment)).await?;
         let lent = experts.shadows.iter().map(|shadow| shadow.expert);
         context.serving.note(layer, experts.segments.iter().map(|segment| segment.number).chain(lent));
         let mut accounts = batch.lot.accounts(microbatch.number);
         accounts.macs += processed.count as f64 * context.model().expert_macs_per_row as f64;
         let accounts = &mut accounts.layers[layer];
         accounts.assignments.forward.merge(processed);
-        accounts.spilled += experts.borrowed().map(|it| it.rows() as u64).sum::<u64>();
+        accounts.spilled +=
+            experts.segments.iter().filter(|it| it.lender.is_some()).map(|it| it.rows() as u64).sum::<u64>();
         Ok(experts)
     }
 
-    /// Receives the output gradients, and sends the input gradients back. Afterwards this microbatch changes
-    /// none of this host's sums in the layer.
+    /// Receives the output gradients, and sends the input gradients back. Afterwards the sums of the experts that this
+    /// host holds include all of this microbatch, wherever it was computed.
     pub async fn backward(self, batch: &Batch<'_>) -> Result<(), TrainError> {
         let (work, at) = (self.work.clone(), self.place());
         let receive = async |inbound: &Inbound| {
@@ -155,13 +165,7 @@ impl Experts {
         let processed =
             self.run(batch, Direction::Backward, move |segment| work.backward(&segment, &gradients)).await?;
         batch.lot.accounts(at.microbatch).layers[self.layer].assignments.backward.merge(processed);
-        for segment in Vec::from_iter(self.borrowed()) {
-            Lending { batch, at }.give_back(segment.number, segment.expert.clone()).await?;
-        }
-        for &shadow in &self.shadows {
-            Lending { batch, at }.take_back(shadow).await?;
-        }
-        Ok(())
+        self.return_shadow_gradients(batch).await
     }
 
     /// Computes every segment, and sends each token holder the rows of its runs.
@@ -197,15 +201,56 @@ impl Experts {
         Place { microbatch: self.microbatch.number, layer: self.layer }
     }
 
-    fn borrowed(&self) -> impl Iterator<Item = &Arc<Segment>> {
-        self.segments.iter().filter(|segment| segment.is_borrowed)
+    /// Returns the gradients of the shadows to their lenders, and takes in those of the experts that this host lent.
+    async fn return_shadow_gradients(&self, batch: &Batch<'_>) -> Result<(), TrainError> {
+        let (context, microbatch) = (batch.context, self.microbatch.number);
+        let task = batch.urgent(microbatch, Phase::Exchange, "spill");
+        for segment in &self.segments {
+            let (Some(lender), shadow) = (segment.lender, segment.expert.clone()) else { continue };
+            let packed = context.pool.run(task, move || shadow.pack_sums()).await;
+            batch.peers.send(
+                lender,
+                Address::ShadowGradient { at: self.place(), expert: segment.number },
+                vec![packed],
+            )?;
+        }
+        for shadow in &self.shadows {
+            let borrower = context.hosts_of(self.layer)[shadow.borrower_ep_rank as usize] as usize;
+            let parts = batch
+                .peers
+                .receive(borrower, Address::ShadowGradient { at: self.place(), expert: shadow.expert })
+                .await?;
+            let expert = batch.model.experts(self.layer).await[&shadow.expert].clone();
+            let add = move || expert.add_packed_sums(parts.first()?);
+            context.pool.run(task, add).await.ok_or_else(|| garbled(borrower))?;
+        }
+        Ok(())
     }
+}
+
+async fn lend(
+    batch: &Batch<'_>,
+    at @ Place { microbatch, layer }: Place,
+    shadows: &[Shadow],
+) -> Result<(), TrainError> {
+    let (context, held) = (batch.context, batch.model.experts(layer).await);
+    for shadow in shadows {
+        let borrower = context.hosts_of(layer).get(shadow.borrower_ep_rank as usize);
+        let (Some(expert), Some(&borrower)) = (held.get(&shadow.expert).cloned(), borrower) else {
+            return Err(garbled(batch.token_holders.of(microbatch, layer)[0].rank));
+        };
+        let pack = move || expert.pack();
+        let weights = context.pool.run(batch.urgent(microbatch, Phase::Exchange, "spill"), pack).await;
+        let weights = weights.map_err(|error| error.on(context.rank))?;
+        batch.peers.send(borrower as usize, Address::ShadowWeights { at, expert: shadow.expert }, weights)?;
+    }
+    Ok(())
 }
 
 /// The segments that the dispatch messages make up, by expert, each with its weights.
 async fn segments(
     batch: &Batch<'_>,
-    at: Place,
+    at @ Place { microbatch, layer }: Place,
     inbound: &[Inbound],
 ) -> Result<Vec<Arc<Segment>>, TrainError> {
     let mut runs: BTreeMap<u32, Vec<(usize, Range<usize>)>> = BTreeMap::new();
@@ -216,18 +261,21 @@ async fn segments(
             start += rows as usize;
         }
     }
-    let (context, held, mut segments) = (batch.context, batch.model.experts(at.layer).await, Vec::new());
-    let weights = |number| async move {
-        match held.get(&number) {
-            Some(expert) => Ok(expert.clone()),
-            None => Box::pin(Lending { batch, at }.borrow(number)).await,
-        }
-    };
-    let experts = try_join_all(Vec::from_iter(runs.keys().copied().map(weights))).await?;
-    for ((number, runs), expert) in runs.into_iter().zip(experts) {
-        let is_borrowed = !held.contains_key(&number);
-        let mut segment =
-            Segment { number, expert, is_borrowed, runs, units: OnceLock::new(), spare_kib: None };
+    let (context, held, mut segments) = (batch.context, batch.model.experts(layer).await, Vec::new());
+    for (number, runs) in runs {
+        let (expert, lender) = match held.get(&number) {
+            Some(expert) => (expert.clone(), None),
+            None => {
+                let lender = context.holders.of_expert(context.group(), layer, number as usize);
+                let parts =
+                    batch.peers.receive(lender, Address::ShadowWeights { at, expert: number }).await?;
+                let (engine, chunks) = (context.engine.clone(), context.chunks.clone());
+                let load = move || LoadedExpert::unpack(engine, &chunks, (layer, number), lender, &parts);
+                let shadow = context.pool.run(batch.urgent(microbatch, Phase::Exchange, "spill"), load).await;
+                (Arc::new(shadow.map_err(|error| error.on(context.rank))?), Some(lender))
+            }
+        };
+        let mut segment = Segment { number, expert, lender, runs, units: OnceLock::new(), spare_kib: None };
         let kib = u32::try_from((segment.rows() * context.engine.kept_bytes_per_row()).div_ceil(1024));
         if batch.is_training
             && let Ok(kib @ 1..) = kib
@@ -264,13 +312,34 @@ impl Segment {
     }
 }
 
+thread_local! {
+    /// An expert chunk's inputs, and its outputs or gradients.
+    static BUFFERS: RefCell<[Vec<f32>; 2]> = RefCell::default();
+}
+
 impl Work {
     fn forward(&self, segment: &Segment) -> Result<(Bytes, AssignmentSum), TaskError> {
-        let mut rows = self.rows_of(segment);
+        let (mut rows, row_bytes) = (self.rows_of(segment), self.format.bytes());
         if planted(Bug::RepeatedRow) && rows.len() > 1 {
             rows[1] = rows[0];
         }
-        self.compute(segment, &rows, &[])
+        let mut replies = vec![0; rows.len() * row_bytes];
+        let inputs = |holder: usize| &self.inbound[holder].inputs;
+        segment.expert.weights.with_weights(Directions::Forward, |weights| {
+            BUFFERS.with_borrow_mut(|[inputs_rd, outputs_rd]| {
+                for ((rows, units), replies) in
+                    self.units(segment, &rows).zip(replies.chunks_mut(self.call_rows() * row_bytes))
+                {
+                    self.decode(rows, inputs, inputs_rd)?;
+                    outputs_rd.resize(inputs_rd.len(), 0.0);
+                    self.chunk(segment, weights, units)
+                        .forward(inputs_rd, outputs_rd, || self.gather(rows, inputs))?;
+                    self.encode(rows, outputs_rd, replies);
+                }
+                Ok(())
+            })
+        })?;
+        Ok((replies.into(), sum_processed(segment, &rows)))
     }
 
     fn backward(
@@ -278,49 +347,37 @@ impl Work {
         segment: &Segment,
         gradients: &[InboundGradients],
     ) -> Result<(Bytes, AssignmentSum), TaskError> {
-        self.compute(segment, &self.rows_of(segment), gradients)
-    }
-
-    /// Returns the replies. The forward pass has no `gradients`.
-    fn compute(
-        &self,
-        segment: &Segment,
-        rows: &[Row],
-        gradients: &[InboundGradients],
-    ) -> Result<(Bytes, AssignmentSum), TaskError> {
-        let messages = &Messages {
-            inputs: self.inbound.iter().map(|it| &it.inputs[..]).collect(),
-            d_outputs: gradients.iter().map(|it| &it.d_outputs[..]).collect(),
-            gates: gradients.iter().map(|it| it.gates.as_chunks().0).collect(),
+        let (rows, row_bytes) = (self.rows_of(segment), self.format.bytes() + GATE_BYTES);
+        let gate = |row: &Row| {
+            f32::from_le_bytes(gradients[row.holder as usize].gates.as_chunks().0[row.assignment as usize])
         };
-        let (format, reply_bytes) = (self.format, messages.reply_bytes(self.format));
-        let mut replies = vec![0; rows.len() * reply_bytes];
-        let directions = if messages.are_backward() { Directions::Both } else { Directions::Forward };
-        segment.expert.weights.with_weights(directions, |weights| {
-            let calls = self.units(segment, rows).zip(replies.chunks_mut(self.call_rows() * reply_bytes));
-            for ((rows, units), replies) in calls {
-                let rows = WireRows {
-                    format,
-                    rows,
-                    messages,
-                    replies: replies.into(),
-                    misplaced_by: OnceLock::new(),
-                };
-                let (chunk, inputs) = (self.chunk(segment, weights, units), || rows.gather(&messages.inputs));
-                let outcome = match messages.are_backward() {
-                    true => {
-                        chunk.backward(&rows, || [inputs(), rows.gather(&messages.d_outputs), rows.gates()])
+        let mut replies = vec![0; rows.len() * row_bytes];
+        let inputs = |holder: usize| &self.inbound[holder].inputs;
+        let d_outputs = |holder: usize| &gradients[holder].d_outputs;
+        segment.expert.weights.with_weights(Directions::Both, |weights| {
+            BUFFERS.with_borrow_mut(|[inputs_rd, d_rows_rd]| {
+                for ((rows, units), replies) in
+                    self.units(segment, &rows).zip(replies.chunks_mut(self.call_rows() * row_bytes))
+                {
+                    self.decode(rows, inputs, inputs_rd)?;
+                    self.decode(rows, d_outputs, d_rows_rd)?;
+                    let mut gates_r = Vec::from_iter(rows.iter().map(gate));
+                    let encoded = || [self.gather(rows, inputs), self.gather(rows, d_outputs)];
+                    self.chunk(segment, weights, units).backward(
+                        inputs_rd,
+                        d_rows_rd,
+                        &mut gates_r,
+                        encoded,
+                    )?;
+                    self.encode(rows, d_rows_rd, replies);
+                    for (reply, d_gate) in replies.chunks_exact_mut(row_bytes).zip(gates_r) {
+                        reply[row_bytes - GATE_BYTES..].copy_from_slice(&d_gate.to_le_bytes());
                     }
-                    false => chunk.forward(&rows, inputs),
-                };
-                if let Some(&holder) = rows.misplaced_by.get() {
-                    return Err(TaskError::Garbled { from: self.inbound[holder as usize].rank });
                 }
-                outcome?;
-            }
-            Ok(())
+                Ok(())
+            })
         })?;
-        Ok((replies.into(), sum_processed(segment, rows)))
+        Ok((replies.into(), sum_processed(segment, &rows)))
     }
 
     fn rows_of(&self, segment: &Segment) -> Vec<Row> {
@@ -373,6 +430,42 @@ impl Work {
     ) -> ExpertChunk<'a> {
         let (Self { engine, sampling, layer, .. }, Segment { number, expert, .. }) = (self, segment);
         ExpertChunk { engine: &**engine, sampling, layer: *layer, number: *number, expert, weights, units }
+    }
+
+    /// The encoded rows end to end. `message` is as for [`Self::decode`].
+    fn gather<'a>(&self, rows: &[Row], message: impl Fn(usize) -> &'a Bytes) -> Bytes {
+        let row_bytes = self.format.bytes();
+        let bytes = |row: &Row| &message(row.holder as usize)[row.index as usize * row_bytes..][..row_bytes];
+        Vec::from_iter(rows.iter().map(bytes)).concat().into()
+    }
+
+    /// `message` gives a token holder's encoded rows.
+    fn decode<'a>(
+        &self,
+        rows: &[Row],
+        message: impl Fn(usize) -> &'a Bytes,
+        values_rd: &mut Vec<f32>,
+    ) -> Result<(), TaskError> {
+        let row_bytes = self.format.bytes();
+        let bytes = |row: &Row| &message(row.holder as usize)[row.index as usize * row_bytes..][..row_bytes];
+        values_rd.resize(rows.len() * self.format.hidden, 0.0);
+        for (at, (row, values_d)) in
+            rows.iter().zip(values_rd.chunks_exact_mut(self.format.hidden)).enumerate()
+        {
+            prefetch(rows.get(at + ROWS_AHEAD).map_or(&[], bytes));
+            let misplaced = |_| TaskError::Garbled { from: self.inbound[row.holder as usize].rank };
+            self.format.decode(row.token, bytes(row), values_d).map_err(misplaced)?;
+        }
+        Ok(())
+    }
+
+    fn encode(&self, rows: &[Row], values_rd: &[f32], replies: &mut [u8]) {
+        let by_row = values_rd
+            .chunks_exact(self.format.hidden)
+            .zip(replies.chunks_exact_mut(replies.len() / rows.len()));
+        rows.iter()
+            .zip(by_row)
+            .for_each(|(row, (values_d, reply))| self.format.encode(row.token, values_d, reply));
     }
 }
 

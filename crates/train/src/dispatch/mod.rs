@@ -13,9 +13,7 @@
 
 mod dispatcher;
 mod experts;
-mod lending;
 mod permutation;
-mod wire_rows;
 
 use serde::{Deserialize, Serialize};
 
@@ -26,8 +24,6 @@ use crate::routing::Shadow;
 
 /// A row of input gradients ends with the gradient of its gate.
 const GATE_BYTES: usize = size_of::<f32>();
-/// Rows lie scattered over buffers far larger than the cache, so they are fetched this many ahead.
-const ROWS_AHEAD: usize = 16;
 
 /// The first part of a dispatch message. The others are the packed gaps between its tokens' indices, the packed row
 /// of each assignment, and the rows.

@@ -64,21 +64,10 @@ pub(crate) enum Address {
     Combine(Place),
     OutputGradients(Place),
     InputGradients(Place),
-    /// Whether a borrower lacks the weights.
-    ShadowWanted {
-        at: Place,
-        expert: u32,
-    },
     ShadowWeights {
         at: Place,
         expert: u32,
     },
-    /// What a borrower still owes at the end of the pass.
-    OwedGradient {
-        layer: usize,
-        expert: u32,
-    },
-    /// It is empty if the borrower keeps the sums for now.
     ShadowGradient {
         at: Place,
         expert: u32,
@@ -133,8 +122,6 @@ impl Address {
             Self::Combine(at) => (9, within(at, 0)),
             Self::OutputGradients(at) => (10, within(at, 0)),
             Self::InputGradients(at) => (11, within(at, 0)),
-            Self::ShadowWanted { at, expert } => (50, within(at, expert as usize)),
-            Self::OwedGradient { layer, expert } => (51, [layer, expert as usize, 0]),
             Self::ShadowWeights { at, expert } => (12, within(at, expert as usize)),
             Self::ShadowGradient { at, expert } => (13, within(at, expert as usize)),
             Self::Sample(SamplePiece { span, hop, number, piece }) => (14, [2 * span + hop, number, piece]),

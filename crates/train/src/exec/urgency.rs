@@ -26,7 +26,6 @@ impl Address {
             | Self::Plan { .. }
             | Self::Rerouted { .. }
             | Self::Room(_)
-            | Self::ShadowWanted { .. }
             | Self::Notice { .. }
             | Self::Delivery { .. }
             | Self::Progress(_)
@@ -41,7 +40,7 @@ impl Address {
             Self::InputGradients(at) => backward(at, 2),
             Self::ShadowGradient { at, .. } => backward(at, 1),
             Self::HiddenGradients(at) => backward(at, 0),
-            Self::Sample(_) | Self::OwedGradient { .. } => (END, 0),
+            Self::Sample(_) => (END, 0),
             Self::Gradients(_) | Self::CarriedSums { .. } | Self::MirroredPart { .. } => (END, 1),
         };
         Priority::Bulk(((microbatch as u64) << 32) + position as u64)

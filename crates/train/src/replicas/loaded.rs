@@ -15,7 +15,6 @@ use trimtab_job::placement::{Bucket, Chunks};
 use trimtab_model::{ChunkId, Directions, Engine, EngineError, GradientSums, Parameters, Weights};
 use trimtab_numerics::wire::WorkingCopy;
 
-use super::shadows::Shadows;
 use super::{add_packed_gradient, pack_gradient};
 use crate::error::TaskError;
 
@@ -149,13 +148,12 @@ impl LoadedExpert {
         (layer, expert): (usize, u32),
         from: usize,
         parts: &[Bytes],
-        keep: bool,
     ) -> Result<Self, TaskError> {
         let copy = |(index, chunk)| {
             WorkingCopy::after(None, chunks.copy_shape(chunk), parts.get::<usize>(index)?).map(Arc::new)
         };
         let copies: Option<_> = chunks.of_expert(layer, expert as usize).enumerate().map(copy).collect();
-        Self::new(engine, (layer, expert), copies.ok_or(TaskError::Garbled { from })?, keep)
+        Self::new(engine, (layer, expert), copies.ok_or(TaskError::Garbled { from })?, false)
     }
 
     /// Removes a shadow's sums, for its lender.
@@ -193,15 +191,12 @@ pub(crate) struct LoadedModel {
     /// `None` for a stage that this host does not hold.
     pub(super) stages: Vec<SetOnce<Option<LoadedStage>>>,
     pub(super) experts: Vec<SetOnce<HeldExperts>>,
-    /// By layer.
-    pub shadows: Vec<Shadows>,
 }
 
 impl LoadedModel {
     pub fn empty(moe_layers: usize) -> Self {
         let stages = (0..=moe_layers).map(|_| SetOnce::new()).collect();
-        let shadows = (0..moe_layers).map(|_| Shadows::default()).collect();
-        Self { stages, shadows, experts: (0..moe_layers).map(|_| SetOnce::new()).collect() }
+        Self { stages, experts: (0..moe_layers).map(|_| SetOnce::new()).collect() }
     }
 
     /// Waits for `stage` and all earlier ones.
@@ -250,8 +245,7 @@ impl LoadedModel {
                 self.stages[stage].wait().await.iter().map(|it| it.weights.clone()).collect()
             }
             Bucket::Experts(layer) => {
-                let held = self.experts(layer).await.values().map(|it| it.weights.clone());
-                held.chain(self.shadows[layer].loaded().iter().map(|(_, it)| it.weights.clone())).collect()
+                self.experts(layer).await.values().map(|it| it.weights.clone()).collect()
             }
         }
     }

@@ -9,7 +9,6 @@
 mod loaded;
 mod packed;
 mod running;
-mod shadows;
 mod sums;
 mod tree;
 
@@ -23,7 +22,6 @@ use tokio::sync::SetOnce;
 use trimtab_numerics::wire::{CopyShape, WorkingCopy};
 
 pub(crate) use loaded::{LoadedExpert, LoadedModel, Stages};
-pub(crate) use shadows::Debt;
 pub(crate) use sums::PackedSum;
 
 use self::loaded::LoadedStage;
@@ -69,10 +67,9 @@ impl Replicas {
         self.routes.iter().flat_map(Routes::peers).collect()
     }
 
-    /// Whether this host has a replica of any of the bucket's chunks, or may get a shadow of one.
+    /// Whether this host has a replica of any of the bucket's chunks.
     pub fn holds_any(&self, bucket: Bucket) -> bool {
-        let routes = &self.routes[bucket.index()];
-        !routes.held.is_empty() || routes.may_borrow
+        !self.routes[bucket.index()].held.is_empty()
     }
 
     /// Sends the changes in the `owned` chunks to their replicas, receives those of the others, and fills `model`.

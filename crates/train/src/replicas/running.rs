@@ -6,13 +6,13 @@ use std::time::Duration;
 use trimtab_job::placement::Bucket;
 use trimtab_model::{ChunkGradient, GradientSums};
 
-use super::{LoadedExpert, LoadedModel, PackedSum, Replicas, add_packed_gradient, pack_gradient};
+use super::{LoadedModel, PackedSum, Replicas, add_packed_gradient, pack_gradient};
 use crate::TrainError;
 use crate::context::Context;
 use crate::error::{TaskError, garbled};
 use crate::exec::{Phase, Task, URGENT};
 
-/// One chunk's sums.
+/// One held chunk's sums.
 pub(super) struct Running {
     pub sums: Arc<GradientSums>,
     /// The chunk's place in those.
@@ -23,8 +23,13 @@ pub(super) struct Running {
 impl Replicas {
     /// Whether anything has been added to the bucket's sums.
     pub async fn has_sums(&self, context: &Context, model: &LoadedModel, bucket: Bucket) -> bool {
-        let all = self.held_and_borrowed(context, model, bucket).await;
-        all.iter().any(|(_, it)| it.sums.with(it.index, |it| *it != ChunkGradient::default()))
+        for &chunk in &self.routes[bucket.index()].held {
+            let Running { sums, index, .. } = self.running(context, model, chunk).await;
+            if sums.with(index, |it| *it != ChunkGradient::default()) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Packs the bucket's sums as they are. Also returns the threads' time for that.
@@ -34,13 +39,16 @@ impl Replicas {
         model: &LoadedModel,
         bucket: Bucket,
     ) -> (Vec<PackedSum>, Duration) {
-        let (all, timer) = (self.held_and_borrowed(context, model, bucket).await, context.pool.timer.clone());
+        let (mut held, timer) = (Vec::new(), context.pool.timer.clone());
+        for &chunk in &self.routes[bucket.index()].held {
+            held.push((chunk, self.running(context, model, chunk).await));
+        }
         let pack = move |(chunk, Running { sums, index, weights_checksum })| {
             let began_at = timer.now();
             let bytes = sums.with(index, |it| (*it != ChunkGradient::default()).then(|| pack_gradient(it)));
             (bytes.map(|bytes| PackedSum { chunk, weights_checksum, bytes }), timer.now() - began_at)
         };
-        let packed = context.pool.map(urgent(Phase::Exchange, "copy gradients", bucket), all, pack).await;
+        let packed = context.pool.map(urgent(Phase::Exchange, "copy gradients", bucket), held, pack).await;
         let time = packed.iter().map(|(_, time)| time).sum();
         (packed.into_iter().filter_map(|(sum, _)| sum).collect(), time)
     }
@@ -88,39 +96,10 @@ impl Replicas {
         added.map(drop).map_err(|()| garbled(rank))
     }
 
-    async fn held_and_borrowed(
-        &self,
-        context: &Context,
-        model: &LoadedModel,
-        bucket: Bucket,
-    ) -> Vec<(u32, Running)> {
-        let mut all = borrowed(context, model, bucket);
-        for &chunk in &self.routes[bucket.index()].held {
-            all.push((chunk, self.running(context, model, chunk).await));
-        }
-        all
-    }
-
     pub(super) async fn running(&self, context: &Context, model: &LoadedModel, chunk: u32) -> Running {
         let (sums, index) = model.sums(context.chunks.id(chunk)).await;
         Running { sums, index, weights_checksum: self.copies.lock()[&chunk].checksum() }
     }
-}
-
-/// The sums of the bucket's shadows, by chunk.
-pub(super) fn borrowed(context: &Context, model: &LoadedModel, bucket: Bucket) -> Vec<(u32, Running)> {
-    let Bucket::Experts(layer) = bucket else { return Vec::new() };
-    let running = |(expert, shadow): (u32, Arc<LoadedExpert>)| {
-        let index = shadow.copies.len() - 1;
-        let (sums, weights_checksum) = (shadow.sums.clone(), shadow.copies[index].checksum());
-        (trained_chunk(context, layer, expert), Running { sums, index, weights_checksum })
-    };
-    model.shadows[layer].loaded().into_iter().map(running).collect()
-}
-
-/// The only one of an expert's chunks that can have a gradient.
-pub(super) fn trained_chunk(context: &Context, layer: usize, expert: u32) -> u32 {
-    context.chunks.of_expert(layer, expert as usize).end - 1
 }
 
 fn urgent(phase: Phase, name: &'static str, bucket: Bucket) -> Task {

@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 use trimtab_job::placement::Bucket;
 use trimtab_model::ChunkGradient;
 
-use super::running::{Running, borrowed, trained_chunk};
+use super::running::Running;
 use super::tree::{Edge, LEVELS};
-use super::{Debt, LoadedModel, Replicas, add_packed_gradient, on_tree, pack_gradient};
+use super::{LoadedModel, Replicas, add_packed_gradient, on_tree, pack_gradient};
 use crate::TrainError;
 use crate::context::Context;
 use crate::error::garbled;
@@ -21,9 +21,6 @@ pub(crate) struct Sums {
     bucket: Bucket,
     /// By chunk. It has those that the host holds or owns.
     chunks: BTreeMap<u32, Arc<Sum>>,
-    /// Those of its shadows, likewise.
-    borrowed: BTreeMap<u32, Arc<Sum>>,
-    debts: Vec<Debt>,
 }
 
 struct Sum {
@@ -72,17 +69,7 @@ impl Replicas {
             let Running { sums, index, weights_checksum } = self.running(context, model, chunk).await;
             chunks.extend([sum(chunk, weights_checksum, sums.take(index))]);
         }
-        let take = |(chunk, it): (u32, Running)| sum(chunk, it.weights_checksum, it.sums.take(it.index));
-        let debts = match bucket {
-            Bucket::Experts(layer) => model.shadows[layer].debts(),
-            Bucket::Stage(_) => Vec::new(),
-        };
-        Sums {
-            bucket,
-            chunks,
-            borrowed: borrowed(context, model, bucket).into_iter().map(take).collect(),
-            debts,
-        }
+        Sums { bucket, chunks }
     }
 
     /// Returns the complete gradient of each of the bucket's chunks that this host owns.
@@ -96,15 +83,20 @@ impl Replicas {
             Address::Gradients(on_tree(sums.bucket, level, edge))
         });
         let send = async |level, edge: &Edge| {
-            let parts = sums.take_packed(context, sums.of(&edge.chunks)).await;
+            let (of_edge, pack) = (sums.of(&edge.chunks), |sum: Arc<Sum>| {
+                let (gradient, packed) = std::mem::take(&mut *sum.gradient.lock());
+                packed.unwrap_or_else(|| pack_gradient(&gradient))
+            });
+            let parts = context
+                .pool
+                .run(sums.task("pack gradients"), move || of_edge.into_iter().map(pack).collect())
+                .await;
             peers.send(edge.peer, address(level, edge), parts)
         };
         let receive = async |level, edge: &Edge| {
             let parts = peers.receive(edge.peer, address(level, edge)).await?;
             sums.add(context, edge.peer, &edge.chunks, parts).await
         };
-        try_join_all(Vec::from_iter(sums.debts.iter().map(|&debt| sums.settle(context, peers, debt))))
-            .await?;
         for level in 0..LEVELS {
             let sent = try_join_all(routes.parents[level].iter().map(|edge| send(level, edge)));
             try_join(sent, try_join_all(routes.children[level].iter().map(|edge| receive(level, edge))))
@@ -122,12 +114,8 @@ impl Sums {
     /// Those that nothing is added to afterwards are not packed again to be sent.
     pub async fn pack(&self, context: &Context) -> Vec<PackedSum> {
         let is_used = |sum: &Sum| sum.gradient.lock().0 != ChunkGradient::default();
-        let used = self
-            .chunks
-            .iter()
-            .chain(&self.borrowed)
-            .filter(|(_, sum)| is_used(sum))
-            .map(|(&chunk, sum)| (chunk, sum.clone()));
+        let used =
+            self.chunks.iter().filter(|(_, sum)| is_used(sum)).map(|(&chunk, sum)| (chunk, sum.clone()));
         let pack = |(chunk, sum): (u32, Arc<Sum>)| {
             let (gradient, packed) = &mut *sum.gradient.lock();
             PackedSum {
@@ -137,27 +125,6 @@ impl Sums {
             }
         };
         context.pool.map(self.task("pack gradients"), used.collect(), pack).await
-    }
-
-    async fn take_packed(&self, context: &Context, sums: Vec<Arc<Sum>>) -> Vec<Bytes> {
-        let pack = |sum: Arc<Sum>| {
-            let (gradient, packed) = std::mem::take(&mut *sum.gradient.lock());
-            packed.unwrap_or_else(|| pack_gradient(&gradient))
-        };
-        context.pool.run(self.task("pack gradients"), move || sums.into_iter().map(pack).collect()).await
-    }
-
-    /// Moves a shadow's sums to its lender. There are none if they have gone back with a later microbatch.
-    async fn settle(&self, context: &Context, peers: &Peers, debt: Debt) -> Result<(), TrainError> {
-        let (Debt { expert, borrower, lender }, layer) = (debt, self.bucket.index() / 2);
-        let (chunk, address) =
-            (trained_chunk(context, layer, expert), Address::OwedGradient { layer, expert });
-        if borrower == context.rank {
-            let owed = Vec::from_iter(self.borrowed.get(&chunk).cloned());
-            return peers.send(lender, address, self.take_packed(context, owed).await);
-        }
-        let parts = peers.receive(borrower, address).await?;
-        if parts.is_empty() { Ok(()) } else { self.add(context, borrower, &[chunk], parts).await }
     }
 
     async fn add(

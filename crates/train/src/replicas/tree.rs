@@ -34,8 +34,6 @@ pub(super) struct Routes {
     pub held: Vec<u32>,
     /// The chunks that it owns without having one.
     pub only_owned: Vec<u32>,
-    /// Whether spill can bring it any of the others.
-    pub may_borrow: bool,
     /// By level.
     pub parents: [Vec<Edge>; LEVELS],
     pub children: [Vec<Edge>; LEVELS],
@@ -86,8 +84,7 @@ impl Routes {
             }
         }
         let [parents, children] = by_peer.map(|levels| levels.map(|by_peer| edges(context, by_peer)));
-        let may_borrow = matches!(bucket, Bucket::Experts(layer) if context.holders.ep_rank(context.rank, layer).is_some());
-        Self { held, only_owned, may_borrow, parents, children }
+        Self { held, only_owned, parents, children }
     }
 
     pub fn peers(&self) -> impl Iterator<Item = usize> {

@@ -6,9 +6,12 @@
 
 use parking_lot::Mutex;
 use trimtab_balance::Leeway;
-use trimtab_job::placement::{Schedule, TokenHolders, UNSPILLED_LOAD_MAX};
+use trimtab_job::placement::{Schedule, TokenHolders};
 
 use crate::context::Context;
+
+/// Over the mean host's. The promise is 1.3, and the rest is for spill's tolerance and for what groups drop.
+const UNSPILLED_LOAD_MAX: f64 = 1.18;
 
 /// By layer, for the microbatches whose routing this host leads. A job without pipelines has none.
 pub(crate) fn leeways(context: &Context, schedule: &Schedule, holders: &TokenHolders) -> Vec<Mutex<Leeway>> {

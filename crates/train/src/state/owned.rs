@@ -1,20 +1,19 @@
 //! One chunk's weights and optimizer state, at their owner.
 //!
 //! Invariant: a bit that flips in this memory at any moment is noticed before the next state is saved. Between updates
-//! a checksum guards it. An update is computed twice, on a checked copy and on the state. The new checksum comes from the
-//! copy, and the state is compared with it after the hash and the working copy have been taken. The copy's gradient is read
-//! back from the log's entry after that has been hashed, so an entry that would replay to other bits is noticed too.
+//! a checksum guards it. An update is computed twice, on the state and on a checked copy, and the checksum, the hash
+//! and the working copy are all taken before the two results are compared. The copy's gradient is read back from the
+//! log's entry after that has been hashed, so an entry that would replay to other bits is noticed too.
 //!
 //! A frozen chunk is only its working copy. That is checked at each use, and against the chunk's hash whenever it is saved.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
-use trimtab_model::{ChunkGradient, ChunkId, Engine, EngineError, RunUpdate, SCALE_BLOCK};
+use trimtab_model::{ChunkGradient, ChunkId, Engine, SCALE_BLOCK};
 use trimtab_numerics::wire::{LoggedGradient, WorkingCopy};
-use trimtab_numerics::{LANES, Path, Precision, power_of_two, tiles};
+use trimtab_numerics::{LANES, Path, Precision, power_of_two};
 
 use super::late::Flaw;
 use super::scales::GradientScales;
@@ -22,8 +21,6 @@ use crate::error::TaskError;
 
 /// In place of a gradient's factor, also in the log, this leaves the weights and the optimizer's state as they are.
 pub(crate) const SKIPPED_UPDATE: f64 = -1.0;
-/// The state of so many parameters stays in the cache from one pass over it to the next.
-const RUN_PARAMETERS: usize = 128 * SCALE_BLOCK;
 const DAMAGED: TaskError = TaskError::Corrupt("the weights or the optimizer's state");
 
 pub(crate) struct OwnedChunk {
@@ -136,35 +133,40 @@ impl OwnedChunk {
         let is_skipped = *gradient_factor == SKIPPED_UPDATE;
         let sums = if is_skipped { Vec::new() } else { sums };
         let gradient = LoggedGradient { step: *step, factor: *gradient_factor, exponents, sums };
+        let mean = mean_gradient(&gradient, parameters);
         self.working.check()?;
         let entry = is_logged.then(|| gradient.encode()).map(|bytes| (bytes.clone(), blake3::hash(&bytes)));
+        drop(gradient);
         let read_back = |(bytes, _): &(Bytes, _)| {
             let logged = LoggedGradient::decode(&mut &bytes[..], parameters).filter(|it| it.step == *step);
-            logged.ok_or(TaskError::Corrupt("a logged gradient"))
+            logged
+                .map(|logged| mean_gradient(&logged, parameters))
+                .ok_or(TaskError::Corrupt("a logged gradient"))
         };
-        let logged = entry.as_ref().map(read_back).transpose()?;
-        let gradients = [logged.as_ref().unwrap_or(&gradient), &gradient];
+        let logged_mean = entry.as_ref().map(read_back).transpose()?;
         let values = Arc::make_mut(&mut self.values);
         tamper(TamperSite::State, bytemuck::cast_slice_mut(values));
-        let by_runs = engine.update_by_runs(self.id, *step).filter(|_| !is_skipped);
-        let as_a_whole = |_, mean: &[f32], state: &mut [f32]| match is_skipped {
+        let mut twin = values.clone();
+        if checksum_of(&twin) != self.checksum {
+            return Err(DAMAGED);
+        }
+        let apply = |mean, state: &mut [f32]| match is_skipped {
             true => Ok(()),
             false => engine.update_trained(self.id, *step, mean, &trained, state),
         };
-        let ([before, after], outcome) = match by_runs {
-            Some(apply) => update_twice(values, gradients, [parameters, RUN_PARAMETERS], &*apply),
-            None => update_twice(values, gradients, [parameters; 2], &as_a_whole),
-        };
-        if before != std::mem::replace(&mut self.checksum, after) {
-            return Err(DAMAGED);
-        }
+        let outcome = apply(logged_mean.as_ref().unwrap_or(&mean), &mut twin).and(apply(&mean, values));
 
-        let weights = &values[..parameters];
+        self.checksum = checksum_of(&twin);
+        self.working = working_copy(&**engine, *scales, self.id, *step, &twin);
+        let weights = &twin[..mean.len()];
         let is_finite = weights.iter().fold(true, |all, weight| all & weight.is_finite());
         let not_finite_at =
             (!is_finite).then(|| weights.iter().take_while(|weight| weight.is_finite()).count());
-        self.working = working_copy(&**engine, *scales, self.id, *step, values);
-        let updated = Updated { hash: checked_hash(values, after)?, not_finite_at, entry };
+        let bytes: &[u8] = bytemuck::cast_slice(&twin);
+        let updated = Updated { hash: blake3::hash(bytes), not_finite_at, entry };
+        if bytes != bytemuck::cast_slice::<_, u8>(values) {
+            return Err(DAMAGED);
+        }
         tamper(TamperSite::Snapshot, bytemuck::cast_slice_mut(values));
         Ok(if is_finite { outcome.map(|()| updated)? } else { updated })
     }
@@ -189,61 +191,6 @@ fn checksum_of(values: &[f32]) -> u32 {
     crc32fast::hash(bytemuck::cast_slice(values))
 }
 
-/// Applies the first of `gradients` to a copy of `values` and the second to `values`, run after run of parameters.
-/// Returns the copy's checksums before and after.
-fn update_twice(
-    values: &mut [f32],
-    gradients: [&LoggedGradient; 2],
-    [parameters, run_parameters]: [usize; 2],
-    apply: &RunUpdate,
-) -> ([u32; 2], Result<(), EngineError>) {
-    let apply = |gradient, run: &Range<usize>, state: &mut [f32]| {
-        apply(run.start, &mean_gradient(gradient, run.clone()), state)
-    };
-    if parameters <= run_parameters {
-        let (all, mut copy) = (&(0..parameters), values.to_vec());
-        let (before, outcome) = (checksum_of(&copy), apply(gradients[0], all, &mut copy));
-        return ([before, checksum_of(&copy)], outcome.and(apply(gradients[1], all, values)));
-    }
-    let planes = vec![crc32fast::Hasher::new(); values.len() / parameters];
-    let (mut checksums, mut copy, mut outcome) = ([planes.clone(), planes], Vec::new(), Ok(()));
-    for run in tiles(parameters, run_parameters) {
-        let gather = |copy: &mut Vec<f32>| {
-            copy.clear();
-            values.chunks(parameters).for_each(|plane| copy.extend_from_slice(&plane[run.clone()]));
-        };
-        let add = |planes: &mut [crc32fast::Hasher], copy: &[f32]| {
-            let parts = copy.chunks(run.len()).map(bytemuck::cast_slice);
-            planes.iter_mut().zip(parts).for_each(|(plane, part)| plane.update(part));
-        };
-        gather(&mut copy);
-        add(&mut checksums[0], &copy);
-        outcome = outcome.and(apply(gradients[0], &run, &mut copy));
-        add(&mut checksums[1], &copy);
-        gather(&mut copy);
-        outcome = outcome.and(apply(gradients[1], &run, &mut copy));
-        for (plane, part) in values.chunks_mut(parameters).zip(copy.chunks(run.len())) {
-            plane[run.clone()].copy_from_slice(part);
-        }
-    }
-    let join = |planes: Vec<crc32fast::Hasher>| {
-        let mut whole = crc32fast::Hasher::new();
-        planes.iter().for_each(|plane| whole.combine(plane));
-        whole.finalize()
-    };
-    (checksums.map(join), outcome)
-}
-
-/// Fails unless `values` still have their `checksum` after they have been hashed.
-fn checked_hash(values: &[f32], checksum: u32) -> Result<blake3::Hash, TaskError> {
-    let (mut hash, mut found) = (blake3::Hasher::new(), crc32fast::Hasher::new());
-    for bytes in values.chunks(4 * RUN_PARAMETERS).map(bytemuck::cast_slice) {
-        hash.update(bytes);
-        found.update(bytes);
-    }
-    (found.finalize() == checksum).then(|| hash.finalize()).ok_or(DAMAGED)
-}
-
 fn working_copy(
     engine: &dyn Engine,
     scales: GradientScales,
@@ -256,13 +203,11 @@ fn working_copy(
     Arc::new(WorkingCopy::new(weights, &exponents, scales.has_exact_weights))
 }
 
-/// The clipped mean gradient that the integer sums stand for, in a `run` that begins with a block.
-pub(super) fn mean_gradient(gradient: &LoggedGradient, run: Range<usize>) -> Vec<f32> {
-    let (mut values, exponents) = (vec![0.0; run.len()], &gradient.exponents[run.start / SCALE_BLOCK..]);
-    let sums = gradient.sums.get(run).unwrap_or_default();
-    for ((values, sums), &exponent) in
-        values.chunks_mut(SCALE_BLOCK).zip(sums.chunks(SCALE_BLOCK)).zip(exponents)
-    {
+/// The clipped mean gradient that the integer sums stand for.
+pub(super) fn mean_gradient(gradient: &LoggedGradient, parameters: usize) -> Vec<f32> {
+    let mut values = vec![0.0; parameters];
+    let blocks = values.chunks_mut(SCALE_BLOCK).zip(gradient.sums.chunks(SCALE_BLOCK));
+    for ((values, sums), &exponent) in blocks.zip(&gradient.exponents) {
         let scale = (f64::from(power_of_two(exponent)) * gradient.factor) as f32;
         values.iter_mut().zip(sums).for_each(|(value, &sum)| *value = sum as f32 * scale);
     }
@@ -292,35 +237,4 @@ pub(crate) fn squared_norm(sums: &[i32], copy: &WorkingCopy) -> f64 {
         },
     );
     squares.iter().sum()
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::Cell;
-
-    use super::*;
-
-    #[test]
-    fn runs_give_the_whole_update_and_an_error_in_any_of_them_is_noticed() {
-        let (sums, exponents) = (Vec::from_iter(0..150), vec![0, 1, 2]);
-        let gradient = &LoggedGradient { step: 1, factor: 1.0, exponents, sums };
-        let old = Vec::from_iter((0..300).map(|it| it as f32));
-        let updated = |run_parameters, wrong_call| {
-            let (mut values, calls) = (old.clone(), Cell::new(0));
-            let apply = |first: usize, mean: &[f32], state: &mut [f32]| {
-                for (at, mean) in mean.iter().enumerate() {
-                    state[at] += mean * state[state.len() / 2 + at] + (first + at) as f32;
-                }
-                state[state.len() - 1] += f32::from(calls.replace(calls.get() + 1) == wrong_call);
-                Ok(())
-            };
-            let ([before, after], _) =
-                update_twice(&mut values, [gradient; 2], [150, run_parameters], &apply);
-            assert_eq!(before, checksum_of(&old));
-            checked_hash(&values, after).ok()
-        };
-        assert!(updated(150, -1).is_some() && updated(SCALE_BLOCK, -1) == updated(150, -1));
-        assert!((0..2).all(|call| updated(150, call).is_none()));
-        assert!((0..6).all(|call| updated(SCALE_BLOCK, call).is_none()));
-    }
 }

@@ -55,7 +55,7 @@ impl Replaying<'_> {
             if gradient.factor == SKIPPED_UPDATE {
                 continue;
             }
-            let mean = mean_gradient(&gradient, 0..parameters);
+            let mean = mean_gradient(&gradient, parameters);
             self.engine.update(self.id, gradient.step, &mean, &mut self.values).ok()?;
         }
         Some(())

@@ -108,7 +108,7 @@ async fn the_other_groups_keep_all_their_work() {
 
 #[tokio::test]
 async fn losses_at_any_messages_and_other_groups_afterwards_change_no_bit() {
-    let jobs: [&[&str]; 8] = [
+    let jobs: [&[&str]; 7] = [
         &[],
         &[REROUTE, "parallelism.microbatches_in_flight=1"],
         &[
@@ -129,12 +129,6 @@ async fn losses_at_any_messages_and_other_groups_afterwards_change_no_bit() {
             "parallelism.microbatches_in_flight=2",
         ],
         &[LORA, "balance.capacity_factor=inf"],
-        // Its hosts have no spare memory, so shadows come and go.
-        &[
-            "parallelism.recompute=true",
-            "parallelism.expert_parallel_size=3",
-            "parallelism.microbatches_in_flight=3",
-        ],
     ];
     for (job, overrides) in (0..).zip(jobs) {
         let fixture = in_groups(overrides);

@@ -9,7 +9,6 @@ mod frozen;
 mod golden;
 mod hand_over;
 mod heldout;
-mod hot_experts;
 mod lots;
 mod lull;
 mod overlap;

@@ -1,4 +1,4 @@
-//! An update that overlaps the next forward pass changes no bit, and nor do lanes or microbatches that overlap.
+//! An update that overlaps the next forward pass changes no bit, and nor do lanes.
 
 use futures::future::try_join;
 use trimtab_job::placement::lane_count;
@@ -60,31 +60,4 @@ async fn hosts_on_separate_machines_take_microbatches_in_lanes_with_the_same_bit
         assert_eq!(lane_count(&context.job, layout, &context.placement, 0, [12, in_flight]), in_flight);
         assert_eq!(cluster.finish().await, fixture.digests(1).await, "{hosts} hosts");
     }
-}
-
-#[tokio::test]
-async fn the_next_microbatch_climbs_while_the_last_comes_down_with_the_same_bits_and_no_more_layers_held() {
-    let keys = [
-        "model.layers=6",
-        "steps=2",
-        "parallelism.expert_parallel_size=3",
-        "parallelism.microbatches_in_flight=1",
-    ];
-    let fixture = Fixture::new(&[&PARTITIONS[..], &keys].concat());
-    let mut cluster = fixture.start_on(HostShape::uniform(3, 1, 1), 0, None).await;
-    // The layers that have been routed and whose gradients have not left, and the most microbatches that had any.
-    let seen = Arc::new(parking_lot::Mutex::new((Vec::<exec::Place>::new(), 0)));
-    let noted = seen.clone();
-    cluster.trainers[0].peers.tamper = Some(Arc::new(move |_, address, _| {
-        let (held, most) = &mut *noted.lock();
-        match address {
-            exec::Address::Counts { at, .. } if !held.contains(&at) => held.push(at),
-            exec::Address::OutputGradients(at) => held.retain(|&it| it != at),
-            _ => {}
-        }
-        assert!(held.len() <= 6, "{held:?}");
-        *most = held.iter().filter(|it| it.layer == 0).count().max(*most);
-    }));
-    assert_eq!(cluster.step().await.unwrap().digest(), fixture.digests(1).await[0]);
-    assert_eq!(seen.lock().1, 2);
 }

@@ -5,17 +5,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::{Extent, FileId, Peer, Source};
+use trimtab_checkpoint::files::{FileId, Peer, Source};
 use trimtab_checkpoint::sabotage::{Bug, planted};
-use trimtab_checkpoint::saved::{Manifest, Site, drop_log, history, scattered_copysets};
+use trimtab_checkpoint::saved::{
+    Manifest, Site, Spread, drop_log, history, repair_targets, scattered_copysets,
+};
 use trimtab_job::Job;
-use trimtab_job::placement::{Chunks, Content, HostShape, OwnerHint, Placement, SavePlan};
+use trimtab_job::placement::{HostShape, OwnerHint, Placement, SavePlan};
 use trimtab_protocol::{Assignment, DropLogEnd, Head, HostInfo, LastRank, Role};
 
 use crate::inventory::{HostInventory, Inventory};
 use crate::record::JobRecord;
 use crate::state::jobs::generation::Plan;
-use crate::state::jobs::partners::{Log, as_safe_as, copysets_of_chunks};
 
 /// The copies of the saved step that repair is about to make.
 #[derive(Default)]
@@ -27,13 +28,14 @@ pub(crate) struct PlannedCopies {
 
 impl PlannedCopies {
     /// A log may count on these, since its owner lists the disks before each save, and sends a snapshot if one has not come.
-    fn added_to<'a>(&'a self, source: &'a Source) -> Vec<&'a Peer> {
-        let holders = |extent: &'a Extent| {
-            let targets = self.targets.get(&extent.file).into_iter().flatten();
-            extent.holders.iter().chain(targets.filter(|it| !extent.holders.contains(it)))
-        };
-        let has_the_log = |peer: &&Peer| source.log.iter().all(|entry| holders(entry).any(|it| it == *peer));
-        holders(&source.snapshot).filter(has_the_log).collect()
+    fn added_to(&self, source: &Source) -> Source {
+        let mut source = source.clone();
+        for extent in source.extents_mut() {
+            let targets = self.targets.get(&extent.file).map_or(&[][..], Vec::as_slice);
+            extent.holders.retain(|holder| !targets.contains(holder));
+            extent.holders.extend_from_slice(targets);
+        }
+        source
     }
 }
 
@@ -63,12 +65,7 @@ pub(crate) fn assignments(
         Some(role) => (role.mesh_id, role.placement.clone()),
         None => (
             mesh_id(term, format_args!("{} {}", generation.job, generation.number)),
-            placement(
-                job,
-                &generation.job,
-                &trainers,
-                sources.iter().map(|it| (it.index, planned_copies.added_to(it))),
-            ),
+            placement(job, &generation.job, &trainers, &sources),
         ),
     };
     // A successor's leavers stay until it has read, and training no longer needs their links.
@@ -81,26 +78,11 @@ pub(crate) fn assignments(
         .for_each(|it| it.holders.sort_by_key(|it| !leavers.contains(it)));
     let mut sources = sources_by_rank(sources, &placement, &members);
     let copysets = scattered_copysets(&sites, size, job.spec.save.copies, plan.copysets);
-    let writable = copysets.iter().flatten().flatten().map(|&site| (&hosts[site].peer, site)).collect();
-    let (chunks, mut logs) = (Chunks::of(job), vec![Vec::new(); size]);
-    for (rank, sources) in sources.iter().enumerate().filter(|_| plan.builds_on_earlier_files()) {
-        logs[rank].extend(sources.iter().map(|source| Log {
-            bytes: match chunks.get(source.index) {
-                Some(Content::Model(id)) => chunks.description().size_of(id).state_bytes(),
-                _ => 0,
-            },
-            holders: log_holders(planned_copies.added_to(source), &writable, &copysets[rank][0], &sites),
-        }));
-    }
-    let of_chunks =
-        if plan.has_log() { copysets_of_chunks(&sites, &copysets, &logs) } else { vec![Vec::new(); size] };
+    let writable: BTreeMap<&Peer, Site<'_>> =
+        copysets.iter().flatten().flatten().map(|&site| (&hosts[site].peer, sites[site])).collect();
     let mut rollback_bytes = BTreeMap::<&Peer, u64>::new();
-    for (of_chunks, planned) in of_chunks.iter().zip(&copysets) {
-        let sets = if of_chunks.is_empty() { planned } else { of_chunks };
-        let bytes = plan.rollback_bytes() * planned.len() as u64 / sets.len() as u64;
-        sets.iter()
-            .flatten()
-            .for_each(|&site| *rollback_bytes.entry(&hosts[site].peer).or_default() += bytes);
+    for &site in copysets.iter().flatten().flatten() {
+        *rollback_bytes.entry(&hosts[site].peer).or_default() += plan.rollback_bytes();
     }
     let has_room_for_rollback = inventory.hosts.iter().enumerate().all(|(index, host)| {
         let share_bytes = job.spec.save.rollback_share() * inventory.room_bytes(index) as f64;
@@ -138,9 +120,10 @@ pub(crate) fn assignments(
         save_plan: plan,
         has_room_for_rollback,
         copyset: peers(&copysets[0]),
-        state_copysets: of_chunks[rank].iter().chain(copysets).map(peers).collect(),
-        log_holders: (sources[rank].iter().zip(&logs[rank]).filter(|(_, log)| !log.holders.is_empty()))
-            .map(|(source, log)| (source.index, peers(&log.holders)))
+        state_copysets: copysets.iter().map(peers).collect(),
+        log_holders: (sources[rank].iter().filter(|_| plan.builds_on_earlier_files()))
+            .map(|source| planned_copies.added_to(source))
+            .filter_map(|it| Some((it.index, log_holders(&it, &writable, &copysets[0], &sites)?)))
             .collect(),
         saved_step: record.saved_step(),
         saved_manifest: record.saved.as_ref().map(|saved| saved.manifest.clone()),
@@ -166,14 +149,14 @@ pub(crate) fn mesh_id(term: u128, purpose: std::fmt::Arguments<'_>) -> u128 {
     u128::from_le_bytes(*name.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
-/// Chunks stay with their owners as far as they can, and otherwise go to a host that has them `on_disk`.
-pub(super) fn placement<'a>(
+/// Chunks stay with their owners as far as they can, and otherwise go where `sources` has them on a disk.
+pub(super) fn placement(
     job: &Job,
     id: &JobId,
     trainers: &[(&HostInfo, Option<&LastRank>)],
-    on_disk: impl IntoIterator<Item = (u32, Vec<&'a Peer>)>,
+    sources: &[Source],
 ) -> Arc<Placement> {
-    let hints = owner_hints(id, trainers, on_disk);
+    let hints = owner_hints(id, trainers, sources);
     let hint = |chunk| hints.get(&chunk).cloned().unwrap_or_default();
     Arc::new(Placement::new(job, host_shapes(trainers.iter().map(|&(info, _)| info)), hint))
 }
@@ -197,10 +180,10 @@ pub fn host_shapes<'a>(hosts: impl Iterator<Item = &'a HostInfo>) -> Vec<HostSha
 }
 
 /// For each chunk, the rank that owned it in the job's latest generation, and the ranks that have it on their disks.
-fn owner_hints<'a>(
+fn owner_hints(
     job: &JobId,
     trainers: &[(&HostInfo, Option<&LastRank>)],
-    on_disk: impl IntoIterator<Item = (u32, Vec<&'a Peer>)>,
+    sources: &[Source],
 ) -> BTreeMap<u32, OwnerHint> {
     let mut hints: BTreeMap<u32, OwnerHint> = BTreeMap::new();
     let mut earlier: Vec<(&LastRank, u32)> =
@@ -211,9 +194,9 @@ fn owner_hints<'a>(
         last.owned_chunks.iter().for_each(|&chunk| hints.entry(chunk).or_default().last_owner = Some(rank));
     }
     let ranks: BTreeMap<&Peer, u32> = trainers.iter().map(|(info, _)| &info.peer).zip(0..).collect();
-    for (chunk, holders) in on_disk {
-        hints.entry(chunk).or_default().on_disk =
-            holders.into_iter().filter_map(|holder| ranks.get(holder).copied()).collect();
+    for source in sources {
+        hints.entry(source.index).or_default().on_disk =
+            source.holders().filter_map(|holder| ranks.get(holder).copied()).collect();
     }
     hints
 }
@@ -234,17 +217,20 @@ pub(crate) fn sources_by_rank(
     by_rank
 }
 
-/// Those of a log's `holders` on which it can go on. They keep it as safe as a `copyset` of its owner would, or else there are none.
-/// `writable` has the site of each host that the generation writes to.
+/// The hosts on which a chunk's log can go on. They have all of it, and keep it as safe as a `copyset` of its owner would.
+/// `writable` has each host that the generation writes to.
 fn log_holders(
-    holders: Vec<&Peer>,
-    writable: &BTreeMap<&Peer, usize>,
+    source: &Source,
+    writable: &BTreeMap<&Peer, Site<'_>>,
     copyset: &[usize],
     sites: &[Site<'_>],
-) -> Vec<usize> {
-    let mut holders = Vec::from_iter(holders.into_iter().filter_map(|peer| writable.get(peer).copied()));
-    holders.sort_by_key(|&site| site != copyset[0]);
-    as_safe_as(copyset, &holders, sites).unwrap_or_default()
+) -> Option<Vec<Peer>> {
+    let (peers, candidates): (Vec<&Peer>, Vec<Site<'_>>) =
+        source.holders().filter_map(|holder| Some((holder, *writable.get(holder)?))).unzip();
+    let chosen = repair_targets(&candidates, &[], |_| true, copyset.len());
+    let [found, planned] = [(&chosen[..], &candidates[..]), (copyset, sites)]
+        .map(|(set, sites)| Spread::of(set.iter().map(|&site| sites[site]), copyset.len()));
+    found.covers(&planned).then(|| chosen.iter().map(|&holder| peers[holder].clone()).collect())
 }
 
 /// A job whose saved step can be loaded.

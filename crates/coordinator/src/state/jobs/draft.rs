@@ -8,8 +8,7 @@ use trimtab_job::placement::SavePlan;
 use trimtab_job::{DataRoots, Job, SelfTest};
 use trimtab_protocol::{GenerationId, HostInfo, LastRank, Move, Preparation, Role, Trade};
 
-use crate::state::jobs::assign::{host_shapes, mesh_id, placement};
-use crate::state::jobs::relays::{Moves, through_relays};
+use crate::state::jobs::assign::{mesh_id, placement};
 
 /// A successor's hosts, each with what it did last.
 pub(crate) struct Draft {
@@ -24,7 +23,6 @@ pub(crate) struct Draft {
     /// Of both kinds of host.
     pub sessions: BTreeMap<HostId, u64>,
     pub ranks_on_probation: Vec<usize>,
-    pub may_relay: bool,
 }
 
 impl Draft {
@@ -49,7 +47,7 @@ impl Draft {
             job: job.clone(),
             data_roots: data_roots.clone(),
             members: trainers.iter().map(|(info, _)| info.peer.clone()).collect(),
-            placement: placement(job, &predecessor.job, &trainers, []),
+            placement: placement(job, &predecessor.job, &trainers, &[]),
             rank: 0,
             logs_gradients: plan(job, trainers.len()).has_log(),
             confirm_step: None,
@@ -68,20 +66,13 @@ impl Draft {
             trade: Trade { mesh_id: trade_id, rank, gives: Vec::new(), takes: Vec::new() },
         };
         let mut preparations = Vec::from_iter((0..parties.len()).map(prepare));
-        let mut moves = Moves::new();
+        let mut moves = BTreeMap::<_, Vec<u32>>::new();
         for (from, (_, last)) in parties.iter().enumerate() {
             for &chunk in last.iter().flat_map(|last| &last.owned_chunks) {
                 moves.entry((from, first.placement.owners[chunk as usize] as usize)).or_default().push(chunk);
             }
         }
-        moves.retain(|(from, to), _| from != to);
-        let shapes = host_shapes(self.parties().map(|(info, _)| info));
-        let mut relays =
-            Vec::from_iter((0..trainers.len()).filter(|&it| self.may_relay && parties[it].1.is_some()));
-        // The last step's copies are about to fill the stable hosts' links.
-        relays.sort_by_key(|&rank| !shapes[rank].is_spot);
-        let machines = Vec::from_iter(shapes.iter().map(|shape| shape.machine));
-        for ((from, to), chunks) in through_relays(moves, &machines, &relays) {
+        for ((from, to), chunks) in moves.into_iter().filter(|((from, to), _)| from != to) {
             let with = |rank: usize| Move { rank, peer: parties[rank].0.clone(), chunks: chunks.clone() };
             preparations[from].trade.gives.push(with(to));
             preparations[to].trade.takes.push(with(from));

@@ -286,7 +286,6 @@ impl State {
         let machines = members.iter().cloned().zip(shapes.iter().map(|shape| shape.machine));
         live.health.begin_generation(machines.collect(), saved_by == id.number);
         (live.involved, live.awaits_first_step) = (sessions.keys().cloned().collect(), saved_by != id.number);
-        live.restarts_on_survivors = false;
         live.wind_down =
             if is_self_test { WindDown::default() } else { WindDown::of(id.clone(), members[0].clone()) };
         Generation { id, grant: live.grant.clone(), members, sessions, inbox, is_self_test, saved_at: None }

@@ -1,7 +1,7 @@
 //! Hand-overs: a generation's successor is prepared while that trains, and begins between two steps. No I/O.
 //!
 //! 1. The hosts of both get their [`Preparation`]s, and say when they are ready.
-//! 2. Once the change pays, rank 0 is told to end after the step in progress, and says which step that is.
+//! 2. Rank 0 is told to end after the step in progress, and says which step that is.
 //! 3. The successor takes the next step from memory, while the generation saves its last.
 //! 4. That step's commit gives the job the successor's hosts. The driver then forms a generation as it always does, and its order
 //!    to start lets the successor save.
@@ -22,7 +22,6 @@ use crate::state::health::links;
 use crate::state::jobs::blame::Verdict;
 use crate::state::jobs::draft::Draft;
 use crate::state::jobs::generation::{in_role_order, trainers};
-use crate::state::jobs::relays::RELAYS_SINCE_PROTOCOL;
 use crate::state::{JobEntry, Order, State, Task};
 
 /// A spare that passes its probes this soon saves the job a second change.
@@ -48,7 +47,6 @@ pub(crate) struct Successor {
     /// The session of each host of either generation.
     pub sessions: BTreeMap<HostId, u64>,
     asked_at: Instant,
-    asked_after_step: u64,
     incumbents: Readiness,
     newcomers: Readiness,
     /// Whether the predecessor has been told to end.
@@ -67,11 +65,6 @@ struct Readiness {
 impl Successor {
     pub fn has(&self, host: &HostId) -> bool {
         self.hosts.binary_search(host).is_ok()
-    }
-
-    /// Whether some of its hosts keep it from beginning.
-    fn is_awaited(&self) -> bool {
-        !self.is_due && [&self.incumbents, &self.newcomers].iter().any(|hosts| !hosts.awaited.is_empty())
     }
 
     fn has_paid_for(&self, hosts: &Readiness, now: Instant) -> bool {
@@ -117,11 +110,7 @@ impl State {
         if let Some(successor) = &live.successor {
             let is_usable = |id| live.grant.binary_search(id).is_ok() || ready.binary_search(id).is_ok();
             let patience = if record.submission.job.runs_code() { PREPARING_CODE_MAX } else { PREPARING_MAX };
-            // Hosts that are slow over their step are slow to prepare too, and a join can wait until that step is saved.
-            let can_wait = live.leaving.is_empty()
-                && record.submission.job.spec.save.every == 1
-                && record.saved_step() == successor.asked_after_step;
-            if successor.is_awaited() && !is_settled && !can_wait && now >= successor.asked_at + patience {
+            if !successor.is_due && !is_settled && now >= successor.asked_at + patience {
                 self.give_up_successor(job, "its hosts are not ready in time");
             } else if !self.lost_sessions(&successor.sessions).is_empty()
                 || !is_settled
@@ -162,7 +151,6 @@ impl State {
             members: trainers(self, job, &members),
             leavers: trainers(self, job, &leavers),
             ranks_on_probation: self.ranks_on_probation(job, &members),
-            may_relay: self.session(members.first()?)?.protocol >= RELAYS_SINCE_PROTOCOL,
         };
         let wind_down = &mut self.job(job).live.wind_down;
         (wind_down.is_drafting, wind_down.drafts) = (true, wind_down.drafts + 1);
@@ -197,7 +185,6 @@ impl State {
             role,
             sessions: sessions.clone(),
             asked_at: Instant::now(),
-            asked_after_step: self.jobs[job].record.saved_step(),
             incumbents: Readiness { awaited: incumbents, ..Readiness::default() },
             newcomers: Readiness { awaited: newcomers, ..Readiness::default() },
             is_due: false,
@@ -245,7 +232,6 @@ impl State {
         let entry = self.job(job);
         let (is_pressed, live) = (entry.is_pressed(now), &mut entry.live);
         if let Some(successor) = &mut live.successor
-            && live.wind_down.is_due()
             && successor.incumbents.awaited.is_empty()
             && (is_pressed || successor.newcomers.awaited.is_empty())
             && let Some(rank_0) = live.wind_down.rank_0.clone()

@@ -4,8 +4,7 @@
 //!
 //! Invariants:
 //! - Only a generation whose hosts are all there, and sound or only mildly slow, is waited for. A fault ends it at once.
-//! - Every wait for a host to go is bounded. It ends when the generation stalls, unless a notice bounds it and the leaver is not at fault.
-//! - Hosts that only join wait for as long as it takes.
+//! - Every wait is bounded, and ends when the job stalls.
 //! - A pause waits before it changes the job's record, so no step is saved after its answer.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,8 +15,6 @@ use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::{self as protocol, GenerationId, SaveOrder};
 
-use crate::state::health::deadline::USUAL_STEPS_ALLOWED;
-use crate::state::health::state_move_s;
 use crate::state::jobs::successor::STEPS_TO_HAND_OVER;
 use crate::state::{JobEntry, Live, Order, State};
 
@@ -27,16 +24,8 @@ const WAIT_MAX: Duration = Duration::from_secs(600);
 const WAIT_MAX_IF_NEEDED: Duration = Duration::from_secs(5);
 /// For the save of a finished step. A client waits 60 s for its answer.
 const PAUSE_WAIT_MAX: Duration = Duration::from_secs(20);
-/// The least that a hand-over costs, which the hosts that join must make up for.
+/// About what a hand-over costs, which the hosts that join must make up for.
 const HAND_OVER_STEPS: f64 = 0.05;
-/// All hosts wait for about this part of the time that a newcomer's link needs for its state.
-const MOVE_SHARE_WAITED_FOR: f64 = 0.5;
-/// With less state than takes this long, a newcomer is ready at once.
-const PREPARED_EARLY_FROM_MOVE_S: f64 = 0.5;
-/// So many times the hosts, and at least its square, are worth a restart.
-const OUTGROWN_BY: usize = 4;
-/// A restart leaves its newcomers to a hand-over only if that gains this much.
-const SECOND_CHANGE_WORTH_S: f64 = 2.0;
 
 /// What the running generation is waited for, and what it has been told. It ends with the generation.
 #[derive(Default)]
@@ -44,7 +33,7 @@ pub(crate) struct WindDown {
     /// `None` unless a generation is training.
     pub(super) generation: Option<GenerationId>,
     pub(super) rank_0: Option<HostId>,
-    pub began_at: Option<Instant>,
+    began_at: Option<Instant>,
     /// Since when its hosts should have been others.
     due_since: Option<Instant>,
     /// Whether a notice or a recovery leaves no time for the step in progress.
@@ -65,8 +54,6 @@ pub(crate) struct WindDown {
     /// The step after which its hosts have stopped.
     pub(super) last_step: Option<u64>,
     pub(super) wants_a_successor: bool,
-    /// Whether that is only prepared, because its newcomers do not pay for a hand-over yet.
-    is_early: bool,
     /// How many successors have been drafted, and whether one is still being planned.
     pub(super) drafts: u32,
     pub(super) is_drafting: bool,
@@ -96,7 +83,7 @@ impl WindDown {
     }
 
     pub(super) fn may_hand_over(&self) -> bool {
-        (self.is_due() || self.is_early) && !self.is_overdue && !self.must_restart && self.last_step.is_none()
+        self.is_due() && !self.is_overdue && !self.must_restart && self.last_step.is_none()
     }
 
     pub fn ask_for_pause(&mut self, now: Instant) {
@@ -127,24 +114,8 @@ impl JobEntry {
         Duration::try_from_secs_f64(usual_s.or_else(|| Some(self.live.recent.back()?.seconds.total()))?).ok()
     }
 
-    /// When the step after the saved one will have been computed. It has been under way for as long as that save took.
-    fn next_step_ends_at(&self, now: Instant) -> Instant {
-        let computing = self.live.health.computing().filter(|it| it.step > self.record.saved_step());
-        let share_left = computing.map_or(1.0, |it| (1.0 - it.share_done).max(0.0));
-        now + self.step_time().unwrap_or_default().mul_f64(share_left)
-    }
-
-    /// A step is also overdue if earlier generations have used up its time, and that says nothing against this one.
-    fn has_stalled_generation(&self, now: Instant) -> bool {
-        let has_had_its_time =
-            |(began_at, step): (Instant, Duration)| now >= began_at + step.mul_f64(USUAL_STEPS_ALLOWED);
-        self.live.health.stall.is_some()
-            && self.live.wind_down.began_at.zip(self.step_time()).is_none_or(has_had_its_time)
-    }
-
     /// Hosts that merely join must make up for their hand-over within the steps that remain, and within as many as the generation
-    /// has taken, which is the best guess of the time until the next change. In a large job they so wait for each other, or take
-    /// the place of a host that leaves, and two changes cost one hand-over.
+    /// has taken. In a large job they so wait for each other, or for a host that leaves.
     pub(super) fn is_worth_changing_to(&self, hosts: &[HostId], now: Instant) -> bool {
         let Self { record, live: Live { grant, wind_down, .. } } = self;
         let only_grows = !wind_down.is_due() && grant.iter().all(|id| hosts.binary_search(id).is_ok());
@@ -153,44 +124,7 @@ impl JobEntry {
         };
         let remaining = record.submission.job.spec.steps.saturating_sub(record.saved_step()) as f64;
         let steps = (1.0 + (now - began_at).div_duration_f64(step)).min(remaining);
-        let waited_s = MOVE_SHARE_WAITED_FOR * state_move_s(&record.submission.job, hosts.len());
-        let cost_steps = HAND_OVER_STEPS.max(waited_s / step.as_secs_f64());
-        steps * (hosts.len() - grant.len()) as f64 >= cost_steps * hosts.len() as f64
-    }
-
-    /// Whether newcomers that wait should get ready meanwhile. A notice may leave them too little time to touch much memory.
-    pub(super) fn prepares_early(&self) -> bool {
-        state_move_s(&self.record.submission.job, self.live.grant.len()) > PREPARED_EARLY_FROM_MOVE_S
-    }
-
-    /// Whether a generation has begun on the first few of many hosts, so that the `ready` ones would finish its first step sooner by
-    /// starting again. Hosts that keep being lost get no second chance at that.
-    pub(super) fn is_outgrown_by(&self, ready: &[HostId]) -> bool {
-        let live = &self.live;
-        live.awaits_first_step
-            && live.failures <= 1
-            && ready.len() >= OUTGROWN_BY * live.grant.len().max(OUTGROWN_BY)
-            && live
-                .health
-                .computing()
-                .is_none_or(|it| it.step == self.record.saved_step() + 1 && it.share_done < 0.5)
-    }
-
-    /// Chooses among the sorted hosts that are `ready`. Survivors read a lost host's state over all their links at once. A newcomer
-    /// would read it over one while all others wait, so a large job lets it join later, beside a step.
-    pub(super) fn hosts_to_restart_on(&mut self, ready: Vec<HostId>) -> Vec<HostId> {
-        let Some(step) = self.step_time() else { return ready };
-        let Self { record, live } = self;
-        let survivors =
-            Vec::from_iter(ready.iter().filter(|id| live.grant.binary_search(id).is_ok()).cloned());
-        let new_share = 1.0 - survivors.len() as f64 / ready.len().max(1) as f64;
-        let lost_share = 1.0 - survivors.len() as f64 / live.grant.len().max(1) as f64;
-        let spared_s =
-            (1.0 - MOVE_SHARE_WAITED_FOR - lost_share) * state_move_s(&record.submission.job, ready.len());
-        live.restarts_on_survivors = (live.restarts_on_survivors || survivors.len() < live.grant.len())
-            && survivors.len() >= live.hosts_needed
-            && spared_s > SECOND_CHANGE_WORTH_S + new_share * step.as_secs_f64();
-        if live.restarts_on_survivors { survivors } else { ready }
+        steps * (hosts.len() - grant.len()) as f64 >= HAND_OVER_STEPS * hosts.len() as f64
     }
 }
 
@@ -198,11 +132,11 @@ impl State {
     /// Ends the generation if the step that has just been committed is its last, or if no later one is worth waiting for.
     pub(super) fn wind_down_after_commit(&mut self, job: &JobId, now: Instant) {
         let entry = self.job(job);
-        let (step, next_ends_at) = (entry.record.saved_step(), entry.next_step_ends_at(now));
+        let (step, next_commit_at) = (entry.record.saved_step(), now + entry.step_time().unwrap_or_default());
         let wind_down = &mut entry.live.wind_down;
         (wind_down.pause_asked_at, wind_down.order, wind_down.has_nothing_to_save) = Default::default();
-        let awaits_a_successor =
-            wind_down.wants_a_successor && wind_down.deadline.is_none_or(|deadline| next_ends_at < deadline);
+        let awaits_a_successor = wind_down.wants_a_successor
+            && wind_down.deadline.is_none_or(|deadline| next_commit_at < deadline);
         match wind_down.last_step {
             Some(last_step) if last_step <= step => self.end_after_last_step(job),
             Some(_) => {}
@@ -240,12 +174,8 @@ impl State {
         let (entry, live) = (&self.jobs[job], &self.jobs[job].live);
         let WindDown { generation, due_since, is_overdue, has_nothing_to_save, .. } = &live.wind_down;
         let is_training = generation.is_some() && !is_overdue || entry.heir().is_some();
-        if !is_training || !entry.may_run(now) {
+        if !is_training || !entry.may_run(now) || live.health.stall.is_some() {
             return false;
-        }
-        let mut held = live.grant.iter().chain(live.successor.iter().flat_map(|it| &it.hosts));
-        if held.all(|id| target.binary_search(id).is_ok()) && !self.loses_a_host(job) {
-            return true;
         }
         let left_out = live.left_out();
         let is_sound = |id: &HostId| {
@@ -255,9 +185,6 @@ impl State {
                 && !self.register.quarantine().holds(id)
         };
         let has_time = |id: &HostId| self.notice(id).is_none_or(|notice| now < notice.works_until);
-        let culprit = live.health.stall.as_ref().and_then(|stall| stall.host.as_ref());
-        let is_bounded_by_a_notice = live.involved.iter().any(|id| self.notice(id).is_some())
-            && culprit.is_none_or(|id| target.binary_search(id).is_ok());
         let wait_max = match entry.step_time() {
             _ if is_needed => WAIT_MAX_IF_NEEDED,
             Some(step) if live.wind_down.wants_a_successor || live.successor.is_some() => {
@@ -266,27 +193,20 @@ impl State {
             _ => WAIT_MAX,
         };
         due_since.is_none_or(|since| now < since + wait_max)
-            && (is_bounded_by_a_notice || !entry.has_stalled_generation(now))
             && !(is_needed && *has_nothing_to_save)
             && live.involved.iter().chain(&live.grant).all(has_time)
             && live.grant.iter().filter(|id| target.binary_search(id).is_err()).all(is_sound)
     }
 
-    fn loses_a_host(&self, job: &JobId) -> bool {
-        let mut involved = self.jobs[job].live.involved.iter();
-        involved.any(|id| self.hosts.get(id).is_some_and(|host| host.is_leaving()))
-    }
-
     /// Notes whether the job should have other hosts, which are `ready`. A host that only keeps its copies, and is leaving, counts likewise.
     pub(super) fn wind_down(&mut self, job: &JobId, wait: Wait, ready: &[HostId], now: Instant) {
         let involved = &self.jobs[job].live.involved;
-        let loses_a_host = self.loses_a_host(job);
+        let loses_a_host = involved.iter().any(|id| self.hosts.get(id).is_some_and(|host| host.is_leaving()));
         let notice_ends_at = involved.iter().filter_map(|id| Some(self.notice(id)?.works_until)).min();
         let can_trade = !self.is_being_upgraded()
             || self.have_one_protocol(self.jobs[job].live.grant.iter().chain(ready));
         let Live { wind_down, grant, leaving, suspicion, .. } = &mut self.job(job).live;
-        let is_held_back = ready != grant && !wait.is_early;
-        wind_down.is_early = ready != grant && wait.is_early;
+        let is_held_back = ready != grant;
         wind_down.slow_hosts.retain(|id, _| leaving.binary_search(id).is_ok());
         wind_down.deadline = wind_down.slow_hosts.values().copied().chain(notice_ends_at).min();
         wind_down.due_since = wind_down.due_since.or(Some(now)).filter(|_| is_held_back || loses_a_host);
@@ -351,91 +271,4 @@ pub(super) struct Wait {
     pub is_allowed: bool,
     /// Whether another job needs some of its hosts to recover.
     pub is_needed: bool,
-    /// Whether hosts only join, and are not worth a hand-over yet.
-    pub is_early: bool,
-}
-
-#[cfg(test)]
-pub(crate) mod tests {
-    use trimtab_job::StepProgress;
-    use trimtab_protocol::vitals::Vitals;
-
-    use super::*;
-    use crate::record::tests::{record_at, submission};
-    use crate::state::health::Stall;
-
-    fn hosts(numbers: std::ops::Range<u32>) -> Vec<HostId> {
-        numbers.map(|it| format!("h{it:02}").parse().unwrap()).collect()
-    }
-
-    /// About 40 GB of state on 15 hosts, in a generation that `began_at` step 7 and takes 18 s for a step.
-    pub fn large_job(began_at: Instant) -> JobEntry {
-        let mut entry = JobEntry::new(record_at(7));
-        entry.record.submission = submission(
-            "model = { layers = 8, hidden = 1024, heads = 16, experts = 512, expert_width = 256 }",
-        );
-        let live = &mut entry.live;
-        (live.grant, live.wind_down.began_at) = (hosts(0..15), Some(began_at));
-        live.health.begin_generation(hosts(0..15).into_iter().zip(0..).collect(), false);
-        live.health.inherit_usual_step((18.0, 15));
-        entry
-    }
-
-    #[test]
-    fn a_lone_newcomer_to_a_large_job_waits_for_a_leaver_or_for_a_calm_time() {
-        let start = Instant::now();
-        let entry = large_job(start);
-        let is_worth =
-            |numbers, age_s| entry.is_worth_changing_to(&hosts(numbers), start + Duration::from_secs(age_s));
-        assert_eq!([is_worth(0..16, 60), is_worth(0..16, 120)], [false, true]);
-        assert!(is_worth(1..16, 0) && is_worth(0..30, 0));
-    }
-
-    #[test]
-    fn a_large_job_restarts_without_its_spare_unless_it_needs_it_or_has_lost_many() {
-        let start_on = |hosts_needed, ready: std::ops::Range<u32>| {
-            let mut entry = large_job(Instant::now());
-            entry.live.hosts_needed = hosts_needed;
-            // The scheduler asks again before the generation has started.
-            entry.live.grant = entry.hosts_to_restart_on(hosts(ready.clone()));
-            entry.hosts_to_restart_on(hosts(ready))
-        };
-        assert_eq!(start_on(13, 1..16), hosts(1..15));
-        assert_eq!(start_on(15, 1..16), hosts(1..16));
-        assert_eq!(start_on(4, 8..23), hosts(8..23));
-        assert_eq!(start_on(13, 0..16), hosts(0..16));
-    }
-
-    #[test]
-    fn only_a_first_step_is_given_up_for_far_more_hosts() {
-        let mut entry = large_job(Instant::now());
-        assert!(!entry.is_outgrown_by(&hosts(0..60)));
-        entry.live.awaits_first_step = true;
-        assert!(entry.is_outgrown_by(&hosts(0..60)) && !entry.is_outgrown_by(&hosts(0..59)));
-        entry.live.failures = 2;
-        assert!(!entry.is_outgrown_by(&hosts(0..60)));
-    }
-
-    #[test]
-    fn a_notice_needs_to_cover_only_what_is_left_of_the_step() {
-        let now = Instant::now();
-        let left_s = [7, 8].map(|step| {
-            let mut entry = large_job(now);
-            let progress = StepProgress { step, parts: 10, parts_done: 5, is_pipelined: false };
-            for host in hosts(0..15) {
-                entry.live.health.note_vitals(now, &host, Vitals { progress, ..Vitals::default() });
-            }
-            (entry.next_step_ends_at(now) - now).as_secs()
-        });
-        assert_eq!(left_s, [18, 9]);
-    }
-
-    #[test]
-    fn a_generation_is_not_given_up_for_the_time_that_earlier_ones_have_lost() {
-        let start = Instant::now();
-        let mut entry = large_job(start);
-        entry.live.health.stall = Some(Stall { waits_for: "messages", host: None, reason: String::new() });
-        let has_stalled = |age_s| entry.has_stalled_generation(start + Duration::from_secs(age_s));
-        assert_eq!([40, 60].map(has_stalled), [false, true]);
-    }
 }

@@ -86,7 +86,6 @@ struct JobQueue {
 /// Where a file is going, or has gone.
 struct Destination {
     hosts: Vec<HostId>,
-    has_begun: bool,
     ended_at: Option<Instant>,
 }
 
@@ -187,7 +186,6 @@ impl<Work> RepairQueue<Work> {
         let (turn, source) = next_of_each.min().map(|(turn, source)| (turn, source.clone()))?;
         let repair = self.waiting.get_mut(&source)?.remove(&turn)?;
         self.sends.entry(source).or_default().insert(turn);
-        self.destinations.entry(repair.files[0].clone()).and_modify(|it| it.has_begun = true);
         for target in &repair.targets {
             *self.incoming_bytes.entry(target.clone()).or_default() += repair.incoming_bytes();
         }
@@ -213,11 +211,6 @@ impl<Work> RepairQueue<Work> {
         }
     }
 
-    /// Whether the repair of `file` has not begun, so that it could still go elsewhere.
-    pub fn is_waiting(&self, file: &FileId) -> bool {
-        self.destinations.get(file).is_some_and(|it| !it.has_begun)
-    }
-
     /// Forgets every failure, since the pool has other hosts now.
     pub fn end_backoffs(&mut self) {
         for job in self.jobs.values_mut() {
@@ -227,7 +220,7 @@ impl<Work> RepairQueue<Work> {
 
     /// The hosts that are to get `file`, or have got it since an inventory was begun at `seen_at`.
     pub fn destination(&self, file: &FileId, seen_at: Instant) -> Option<&[HostId]> {
-        let Destination { hosts, ended_at, .. } = self.destinations.get(file)?;
+        let Destination { hosts, ended_at } = self.destinations.get(file)?;
         ended_at.is_none_or(|at| seen_at <= at).then_some(hosts)
     }
 
@@ -247,9 +240,7 @@ impl<Work> RepairQueue<Work> {
     }
 
     fn note_destination(&mut self, files: &[FileId], hosts: &[HostId], ended_at: Option<Instant>) {
-        let destination = |file: &FileId| {
-            (file.clone(), Destination { hosts: hosts.to_vec(), has_begun: ended_at.is_some(), ended_at })
-        };
+        let destination = |file: &FileId| (file.clone(), Destination { hosts: hosts.to_vec(), ended_at });
         self.destinations.extend(files.iter().map(destination));
     }
 }

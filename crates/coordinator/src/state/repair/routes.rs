@@ -3,7 +3,6 @@
 //! Invariants:
 //! - [`repair_targets`] alone says which hosts would make a file safe. This only decides between those that would.
 //! - The bytes are spread evenly over senders and over receivers. A small loss is not spread, so that few sets of hosts share files.
-//! - A host at which copies are aimed gets little more than others, unless a host that is leaving still has them.
 //! - The files that hold a chunk's snapshot and its gradients go to the same hosts, which can then continue its log.
 
 use std::collections::BTreeMap;
@@ -14,8 +13,6 @@ use crate::inventory::Inventory;
 
 /// A receiver gets this much before the next one gets any. It passes a link in a fraction of a second.
 const BYTES_PER_TURN: u64 = 32 << 20;
-/// A missing copy waits behind at most so many more bytes than it would elsewhere. They take 4 s on a link of 2 Gbit/s.
-const AIMED_EXCESS_BYTES_MAX: u64 = 1 << 30;
 
 /// Indices into the inventory's hosts.
 #[derive(Clone, Debug, Default)]
@@ -40,43 +37,14 @@ impl<'a> Router<'a> {
         Self { inventory, sent_bytes: vec![0; hosts], received_bytes: vec![0; hosts], room_bytes }
     }
 
-    /// Routes so many `bytes` that the hosts `intact` have, if possible to the hosts `aimed_at`. Among the others, those with
-    /// a lower `unfitness` come first, whatever their load.
+    /// Routes so many `bytes` that the hosts `intact` have. Targets with a lower `preference` come first, whatever their load.
     pub fn route(
         &mut self,
         bytes: u64,
         intact: &[usize],
         copies: usize,
-        aimed_at: &[usize],
-        unfitness: &[u8],
+        preference: &dyn Fn(usize) -> u8,
     ) -> Route {
-        let hosts = &self.inventory.hosts;
-        let targets_for = |aimed_at: &[usize]| {
-            let preference = |host| (!aimed_at.contains(&host), unfitness.get(host).copied().unwrap_or(0));
-            self.targets(bytes, intact, copies, &preference)
-        };
-        let mut targets = targets_for(aimed_at);
-        let ahead = |targets: &[usize]| targets.iter().map(|&it| self.received_bytes[it]).max().unwrap_or(0);
-        if ahead(&targets) > AIMED_EXCESS_BYTES_MAX && self.inventory.are_too_few(intact, copies) {
-            let others = targets_for(&[]);
-            if ahead(&targets) > ahead(&others) + AIMED_EXCESS_BYTES_MAX {
-                targets = others;
-            }
-        }
-        let source =
-            intact.iter().copied().min_by_key(|&host| (hosts[host].in_backoff, self.sent_bytes[host]));
-        targets.iter().for_each(|&host| self.received_bytes[host] += bytes);
-        source.iter().for_each(|&host| self.sent_bytes[host] += bytes * targets.len() as u64);
-        Route { source, targets }
-    }
-
-    fn targets(
-        &self,
-        bytes: u64,
-        intact: &[usize],
-        copies: usize,
-        preference: &dyn Fn(usize) -> (bool, u8),
-    ) -> Vec<usize> {
         let hosts = &self.inventory.hosts;
         let mut order = Vec::from_iter(intact.iter().copied().filter(|&host| !hosts[host].draining));
         let (holders, first) = (Vec::from_iter(0..order.len()), order.first().copied().unwrap_or(0));
@@ -91,7 +59,12 @@ impl<'a> Router<'a> {
             .sort_by_cached_key(|&host| (preference(host), self.received_bytes[host] / BYTES_PER_TURN));
         let sites = Vec::from_iter(order.iter().map(|&host| hosts[host].site()));
         let targets = repair_targets(&sites, &holders, |_| true, copies);
-        targets.into_iter().map(|place| order[place]).collect()
+        let targets = Vec::from_iter(targets.into_iter().map(|place| order[place]));
+        let source =
+            intact.iter().copied().min_by_key(|&host| (hosts[host].in_backoff, self.sent_bytes[host]));
+        targets.iter().for_each(|&host| self.received_bytes[host] += bytes);
+        source.iter().for_each(|&host| self.sent_bytes[host] += bytes * targets.len() as u64);
+        Route { source, targets }
     }
 }
 
@@ -130,7 +103,7 @@ mod tests {
         let mut inventory = Inventory::for_test("abcdefghijklmno", &[]);
         inventory.hosts.iter_mut().for_each(|host| host.free_bytes = 1 << 40);
         let mut router = Router::new(&inventory);
-        (0..64).for_each(|file| drop(router.route(file_bytes, &[file % 4], 2, &[], &[])));
+        (0..64).for_each(|file| drop(router.route(file_bytes, &[file % 4], 2, &|_| 0)));
         router.received_bytes.iter().map(|bytes| bytes / file_bytes).collect()
     }
 
@@ -138,18 +111,6 @@ mod tests {
     fn a_large_loss_is_spread_over_all_hosts_and_a_small_one_keeps_few_partners() {
         assert!(received(100 << 20).iter().all(|files| (4..=5).contains(files)));
         assert_eq!(received(1000)[..6], [0, 16, 16, 16, 16, 0]);
-    }
-
-    #[test]
-    fn copies_go_where_they_are_aimed_unless_missing_ones_would_wait_long_for_that_link() {
-        let mut inventory = Inventory::for_test("abcdefghijklmno", &[]);
-        inventory.hosts.iter_mut().for_each(|host| host.free_bytes = 1 << 40);
-        inventory.hosts[1].draining = true;
-        let hits = |intact: &[usize]| {
-            let mut router = Router::new(&inventory);
-            (0..40).filter(|_| router.route(100 << 20, intact, 2, &[9], &[]).targets == [9]).count()
-        };
-        assert_eq!([hits(&[0, 1]), hits(&[0])], [40, 13]);
     }
 
     #[test]

@@ -2,7 +2,6 @@
 //!
 //! Invariants:
 //! - A copy keeps the target that it was first given while that is fit for it, since a generation may count on that.
-//!   Only the copies of a host that is leaving may still turn to their chunks' next owners.
 //! - Content that forks share travels once. Its other names become links.
 
 use std::cmp::Reverse;
@@ -11,12 +10,10 @@ use std::sync::Arc;
 
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
-use trimtab_checkpoint::saved::Shard;
 use trimtab_job::placement::SavePlan;
 
 use crate::inventory::Inventory;
 use crate::state::jobs::assign::{PlannedCopies, Restored};
-use crate::state::repair::aims::{PartialLogs, next_owner};
 use crate::state::repair::queue::{Rank, Repair, Urgency};
 use crate::state::repair::routes::{Route, Router, bundles};
 use crate::state::repair::shortages::Progress;
@@ -73,11 +70,9 @@ pub(super) fn repairs<'a>(
     inventory: &Arc<Inventory>,
     wants: impl Iterator<Item = Want<'a>>,
 ) -> Vec<Repair<Work>> {
-    let (contents, whole) = lacking_contents(inventory, wants);
+    let contents = lacking_contents(inventory, wants);
     let holders = Vec::from_iter(contents.iter().map(|it| inventory.holders(it.first().file).intact));
-    let with_log = contents.iter().map(Content::newest_state);
-    let whole = whole.iter().filter(|it| it.urgency == Urgency::NewestStep).filter_map(|it| it.shard);
-    let partial_logs = PartialLogs::new(inventory, with_log.clone().flatten(), whole);
+    let with_log = contents.iter().map(|it| it.first().shard.filter(|_| it.urgency() == Urgency::NewestStep));
     let mut bundles = bundles(holders.iter().map(Vec::as_slice).zip(with_log));
     bundles.sort_by_cached_key(|it| (contents[it[0]].urgency(), Reverse(contents[it[0]].first().file.step)));
 
@@ -86,30 +81,20 @@ pub(super) fn repairs<'a>(
     for bundle in bundles {
         let (first, intact) = (&contents[bundle[0]], &holders[bundle[0]]);
         let (job, files) = (&first.first().file.job, || bundle.iter().map(|&it| contents[it].first().file));
-        let state = Vec::from_iter(bundle.iter().filter_map(|&it| contents[it].newest_state()));
-        let copies = first.names[0].copies;
-        let planned = |may_be_waiting: bool| {
-            let queue = term.copier.queue();
-            let mut files = files().filter(|file| may_be_waiting || !queue.is_waiting(file));
-            let hosts = files.find_map(|file| queue.destination(file, inventory.begun_at))?;
-            Some(Vec::from_iter(hosts.iter().filter_map(|id| inventory.index_of(id))))
-        };
-        let heir = || {
-            let leader = term.state();
-            let successor = leader.jobs.get(job)?.live.successor.as_ref()?;
-            next_owner(inventory, &state, &successor.role).filter(|_| !inventory.are_too_few(intact, copies))
-        };
-        let aimed_at = (planned(false))
-            .or_else(|| heir().map(|heir| vec![partial_logs.holder(&state, intact).unwrap_or(heir)]))
-            .or_else(|| planned(true))
-            .unwrap_or_else(|| Vec::from_iter(partial_logs.holder(&state, intact)));
+        let planned = files()
+            .find_map(|file| Some(term.copier.queue().destination(file, inventory.begun_at)?.to_vec()));
         let unfitness = match first.urgency() {
             Urgency::NewestStep => {
                 &fitness.entry(job).or_insert_with(|| unfitness_for_logs(term, inventory, job))[..]
             }
             _ => &[],
         };
-        let route = router.route(files().map(|file| file.bytes).sum(), intact, copies, &aimed_at, unfitness);
+        let preference = |host: usize| match &planned {
+            Some(planned) if planned.contains(&inventory.hosts[host].peer.id) => 0,
+            _ => 1 + unfitness.get(host).unwrap_or(&0),
+        };
+        let route =
+            router.route(files().map(|file| file.bytes).sum(), intact, first.names[0].copies, &preference);
         for content in bundle.iter().map(|&index| &contents[index]) {
             let bytes = bytes_on_route.entry((job, route.source, route.targets.clone())).or_default();
             repairs.push(content.repair(term, inventory, route.clone(), *bytes));
@@ -122,7 +107,6 @@ pub(super) fn repairs<'a>(
 /// For each host, how much less fit it is than others to go on with the job's gradient logs.
 ///
 /// Those that keep its state already are best. A new member needs its link to load, and the job writes to no others.
-/// Where most of the job's hosts are spot hosts, the stable ones keep more than their share already.
 fn unfitness_for_logs(term: &Term, inventory: &Inventory, job: &JobId) -> Vec<u8> {
     let grant = {
         let JobEntry { record, live } = &term.state().jobs[job];
@@ -136,10 +120,11 @@ fn unfitness_for_logs(term: &Term, inventory: &Inventory, job: &JobId) -> Vec<u8
     };
     let state = inventory.files(job).filter(|file| file.kind.is_state());
     let keepers = BTreeSet::from_iter(state.flat_map(|file| inventory.holders(file).intact));
-    let spot_hosts = grant.iter().filter(|id| inventory.host(id).is_some_and(|host| host.is_spot)).count();
-    let unfitness = |host: usize| match keepers.contains(&host) {
-        true => u8::from(!inventory.hosts[host].is_spot && 2 * spot_hosts > grant.len()),
-        false => 2 + u8::from(grant.binary_search(&inventory.hosts[host].peer.id).is_err()),
+    let unfitness = |host: usize| {
+        2 * u8::from(!keepers.contains(&host))
+            + u8::from(
+                !keepers.contains(&host) && grant.binary_search(&inventory.hosts[host].peer.id).is_err(),
+            )
     };
     (0..inventory.hosts.len()).map(unfitness).collect()
 }
@@ -152,18 +137,14 @@ struct Content<'a> {
     twin: Option<&'a FileId>,
 }
 
-/// Also returns the files that need no repair.
-fn lacking_contents<'a>(
-    inventory: &Inventory,
-    wants: impl Iterator<Item = Want<'a>>,
-) -> (Vec<Content<'a>>, Vec<Wanted<'a>>) {
+fn lacking_contents<'a>(inventory: &Inventory, wants: impl Iterator<Item = Want<'a>>) -> Vec<Content<'a>> {
     let open_hosts = inventory.hosts.iter().filter(|host| !host.draining).count();
     let key = |file: &'a FileId| ((file.bytes < LINKED_BYTES_MIN).then_some(file), *file.hash().as_bytes());
     let (mut contents, mut whole) = (BTreeMap::new(), Vec::new());
     for want in wants {
         let file = want.wanted.file;
         if !inventory.needs_repair(file, want.copies) {
-            whole.push(want.wanted);
+            whole.push(file);
         } else if (want.content.is_some() || inventory.holders(file).have_its_content())
             && inventory.lasting_holders(file).len() < open_hosts
         {
@@ -173,22 +154,18 @@ fn lacking_contents<'a>(
         }
     }
     let lacking = BTreeSet::from_iter(contents.keys().map(|(key, _)| *key));
-    let twins = whole.iter().map(|it| (key(it.file), it.file)).filter(|(key, _)| lacking.contains(key));
+    let twins = whole.into_iter().map(|file| (key(file), file)).filter(|(key, _)| lacking.contains(key));
     let twins = BTreeMap::from_iter(twins);
     for ((key, _), Content { names, twin }) in &mut contents {
         *twin = twins.get(key).copied();
         names.sort_by_key(|name| Reverse(name.copies));
     }
-    (contents.into_values().collect(), whole)
+    contents.into_values().collect()
 }
 
 impl<'a> Content<'a> {
     fn first(&self) -> Wanted<'a> {
         self.names[0].wanted
-    }
-
-    fn newest_state(&self) -> Option<&'a Shard> {
-        self.first().shard.filter(|_| self.urgency() == Urgency::NewestStep)
     }
 
     fn urgency(&self) -> Urgency {

@@ -256,7 +256,6 @@ impl Model {
                             scratch.head.tile.shaped(rows.len(), words.len()),
                             weights.columns(words.clone()),
                         );
-                        exponentials.prefetch_during_products(rows.clone());
                         self.logits.multiply(normed_rows.rows(rows.clone()), weights, logits.view_mut());
                         for (row, column) in targets_among(&targets_t[rows.clone()], &words) {
                             target_logits_t.lock()[rows.start + row] = logits.row(row)[column];
@@ -277,7 +276,7 @@ fn targets_among(targets: &[u32], words: &Range<usize>) -> impl Iterator<Item = 
     columns.enumerate().filter(|(_, column)| *column < words.len())
 }
 
-/// `saved` names a matrix and its first row. Rows go there while they are still in the first-level cache.
+/// `saved` names a matrix and its first row. Each row goes there at once, so memory takes it while the next is computed.
 #[inline(always)]
 fn exponentiate<V: Vector>(
     mut logits: ViewMut,
@@ -286,11 +285,10 @@ fn exponentiate<V: Vector>(
     mut saved: Option<(&mut SavedMatrix, usize)>,
 ) {
     let words = logits.width();
-    for rows in tiles(logits.height(), 4) {
-        let note = |row, results| (largest[rows.start + row], totals[rows.start + row]) = results;
-        softmax::exponentiate_rows::<V>(logits.rows_mut(rows.clone()), |_| words, LOG2_E, note);
+    for (row, (largest, total)) in largest.iter_mut().zip(totals).enumerate() {
+        (*largest, *total) = softmax::exponentiate::<V>(logits.row_lines_mut(row), words, LOG2_E);
         if let Some((saved, first)) = &mut saved {
-            saved.write_rows::<V>(*first + rows.start, logits.rows(rows));
+            saved.write_rows::<V>(*first + row, logits.rows(row..row + 1));
         }
     }
 }

@@ -4,8 +4,6 @@
 //! fails the checksum too. Only a view that cuts a panel needs that panel's sums made again.
 #![allow(unsafe_code, clippy::needless_range_loop)]
 
-use std::mem::MaybeUninit;
-
 use super::bytes::{bias_of, flip_signs, halves};
 use super::kernel::{load, start_of};
 use super::multipliers::Multiplier;
@@ -125,22 +123,6 @@ fn add_up_bytes<V: Vector>(shape: &Shape, words: &[f32], outer: usize, sums: &mu
     }
 }
 
-/// Adds up the lanes of two vectors for each word of a run.
-#[inline(always)]
-fn sums_by_word<V: Vector>(terms_of: impl Fn(usize) -> [V; 2]) -> [V; 2] {
-    // Unless it is hidden, the compiler copies the whole array to set each vector.
-    let mut terms = [[MaybeUninit::<V>::uninit(); HALF]; 2];
-    let terms = std::hint::black_box(&mut terms);
-    for word in 0..HALF {
-        let [first, second] = terms_of(word);
-        terms[0][word].write(first);
-        terms[1][word].write(second);
-    }
-    // SAFETY: the loop has written all of it.
-    let [first, second]: &[[V; HALF]; 2] = unsafe { &*terms.as_ptr().cast() };
-    [V::sums::<true>(first), V::sums::<true>(second)]
-}
-
 #[inline(always)]
 fn add_bytes<V: Vector>([even, odd]: [V; 2], bytes: V) -> [V; 2] {
     [even.add_words(bytes.byte_products(halves(1, 1))), odd.add_words(bytes.byte_products(halves(256, 256)))]
@@ -149,17 +131,16 @@ fn add_bytes<V: Vector>([even, odd]: [V; 2], bytes: V) -> [V; 2] {
 #[inline(always)]
 fn bytes_over_columns<V: Vector>(words: &[f32], columns: usize, flips: V) -> [V; 2] {
     let (words, zero) = (&words[..HALF * PANEL], V::splat(0.0));
-    sums_by_word(
-        #[inline(always)]
-        |word| {
-            let mut totals = [zero; 2];
-            for at in (0..PANEL).step_by(LANES) {
-                let bytes = zero.or_difference(V::read(words, word * PANEL + at), flips);
-                totals = add_bytes(totals, bytes.first_or(columns.saturating_sub(at), zero));
-            }
-            totals
-        },
-    )
+    let [mut even, mut odd] = [[zero; HALF]; 2];
+    for word in 0..HALF {
+        let mut totals = [zero; 2];
+        for at in (0..PANEL).step_by(LANES) {
+            let bytes = zero.or_difference(V::read(words, word * PANEL + at), flips);
+            totals = add_bytes(totals, bytes.first_or(columns.saturating_sub(at), zero));
+        }
+        [even[word], odd[word]] = totals;
+    }
+    [V::sums::<true>(&even), V::sums::<true>(&odd)]
 }
 
 /// Adds the halves of two vectors of words to `sums`. The sum of two integers is still an `i16`.
@@ -191,15 +172,14 @@ fn over_rows<V: Vector>(words: &[f32], rows: usize) -> [V; 2] {
 #[inline(always)]
 fn over_columns<V: Vector>(words: &[f32], columns: usize) -> [V; 2] {
     let (words, zero) = (&words[..HALF * PANEL], V::splat(0.0));
-    sums_by_word(
-        #[inline(always)]
-        |word| {
-            let mut lines = [zero; PANEL / LANES];
-            for j in 0..lines.len() {
-                lines[j] = V::read(words, word * PANEL + j * LANES)
-                    .first_or(columns.saturating_sub(j * LANES), zero);
-            }
-            add_two(add_two([zero; 2], lines[0], lines[1]), lines[2], lines[3])
-        },
-    )
+    let [mut low, mut high] = [[zero; HALF]; 2];
+    for word in 0..HALF {
+        let mut lines = [zero; PANEL / LANES];
+        for j in 0..lines.len() {
+            lines[j] =
+                V::read(words, word * PANEL + j * LANES).first_or(columns.saturating_sub(j * LANES), zero);
+        }
+        [low[word], high[word]] = add_two(add_two([zero; 2], lines[0], lines[1]), lines[2], lines[3]);
+    }
+    [V::sums::<true>(&low), V::sums::<true>(&high)]
 }
