@@ -15,7 +15,7 @@ use trimtab_checkpoint::saved::Manifest;
 
 use crate::index::{Index, IndexName, check_is_readable};
 use crate::lineage::Lineage;
-use crate::objects::{FILES, INDICES, PRUNED, file_in, folder_of};
+use crate::objects::{FILES, INDICES, PENDING, PRUNED, file_in, folder_of};
 use crate::{Archive, ArchiveError, legacy};
 
 /// One listing of a job's folder.
@@ -25,6 +25,8 @@ pub(crate) struct Catalog {
     pub files: BTreeMap<FileId, SystemTime>,
     /// Copies elsewhere. A reader may use them, but a writer must not count on them.
     pub set_aside: BTreeMap<FileId, Vec<Path>>,
+    /// The marks of those copies whose originals a prune may yet delete.
+    pub pending: BTreeSet<Path>,
     /// Each index, with the copies that it has.
     pub indices: BTreeMap<IndexName, Vec<Path>>,
     /// Those of them that [earlier releases](legacy) wrote, which had to be read to be named.
@@ -94,6 +96,7 @@ impl Archive {
             let file = file.filter(|file| folder_of(&file.job) == folder_of(id));
             match (&object.location.as_ref().split('/').collect::<Vec<_>>()[1..], file) {
                 ([FILES, _], Some(file)) => drop(catalog.files.insert(file, object.last_modified.into())),
+                ([PRUNED, _, name], _) if name.ends_with(PENDING) => drop(catalog.pending.insert(path)),
                 ([PRUNED, _, _] | [legacy::SPARES, _], Some(file)) => {
                     catalog.set_aside.entry(file).or_default().push(path);
                 }

@@ -19,6 +19,8 @@ use crate::{ArchiveError, folder, if_intact, legacy};
 pub(crate) const FILES: &str = "files";
 pub(crate) const INDICES: &str = "indices";
 pub(crate) const PRUNED: &str = "pruned";
+/// Ends the name of an empty object beside a file that is being set aside.
+pub(crate) const PENDING: &str = ".pending";
 /// A file may take this long, and the time of its bytes at that rate.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 const TRANSFER_BYTES_PER_SECOND_MIN: u64 = 25_000;

@@ -8,6 +8,7 @@
 //! - A file is first set aside, where readers find it and writers do not. It is deleted only if no index leads to it after that.
 //!   A writer looks for its files after it has written its index, so either it sees that a file has left and copies it again, or
 //!   the prune sees its index and puts the file back.
+//! - On S3 a file is set aside by a copy and a deletion. No other prune clears the copy while that deletion may yet be sent.
 //! - A file that no index has led to may be part of a copy in progress, so it stays for a day.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,7 +27,7 @@ use utoipa::ToSchema;
 use crate::catalog::{Catalog, Entry};
 use crate::check::ReadRate;
 use crate::index::IndexName;
-use crate::objects::{FILES, INDICES, PRUNED, file_path, folder_of};
+use crate::objects::{FILES, INDICES, PENDING, PRUNED, file_path, folder_of};
 use crate::{Archive, ArchiveError, folder, history, if_intact};
 
 const LEFTOVERS_STAY: Duration = Duration::from_secs(24 * 3600);
@@ -115,21 +116,23 @@ impl Archive {
     /// yet arrive.
     async fn set_aside(&self, file: &FileId, to: &Path, dated: SystemTime) -> Result<bool, ArchiveError> {
         let from = &file_path(file);
-        // If this process was stopped, another prune may have cleared the copy, and a pool may need the file again.
-        let copy_may_be_gone = || dated.elapsed().is_ok_and(|age| age > COPY_IS_RELIED_ON);
         let moving = async {
             if self.folder.is_some() {
                 return Ok(self.objects.rename(from, to).await.map(|()| true)?);
             }
-            self.transfer(file, async { Ok(self.unhurried.copy(from, to).await?) }).await?;
-            if copy_may_be_gone() {
-                return Ok(false);
+            // Nobody can tell a prune that was killed from one that is stopped, and will send its deletion whenever it goes on.
+            self.objects.put(&pending_path(to), "".into()).await?;
+            let copying = self.transfer(file, async { Ok(self.unhurried.copy(from, to).await?) });
+            let outcome = match copying.await {
+                Ok(()) if self.without_retries.delete(from).await.is_ok() => Ok(true),
+                Ok(()) => self.remove(from).await.map(|()| false),
+                Err(error) => Err(error),
+            };
+            // A deletion that was sent can be on its way for hours, for which the copy's date protects it.
+            if matches!(outcome, Ok(true)) || !dated.elapsed().is_ok_and(|age| age > COPY_IS_RELIED_ON) {
+                self.remove(&pending_path(to)).await?;
             }
-            match self.without_retries.delete(from).await {
-                Ok(()) => Ok(true),
-                Err(_) if copy_may_be_gone() => Ok(false),
-                Err(_) => self.remove(from).await.map(|()| false),
-            }
+            outcome
         };
         Ok(if_intact(moving.await)?.unwrap_or(false))
     }
@@ -310,7 +313,11 @@ impl Pruner<'_> {
             .set_aside
             .iter()
             .flat_map(|(file, paths)| paths.iter().map(|it| (file.clone(), it.clone())));
-        copies.filter(|(_, path)| set_aside_at(path).is_some_and(|time| self.is_old(time))).collect()
+        let is_left = |path: &Path| {
+            set_aside_at(path).is_some_and(|time| self.is_old(time))
+                && !catalog.pending.contains(&pending_path(path))
+        };
+        copies.filter(|(_, path)| is_left(path)).collect()
     }
 
     /// Each comes with its size.
@@ -331,6 +338,11 @@ fn path_aside(file: &FileId, now: SystemTime, run: u64) -> Path {
     let seconds = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
     let folder = folder_of(&file.job).join(PRUNED).join(format!("{seconds}-{run:016x}"));
     folder.join(file_path(file).parts().next_back().expect("it has a name"))
+}
+
+/// The object which says that the original of a copy may yet be deleted.
+fn pending_path(copy: &Path) -> Path {
+    Path::parse(format!("{copy}{PENDING}")).expect("the copy's path is valid")
 }
 
 /// The manifests of the steps that `entry` keeps, and of its own if its job had ended there.
@@ -373,22 +385,5 @@ impl Given {
 }
 
 #[cfg(test)]
-mod tests {
-    use object_store::memory::InMemory;
-    use trimtab_checkpoint::files::{File, Kind};
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_prune_that_was_stopped_for_a_day_after_its_copy_leaves_the_file_in_place() {
-        for (stopped_for, stays) in [(Duration::ZERO, false), (LEFTOVERS_STAY, true)] {
-            let archive = Archive::on("memory", InMemory::new());
-            let file = File::new("j".parse().unwrap(), 1, 1, Kind::Shard, "weights".into());
-            let (id, dated) = (file.id(), SystemTime::now() - stopped_for);
-            archive.write(id, file.bytes().clone()).await.unwrap();
-            assert_eq!(archive.set_aside(id, &path_aside(id, dated, 0), dated).await.unwrap(), !stays);
-            assert_eq!(archive.catalog(&id.job).await.unwrap().files.contains_key(id), stays);
-            assert!(archive.read(id).await.is_ok());
-        }
-    }
-}
+#[path = "prune_tests.rs"]
+mod tests;

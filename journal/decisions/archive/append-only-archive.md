@@ -28,8 +28,9 @@ None of the options below was built twice. They were weighed by reading the earl
 | What a prune believes | It reads back all that stays. | Judging by names would delete the last good step of a job whose newest had rotted. |
 
 On S3 a rename is a copy and a delete. A delete that is not confirmed at the first attempt [may arrive later](../../bugs/archive/n1147-a-removal-that-arrives-late.md), so its copy stays for a day.
-One history is still not covered there: a prune stops for over a day between those two requests, a second prune clears its copy, and a pool that is behind archives that very file again before the first goes on.
-A prune therefore looks at the clock before each delete, and leaves the file if its copy is over six hours old. Each copy has its own date, where all had that of the run's start. Only a stop between that look and the request remains, which would need a conditional delete.
+That leaves one history: a prune stops for over a day between those two requests, a second prune clears its copy, and a pool that is behind archives that very file again before the first goes on.
+Looking at the clock before each delete only narrowed the gap. A conditional delete would not help either, since the new file has the same content and so the same ETag.
+A prune therefore writes an empty `.pending` object before the copy, and removes it after the delete. No other prune clears a copy that has one. That costs two small requests for each file, and a killed prune can leave one file for good.
 
 ## Wrong guesses
 
