@@ -234,7 +234,9 @@ impl Archive {
             self.evict(&path).await;
             if self.index_bytes(&path).await?.as_ref() != Some(&content) {
                 self.check_marker().await?;
-                self.objects.put(&path, content.clone().into()).await?;
+                let (objects, content) = (self.objects.clone(), content.clone());
+                self.to_its_end(async move { Ok(objects.put(&path, content.into()).await.map(drop)?) })
+                    .await?;
             }
         }
         Ok(())

@@ -28,6 +28,7 @@ mod objects;
 mod plan;
 mod prune;
 mod restore;
+mod turn;
 mod update;
 mod watch;
 
@@ -38,6 +39,7 @@ use trimtab_coordinator::LeaderError;
 pub use self::objects::Archive;
 pub use self::prune::{Pruned, PrunedJob};
 pub use self::restore::Restore;
+pub use self::turn::Turn;
 pub use self::update::{Archived, Archiver};
 
 const FILES_AT_ONCE: usize = 4;

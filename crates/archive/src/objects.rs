@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use object_store::aws::AmazonS3ConfigKey;
 use object_store::local::LocalFileSystem;
 use object_store::path::{Path, PathPart};
@@ -14,7 +14,7 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::saved::Manifest;
 
-use crate::{ArchiveError, folder, if_intact, legacy};
+use crate::{ArchiveError, Turn, folder, if_intact, legacy};
 
 pub(crate) const FILES: &str = "files";
 pub(crate) const INDICES: &str = "indices";
@@ -37,6 +37,8 @@ pub struct Archive {
     pub(crate) without_retries: Arc<dyn ObjectStore>,
     /// Unless it is on S3.
     pub(crate) folder: Option<Arc<std::path::Path>>,
+    /// The turn in which it writes, if it is a server's.
+    pub(crate) turn: Option<Turn>,
 }
 
 impl Archive {
@@ -72,7 +74,17 @@ impl Archive {
             without_retries: objects.clone(),
             objects,
             folder: None,
+            turn: None,
         }
+    }
+
+    /// A write cannot be taken back. So it runs to its end, and keeps the turn, even if its caller gives up.
+    pub(crate) async fn to_its_end(
+        &self,
+        write: impl Future<Output = Result<(), ArchiveError>> + Send + 'static,
+    ) -> Result<(), ArchiveError> {
+        let turn = self.turn.clone();
+        tokio::spawn(write.inspect(move |_| drop(turn))).await.map_err(std::io::Error::from)?
     }
 
     /// Gives up on S3 if `work`, which reads or writes `file`, is slower than any link that is of use.
@@ -95,8 +107,12 @@ impl Archive {
         if self.folder.is_some() {
             self.check_marker().await?;
         }
-        self.transfer(file, async { Ok(self.unhurried.put(&file_path(file), bytes.into()).await.map(drop)?) })
-            .await
+        let (archive, file) = (self.clone(), file.clone());
+        self.to_its_end(async move {
+            let put = async { Ok(archive.unhurried.put(&file_path(&file), bytes.into()).await.map(drop)?) };
+            archive.transfer(&file, put).await
+        })
+        .await
     }
 
     /// Reads a file from its place, or from wherever it has been set aside.
@@ -151,7 +167,8 @@ impl Archive {
     pub(crate) async fn close_job(&self, id: &JobId) {
         if let Some(root) = self.folder.clone() {
             let job = folder_of(id);
-            let _ = tokio::task::spawn_blocking(move || folder::close_job(&root, job.as_ref())).await;
+            let closing = tokio::task::spawn_blocking(move || folder::close_job(&root, job.as_ref()));
+            let _ = self.to_its_end(closing.map(|_| Ok(()))).await;
         }
     }
 }

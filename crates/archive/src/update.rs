@@ -4,7 +4,7 @@
 //! that the index leads to and does not list as lost. [`prune`](crate::prune) relies on that order.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -21,6 +21,7 @@ use crate::catalog::Catalog;
 use crate::check::ReadRate;
 use crate::index::{Index, is_state};
 use crate::lineage::Lineage;
+use crate::turn::{Turn, Turns};
 use crate::{Archive, ArchiveError, FILES_AT_ONCE, if_intact};
 
 const DELETION_POLL: Duration = Duration::from_secs(1);
@@ -51,7 +52,7 @@ pub struct Archiver {
     /// Where it keeps the jobs.
     pub archive: Archive,
     pub(crate) pool_id: Arc<str>,
-    turns: Arc<Mutex<BTreeMap<JobId, Weak<tokio::sync::Mutex<()>>>>>,
+    pub(crate) turns: Arc<Turns>,
     /// The jobs whose last update by this server left files out, and when that was.
     pub(crate) gaps: Arc<Mutex<BTreeMap<JobId, Instant>>>,
     /// The marks of each job that this server has archived, as they were then.
@@ -82,8 +83,7 @@ impl Archiver {
         self.archive.check_marker().await?;
         let files = self.replaceable_files(leader, id).boxed().await?;
         let damaged = self.archive.damaged_files(files, ReadRate::Unlimited).await?;
-        let _turn = self.turn(id).lock_owned().await;
-        self.update(leader, id, &damaged).await
+        self.update(leader, id, &damaged, self.turn(id).await).await
     }
 
     /// Likewise, but fails if the archive then lacks any file. A disk may yet return with that, or read it again.
@@ -97,13 +97,9 @@ impl Archiver {
         )))
     }
 
-    /// A server's updates of one job take turns, only so that they send no file twice.
-    pub(crate) fn turn(&self, id: &JobId) -> Arc<tokio::sync::Mutex<()>> {
-        let mut turns = self.turns.lock();
-        turns.retain(|_, turn| turn.strong_count() > 0);
-        let turn = turns.get(id).and_then(Weak::upgrade).unwrap_or_default();
-        turns.insert(id.clone(), Arc::downgrade(&turn));
-        turn
+    /// Waits until this server is writing nothing of the job. Delete the job before the result is dropped.
+    pub async fn turn(&self, id: &JobId) -> Turn {
+        self.turns.take(id).await
     }
 
     /// The archived files that are still part of the job in the pool.
@@ -124,8 +120,10 @@ impl Archiver {
         leader: &Leader,
         id: &JobId,
         damaged: &BTreeSet<FileId>,
+        turn: Turn,
     ) -> Result<Archived, ArchiveError> {
-        let archived = unless_deleted(leader, id, self.copy_job(leader, id, damaged).boxed()).await?;
+        let writer = Self { archive: Archive { turn: Some(turn), ..self.archive.clone() }, ..self.clone() };
+        let archived = unless_deleted(leader, id, writer.copy_job(leader, id, damaged).boxed()).await?;
         match archived.lost_files {
             0 => self.gaps.lock().remove(id),
             _ => self.gaps.lock().insert(id.clone(), Instant::now()),

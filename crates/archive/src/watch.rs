@@ -13,7 +13,7 @@ use trimtab_checkpoint::files::FileId;
 use trimtab_coordinator::{DesiredState, JobState, JobView, Leader, Role};
 
 use crate::check::ReadRate;
-use crate::{ArchiveError, Archiver};
+use crate::{ArchiveError, Archiver, Turn};
 
 const PASS_EVERY: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(30);
@@ -66,6 +66,7 @@ impl Archiver {
         saved.check_readable().await?;
         drop(saved);
         self.store_to_delete(leader, id).await?;
+        let _turn = self.turn(id).await;
         Ok(leader.set_desired_state(id, DesiredState::Delete).await?)
     }
 
@@ -80,13 +81,15 @@ impl Archiver {
                         continue;
                     }
                     // Other jobs do not wait for a request that is using this one's archive.
-                    let Ok(_turn) = self.turn(&job.id).try_lock_owned() else { continue };
+                    let Some(turn) = self.turns.take_if_free(&job.id) else { continue };
                     let archived = archived_steps.entry(job.id.clone()).or_insert(0);
                     let damaged = findings.lock().remove(&job.id);
-                    if let Err(error) = self.catch_up(&leader, &job, archived, damaged.as_ref()).await {
+                    if let Err(error) = self.catch_up(&leader, &job, archived, damaged.as_ref(), turn).await {
                         tracing::warn!(job = %job.id, "not archived: {error}");
                         failed_at.insert(job.id.clone(), Instant::now());
                         findings.lock().extend(damaged.map(|damaged| (job.id, damaged)));
+                    } else if damaged.is_some() {
+                        log_check(&job.id);
                     }
                 }
             }
@@ -100,6 +103,7 @@ impl Archiver {
         job: &JobView,
         archived: &mut u64,
         damaged: Option<&BTreeSet<FileId>>,
+        turn: Turn,
     ) -> Result<(), ArchiveError> {
         let due = due_step(job);
         // A disk may return with what was left out. A running job's next kept step brings another attempt anyway.
@@ -108,7 +112,7 @@ impl Archiver {
         let marks = self.marks.lock().get(&job.id).filter(|_| job.is_current).cloned();
         let has_new_marks = marks.is_some() && marks != Some(leader.marks(&job.id).await?);
         if *archived < due || damaged.is_some() || retries_a_gap || has_new_marks {
-            match self.update(leader, &job.id, damaged.unwrap_or(&BTreeSet::new())).await {
+            match self.update(leader, &job.id, damaged.unwrap_or(&BTreeSet::new()), turn).await {
                 // Trying again is of no use until the job has caught up, and then a step is due anyway.
                 Err(ahead @ ArchiveError::Ahead { .. }) => {
                     *archived = due;
@@ -164,9 +168,16 @@ impl Archiver {
                 self.replaceable_files(leader, id).await.unwrap_or_else(|_| present.into_keys().collect());
             let damaged = self.archive.damaged_files(files, ReadRate::Limited).await?;
             findings.lock().insert(id.clone(), damaged);
+        } else {
+            log_check(id);
         }
         Ok(())
     }
+}
+
+/// A check has ended only with the update that follows it.
+fn log_check(id: &JobId) {
+    tracing::info!(job = %id, "checked the archive");
 }
 
 /// The step that the archive should have at least, or 0 if it need have none yet.

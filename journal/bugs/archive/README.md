@@ -44,3 +44,5 @@
 | [N1221](n1221-a-restore-skipped-an-intact-manifest.md) | `restore --skip-damaged` succeeded although a kept step stayed lost that the archive had. |
 | [N1222](n1222-one-job-slowed-all-archiving.md) | One job that could not be archived slowed the archiving of all. |
 | [N1223](n1223-history-that-only-an-older-index-has.md) | A restore leaves out history that only an older index has. |
+| [CI1, E33](ci1-e33-a-deleted-job-is-archived-again.md) | A job was written to the archive after `delete` had answered. |
+| [E7](e7-a-stopped-prune-takes-a-file.md) | A prune on S3 that was stopped for a day could take a file that a pool had archived again. |

@@ -13,3 +13,6 @@ after which systemd does not restart it (N589). A tester of the core found that 
 
 **Attacked.** A second tester found that a path with `..` still stopped the server. That is fixed, and the first test has such a path.
 A third tester found that this had caused a worse bug: the `..` was dropped by its text, so after a link the server used another folder. The file system now resolves the path up to its last `..`, and the server refuses to start if even that part hangs.
+
+**Other readers.** Any reader that had pinned an earlier step still kept all files of a deleted job. The repairer now ignores pins once a job is deleted, as it always did for those of the last step.
+The test is `a_reader_that_never_finishes_does_not_keep_the_files_of_a_deleted_job`.

@@ -35,6 +35,12 @@ fn train(workspace: &Workspace) -> Vec<Value> {
     records
 }
 
+/// That check brings one more update, which must not be taken for the one that a test waits for.
+fn await_first_check(workspace: &Workspace, server: &str) {
+    let log = workspace.path(&format!("pool/logs/{server}.log"));
+    wait_until("the first check", || fs::read_to_string(&log).unwrap().contains("checked the archive"));
+}
+
 fn assert_refused(workspace: &Workspace, line: &str, words: &str) {
     let ended = workspace.try_run(&format!("{line} --dir pool"));
     assert!(ended.status == Some(2) && ended.stderr.contains(words), "{line}: {ended:?}");
@@ -113,8 +119,7 @@ fn a_kept_step_that_returns_is_archived_after_all() {
     lose(&workspace, 9, ".shard");
     workspace.run(UP);
     wait_until("an index without that step", || has_gaps(&workspace) == Some(true));
-    // The leader's first check of the archive brings one more update.
-    std::thread::sleep(std::time::Duration::from_secs(8));
+    await_first_check(&workspace, "s0");
     for (path, content) in shards.iter().zip(contents) {
         let staged = workspace.path("shard");
         fs::write(&staged, content).unwrap();
@@ -150,8 +155,7 @@ fn a_job_whose_history_is_away_is_deleted_only_once_that_is_archived() {
     let bring_back = take_away(&workspace, 8, ".records");
     workspace.run(UP);
     assert_refused(&workspace, "delete j", "not all of its history");
-    // The leader's first check of the archive brings one more update.
-    std::thread::sleep(std::time::Duration::from_secs(8));
+    await_first_check(&workspace, "s0");
     bring_back();
     wait_until("an index with that history", || has_gaps(&workspace) == Some(false));
     workspace.ask("delete j");
@@ -180,7 +184,7 @@ fn a_kept_step_that_was_away_while_its_job_ran_is_archived_once_that_is_paused()
     wait_until("an update while it runs", || {
         updates() > 0 && workspace.ask("status j")["state"] == "running"
     });
-    std::thread::sleep(std::time::Duration::from_secs(8));
+    await_first_check(&workspace, "s0");
     workspace.ask("archive j");
     assert_eq!(has_gaps(&workspace), Some(true));
     workspace.ask("pause j");
@@ -228,9 +232,7 @@ fn kept_steps_are_archived_although_another_pool_has_archived_the_last_step() {
     workspace.ask("submit job.toml --id j --no-wait --set steps=100 --set save.keep_every=10");
     wait_until("a step", || workspace.saved_step("j") > 0);
     if workspace.try_run("pause j --dir pool").status == Some(0) {
-        let log = || fs::read_to_string(workspace.path("pool/logs/s0.log")).unwrap();
-        wait_until("the check", || log().contains("archived step"));
-        std::thread::sleep(std::time::Duration::from_secs(6));
+        await_first_check(&workspace, "s0");
         workspace.ask("resume j");
     }
     wait_until("another index", || indices(&workspace, "j").pop() != theirs);
@@ -282,8 +284,7 @@ fn a_job_whose_whole_folder_is_gone_from_the_archive_is_archived_again_at_the_ne
         workspace.environment.insert("TRIMTAB_URL", format!("http://{}", other.address));
         workspace.run("status j");
         wait_until("an index", || has_index(&workspace, "j", 12));
-        // The leader's first check brings one more update.
-        std::thread::sleep(std::time::Duration::from_secs(if round < 2 { 8 } else { 0 }));
+        await_first_check(&workspace, ["s1", "s0"][round % 2]);
         workspace.run("archive j");
         signal(frozen.pid, Signal::CONT);
     }

@@ -5,6 +5,7 @@ use std::fs;
 use serde_json::Value;
 
 use crate::archive::{assert_refused, assert_sound, files, indices, pause_after};
+use crate::security::status_of;
 use crate::support::{Background, Workspace, wait_until};
 
 const UP: &str = "cluster up --dir pool --hosts 2 --archive archive";
@@ -101,6 +102,28 @@ fn two_different_jobs_whose_first_copies_overlap_can_both_be_restored() {
         workspace.run(&format!("steps {id} --dir pool"))
     }));
     assert!(restored.contains(&ours) && restored.contains(&theirs));
+}
+
+#[test]
+fn a_job_is_not_deleted_while_an_update_of_its_archive_is_under_way() {
+    let mut workspace = Workspace::new();
+    with_holds(&mut workspace, "/twin/indices/", |it| it.run(UP));
+    workspace.run("submit job.toml --id twin --dir pool");
+    let (address, token) = (workspace.process("pool", "s0").address, workspace.listing("pool").token);
+    let delete = || status_of(&address, "DELETE", "/v1/jobs/twin?ticket=one", &token, "");
+    assert_eq!(delete(), 202);
+    fs::remove_file(workspace.path("hold")).unwrap();
+    workspace.ask("archive twin");
+
+    // Another update begins between the deletion's own and its next request.
+    fs::write(workspace.path("hold"), "").unwrap();
+    let _ = fs::remove_file(workspace.path("held"));
+    fs::remove_file(indices(&workspace, "twin").pop().unwrap()).unwrap();
+    let _update = workspace.start("archive twin --dir pool");
+    await_a_hold(&workspace);
+    assert_eq!(delete(), 202);
+    fs::remove_file(workspace.path("hold")).unwrap();
+    wait_until("the deletion", || delete() == 204);
 }
 
 #[test]

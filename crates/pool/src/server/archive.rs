@@ -1,11 +1,13 @@
 //! The routes to and from the archive.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{FromRequest, Request, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
-use trimtab_archive::{ArchiveError, Archiver, Restore};
+use tokio::time::timeout;
+use trimtab_archive::{ArchiveError, Archiver, Restore, Turn};
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{DesiredState, HostState, JobView, Leader, LeaderError, Submission};
 
@@ -15,6 +17,11 @@ use super::budget::Work;
 use super::error::{ApiError, Body, Path, Query};
 use super::lookup::{OwnJob, uid_to_add};
 use crate::api::{self, Archived, JobStatus, PruneQuery, Pruned, RestoreQuery, Ticket, User, by_id};
+
+/// After this long, the client asks again.
+const TURN_TIMEOUT: Duration = Duration::from_secs(2);
+/// A forced deletion must be answered even if the archive hangs.
+const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl From<ArchiveError> for ApiError {
     fn from(error: ArchiveError) -> Self {
@@ -52,15 +59,16 @@ pub(super) async fn store(
 }
 
 /// Checks the archive of a job that is about to be deleted, and brings it up to date. Returns `None` while that is under
-/// way, and then how to delete the job. If hosts that are away keep it from being read, its files stay until they return.
+/// way, and then how to delete the job, with the turn in which to do so. If hosts that are away keep it from being read, its
+/// files stay until they return.
 pub(super) async fn prepare_deletion(
     server: &Server,
     leader: &Leader,
     caller: &User,
     view: &JobView,
     ticket: Option<String>,
-) -> Result<Option<DesiredState>, ApiError> {
-    let Some(archive) = server.archive.clone() else { return Ok(Some(DesiredState::Delete)) };
+) -> Result<Option<(DesiredState, Option<Turn>)>, ApiError> {
+    let Some(archive) = server.archive.clone() else { return Ok(Some((DesiredState::Delete, None))) };
     let id = &view.id;
     let not_deleted = |error: ApiError| {
         let status = if error.status == StatusCode::GONE { StatusCode::CONFLICT } else { error.status };
@@ -72,11 +80,11 @@ pub(super) async fn prepare_deletion(
     };
     leader.check_current(view).map_err(|error| not_deleted(error.into()))?;
     if view.saved_step == 0 {
-        return Ok(Some(DesiredState::Delete));
+        return Ok(Some((DesiredState::Delete, None)));
     }
     let what = format!("archive step {} of {id} to delete it", view.saved_step);
     let work = {
-        let (leader, id) = (leader.clone(), id.clone());
+        let (archive, leader, id) = (archive.clone(), leader.clone(), id.clone());
         async move {
             let is_a_host_away = || leader.hosts().iter().any(|host| host.state == HostState::Down);
             match archive.store_to_delete(&leader, &id).await {
@@ -94,7 +102,18 @@ pub(super) async fn prepare_deletion(
     let now = leader.status(id)?;
     let outcome = answer.map_err(not_deleted)?;
     let outcome = outcome.filter(|_| now.state.has_ended() && now.saved_step == view.saved_step);
-    outcome.map(serde_json::from_value).transpose().map_err(ApiError::internal)
+    let Some(outcome) = outcome else { return Ok(None) };
+    let deletion = serde_json::from_value(outcome).map_err(ApiError::internal)?;
+    Ok(timeout(TURN_TIMEOUT, archive.turn(id)).await.ok().map(|turn| (deletion, Some(turn))))
+}
+
+/// After a forced deletion, waits until the update that was under way has been given up, and its writes have ended.
+pub(super) async fn await_last_write(server: &Server, id: &JobId) {
+    if let Some(archive) = &server.archive
+        && timeout(LAST_WRITE_TIMEOUT, archive.turn(id)).await.is_err()
+    {
+        tracing::warn!(job = %id, "deleted by force, while a write to the archive has not ended");
+    }
 }
 
 /// Bring an archived job into this pool (administrators only)

@@ -7,13 +7,14 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{DesiredState, FormerOwner, JobView, Leader};
 use trimtab_job::placement::MachineSpeeds;
 
 use super::Server;
 use super::admission::admit;
-use super::archive::prepare_deletion;
+use super::archive::{await_last_write, prepare_deletion};
 use super::budget::{OrderTurn, Turn, Work};
 use super::error::{ApiError, Body, Path, Query, Reply};
 use super::lookup::{OwnJob, check_unambiguous, find, find_own, uid_to_add};
@@ -289,10 +290,10 @@ pub(super) async fn delete(
         return Err(ApiError::conflict(format!("job {id} is {state}; run `trimtab cancel {job}` first")));
     }
     let deletion = match query.force {
-        true => Some(DesiredState::Delete),
+        true => Some((DesiredState::Delete, None)),
         false => prepare_deletion(&server, &leader, &caller, &view, query.ticket.clone()).await?,
     };
-    let Some(deletion) = deletion else {
+    let Some((deletion, archive_turn)) = deletion else {
         // A client that knows nothing of long tasks would take 202 for success.
         let busy =
             || ApiError::unavailable(format!("job {id} is being archived before it is deleted; ask again"));
@@ -301,15 +302,18 @@ pub(super) async fn delete(
     let archived = (!query.force && server.archive.is_some()).then_some(view.saved_step);
     let order = {
         let (leader, id, deletion) = (leader.clone(), id.clone(), deletion.clone());
-        async move { leader.delete_ended(&id, deletion, archived).await }
+        async move {
+            let _archive_turn = archive_turn;
+            leader.delete_ended(&id, deletion, archived).await
+        }
     };
     turn.detach(order).await??;
     tracing::info!(by = caller.user, job = %id, "deleted");
     if deletion == DesiredState::DeleteOnceArchived {
         return Ok(StatusCode::OK);
     }
-    if query.wait {
-        let _ = tokio::time::timeout(REMOVAL_TIMEOUT, leader.await_removal(&id)).await;
-    }
+    let removal = query.wait.then(|| tokio::time::timeout(REMOVAL_TIMEOUT, leader.await_removal(&id)));
+    let last_write = query.force.then(|| await_last_write(&server, &id));
+    tokio::join!(OptionFuture::from(removal), OptionFuture::from(last_write));
     Ok(StatusCode::NO_CONTENT)
 }
