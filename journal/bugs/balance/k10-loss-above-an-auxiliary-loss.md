@@ -41,6 +41,8 @@ The build was not kept: no other job was run, it would change the bits of every 
 
 It helps none of them, and costs the reference job some loss, so it cannot be the default. `wide` and `long` were not run, since no result there would change that.
 
+**With a large batch** and top-2 of 32 experts, [one long run](../../decisions/arithmetic/loss-of-cheaper-arithmetic.md) had a gap of 0.34%.
+
 **What is left to try.** We know of nothing that would close the gap for every job. As a key that is off by default, the gradient would close half of it on `top-1-fast`, where `balance.controller = "aux"` already closes all of it.
 
 **Test.** We looked for a job that shows the gap in seconds, with three seeds and two weights of the rival each. Seven shapes of 100 to 300 steps on this journal's text, six of them top-1, were within 0.3% of the better rival.

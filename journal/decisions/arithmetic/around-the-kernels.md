@@ -82,7 +82,7 @@ Each figure is one round's ratio of the seconds of steps 2 to 4, or on AVX2 of s
 | tide, which keeps 16 bits and its digest, with 262,144 tokens a step | 0.87, 0.86 | |
 
 **Only ocean reaches 1.4 times in its worst round, and tide is slower.** tide's kernel took as many samples as before. Half of its loss is in packing, which now makes checksums and holds a whole chunk's factors. The rest is spread over many small functions.
-7 bits backward did not win it back. The PyTorch peers were not timed again.
+7 bits backward did not win it back. The PyTorch peers were not timed again. [A second pass](waiting-for-memory.md) followed.
 
 ## Other kinds of job
 

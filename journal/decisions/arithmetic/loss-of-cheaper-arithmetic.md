@@ -26,18 +26,34 @@ These are the pairs that have been scored, with standard errors. The last column
 
 | Part | Optimizer | Arm | Seeds | Loss of int16 | Cost, % | In the worst source, % |
 |---|---|---|---|---|---|---|
+| long | adamw | aux | 1 | 2.0847 | -0.338 | -0.162 |
+| long | adamw | sampled | 1 | 2.0847 | -0.453 | -0.288 |
 | long | adamw | sampled+back7 | 1 | 2.0847 | +0.272 | +0.475 |
-| scratch | adamw | sampled | 3 | 3.8602 | -0.606 ± 0.081 | -0.502 ± 0.116 |
+| scratch | adamw | sampled | 6 | 3.8555 | -0.259 ± 0.189 | -0.109 ± 0.220 |
 | scratch | adamw | sampled+back7 | 6 | 3.8555 | -0.415 ± 0.090 | -0.274 ± 0.118 |
-| scratch | muon | sampled | 3 | 3.4879 | -0.564 ± 0.142 | -0.378 ± 0.063 |
+| scratch | muon | sampled | 6 | 3.4903 | -0.543 ± 0.066 | -0.434 ± 0.046 |
 | scratch | muon | sampled+back7 | 6 | 3.4903 | -0.502 ± 0.074 | -0.407 ± 0.106 |
 | tuning | adamw | sampled+back7 | 2 | 2.0360 | -0.044 ± 0.014 | +0.030 ± 0.027 |
 | tuning | muon | sampled+back7 | 2 | 2.0469 | -0.054 ± 0.012 | +0.028 ± 0.035 |
 
 **The long run is close to the limit, and has no standard error.** The gain of the short runs does not survive a large batch. On the job's own, smaller held-out sample, `sampled+back7` was 1.0% above `int16` at step 200,
-3.7% above at step 300, 0.6% above at step 500, and 0.08% below at the end. One seed cannot say whether that lag is the arithmetic's or chance.
+3.7% above at step 300, 0.6% above at step 500, and 0.08% below at the end.
 
-The runs of `sampled` alone and of `aux` are unfinished, so the evidence is only for both changes together. `steer` was 0.29% above `aux` at step 50, 0.33% below it at step 100, and 0.02% above it at step 150.
-That says nothing about K10, whose gap opened only later in earlier runs.
+**That lag seems to come from the 7 bits.** `sampled` alone was below `int16` at every evaluation of the long run. These are the costs of 7 bits on top of it.
+
+| Part | Optimizer | Seeds | Cost, % |
+|---|---|---|---|
+| scratch | adamw | 6 | -0.155 ± 0.146 |
+| scratch | muon | 6 | +0.040 ± 0.069 |
+| long | adamw | 1 | +0.729 |
+
+Judged as a change by themselves, 7 bits would fail the rule in the long run. One pair of short runs with AdamW has a standard deviation of 0.22 to 0.46%, so one seed does not settle that. More seeds of the long run should come before any further cheaper arithmetic.
+`sampled` alone was not finished in tuning.
+
+## `steer` against an auxiliary loss
+
+With the same arithmetic, `steer` ended the long run **0.34% above `aux`,** which is below the 0.5% at which we would have looked for a cause. It has one seed, and the rival's weight was not tuned.
+The gap was 0.17% in code, which is three quarters of the text, 1.0% in the dictionary and 1.3% in Russian. On the job's own smaller sample, `steer` was within 0.33% of `aux` at all sixteen evaluations, and 0.02% below it at the end.
+With `sampled` it ended 0.12% below that run of `aux`, and with `sampled+back7` 0.61% above. So this model shows no gap like K10's, but it has only 32 experts and top-2, and K10 stays open.
 
 The short runs test less than we meant them to. Their expert chunks have 16 rows, and so the routed experts' weight gradients kept 16 bits. Only the long run has bytes there.

@@ -5,6 +5,7 @@
 | [controller](controller.md) | Correct the router's bias several times within a step, from histograms of margins. **Partly gone:** the rule on plain counts. |
 | [routing-rounds](routing-rounds.md) | A routing round takes a run of positions from every sequence, so that it is a fair sample. |
 | [capacity-and-spill](capacity-and-spill.md) | An expert has one capacity for the whole batch, and a busy host's work spills to others. |
+| [hot-experts](hot-experts.md) | **Gone.** Microbatches share a borrowed expert, so a hot one travels about once in a pass. |
 | [capacity-scope](capacity-scope.md) | Skip the capacity's messages in calm steps, and redo a step if that was wrong. **Partly gone:** allowances for each partition. |
 | [rerouting](rerouting.md) | An assignment whose expert is full goes to the token's best expert with room. |
 | [group-limited-routing](group-limited-routing.md) | The bias also steers the choice of groups of experts. |

@@ -7,13 +7,56 @@ An auditor who wrote none of the runtime listed [145 promises](../../../audit/pr
 **A review of that commit found over a hundred bugs, many of them in promises that this page had called held.** Most have been fixed, and the rest are the README's [known issues](../../../docs/known-issues.md).
 Other auditors, who wrote none of the fixes, then repeated [the audit](../../../audit/README.md). What the project's own tests show is in [testing.md](../../../docs/internals/testing.md), and is not counted here.
 
-**The newest audit is of [tuning, steering and upgrades](#tuning-steering-and-upgrades), and found three wrong answers, which are fixed.** That of [changes within a step](#changes-within-a-step) found a hang and uneven loads, but no wrong step. An earlier one, of [the promises that are newer than that list](#newer-promises), found two wrong answers. The audit before it, of `f95ed55`, was cut short, and found that [no job with its own PyTorch model could start](#misses). That was [fixed](../../bugs/api/n1262-n1263-two-slips-in-the-last-fixes.md) before its release. The last whole audit is of `70367e4`.
+**The newest audit is of [large states and a real upgrade](#large-states-and-a-real-upgrade). It found no wrong answer or lost data, but several missed limits of time.** That of [tuning, steering and upgrades](#tuning-steering-and-upgrades) found three wrong answers, which are fixed. That of [changes within a step](#changes-within-a-step) found a hang and uneven loads, but no wrong step. An earlier one, of [the promises that are newer than that list](#newer-promises), found two wrong answers. The audit before it, of `f95ed55`, was cut short, and found that [no job with its own PyTorch model could start](#misses). That was [fixed](../../bugs/api/n1262-n1263-two-slips-in-the-last-fixes.md) before its release. The last whole audit is of `70367e4`.
 Each verdict below names the commit on which its checks last held, and only 19 name `f95ed55`. **The verdicts from `70367e4` and earlier commits predate the newest fixes,** among them those of all bugs from N1100 on, and the change from protocol 12 to 13.
 Of the 145 promises, 89 held, 27 held in the part that was checked, 22 have a known issue, and seven were [missed](#misses). Four of those that were missed also have a known issue.
 Independent testers have also found dozens of bugs since `27ee6b4`, many in promises that had held here. Over a dozen of those were in `442b458`, among them lost kept steps after several faults, and [revoked tokens that came back](../../bugs/api/n546-room-that-is-never-freed.md).
 Dozens more were in `70367e4`, among them [wrong steps under `torch.compile`](../../bugs/pytorch/n1102-the-compiled-step-changed-in-place.md) and [a `delete` that freed the last good copies](../../bugs/archive/n1148-the-archive-is-checked-in-the-page-cache.md).
 The seeds, workloads and scenarios did not meet them. After the fixes of the audit of the newer promises, `quick.sh` ran again on `dd746dd`, and all of it held but P156.
 "Held" means only that the named checks found nothing.
+
+## Large states and a real upgrade
+
+An auditor who wrote none of the runtime checked `1e2aad9c`, four builds after it, and then the release build of `84704597`. Two later changes to the judging of slow hosts have had no audit.
+The machine had 32 cores and a load of 50 to 280. The last runs were ended early to free it, so **the audit fell short of 30 seeds of the orders and 30,000 of the simulator.**
+
+| # | Promise | Verdict | Checks |
+|---|---|---|---|
+| P183 | A job with gigabytes of state on each host keeps its bits through faults | Held with 1.4 and 2.1 GB a host. Five runs had a clean run's 142 records and its export, which was taken with no spot disk. Only nine of those steps were on `84704597`. A sixth run, on that build, had 26 right records. | `large_states.py` |
+| P184 | Its experts serve again within 30 s | **Missed** in 8 episodes, with 31.5 to 88.6 s, and now a known issue. Seven of them had two faults or a crash of every host. A single dead trainer took 8.0 to 26.5 s. Two runs saved nothing for 100 s, one because a newcomer was set aside for its busy disk, which now gets longer. None was timed on an idle machine. | `large_states.py` |
+| P185 | A pool goes from protocol 14 to 15 under a running job | Held three times from `1e2aad9c`: twice with faults after every restart, once of those to `84704597`, and once with PyTorch | `rolling_upgrade.py` |
+| P186 | Lent experts, relays and kept partners change no result | Held, also in a pipeline and with adapters | `midstep.py` with `balance.controller = "none"`, `spot.py`, `shared_files.py` |
+| P187 | A restart on the survivors changes no result | Held in part. That path needs about 9 GB of state, so it ran in copies of two earlier builds whose `STATE_BYTES_PER_S` was 5,000. | `midstep.py` |
+
+| Check on `84704597` | Result |
+|---|---|
+| `orders.py`, on fresh seeds from 88100 on | Of 29 that finished, 28 held. In 88116 no server led again, after a plain etcd had been killed 0.5 s into its first start. etcd alone then takes no write, which is N1301. |
+| `repeat_audit.sh` | Its 49 scenarios, the power cuts and the idle host held. `sixth` and `seventh` held all but `recovers`: their PyTorch jobs saved nothing for 31.8 and 43.8 s, while faults and pauses interrupted their starts. The hostile user gave no verdict. |
+| `midstep.py`, `spot.py` | All 29 rounds held, and so did 21 of the 22 episodes that finished. After the last, the jobs needed 100 s to go on, at a load of over 200. |
+| `large_states.py` | One run held. In another, the audit's own simulators left each host a tenth of a core: it saved nothing for 100 s, and `verify` and `export` ran out of time. The server then said that no present host had a good copy, although repair went on to make all copies from those hosts. |
+| The cases of the review of `4fcd48e` | See below. |
+| The 26 planted bugs | Each is caught. The test of a hand-over before the commit first failed, since its client had not yet read the last step, and passes now that it waits. |
+| The simulator | `fresh_seeds.py` ran 5,350 seeds, 1,450 of them harsh. These 14 failed, all as in L13: 600318, 600756, 601412, 602482, 5600263, 5600587, 5601002, 5601018, 5601025, 5601029, 5601031, 5601040, 5601043, 5601045. |
+
+The simulator also ran 3,700 seeds on `0e349ca7` and 1,550 on `1e2aad9c`, of which 46 and two failed. A seed costs about 0.9 s of a busy core. **No seed on any build broke a promise other than `Recovers` or `Finishes`.** Each failure was replayed:
+
+- All but two had saves at least 5 s apart. Those of the two later builds were traced, and were still computing when their time ran out. That is L13. Most come from `--deliveries`, whose saves can be 70 s apart without any fault.
+- 500948, with `--rerouting --slow-parts --spot`, destroys two of four voters, the first by name among them. The pool then rightly answers 503, which the nemesis does not expect.
+- In 5410703, with `--dead-links --equal-contents --slow-parts`, the job kept saving. Its one client gave no sign for 28 s, while a disk's reads hung.
+
+**The review's scripts had aged.** Over 30 cases could not start, since they sent no sequencer or made no archive. They ran from a copy with those two changes, the indices' new names, and `data.packing = "wrapped"` for T1.
+Then 137 held, and so did L1, X3, X12 and Y19 in the forms of `corrected_cases.py`. W1 expects an answer without one of two racks, which the majority rule refuses.
+C2b, X1_code and X2 could not set their scenes, and G5 needs a build of `4fcd48e`.
+
+Two of the audit's own checks were wrong, and were changed:
+
+- The episode of a pause assumed that 6 s leave unsaved steps, but a late hand-over had just saved them all. It now also waits until the status shows such steps.
+- `every_copy_of_a_log_entry_is_damaged` asked for the status with every host dead. Its hosts now vote without training for that question, and the job may stall at a later step that was already on the disks.
+
+No fault test of `1e2aad9c` became weaker. One test of a stopped prune gave way to a stricter one, two tests gained a job, and five scenes now secure a state that they had assumed.
+The new `a_change_of_hosts_costs_about_what_the_host_held` allows twice a host's share to move, where its first form allowed 1.5 times. The new test of a spot host's notice uses 15 s, and so does not cover a longer notice while every host looks stuck.
+
+We lost much time by running everything at once. The simulator got almost nothing at idle priority, and starved the real pools at normal priority. Give the two separate cores.
 
 ## Tuning, steering and upgrades
 
@@ -39,6 +82,7 @@ Two checks failed on time:
 
 - In `spot.py` with seed 802, `verify` twice gave no answer in 150 s, while all jobs on the machine were several times slower than before. The cause was not traced.
   The same episodes held on `8f603ea7`, which does not show that anything was fixed.
+  A third of that seed's episodes later ran with five times as much work as cores, and their 29 calls took 1 to 14 s. On one core beside up to six busy loops, `verify` took as long as five to nine of the job's steps. Neither showed a hang.
 - In `midstep.py` with seed 821, 36 s passed without a save. Two starved hosts were set aside, and the next save needed two steps of 13 s. Experts had served after 2.9 s.
 
 ## Changes within a step
@@ -449,3 +493,5 @@ With `--slow-parts --dead-links` it met [N782](../../bugs/scheduling/n782-n783-a
 - A power cut shuts down ext4 on a loop device without a flush, and `power_cuts_are_real` shows that each one lost an unsynced file. No write is torn by it, and no drive loses its cache. The disks of `orders.py` and of the scenarios are in memory.
 - Each run is one timetable of faults, and a seed of `orders.py` fixes its draws but not its timing. Races that no run met may remain, as the review of `4fcd48e` showed.
 - Changes to the audit's own checks are reviewed in [the journal](tests-replaced.md).
+
+Another 5,500 fresh seeds then ran on `84704597` with `--spot`, about half of them with `--gradient-log`. None failed.

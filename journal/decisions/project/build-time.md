@@ -31,6 +31,8 @@ Each is one clean build of `6b24855e`, which already had the crates `metastore`,
 
 Moving code into the three crates saved only 2% by itself. Boxing the futures that `cli` takes from other crates saved 20% by itself, and 4% on top of the rest.
 We chose the last row. With the new features, `9f7478ef` took 1,423 CPU-seconds against 3,470 on the same machine, which is 41%, and its program has 51.6 MB.
+`bf9a1bd8` took 1,685 against 3,441 in one run on a Zen 3, which is 49%, and has 57.2 MB. Without the simulator's program, `e45e0bf7` took 61%.
+The coordinator is about a tenth of that time and no dependency over 4%, so we left the dependencies' settings alone.
 
 ## What went wrong
 

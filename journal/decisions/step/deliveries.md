@@ -78,7 +78,7 @@ each minute with 30 s of notice? What does it keep without notice? That job need
 | Two replaced without | 17 and 18 | 61, 64 | 29% |
 
 No saved step was lost. Copies were back within 14 s, and every expert served again within 26 s. A step was still computed in 19 to 25 s, but only three of ten planned changes ended as hand-overs, and the rest as restarts.
-The first save of a generation came 15 s or more after its step. The likely cause is that logs get new partners, so that whole states flow to the six stable hosts, but that was not traced. One healthy host that had just joined was set aside for its round trips.
+The first save of a generation came 15 s or more after its step. Logs [got new partners](../saving/what-a-change-moves.md), so that nearly the whole state was sent again. One healthy host that had just joined was set aside for its round trips.
 
 Just before, on the same machines, `14289529` saved its steps 4 to 6 every 26.2 s, so the clean run is 1.5 times as fast. Its steps took 1.25 to 1.45 times their cores' busy time.
 
