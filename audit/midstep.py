@@ -282,9 +282,7 @@ def last_checks(pool: SpotPool) -> Verdicts:
 
 def run(pool: SpotPool, faults: list[Fault], rounds: int, steps: int) -> Verdicts:
     try:
-        pool.start()
-        assert pool.await_hosts(), "the hosts do not join"
-        threading.Thread(target=pool.watch, daemon=True).start()
+        pool.begin_recording()
         pool.must("submit", pool.job_file, f"--id={JOB}", "--no-wait")
         pool.jobs.add(JOB)
         assert within(3 * PATIENCE, lambda: pool.step(JOB)), f"it does not begin: {pool.command('queue')}"
@@ -302,8 +300,7 @@ def run(pool: SpotPool, faults: list[Fault], rounds: int, steps: int) -> Verdict
     except AssertionError:
         yield False, traceback.format_exc(limit=-2)
     finally:
-        pool.is_over.set()
-        (pool.logs / "record.jsonl").write_text("".join(json.dumps(line) + "\n" for line in pool.lines[:]))
+        pool.end_recording()
 
 
 def main() -> bool:
@@ -325,10 +322,7 @@ def main() -> bool:
     narrow_links(pool, options.mbit)
     if options.upgrade:
         pool.rehearse_an_upgrade()
-    keys = {key: json.dumps(value) for key, value in draw_job(options.pytorch).items()}
-    keys.update(setting.split("=", 1) for setting in options.set)
-    for path in pool.job_file, pool.logs / "job.toml":
-        path.write_text("".join(f"{key} = {value}\n" for key, value in keys.items()))
+    pool.write_job(draw_job(options.pytorch), options.set)
     is_broken = False
     faults = [it for it in FAULTS if re.search(options.only, it.__name__)]
     for held, what in run(pool, faults, options.rounds, options.steps):

@@ -23,7 +23,7 @@ from functools import partial
 from pathlib import Path
 
 from pool import Node, isolate, now, sh
-from spot_pool import BUILT_IN, KEEP_EVERY, PYTORCH, SpotPool, Verdicts, within
+from spot_pool import BUILT_IN, KEEP_EVERY, PYTORCH, SpotPool, Verdicts, report, within
 
 JOBS = {"two": ["save.snapshot_every=4"], "three": ["save.copies=3", "save.every=3"]}
 RECOVERY, REPAIR, NOTICE, PATIENCE = 30, 20, 25, 100
@@ -269,7 +269,12 @@ def notice_drain_and_pause_save_finished_work(pool: SpotPool) -> None:
         """Gives the saved step, behind which unsaved ones have gathered, and one of the job's hosts."""
         assert within(PATIENCE, lambda: pool.status(job).get("state") == "running"), "the job does not run"
         time.sleep(6 if pool.model == BUILT_IN else 30)
-        shown = json.loads(pool.must("status", job).splitlines()[0])
+        end = now() + PATIENCE
+        while (shown := pool.status(job)).get("computing", {}).get("step", 0) < shown.get(
+            "saved_step", 0
+        ) + 3:
+            assert now() < end, f"no unsaved steps gather: {shown}"
+            time.sleep(0.1)
         return shown["saved_step"], next(it for it in pool.hosts if pool.ids[it] == shown["hosts"][-1])
 
     step, host = let_work()
@@ -486,9 +491,7 @@ def last_checks(pool: SpotPool) -> Verdicts:
 def run(pool: SpotPool, episodes: list[Episode]) -> Verdicts:
     name = "start"
     try:
-        pool.start()
-        assert pool.await_hosts(), "the hosts do not join"
-        threading.Thread(target=pool.watch, daemon=True).start()
+        pool.begin_recording()
         for job, keys in JOBS.items():
             submit(pool, job, f"save.keep_every={KEEP_EVERY}", *keys)
         assert goes_on(pool, 2 * PATIENCE), f"a job does not begin: {pool.command('queue')}"
@@ -502,8 +505,7 @@ def run(pool: SpotPool, episodes: list[Episode]) -> Verdicts:
         yield False, f"{name}: {traceback.format_exc(limit=-2)}"
         yield from pool.judge()
     finally:
-        pool.is_over.set()
-        (pool.logs / "record.jsonl").write_text("".join(json.dumps(line) + "\n" for line in pool.lines[:]))
+        pool.end_recording()
 
 
 def main() -> bool:
@@ -530,11 +532,7 @@ def main() -> bool:
     pool.job_file.write_text("\n".join([*options.set, pool.job_file.read_text()]))
     pool.mbit = options.mbit or pool.mbit
     narrow_links(pool, pool.mbit)
-    is_broken = False
-    for held, what in run(pool, episodes[part - 1 :: parts]):
-        print(f"{'held' if held else 'BROKEN':7} {what.removesuffix(' []')}", flush=True)
-        is_broken |= not held
-    return is_broken
+    return report(run(pool, episodes[part - 1 :: parts]))
 
 
 if __name__ == "__main__":

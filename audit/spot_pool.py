@@ -53,6 +53,15 @@ def within(seconds: float, condition: Callable[[], object]) -> bool:
     return True
 
 
+def report(verdicts: Verdicts) -> bool:
+    """Prints each as it comes, and gives whether a promise was broken."""
+    is_broken = False
+    for held, what in verdicts:
+        print(f"{'held' if held else 'BROKEN':7} {what.removesuffix(' []')}", flush=True)
+        is_broken |= not held
+    return is_broken
+
+
 class SpotPool(Pool):
     """All its jobs have one job file, and differ only in keys that change no result."""
 
@@ -71,6 +80,21 @@ class SpotPool(Pool):
 
     def record(self, *what: object, **more: object) -> None:
         self.lines.append({"at": now(), "time": time.time(), "what": what, **more})
+
+    def write_job(self, keys: dict[str, object], settings: list[str]) -> None:
+        lines = {key: json.dumps(value) for key, value in keys.items()}
+        lines.update(setting.partition("=")[::2] for setting in settings)
+        for path in self.job_file, self.logs / "job.toml":
+            path.write_text("".join(f"{key} = {value}\n" for key, value in lines.items()))
+
+    def begin_recording(self) -> None:
+        self.start()
+        assert self.await_hosts(), "the hosts do not join"
+        threading.Thread(target=self.watch, daemon=True).start()
+
+    def end_recording(self) -> None:
+        self.is_over.set()
+        (self.logs / "record.jsonl").write_text("".join(json.dumps(line) + "\n" for line in self.lines[:]))
 
     def argv(self, node: Node) -> list[str]:
         words = super().argv(node)

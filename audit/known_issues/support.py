@@ -6,15 +6,17 @@ and returns what was wrong, or nothing if the promise held.
 
 import os
 import time
+from typing import TypeVar
 
 PROGRAM = os.environ["TRIMTAB_BIN"]
+Case = TypeVar("Case")
 
 
 class CouldNotRun(Exception):
     """The set-up of a case failed, so it shows nothing."""
 
 
-def racy(case):
+def racy(case: Case) -> Case:
     """Marks a case whose outcome depends on a race or on the machine's load. It may pass, or fail to set its scene."""
     return case
 

@@ -252,7 +252,7 @@ def changed_weights_are_never_started_from(cluster):
     flip(weights)
     cluster.up(len(HOSTS) + 1)
     status = cluster.until("job", lambda status: status["saved_step"] > 0 or status["state"] == "failed")
-    yield status["saved_step"] == 0, f"it is {status['state']}: {status['reason']:.150}"
+    yield status["saved_step"] == 0, f"it is {status['state']}: {status['reason']!s:.150}"
     flip(weights)
     cluster("resume", "job")
     calm, job = (

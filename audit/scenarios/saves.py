@@ -111,7 +111,10 @@ def every_copy_of_a_log_entry_is_damaged(cluster):
     cluster.submit("job", *LOGGED)
     saves(cluster, LOG_STEPS + 5)
     cluster.kill(*HOSTS)
+    # A pool answers only with a majority of its hosts. These vote, but cannot train.
+    cluster.start(*HOSTS, flags=["--storage-only"])
     saved = cluster("status", "job")[1][0]["saved_step"]
+    cluster.kill(*HOSTS)
     entries = [paths for name, paths in copies(cluster, "gradients").items() if f".{saved - 2:09}." in name]
     good = {path: path.read_bytes() for paths in entries for path in paths}
     for path in good:
@@ -120,8 +123,10 @@ def every_copy_of_a_log_entry_is_damaged(cluster):
     cluster.until("job", lambda status: "copy" in (status["reason"] or ""))
     time.sleep(15)
     status = cluster("status", "job")[1][0]
+    # The leader may commit a step that the hosts had finished storing when they were killed.
+    stored = max(int(name.split(".")[1]) for name in copies(cluster, "manifest"))
     yield (
-        bool(good) and (status["state"], status["saved_step"]) == ("stalled", saved),
+        bool(good) and status["state"] == "stalled" and saved <= status["saved_step"] <= stored,
         f"it is {status['state']} at step {status['saved_step']} of {saved}: {status['reason']}",
     )
     yield cluster("export", "job", cluster.folder / "model", timeout=10)[0] != 0, "nothing is exported"
