@@ -147,3 +147,25 @@ fn a_delivery_at_the_end_of_a_pass_has_all_its_sums() {
     plant(None);
     assert!(is_right(telling_seed));
 }
+
+/// A known issue. Slow layers stand in for many large ones.
+#[test]
+#[should_panic(expected = "the last experts served after")]
+fn all_experts_of_a_deep_pipeline_serve_within_30_s_of_a_loss() {
+    let mut scenario = Scenario { hosts_wanted: 6, ..Scenario::clean(PIPELINE.0) };
+    (scenario.layout.host_count, scenario.layout.copies) = (7, 2);
+    scenario.weather.phase_ms_max = 3000;
+    let settings = ["model.layers=28", "parallelism.pipeline_stages=2", "parallelism.expert_parallel_size=6"];
+    SIMULATOR.run_script(0, &scenario, &settings, |cluster| {
+        cluster.answers_while_computing = true;
+        while cluster.committed_step() < Some(1) {
+            cluster.wait(1000);
+            assert!(cluster.now_s() < 2000.0, "it does not begin");
+        }
+        cluster.disrupt(&[1], Disruption::Kill);
+        let serving_s = |it: &Scripted<'_>| it.job("job")?.recovering?.serving_seconds;
+        cluster.wait_until("every expert has served", |it| serving_s(it).is_some());
+        let seconds = serving_s(cluster).unwrap();
+        assert!(seconds < 30.0, "the last experts served after {seconds} s");
+    });
+}

@@ -6,6 +6,7 @@ use rayon::prelude::*;
 use trimtab_chaos::nemesis::{Disruption, Phase, Testbed, Trigger};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::sabotage::{Bug, plant};
+use trimtab_coordinator::JobState;
 
 /// Groups of two hosts, with rerouting and a tight capacity.
 const IN_GROUPS: usize = 8;
@@ -53,6 +54,31 @@ fn only_the_lost_hosts_group_has_its_microbatches_computed_again() {
             "{disruption:?}"
         );
     }
+}
+
+#[test]
+fn three_losses_within_one_step_do_not_show_a_job_as_stalled() {
+    let mut scenario = Scenario { hosts_wanted: HOSTS, ..Scenario::clean(IN_GROUPS) };
+    (scenario.layout.host_count, scenario.layout.copies) = (HOSTS + 3, 4);
+    (scenario.weather.phase_ms_max, scenario.weather.network_ms_max) = (200, 4);
+    let long_steps = [DROPLESS, "parallelism.microbatches_in_flight=1"];
+    Simulator::new().unwrap().run_script(0, &scenario, &long_steps, |cluster: &mut Scripted<'_>| {
+        cluster.answers_while_computing = true;
+        cluster.poll_until("its steps are timed", 1, |it| it.committed_step() >= Some(8));
+        let [step, _, last] = [(); 3].map(|()| {
+            let trigger = Trigger { phase: Phase::Dispatch, skip: 0, ..kill_in_the_backward_pass() };
+            let generation = cluster.job("job").unwrap().generation;
+            assert!(cluster.await_trigger(trigger, 60_000).is_some());
+            cluster.poll_until("it starts again", 1, |it| it.job("job").unwrap().generation > generation);
+            cluster.committed_step()
+        });
+        assert_eq!(last, step, "steps are too short for this test");
+        cluster.poll_until("the step is saved", 1, |it| {
+            let job = it.job("job").unwrap();
+            assert_eq!(job.state, JobState::Running, "{:?}", job.reason);
+            it.committed_step() > step
+        });
+    });
 }
 
 #[test]

@@ -10,7 +10,7 @@ use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Layout, Node, Order, Te
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::Manifest;
-use trimtab_coordinator::Leader;
+use trimtab_coordinator::{DesiredState, Leader};
 
 const HOSTS: usize = 8;
 const LINK_BYTES_PER_S: u64 = 500_000;
@@ -139,6 +139,27 @@ fn a_job_whose_files_are_away_names_a_host_that_had_them() {
             reason.contains(&format!("bring back a host that has one, such as h{}", holders[0])),
             "{reason}"
         );
+    });
+}
+
+#[test]
+fn a_reader_that_never_finishes_does_not_keep_the_files_of_a_deleted_job() {
+    let scenario = Scenario::clean(0);
+    SIMULATOR.run_script(0, &scenario, &[], |cluster| {
+        save_up_to(cluster, 2);
+        let read = async |leader: Leader| {
+            let saved = leader.open(&"job".parse().unwrap(), None).await?;
+            tokio::spawn(async move { (saved, std::future::pending::<()>().await) });
+            Ok(())
+        };
+        cluster.ask(30_000, read).unwrap();
+        save_up_to(cluster, cluster.committed_step().unwrap() + 2);
+        let delete = async |leader: Leader| {
+            leader.set_desired_state(&"job".parse().unwrap(), DesiredState::Delete).await
+        };
+        cluster.ask(30_000, delete).unwrap();
+        cluster.wait(30_000);
+        assert_eq!((0..scenario.layout.host_count).flat_map(|host| state_on(cluster, host)).count(), 0);
     });
 }
 

@@ -108,6 +108,15 @@ fn two_hosts_with_different_faults_are_both_left_out() {
 }
 
 #[test]
+fn three_slow_disks_are_not_taken_for_a_slowdown_of_all() {
+    on_a_running_job(&[], |cluster| {
+        [1, 3, 6].into_iter().for_each(|host| assert!(cluster.set_ailing(host, SLOW_DISK, true)));
+        cluster.wait(60_000);
+        assert_eq!(left_out(cluster), [1, 3, 6]);
+    });
+}
+
+#[test]
 fn a_host_whose_fault_comes_and_goes_stays_out() {
     on_a_running_job(&[], |cluster| assert_endured(cluster, &[(SICK, SLOW_DISK)], true));
 }

@@ -48,3 +48,4 @@
 | [N1198](n1198-one-disk-too-slow-to-bear.md) | A job bore a disk with syncs of 7 s because its other disk was faster. |
 | [N1199](n1199-forwarding-to-another-pool.md) | A standby that was cut off from etcd forwarded requests to another pool. |
 | [N1261](n1261-full-disks-that-a-third-job-holds.md) | A healthy job was moved onto full disks that a third job held. |
+| [Three losses](stalled-after-three-losses.md) | A job that lost three hosts within a step was shown as stalled, although it made progress. |

@@ -29,3 +29,7 @@ The cost is that a disk which stays slow after all have been is found later, by 
 is charged to a mild symptom. Suspects are kept, so a large save acquits nobody. `a_delay_that_begins_with_a_shared_slowdown_is_not_blamed_for_it` failed before. The cost is that a mildly slow part is not found until the usual time has followed the disks.
 
 **It is open for processors,** and `a_delay_that_begins_when_all_processors_slow_down_is_not_blamed_for_it` is expected to fail. Hosts report their speed only relative to each other, and the time of a step's computation includes the waits for a slow link.
+
+**One lucky step set the pace.** `a_delay_that_the_job_has_borne_is_not_blamed_for_a_shared_slowdown` later failed before any disk had slowed. We first suspected the excuse for newcomers' links, wrongly.
+The job's first step, which is timed alone, took 0.34 s and the others 0.44 s. The link became a suspect just then, and was charged the difference until it was left out. A job is no longer held to a usual time
+that rests on one step of less than 2 s. The cost is that a mild fault which begins in the next two seconds counts as one that was there from the start.

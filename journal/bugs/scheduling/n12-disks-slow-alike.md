@@ -21,4 +21,5 @@ The test was then run on 54 other streams, and failed on two. The unit test abov
    A link now has a mild symptom only if most of its round trips are slow, or one took as long as a lost packet does. The test is `a_few_short_delays_are_no_symptom_of_a_link`, which fails without that rule.
    The cost is that a link which delays a few round trips by less than 0.2 s is not suspected.
 2. **Not changed by [the fix of L17](l17-blamed-for-a-shared-slowdown.md).** The first hosts to meet the slow disks kept the others waiting for over five seconds, in which those did not use their own disks and so looked healthy. One host was left out, and came back after 28 s.
-   The leader would have to test another host's disk before it leaves one out.
+   The test's own stream later met this case, with four busy disks and four idle ones. Now the disks count as slowed if those of three or more machines are busy, and most of these sync slowly.
+   The cost is that several mildly slow disks among idle ones are charged only once their symptoms are severe. With only two busy disks, the leader would still have to test another before it leaves one out.

@@ -477,6 +477,16 @@ fn await_removal_of_the_next_step(cluster: &mut Scripted<'_>, step: u64) {
     assert_eq!(cluster.committed_step(), Some(step));
 }
 
+/// Gives orders while the step after `step` is still being computed. A pause saves a finished step, so none may be
+/// finished before the client has got round to it.
+fn before_the_next_step(cluster: &mut Scripted<'_>, step: u64, give_orders: impl FnOnce(&mut Scripted<'_>)) {
+    let usual = (cluster.answers_while_computing, cluster.weather.phase_ms_max);
+    (cluster.answers_while_computing, cluster.weather.phase_ms_max) = (true, 3000);
+    give_orders(cluster);
+    (cluster.answers_while_computing, cluster.weather.phase_ms_max) = usual;
+    assert_eq!(cluster.committed_step(), Some(step), "the next step was saved before the orders");
+}
+
 /// N320. The next leader has removed that step's files, and has committed nothing yet.
 #[test]
 fn a_late_commit_of_a_step_that_was_given_up_costs_the_job_nothing() {
@@ -488,8 +498,9 @@ fn a_late_commit_of_a_step_that_was_given_up_costs_the_job_nothing() {
             let away = hide_the_next_manifest(cluster, step);
             cluster.disrupt(&[leader, away], Disruption::Kill);
             await_removal_of_the_next_step(cluster, step);
-            assert!(wish == DesiredState::Run || order(cluster, "job", wish.clone()));
-            assert_eq!(cluster.committed_step(), Some(step));
+            before_the_next_step(cluster, step, |it| {
+                assert!(wish == DesiredState::Run || order(it, "job", wish.clone()));
+            });
             crash(cluster, backup);
             let_through();
             start_all_but(cluster, &[]);
@@ -770,17 +781,18 @@ fn an_order_that_was_never_confirmed_does_not_bring_back_a_step_that_was_given_u
     for wish in [DesiredState::Pause, DesiredState::Run] {
         run(HOSTS, &[], |cluster| {
             let (step, _, go_back) = give_up_a_step(cluster);
-            assert!(wish == DesiredState::Pause || order(cluster, "job", DesiredState::Pause));
-            let version = if wish == DesiredState::Pause { 2 } else { 3 };
-            cluster.begin_request(move |leader| {
-                let wish = wish.clone();
-                async move { leader.set_desired_state(&id("job"), wish).await }
+            before_the_next_step(cluster, step, |cluster| {
+                assert!(wish == DesiredState::Pause || order(cluster, "job", DesiredState::Pause));
+                let version = if wish == DesiredState::Pause { 2 } else { 3 };
+                cluster.begin_request(move |leader| {
+                    let wish = wish.clone();
+                    async move { leader.set_desired_state(&id("job"), wish).await }
+                });
+                cluster.poll_until("two disks have the order", 1, |it| {
+                    holders(it, |file| file.kind == Kind::Submission && file.step == version).len() >= 2
+                });
+                cluster.give_up_request();
             });
-            cluster.poll_until("two disks have the order", 1, |it| {
-                holders(it, |file| file.kind == Kind::Submission && file.step == version).len() >= 2
-            });
-            cluster.give_up_request();
-            assert_eq!(cluster.committed_step(), Some(step));
             go_back(cluster);
             assert_goes_on_whole(cluster, step);
         });
@@ -792,11 +804,7 @@ fn an_order_that_was_never_confirmed_does_not_bring_back_a_step_that_was_given_u
 fn a_pause_that_is_found_before_its_resume_does_not_bring_back_a_step_that_was_given_up() {
     run_on(8, 8, &[], |cluster| {
         let (step, _, go_back) = give_up_a_step(cluster);
-        // A pause saves a finished step, so none may be finished before the client has got round to it.
-        let usual = (cluster.answers_while_computing, cluster.weather.phase_ms_max);
-        (cluster.answers_while_computing, cluster.weather.phase_ms_max) = (true, 3000);
-        assert!(order(cluster, "job", DesiredState::Pause));
-        (cluster.answers_while_computing, cluster.weather.phase_ms_max) = usual;
+        before_the_next_step(cluster, step, |it| assert!(order(it, "job", DesiredState::Pause)));
         let is_version = |version| move |file: &FileId| file.kind == Kind::Submission && file.step == version;
         let first = holders(cluster, is_version(2))[0];
         cluster.disrupt(&[first], Disruption::Kill);
@@ -888,7 +896,7 @@ fn a_step_that_another_leader_adopted_during_a_lapse_is_fenced_before_it_is_give
 fn a_step_that_is_taken_back_is_never_called_lost() {
     run(HOSTS, &[], |cluster| {
         let (step, away, go_back) = give_up_a_step(cluster);
-        assert!(order(cluster, "job", DesiredState::Pause));
+        before_the_next_step(cluster, step, |it| assert!(order(it, "job", DesiredState::Pause)));
         go_back(cluster);
         (0..HOSTS).for_each(|host| unwrite(cluster, host, is_after(step)));
         cluster.replace_files(away, Files::new());
@@ -1230,6 +1238,37 @@ fn a_job_keeps_its_status_when_the_disks_fill_up_one_after_another_and_the_serve
 #[test]
 fn a_job_keeps_its_status_when_all_disks_but_one_fill_up_and_the_servers_restart() {
     fill_disks_in_turn_and_restart(HOSTS - 1, WATCH_MS);
+}
+
+/// The save may or may not need more room, so either step may be the last. But the restart takes back none that was shown.
+#[test]
+fn a_job_keeps_its_status_when_the_disks_fill_up_during_a_save_and_the_servers_restart() {
+    for (kind, full) in [(Kind::Shard, HOSTS), (Kind::Records, HOSTS - 1), (Kind::Manifest, HOSTS)] {
+        run(2, &[], |cluster| {
+            (0..HOSTS - 3).for_each(|host| cluster.set_full(host, true));
+            cluster.wait(WATCH_MS);
+            let shown = |it: &Scripted<'_>| it.recorder().newest().unwrap().step;
+            cluster.poll_until("a step is being saved", 1, |it| {
+                let next = it.committed_step().unwrap() + 1;
+                shown(it) + 1 == next
+                    && !holders(it, |file| file.kind == kind && file.step == next).is_empty()
+            });
+            let step = shown(cluster);
+            (0..full).for_each(|host| cluster.set_full(host, true));
+            cluster.wait(WATCH_MS);
+            let (last_shown, servers) = (shown(cluster), Vec::from_iter(cluster.layout().servers()));
+            cluster.disrupt(&servers, Disruption::Kill);
+            start_all_but(cluster, &[]);
+            cluster.wait(WATCH_MS);
+            let saved = status(cluster, "job").map(|it| it.unwrap().saved_step);
+            assert!(
+                (Some(last_shown)..=Some(step + 1)).contains(&saved),
+                "{saved:?} after {step}, at {kind:?}"
+            );
+            (0..HOSTS).for_each(|host| cluster.set_full(host, false));
+            cluster.wait_until("it goes on", |it| shown(it) > step + 1);
+        });
+    }
 }
 
 /// N994.

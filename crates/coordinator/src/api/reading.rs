@@ -31,7 +31,7 @@ use crate::tasks::jobs::loadable::{
 const OPENED_STEPS_MAX: usize = 4;
 const NAMED_STEPS_MAX: usize = 8;
 
-/// A saved step whose files stay on the disks for as long as this lives and its server leads.
+/// A saved step whose files stay on the disks for as long as this lives and its server leads, unless its job is deleted.
 pub struct SavedStep {
     pub(super) leader: Leader,
     pub(super) inventory: Arc<Inventory>,

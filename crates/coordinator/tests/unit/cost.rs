@@ -8,6 +8,7 @@ fn look(commits: u32, usual_s: Option<f64>) -> Look {
         elapsed_s: 1.0,
         commits,
         usual,
+        is_usual_tentative: false,
         hosts_without: 8,
         stands_still: false,
         usual_disk_spell_s: 0.0,

@@ -154,6 +154,8 @@ pub(super) struct Look {
     pub elapsed_s: f64,
     pub commits: u32,
     pub usual: Option<StepTime>,
+    /// Whether that rests on too little for the job to be held to it later.
+    pub is_usual_tentative: bool,
     /// The hosts that the job would have without those that have symptoms.
     pub hosts_without: usize,
     /// Whether all hosts have loaded, and most have had nothing to compute.
@@ -268,7 +270,7 @@ pub(super) fn charge<Host: Ord>(
             watched_s: 0.0,
             commits: 0,
             earlier: look.usual,
-            is_held_to_earlier: !look.have_disks_slowed,
+            is_held_to_earlier: !look.have_disks_slowed && !look.is_usual_tentative,
             disks_slow_s: 0.0,
             behind_s: 0.0,
             severe_s: 0.0,

@@ -87,6 +87,11 @@ impl Pace {
         median(self.runs.iter().map(|run| -run.time.on(hosts))).map(|negated_s| -negated_s)
     }
 
+    /// Whether only one short step has been timed, which may be much faster than the job's pace by chance.
+    pub fn is_tentative(&self) -> bool {
+        self.runs.len() == 1 && self.runs[0].time.step_s < RUN_MIN.as_secs_f64()
+    }
+
     /// Whether most of the job's disks are much slower now than in the runs that set its usual time.
     pub fn have_disks_slowed(&self) -> bool {
         let usual_s = median(self.runs.iter().map(|run| run.sync_s));

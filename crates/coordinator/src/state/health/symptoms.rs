@@ -242,6 +242,15 @@ pub(super) fn usual_sync_s(hosts: &[Reading]) -> f64 {
     median(hosts.iter().map(|host| host.sync_s)).unwrap_or(0.0)
 }
 
+/// The same, unless the disks that are busy, on several machines, are slower. An idle disk's latest sync may come from before
+/// a slowdown. Those few may also be sick, so this must never excuse a severe symptom.
+pub(super) fn current_sync_s(hosts: &[Reading]) -> f64 {
+    let busy = hosts.iter().filter(|host| host.disk.busy_share >= EXCESS_SHARE_MIN);
+    let by_machine = BTreeMap::from_iter(busy.map(|host| (host.machine, host.sync_s)));
+    let of_busy = median(by_machine.values().copied()).filter(|_| by_machine.len() >= MACHINES_COMPARED_MIN);
+    usual_sync_s(hosts).max(of_busy.unwrap_or(0.0))
+}
+
 /// Whether syncs that take `now_s` are slow, and much slower than those that took `earlier_s`.
 pub(super) fn have_syncs_slowed(now_s: f64, earlier_s: f64) -> bool {
     now_s >= SLOW_DISK_CALL_S.max(DISK_SLOWER_MIN * earlier_s)

@@ -28,6 +28,10 @@ use crate::state::{HostEntry, JobEntry, Order, State, Task};
 /// Regrouping costs this much, and the time to move a host's state at this rate, or else one step.
 const REGROUP_MIN_S: f64 = 4.0;
 const STATE_BYTES_PER_S: f64 = 200e6;
+/// A newcomer reads its state with its logs and then saves it, beside a step that needs its link too.
+const MOVES_ALLOWED_TO_A_NEW_LINK: f64 = 3.0;
+/// Its disk writes and reads all that at once, and later only a fifth of it in a step. One that hangs fails by its own timeout.
+const MOVES_ALLOWED_TO_A_NEW_DISK: f64 = 12.0;
 /// After a trial that gained nothing, a job must be this much slower again before it next suspects those hosts.
 const SLOWER_THAN_TOLERATED: f64 = 1.5;
 const TOLERATED_FOR: Duration = Duration::from_secs(300);
@@ -308,6 +312,7 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
         let id = &health.members[rank].0;
         let sends_repairs = state.hosts.get(id).is_some_and(|host| Some(now) < host.sends_repairs_until);
         symptoms.retain(|symptom| !(sends_repairs || is_in_bubble) || symptom.part != Part::Link);
+        symptoms.retain(|symptom| !takes_up_its_state(&state.jobs[job], id, symptom.part, now));
         !symptoms.is_empty() && !health.tolerates(now, id)
     });
     let mut holders = outside_holders::symptoms(state, job, &readings, now);
@@ -316,12 +321,13 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
     let usual_disk_spell_s = symptoms::median(disk_spells_s).unwrap_or(0.0);
     let JobHealth { pace, members, work, suspects, harmless, commits_since_look, .. } =
         &mut state.job(job).live.health;
-    pace.sync_s = symptoms::usual_sync_s(&readings);
+    pace.sync_s = symptoms::current_sync_s(&readings);
     let usual_s = pace.usual_s(members.len());
     let look = Look {
         elapsed_s,
         commits: std::mem::take(commits_since_look),
         usual: usual_s.map(|step_s| StepTime { step_s, hosts: members.len() }),
+        is_usual_tentative: pace.is_tentative(),
         hosts_without: members.len() - found.len().saturating_sub(spares),
         stands_still: !is_in_bubble
             && work.iter().all(|work| work.has_begun)
@@ -350,9 +356,25 @@ pub(super) fn bytes_per_host(JobEntry { record, live }: &JobEntry) -> u64 {
     state_bytes_per_host(&record.submission.job, hosts).max(sent_bytes)
 }
 
+/// How long the state of one of so many `hosts` takes on an ordinary link.
+fn state_move_s(job: &Job, hosts: usize) -> f64 {
+    state_bytes_per_host(job, hosts) as f64 / STATE_BYTES_PER_S
+}
+
 fn restart_s(JobEntry { record, live }: &JobEntry) -> f64 {
-    let state_bytes = state_bytes_per_host(&record.submission.job, live.health.members.len());
-    REGROUP_MIN_S + state_bytes as f64 / STATE_BYTES_PER_S
+    REGROUP_MIN_S + state_move_s(&record.submission.job, live.health.members.len())
+}
+
+/// Whether the host has only just joined, so that fetching and storing its state may keep this `part` of it busy.
+fn takes_up_its_state(JobEntry { record, live }: &JobEntry, host: &HostId, part: Part, now: Instant) -> bool {
+    let moves = match part {
+        Part::Link => MOVES_ALLOWED_TO_A_NEW_LINK,
+        Part::Disk => MOVES_ALLOWED_TO_A_NEW_DISK,
+        Part::Process | Part::Processor => return false,
+    };
+    let allowed_s = moves * state_move_s(&record.submission.job, live.health.members.len());
+    live.recent.back().is_some_and(|latest| !latest.host_speed.contains_key(host.as_str()))
+        && live.wind_down.began_at.is_some_and(|at| (now - at).as_secs_f64() < allowed_s)
 }
 
 pub(super) fn regroup_s(entry: &JobEntry) -> f64 {
@@ -478,4 +500,34 @@ fn stall(JobEntry { record, live }: &JobEntry, now: Instant) -> Option<Stall> {
     }
     let state_bytes = state_bytes_per_host(&record.submission.job, live.grant.len());
     waiting(progress::untimed_wait_s(*waited_s, live.health.last_progress.1, state_bytes)).stall()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::tests::{record_at, submission};
+
+    #[test]
+    fn only_a_newcomer_is_excused_and_only_while_its_state_can_be_on_its_way() {
+        let start = Instant::now();
+        // About 40 GB of state on 15 hosts.
+        let mut entry = JobEntry::new(record_at(7));
+        entry.record.submission = submission(
+            "model = { layers = 8, hidden = 1024, heads = 16, experts = 512, expert_width = 256 }",
+        );
+        let hosts = (0..15).map(|it| (format!("h{it:02}").parse().unwrap(), it));
+        entry.live.health.begin_generation(hosts.collect(), false);
+        entry.live.wind_down.began_at = Some(start);
+        let host_speed = [("h00".to_owned(), 1.0)].into();
+        entry.live.recent.push_back(StepRecord { host_speed, ..StepRecord::default() }.into());
+        let is_excused = |host: &str, age_s| {
+            let now = start + Duration::from_secs(age_s);
+            [Part::Link, Part::Disk].map(|part| takes_up_its_state(&entry, &host.parse().unwrap(), part, now))
+        };
+        assert_eq!(
+            [25, 80, 200].map(|age_s| is_excused("h01", age_s)),
+            [[true; 2], [false, true], [false; 2]]
+        );
+        assert_eq!(is_excused("h00", 25), [false; 2]);
+    }
 }

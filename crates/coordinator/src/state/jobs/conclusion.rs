@@ -97,6 +97,9 @@ impl State {
         if let Ending::Faults(faults) = &ending {
             self.note_findings(job, faults);
         }
+        // Finished work outlives a lost host, so such a job is stalled only once its step is overdue. That needs a usual time.
+        let is_judged_by_time =
+            matches!(ending, Ending::Lost(_)) && self.jobs[job].live.health.usual_step().is_some();
         let outcome = match ending {
             Ending::Dismissed => return,
             Ending::Unformed(why) | Ending::Deadlock(why) => (why, false),
@@ -118,10 +121,16 @@ impl State {
                 _ => return self.investigate_or_judge(job, faults, began_at),
             },
         };
-        self.interrupt(job, outcome, began_at);
+        self.interrupt(job, outcome, began_at, is_judged_by_time);
     }
 
-    fn interrupt(&mut self, job: &JobId, (mut cause, is_fatal): Outcome, began_at: Instant) {
+    fn interrupt(
+        &mut self,
+        job: &JobId,
+        (mut cause, is_fatal): Outcome,
+        began_at: Instant,
+        is_judged_by_time: bool,
+    ) {
         cause::shorten(&mut cause, cause::BYTES_MAX);
         tracing::warn!(%job, "the generation ended: {cause}");
         let live = &mut self.job(job).live;
@@ -130,7 +139,7 @@ impl State {
         if is_fatal {
             return self.order([Order::Next(Duty::Fail(cause))]);
         }
-        if live.failures >= STALLED_AFTER_GENERATIONS {
+        if live.failures >= STALLED_AFTER_GENERATIONS && !is_judged_by_time {
             live.trouble = Some(cause);
         }
         self.order([Order::Announce]);
@@ -247,6 +256,7 @@ impl State {
             job,
             failure.map_or((judgement.cause, judgement.is_fatal), |why| (why, true)),
             began_at,
+            false,
         );
     }
 }

@@ -33,7 +33,7 @@ pub(crate) struct WindDown {
     /// `None` unless a generation is training.
     pub(super) generation: Option<GenerationId>,
     pub(super) rank_0: Option<HostId>,
-    began_at: Option<Instant>,
+    pub began_at: Option<Instant>,
     /// Since when its hosts should have been others.
     due_since: Option<Instant>,
     /// Whether a notice or a recovery leaves no time for the step in progress.

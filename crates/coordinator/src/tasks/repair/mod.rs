@@ -358,7 +358,9 @@ impl Repairer {
             if now - seen.1 > RECORDS_CACHED_FOR && !entry.live.recent.is_empty() {
                 dormant.push(id.clone());
             }
-            let in_use = entry.pinned_steps().any(|pinned| pinned < step);
+            // A reader may never finish, and a deletion may be what makes room.
+            let in_use = entry.record.submission.desired_state != DesiredState::Delete
+                && entry.pinned_steps().any(|pinned| pinned < step);
             let snapshot = Snapshot {
                 record: entry.record.clone(),
                 adoptions: entry.live.adoptions,
