@@ -8,6 +8,7 @@
 # It needs Rust, and Python 3.11 or later.
 # System packages come from apt, through sudo unless you are root. Python packages go into a virtual
 # environment outside the checkout, which is kept for next time; TRIMTAB_VENV says where.
+# TRIMTAB_TEST_SEED gives the property tests, the fuzzing of the API and random tensors another seed than 1.
 #
 # Parts are built one at a time, because each build replaces target/debug/trimtab. They then run side by side,
 # one for every two cores, and their output is shown at the end.
@@ -33,6 +34,8 @@ declare -A needs=(
 )
 venv=${TRIMTAB_VENV:-${XDG_CACHE_HOME:-$HOME/.cache}/trimtab/venv}
 export PATH=$venv/bin:$PATH:/usr/sbin
+export TRIMTAB_TEST_SEED=${TRIMTAB_TEST_SEED:-1}
+export PROPTEST_RNG_SEED=$TRIMTAB_TEST_SEED
 
 build_faults() {
     [[ ! -e $work/trimtab ]] || return 0
@@ -62,7 +65,8 @@ build_python() {
 
 run_python() {
     local status=0
-    { python -m mypy && TRIMTAB_BIN=$venv/bin/trimtab fuzz/api.sh --max-examples 10; } >"$work/beside.log" 2>&1 &
+    { python -m mypy && TRIMTAB_BIN=$venv/bin/trimtab fuzz/api.sh --max-examples 10 --seed "$TRIMTAB_TEST_SEED"; } \
+        >"$work/beside.log" 2>&1 &
     # The models are tiny, and on a busy machine torch's threads spend minutes waiting for each other.
     # The tests of one file share a pool of several processes, so files run side by side, one for every three cores.
     # python/tests/conftest.py orders them, and divides the longest.

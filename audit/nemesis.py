@@ -19,7 +19,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import ailments
@@ -33,8 +33,6 @@ JOB = Path(__file__).resolve().parent / "jobs/nemesis.toml"
 LAYOUTS = [(4, 1, 2), (6, 3, 2), (5, 5, 3)]
 SERVERS, MEMBERS = 2, 3
 CHORES_SECONDS = 0.005
-# A signal takes effect a moment after it is sent, and a system call in progress still ends.
-SETTLE_SECONDS = 0.03
 # How long a member whose disk was replaced may take to vote again.
 REJOIN_SECONDS = 30
 PHASE = re.compile(rb'phase="(\w+)"')
@@ -91,6 +89,20 @@ class Node(testbed.LocalMachine):
                 pass
 
 
+def thread_states(groups):
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        with suppress(OSError):
+            for thread in Path(f"/proc/{pid}/task").iterdir() if os.getpgid(pid) in groups else []:
+                with suppress(OSError):
+                    yield (thread / "stat").read_text().rpartition(") ")[2][:1]
+
+
+def await_standstill(groups):
+    """A signal takes effect a moment after it is sent, and a system call in progress still ends."""
+    while not {"R", "S", "D"}.isdisjoint(thread_states(groups)):
+        time.sleep(CHORES_SECONDS)
+
+
 class Pool:
     """Carries out the nemesis's requests, each of which is a method here. It numbers the hosts first, then servers, then etcd members."""
 
@@ -114,6 +126,7 @@ class Pool:
                 node.send(signal.SIGSTOP)
             testbed.cut([(node, other) for node in set(nodes) - self.dark for other in self.nodes])
             self.dark |= set(nodes)
+        groups = {process.pid for node in nodes if (process := node.process)}
         for node in nodes:
             node.send(signal.SIGSTOP if disruption == "Freeze" else signal.SIGKILL)
         for node in nodes:
@@ -121,7 +134,7 @@ class Pool:
                 node.process = None
                 process.wait()
         if disruption == "Freeze" or set(nodes) & set(self.members):
-            time.sleep(SETTLE_SECONDS)
+            await_standstill(groups)
 
     def await_voters(self, victim):
         """Waits for the other members whose disks were replaced. The round fails if they take too long."""

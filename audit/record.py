@@ -16,6 +16,7 @@ from pathlib import Path
 
 from client import Client
 from common import TARGETED, FLOODS, FORKS, JOB_FILES, LONG_JOBS, SPECS, fingerprint, shape
+from promises import RECOVERY_SECONDS, WINDOW
 
 OWNERS = {"wide": "ada", "lossy": "bo", "triple": "cy", "short": "di"}
 
@@ -25,6 +26,7 @@ class Load(Client):
         super().__init__(pool, record)
         self.stop, self.jobs, self.newest = threading.Event(), [], {}
         self.drop_logs_read, self.revoked = [], []
+        self.faults_are_over = threading.Event()
 
     def add_user(self, user):
         code, answer = self.insist("admin", "POST", "users", {"user": user, "secret": secrets.token_hex(32)})
@@ -178,6 +180,14 @@ class Load(Client):
             drops = b"".join(self.command("drops", job, *more).stdout.read() for more in ([], ["--rerouted"]))
             self.log.note("outputs", job=job, drops=fingerprint(drops), weights=fingerprint(weights))
 
+    def await_a_whole_window(self):
+        """The hosts' load is judged only over that many steps. Jobs that stop saving are left to the check of recovery."""
+        best, since = 0, time.time()
+        while LONG_JOBS and best < WINDOW and time.time() - since < 2 * RECOVERY_SECONDS:
+            time.sleep(0.2)
+            if (newest := max(self.newest.get(job, 0) for job in LONG_JOBS)) > best:
+                best, since = newest, time.time()
+
     def run(self):
         for user in OWNERS.values():
             self.add_user(user)
@@ -197,7 +207,9 @@ class Load(Client):
         tasks += [spawn(self.read, server) for server in self.servers]
         tasks += [spawn(self.watch_hosts)] if TARGETED else []
         tasks += [spawn(self.flood) for _ in range(6 * FLOODS)]
-        self.stop.wait()
+        self.faults_are_over.wait()
+        self.await_a_whole_window()
+        self.stop.set()
         self.log.note("load-ended")
         for job in LONG_JOBS:
             self.as_owner(job, "POST", f"jobs/{job}/cancel")
@@ -226,5 +238,5 @@ if __name__ == "__main__":
     parser.add_argument("pool", type=Path, help="the folder from prepare.py")
     parser.add_argument("record", type=Path)
     load = Load(**vars(parser.parse_args()))
-    signal.signal(signal.SIGTERM, lambda *_: load.stop.set())
+    signal.signal(signal.SIGTERM, lambda *_: load.faults_are_over.set())
     load.run()

@@ -68,6 +68,11 @@ def folders_of_passed_tests_are_emptied(request, tmp_path_factory):
             folder.mkdir(exist_ok=True)
 
 
+@pytest.fixture(autouse=True)
+def draws_are_seeded():
+    torch.manual_seed(int(os.environ.get("TRIMTAB_TEST_SEED", "1")))
+
+
 @pytest.fixture
 def shell_env():
     """An environment in which `trimtab` and `python` are the ones under test."""

@@ -45,14 +45,14 @@ class S3Server:
     """Has one bucket, named `bucket`. `env` lets a process use it."""
 
     def __init__(self, folder):
-        self.folder, self.port, self.daemons = folder, free_port(), {}
+        self.folder, self.port, self.daemons = folder, reserved_port(), {}
         endpoint = f"http://127.0.0.1:{self.port}"
         self.env = {"AWS_ENDPOINT_URL": endpoint, **KEYS}
         keys = {name.lower(): value for name, value in KEYS.items()}
         self.client = boto3.client("s3", endpoint_url=endpoint, region_name="us-east-1", **keys)
 
     def start(self):
-        fsid, monitor_port, folder = uuid.uuid4(), free_port(), self.folder
+        fsid, monitor_port, folder = uuid.uuid4(), reserved_port(), self.folder
         config = CONFIG.format(fsid=fsid, monitor_port=monitor_port, folder=folder, port=self.port)
         (folder / "ceph.conf").write_text(config)
         (folder / "osd").mkdir()
@@ -97,9 +97,14 @@ class S3Server:
         self.daemons[program] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
 
 
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
+def reserved_port():
+    """A port on which a server may listen. It stays bound, so that the kernel gives it to nobody else."""
+    holder = socket.socket()
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("127.0.0.1", 0))
+    port = holder.getsockname()[1]
+    holder.detach()
+    return port
 
 
 def is_listening(port):

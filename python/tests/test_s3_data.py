@@ -12,7 +12,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from fixed_text import fixed_text
-from s3_server import S3Server, free_port
+from s3_server import S3Server, reserved_port
 
 import trimtab
 from trimtab._program import find_program, run
@@ -76,7 +76,7 @@ class Machines:
 
     def __init__(self, folder, local_data):
         self.folder, self.processes = folder, {}
-        listen, api, token = f"127.0.0.1:{free_port()}", f"127.0.0.1:{free_port()}", secrets.token_hex(32)
+        listen, api, token = f"127.0.0.1:{reserved_port()}", f"127.0.0.1:{reserved_port()}", secrets.token_hex(32)
         (folder / "secret").write_text(secrets.token_hex(32))
         (folder / "token").write_text(token)
         server = ["server", f"--listen={listen}", f"--api={api}", f"--token-file={folder}/token"]

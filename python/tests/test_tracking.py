@@ -10,7 +10,7 @@ import time
 import pytest
 from fixed_text import fixed_text
 from mlflow import MlflowClient
-from s3_server import free_port, is_listening
+from s3_server import reserved_port, is_listening
 from wandb.proto.wandb_internal_pb2 import Record
 
 import trimtab
@@ -75,7 +75,7 @@ def wandb_records(path):
 
 
 def test_mlflow_shows_a_running_job_and_each_step_once_after_the_tracker_restarts(submit, start):
-    port = free_port()
+    port = reserved_port()
     store = ["--backend-store-uri=sqlite:///mlflow.db", "--workers=1", f"--port={port}"]
     start("mlflow", "server", *store, MLFLOW_SERVER_ENABLE_JOB_EXECUTION="false")
     eventually(lambda: is_listening(port))

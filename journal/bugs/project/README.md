@@ -7,3 +7,5 @@
 | [K12](k12-tests-train-on-the-journal.md) | Nine Python tests trained on the journal, so each new entry changed their workload. |
 | [K13](k13-verdicts-for-older-commits.md) | The documents contradicted each other, and called broken promises held. |
 | [N480](n480-the-benchmark-of-a-long-history.md) | The benchmark of a long history waited for ever. |
+| [CI2](ci2-the-quickstarts-data.md) | The tests failed after the quickstart. |
+| [CI3, CI4](ci3-ci4-fixed-work-in-a-fixed-time.md) | Two tests demanded a fixed amount of work in a fixed time. |

@@ -11,7 +11,7 @@ use serde_json::json;
 
 use crate::job_process::{ENDLESS, hang, write_data};
 use crate::security::{add_user, claim_id, status_of};
-use crate::support::{Background, Workspace, signal, wait_until};
+use crate::support::{Background, Workspace, signal, wait_for, wait_until};
 
 /// Sends a request, and leaves its answer unread.
 fn post(address: &str, path: &str, token: &str, body: &str) -> TcpStream {
@@ -140,7 +140,11 @@ fn a_log_that_nobody_reads_stops_neither_a_server_nor_a_host() {
     workspace.ask(&format!(
         "submit job.toml --id long --hosts 2 --set min_hosts=2 --set tokens_per_step=64 {ENDLESS}"
     ));
-    wait_until("the job to go on", || workspace.saved_step("long") > 1000);
+    let mut saved = 0;
+    while saved <= 1000 {
+        let later = || Some(workspace.saved_step("long")).filter(|step| *step > saved);
+        saved = wait_for(&format!("a step after {saved}"), later);
+    }
 }
 
 #[test]

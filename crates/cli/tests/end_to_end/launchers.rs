@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::process::Stdio;
@@ -14,7 +13,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::{Value, json};
 
-use crate::support::{Background, Process, Workspace, digests, is_alive, signal, wait_until};
+use crate::support::{Background, Process, Workspace, digests, is_alive, reserved_port, signal, wait_until};
 
 /// One of a backend's daemons. Dropping it ends every process that it started.
 struct Daemon(Background);
@@ -33,10 +32,6 @@ impl Drop for Daemon {
     fn drop(&mut self) {
         let _ = kill_process_group(Pid::from_child(&self.0.0), Signal::KILL);
     }
-}
-
-fn free_port() -> u16 {
-    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port()
 }
 
 fn output(workspace: &Workspace, program: &str, line: &str) -> String {
@@ -95,7 +90,8 @@ fn start_without_a_machine(workspace: &Workspace, backend: &str) {
 fn start_slurm(workspace: &mut Workspace, others: &str) -> [Daemon; 3] {
     let root = workspace.path("backend").display().to_string();
     let (user, machine) = (output(workspace, "id", "-un"), output(workspace, "hostname", "-s"));
-    let (user, machine, controller_port, node_port) = (user.trim(), machine.trim(), free_port(), free_port());
+    let (user, machine, controller_port, node_port) =
+        (user.trim(), machine.trim(), reserved_port(), reserved_port());
     // The node claims more cores than a small machine has.
     let configuration = format!(
         "ClusterName=test\nSlurmctldHost={machine}(127.0.0.1)\nSlurmctldPort={controller_port}\nSlurmdPort={node_port}\n\
@@ -411,7 +407,7 @@ static ONE_RAY: Mutex<()> = Mutex::new(());
 /// Ray with one node of four cores.
 fn start_ray(workspace: &mut Workspace) -> (Daemon, MutexGuard<'static, ()>) {
     let turn = ONE_RAY.lock().unwrap_or_else(PoisonError::into_inner);
-    let port = free_port();
+    let port = reserved_port();
     workspace.environment.insert("RAY_ADDRESS", format!("127.0.0.1:{port}"));
     workspace.environment.insert("RAY_AUTH_TOKEN", trimtab_net::Secret::generate().expose());
     // This keeps Ray on loopback.

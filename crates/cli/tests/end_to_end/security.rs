@@ -7,7 +7,7 @@ use std::net::TcpStream;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 use serde_json::Value;
 
-use crate::support::{Background, PROGRAM, Workspace, wait_for, wait_until};
+use crate::support::{Background, PROGRAM, Workspace, reserved_port, wait_for, wait_until};
 
 /// A new sequencer, or one that no leader takes if this server gives the token none.
 pub fn sequencer(address: &str, token: &str) -> String {
@@ -176,7 +176,7 @@ fn beyond_loopback_there_is_only_tls() {
         fs::write(workspace.path("key.pem"), key.serialize_pem()).unwrap();
     }
     fs::write(workspace.path("secret"), "1".repeat(64)).unwrap();
-    let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let port = reserved_port();
     // The address is this process's alone, so that its port is free.
     let [_, high, middle, low] = std::process::id().to_be_bytes();
     let control = format!("127.{}.{middle}.{low}:7401", 193 + high % 62);

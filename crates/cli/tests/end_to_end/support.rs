@@ -212,8 +212,27 @@ pub fn digests(records: &[Value]) -> Vec<String> {
     records.iter().zip(1..).map(digest).collect()
 }
 
+/// After `STOP` it returns only once no thread runs, since a signal takes effect some time after it is sent.
 pub fn signal(pid: u32, signal: Signal) {
-    let _ = kill_process(Pid::from_raw(pid as i32).unwrap(), signal);
+    let send = || kill_process(Pid::from_raw(pid as i32).unwrap(), signal).is_ok();
+    while send() && signal == Signal::STOP && has_running_thread(pid) {
+        sleep(Duration::from_micros(200));
+    }
+}
+
+/// One that the kernel holds in a call does not count, because it stops before it returns from that.
+fn has_running_thread(pid: u32) -> bool {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let mut statuses = threads.filter_map(|thread| fs::read_to_string(thread.path().join("status")).ok());
+    statuses.any(|status| status.contains("State:\tR") || status.contains("State:\tS"))
+}
+
+/// A port on which a server may listen. It stays bound, so that the kernel gives it to nobody else.
+pub fn reserved_port() -> u16 {
+    let socket = Box::leak(Box::new(tokio::net::TcpSocket::new_v4().unwrap()));
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    socket.local_addr().unwrap().port()
 }
 
 /// A zombie has an empty command line.
