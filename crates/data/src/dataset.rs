@@ -166,6 +166,19 @@ impl Dataset {
         &self.manifest.special_tokens
     }
 
+    /// Every token that the user's tokenizer names, if that was recorded.
+    pub(crate) fn named_tokens(&self) -> Option<&BTreeMap<String, String>> {
+        self.manifest.named_tokens.as_ref()
+    }
+
+    /// The keys of an export's `tokenizer_config.json`. What begins and ends a text is as the data has it.
+    pub fn tokenizer_config(&self) -> Result<serde_json::Value, DataError> {
+        let mut tokens = self.special_tokens().clone();
+        let named = self.named_tokens().cloned().into_iter().flatten();
+        tokens.other_tokens.extend(named.filter(|(name, _)| name != "bos_token" && name != "eos_token"));
+        Ok(tokens.tokenizer_config(&self.tokenizer_json()?))
+    }
+
     /// The tokenizer's file, checked against the digest.
     pub fn tokenizer_json(&self) -> Result<Vec<u8>, DataError> {
         let path = self.path.join(TOKENIZER_FILE);

@@ -36,6 +36,16 @@ pub enum DataError {
         /// What is wrong, and the remedy.
         problem: String,
     },
+    /// Reading an input file failed, which says nothing about what kind of file it is.
+    #[error("{path}: cannot be read ({problem}); {remedy}")]
+    Unreadable {
+        /// The file.
+        path: PathBuf,
+        /// The reason of the system, the server or the decoder.
+        problem: String,
+        /// What to do about it.
+        remedy: &'static str,
+    },
     /// An S3 server did not answer, or refused.
     #[error(
         "cannot reach {url} ({problem}); check the bucket's name, that its server is up, and AWS_ENDPOINT_URL, \

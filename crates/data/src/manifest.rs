@@ -5,6 +5,7 @@
 //! - What a format added is left out where it is unused, so a data set of an earlier format keeps its digest.
 //! - `turn_openers` is no part of the digest, since earlier versions ignore that key. It follows from the template.
 
+use std::collections::BTreeMap;
 use std::io::{ErrorKind, Read};
 use std::path::Path;
 
@@ -39,6 +40,10 @@ pub(crate) struct Manifest {
     pub sources: Vec<SourceEntry>,
     #[serde(flatten)]
     pub special_tokens: SpecialTokens,
+    /// All that the user's tokenizer names, as in `pad_token`, whether or not this data uses them. The digest leaves them out,
+    /// and earlier releases did not record them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub named_tokens: Option<BTreeMap<String, String>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -176,7 +181,7 @@ impl Manifest {
     }
 
     pub fn digest(&self) -> blake3::Hash {
-        let mut hashed = self.clone();
+        let mut hashed = Self { named_tokens: None, ..self.clone() };
         hashed.special_tokens.turn_openers.clear();
         blake3::hash(hashed.to_json().as_bytes())
     }

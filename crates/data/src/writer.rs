@@ -4,6 +4,7 @@
 //! - An existing data set is never replaced, because jobs may be reading it. Writing the same one
 //!   again succeeds, so set-up scripts can be rerun.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -48,6 +49,7 @@ impl DatasetWriter {
             tokenizer_blake3,
             sources: Vec::new(),
             special_tokens: SpecialTokens::default(),
+            named_tokens: None,
         };
         Ok(Self { out: out.to_owned(), staging, manifest })
     }
@@ -55,6 +57,11 @@ impl DatasetWriter {
     /// Names the tokens that have a special meaning.
     pub fn set_special_tokens(&mut self, special_tokens: SpecialTokens) {
         self.manifest.special_tokens = special_tokens;
+    }
+
+    /// Records every token that the tokenizer names, for exports and for sources that are added later.
+    pub fn set_named_tokens(&mut self, named_tokens: Option<BTreeMap<String, String>>) {
+        self.manifest.named_tokens = named_tokens;
     }
 
     /// Adds a source whose tokens are `runs`, end to end. One run is in memory at a time.

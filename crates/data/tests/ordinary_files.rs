@@ -56,7 +56,10 @@ fn megatron_index(tokens: usize) -> Vec<u8> {
 fn prepared(files: Files, field: Option<&str>) -> Result<(String, Vec<String>), String> {
     let (source, out, skipped) =
         (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap(), Mutex::new(Vec::new()));
-    files.iter().for_each(|(name, bytes)| fs::write(source.path().join(name), bytes).unwrap());
+    for (name, bytes) in files {
+        let path = source.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, bytes)).unwrap();
+    }
     let recipe = Recipe {
         sources: vec![("a".into(), source.path().into())],
         vocabulary: Vocabulary::Size(256),
@@ -207,4 +210,41 @@ fn among_source_code_every_text_file_is_a_document() {
     let whole = String::from_iter(files.iter().map(|(_, bytes)| str::from_utf8(bytes).unwrap()));
     let with_image = [files, &[("logo.png", &[0; 99_000])]].concat();
     assert_eq!(prepared(&with_image, None), Ok((whole, vec!["logo.png".into()])));
+}
+
+#[test]
+fn spaces_before_a_quote_and_commas_in_a_header_change_no_document() {
+    let spaced = table(", ", "\n");
+    let semicolons = table(";", "\n").replacen("id", "Weight, kg", 1);
+    let tabs = table("\t", "\n").replacen("id", "Weight; kg, net", 1);
+    for table in [spaced, semicolons, tabs] {
+        assert_eq!(prepared(&[("a.csv", table.as_bytes())], None), Ok((text(), vec![])), "{table:.40}");
+    }
+}
+
+#[test]
+fn the_working_folders_of_spark_and_delta_are_no_part_of_a_table() {
+    let (lines, code) = (lines(), text());
+    let files: Files = &[
+        ("_day=1/part-0.jsonl", lines.as_bytes()),
+        ("_delta_log/0.json", br#"{"add": {}}"#),
+        ("_temporary/0/part-1.jsonl", lines.as_bytes()),
+        ("_temporary/0/part-2.parquet", b""),
+        ("_temporary/0/part-3.json.gz", b"\x1f\x8b"),
+    ];
+    let (found, skipped) = prepared(files, None).unwrap();
+    assert_eq!(found, text());
+    assert_eq!(skipped, ["0.json", "part-1.jsonl", "part-2.parquet", "part-3.json.gz"]);
+    let code: Files = &[("_internal/a.py", code.as_bytes()), ("b.py", code.as_bytes())];
+    assert_eq!(prepared(code, None).unwrap().0, (text() + "\n").repeat(2));
+}
+
+#[test]
+fn a_pointer_of_git_lfs_is_refused_whatever_it_stands_for() {
+    let pointer = format!("version https://git-lfs.github.com/spec/v1\noid sha256:{:064}\nsize 5\n", 7);
+    for name in ["b.txt", "b.jsonl", "b.jsonl.gz", "b.parquet", "b.npy"] {
+        let refusal =
+            prepared(&[("a.txt", text().as_bytes()), (name, pointer.as_bytes())], None).unwrap_err();
+        assert!(refusal.contains(name) && refusal.contains("git lfs pull"), "{refusal}");
+    }
 }

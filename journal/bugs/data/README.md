@@ -37,3 +37,10 @@
 | [N1232](n1232-rstrip-and-added-white-space.md) | A token with `rstrip` swallowed an added token of white space. |
 | [N1233](n1233-blocks-that-open-the-next-turn.md) | With GLM's `{% generation %}` templates, an export ran on past a tool call. |
 | [N1250](n1250-documents-beside-a-chat-source.md) | The fix of N1230 refused documents beside a source of conversations. |
+| [RN1, RN2, MD16](rn1-rn2-md16-named-tokens.md) | A data set forgot the names of tokens that it did not use. |
+| [EX7, EX8](ex7-ex8-parquet-as-json.md) | Conversations from Parquet had other text than from JSONL. |
+| [EX9](ex9-working-folders.md) | Spark's unfinished parts were read as data. |
+| [EX10](ex10-lfs-pointers.md) | Pointers of Git LFS were trained as text. |
+| [EX16](ex16-a-failed-read.md) | One failed read made a shard's raw JSON the training text. |
+| [EX18](ex18-other-roles.md) | Answers with the role `gpt` had no loss. |
+| [EX19](ex19-spaces-and-delimiters.md) | CSV kept its quotes after a space, and a comma hid semicolons. |

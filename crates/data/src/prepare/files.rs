@@ -103,10 +103,17 @@ impl InputFile {
         Ok(Box::new(BufReader::new(file)))
     }
 
+    /// Whether its stored bytes begin so.
+    pub fn starts_with(&self, magic: &[u8]) -> Result<bool, DataError> {
+        let mut start = Vec::new();
+        let read = self.open_at(0).and_then(|reader| reader.take(magic.len() as u64).read_to_end(&mut start));
+        read.map(|_| start == magic).map_err(|error| self.unreadable(error))
+    }
+
     pub fn unreadable(&self, error: impl std::fmt::Display) -> DataError {
         let remedy =
             if self.object.is_some() { "repair it, or try again" } else { "repair it, or move it away" };
-        DataError::bad_input(&self.path, format!("cannot be read ({error}); {remedy}"))
+        DataError::Unreadable { path: self.path.clone(), problem: error.to_string(), remedy }
     }
 }
 

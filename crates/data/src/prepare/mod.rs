@@ -10,6 +10,7 @@ mod classes;
 mod files;
 mod jinja;
 mod listing;
+mod parquet_json;
 mod pieces;
 mod pretrained;
 mod records;
@@ -132,7 +133,8 @@ pub fn prepare(
     if !has_chat
         && recipe.field.is_none()
         && recipe.chat_template.is_some()
-        && let Some(path) = sources.iter().find_map(|(_, source)| source.file_with_both_kinds())
+        && let Some(path) =
+            sources.iter().find_map(|(_, source)| source.file_with_both_kinds().transpose()).transpose()?
     {
         let problem = r#"has both "text" and "messages", and --chat-template is only for messages; use --field to choose"#;
         return Err(DataError::bad_input(path, problem));
@@ -141,6 +143,7 @@ pub fn prepare(
     let mut tokenizer = choose_tokenizer(recipe, &Vec::from_iter(sources.iter().map(|(_, it)| it)), report)?;
     tokenizer.special_tokens.eos_token.take_if(|_| !has_chat);
     if has_chat {
+        recipe.extended().into_iter().try_for_each(|old| tokenizer.check_names_are_known(old))?;
         tokenizer.special_tokens.turn_openers = chat::turn_openers(&tokenizer)?;
     }
     if let Some(old) = recipe.extended().filter(|old| old.has_loss_mask() || !has_chat) {
@@ -181,6 +184,7 @@ fn tokenize(
         (has_chat.then(|| ChatEncoder::new(tokenizer)).transpose()?, recipe.needs_utf8());
     let mut writer = DatasetWriter::create(out, tokenizer.vocab, &tokenizer.json)?;
     writer.set_special_tokens(tokenizer.special_tokens.clone());
+    writer.set_named_tokens(tokenizer.named_tokens.clone());
     recipe.extended().into_iter().try_for_each(|old| writer.add_sources_of(old))?;
     report(Progress::Tokenizing(
         sources.iter().flat_map(|(_, source)| source.files()).map(|file| file.bytes).sum(),

@@ -16,7 +16,8 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::files::{Format, InputFile, OnRead};
-use super::table::Rows;
+use super::parquet_json;
+use super::table::{RowError, Rows};
 use crate::DataError;
 
 pub(super) const MESSAGES_FIELD: &str = "messages";
@@ -102,10 +103,11 @@ fn jsonl<'a>(
 }
 
 /// Whether its first two lines are JSON objects, whatever their fields.
-pub(super) fn starts_with_json_lines(file: &InputFile) -> bool {
-    let lines =
-        file.open(&|_| ()).into_iter().flat_map(|text| BufReader::new(text.take(RECORD_BYTES_MAX)).lines());
-    lines.take(2).flatten().filter(|line| serde_json::from_str::<Fields>(line).is_ok()).count() == 2
+pub(super) fn starts_with_json_lines(file: &InputFile) -> Result<bool, DataError> {
+    let first_two = |text| BufReader::new(Read::take(text, RECORD_BYTES_MAX)).split(b'\n').take(2).collect();
+    let lines: Vec<Vec<u8>> =
+        file.open(&|_| ()).and_then(first_two).map_err(|error| file.unreadable(error))?;
+    Ok(lines.iter().filter(|line| serde_json::from_slice::<Fields>(line).is_ok()).count() == 2)
 }
 
 /// The elements of an array, or values that follow each other. One is in memory at a time.
@@ -120,7 +122,12 @@ fn json<'a>(
     let mut next = move |number| {
         loop {
             match reader.fill_buf().map_err(unreadable)?.first() {
-                None if is_in_array => return Err(file.unreadable("its array is never closed")),
+                None if is_in_array => {
+                    return Err(DataError::bad_input(
+                        &file.path,
+                        "its array is never closed; repair it, or move it away",
+                    ));
+                }
                 None => return Ok(None),
                 Some(b'[') if !is_in_array => is_in_array = true,
                 Some(b']') if is_in_array => is_in_array = false,
@@ -232,20 +239,13 @@ fn table<'a>(
     // Excel's line `sep=;` only names the delimiter.
     let header = rows.find(|(_, row)| !row.as_ref().is_ok_and(|cells| cells[0] == b"sep="));
     let Some((number, header)) = header else { return Ok(Box::new(iter::empty())) };
-    let find_column = |header: Vec<Vec<u8>>| {
-        let names = Vec::from_iter(header.iter().map(|name| String::from_utf8_lossy(name)));
-        let names = Vec::from_iter(names.iter().map(|name| name.trim()));
-        let field = field.unwrap_or(DEFAULT_FIELDS[0]);
-        let is_exact = names.contains(&field);
-        let is_named = |name: &str| name == field || (!is_exact && name.eq_ignore_ascii_case(field));
-        match Vec::from_iter((0..names.len()).filter(|column| is_named(names[*column])))[..] {
-            [] => Err(no_text(field, &names) + ", or put the header first"),
-            [column] => Ok((field, column, names.len())),
-            _ => Err(format!("names several columns {field:?}; rename all but one")),
-        }
+    let explain = |number, error| match error {
+        RowError::Unreadable(error) => file.unreadable(error),
+        RowError::Malformed(problem) => refuse(file, number, problem),
     };
-    let (field, column, columns) =
-        header.and_then(find_column).map_err(|problem| refuse(file, number, problem))?;
+    let header = header.map_err(|error| explain(number, error))?;
+    let column = find_column(&header, field).map_err(|problem| refuse(file, number, problem))?;
+    let (field, columns) = (field.unwrap_or(DEFAULT_FIELDS[0]), header.len());
     let parse = move |mut cells: Vec<Vec<u8>>| {
         if cells.len() != columns {
             let (found, delimiter) = (cells.len(), char::from(delimiter));
@@ -257,9 +257,23 @@ fn table<'a>(
         document(cells.swap_remove(column), field)
     };
     Ok(Box::new(rows.filter_map(move |(number, row)| {
-        let record = row.and_then(parse).map_err(|problem| refuse(file, number, problem)).transpose()?;
-        Some(record.map(|record| (number, record)))
+        let record = row.and_then(|cells| parse(cells).map_err(RowError::Malformed)).transpose()?;
+        Some(record.map(|record| (number, record)).map_err(|error| explain(number, error)))
     })))
+}
+
+/// An error completes a sentence that starts with the header's place.
+pub(super) fn find_column(header: &[Vec<u8>], field: Option<&str>) -> Result<usize, String> {
+    let names = Vec::from_iter(header.iter().map(|name| String::from_utf8_lossy(name)));
+    let names = Vec::from_iter(names.iter().map(|name| name.trim()));
+    let field = field.unwrap_or(DEFAULT_FIELDS[0]);
+    let is_exact = names.contains(&field);
+    let is_named = |name: &str| name == field || (!is_exact && name.eq_ignore_ascii_case(field));
+    match Vec::from_iter((0..names.len()).filter(|column| is_named(names[*column])))[..] {
+        [] => Err(no_text(field, &names) + ", or put the header first"),
+        [column] => Ok(column),
+        _ => Err(format!("names several columns {field:?}; rename all but one")),
+    }
 }
 
 /// Whether this is a list of objects, or such a list as JSON text. A plain corpus may have other things by that name.
@@ -296,6 +310,7 @@ fn parquet<'a>(
         .with_fields(columns.cloned().collect())
         .build()
         .map_err(unreadable)?;
+    let columns = projection.clone();
     let records = RowIter::from_file_into(Box::new(reader)).with_batch_size(PARQUET_ROWS_AT_ONCE);
     let mut records = records.project(Some(projection)).map_err(unreadable)?;
     // The library panics on some damaged pages, and its caller should hear which file has them.
@@ -319,8 +334,8 @@ fn parquet<'a>(
         let is_fallback = |(name, value): (&String, &Field)| {
             name == fallback && may_be_conversation(&value.to_json_value())
         };
-        let record = match parse_row(&row, field) {
-            Ok(None) if row.get_column_iter().any(is_fallback) => parse_row(&row, fallback),
+        let record = match parse_row(&row, &columns, field) {
+            Ok(None) if row.get_column_iter().any(is_fallback) => parse_row(&row, &columns, fallback),
             record => record,
         };
         Ok(record.map_err(|problem| refuse(file, number, problem))?.map(|record| (number, record)))
@@ -328,41 +343,24 @@ fn parquet<'a>(
     Ok(Box::new(records.filter_map(Result::transpose)))
 }
 
-fn parse_row(row: &Row, field: &str) -> Result<Option<Record>, String> {
+fn parse_row(row: &Row, columns: &Type, field: &str) -> Result<Option<Record>, String> {
+    if columns.get_fields().iter().any(|column| column.name() == field && parquet_json::is_json(column)) {
+        // A null is left out of the row's JSON.
+        let is_null = row.get_column_iter().any(|(name, value)| name == field && *value == Field::Null);
+        return if is_null {
+            Ok(None)
+        } else {
+            parse_json(parquet_json::of_row(row, columns)?.as_bytes(), Some(field))
+        };
+    }
     match row.get_column_iter().find(|(name, _)| *name == field).map(|(_, value)| value) {
         Some(Field::Str(text)) => document(text.as_bytes(), field),
         Some(Field::Bytes(text)) => document(text.data(), field),
         Some(Field::Null) => Ok(None),
         Some(Field::ListInternal(_)) => {
-            let json = object_json(row.get_column_iter().map(|(name, value)| Ok((name.clone(), value))))?;
+            let json = parquet_json::of_row(row, columns)?;
             Ok(Some(Record::Conversation(Conversation { json, field: field.into() })))
         }
         _ => Err(format!("has neither text nor messages in column {field:?}; use --field")),
     }
-}
-
-/// Unlike the library's own JSON, this keeps the order of keys, and reads bytes as text.
-fn to_json(field: &Field) -> Result<String, String> {
-    match field {
-        Field::Bytes(text) => Ok(Value::from(utf8(text.data())?).to_string()),
-        Field::Group(row) => {
-            object_json(row.get_column_iter().map(|(name, value)| Ok((name.clone(), value))))
-        }
-        Field::MapInternal(map) => object_json(map.entries().iter().map(|(key, value)| {
-            let key = to_json(key)?;
-            Ok((serde_json::from_str(&key).unwrap_or(key), value))
-        })),
-        Field::ListInternal(list) => {
-            Ok(format!("[{}]", list.elements().iter().map(to_json).collect::<Result<Vec<_>, _>>()?.join(",")))
-        }
-        _ => Ok(field.to_json_value().to_string()),
-    }
-}
-
-fn object_json<'a>(
-    entries: impl Iterator<Item = Result<(String, &'a Field), String>>,
-) -> Result<String, String> {
-    let entry = |(key, value)| Ok(format!("{}:{}", Value::from(key), to_json(value)?));
-    let entries: Result<Vec<_>, String> = entries.map(|found| found.and_then(entry)).collect();
-    Ok(format!("{{{}}}", entries?.join(",")))
 }

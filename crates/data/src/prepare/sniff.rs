@@ -4,6 +4,7 @@ use std::io::Read;
 
 use super::files::{Format, InputFile};
 use super::records;
+use super::table::Rows;
 use crate::DataError;
 
 /// As for git, a file is binary if it has a zero byte this early.
@@ -44,8 +45,7 @@ pub(super) fn contents(file: &mut InputFile, field: Option<&str>) -> Result<Cont
         _ if is_records => json,
         "json" => json,
         "tsv" => Format::Table(b'\t'),
-        // Spreadsheets write semicolons where the comma is the decimal mark.
-        "csv" => Format::Table(*b",;\t".iter().find(|it| first_line.contains(it)).unwrap_or(&b',')),
+        "csv" => Format::Table(delimiter(first_line, field)),
         // Dumps and Spark's parts have JSON under any name.
         _ if field.is_some() && matches!(first_line.first(), Some(b'{' | b'[')) => json,
         _ => return Ok(Contents::Text),
@@ -53,14 +53,32 @@ pub(super) fn contents(file: &mut InputFile, field: Option<&str>) -> Result<Cont
     if is_records {
         return Ok(Contents::Records);
     }
-    let mut records = records::read(file, field, &|_| ());
-    let Some(Err(error)) = records.next() else { return Ok(Contents::Table) };
+    let mut records = records::read(file, field, &|_| ()).map(if_readable);
+    let Some(Err(error)) = records.next().transpose()? else { return Ok(Contents::Table) };
     Ok(match suffix.as_str() {
-        "json" if records.next().is_none() => Contents::Object(error),
+        "json" if records.next().transpose()?.is_none() => Contents::Object(error),
         "json" | "csv" | "tsv" => Contents::OtherTable(error),
-        _ if records::starts_with_json_lines(file) => Contents::OtherTable(error),
+        _ if records::starts_with_json_lines(file)? => Contents::OtherTable(error),
         _ => Contents::Text,
     })
+}
+
+/// Passes an error of reading on, and leaves those that the file's contents have caused.
+pub(super) fn if_readable<T>(read: Result<T, DataError>) -> Result<Result<T, DataError>, DataError> {
+    match read {
+        Err(error @ DataError::Unreadable { .. }) => Err(error),
+        read => Ok(read),
+    }
+}
+
+/// Spreadsheets write semicolons where the comma is the decimal mark, and then leave commas unquoted.
+fn delimiter(header: &[u8], field: Option<&str>) -> u8 {
+    let mut present = (*b",;\t").into_iter().filter(|it| header.contains(it));
+    let yields_the_field = |delimiter: &u8| {
+        let names = Rows::new(header, *delimiter).next(u64::MAX);
+        matches!(names, Ok(Some(names)) if records::find_column(&names, field).is_ok())
+    };
+    present.clone().find(yields_the_field).or(present.next()).unwrap_or(b',')
 }
 
 /// Where a text file stops being UTF-8. It has to be read to its end to know that it does not.
@@ -78,5 +96,28 @@ pub(super) fn first_byte_not_utf8(file: &InputFile) -> Result<Option<usize>, Dat
             return Ok(error.map(|_| checked_bytes));
         }
         unchecked.drain(..valid_bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    /// The reader fails within the first record, and after the bytes that are sniffed.
+    #[test]
+    fn a_failed_read_is_no_sign_of_a_files_kind() {
+        let text = String::from_iter((0..50_000).map(|number| format!("{number} ")));
+        let (array, table) = (format!(r#"[{{"text": "{text}"}}]"#), format!("text\n{text}"));
+        let folder = tempfile::tempdir().unwrap();
+        for (name, whole) in [("part-0.gz", array), ("part-0.csv.gz", table)] {
+            let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+            encoder.write_all(whole.as_bytes()).unwrap();
+            let (path, bytes) = (folder.path().join(name), encoder.finish().unwrap());
+            std::fs::write(&path, &bytes[..bytes.len() / 2]).unwrap();
+            let found = contents(&mut InputFile::local(path).unwrap(), Some("text"));
+            assert!(found.is_err_and(|error| error.to_string().contains("cannot be read")), "{name}");
+        }
     }
 }

@@ -4,6 +4,7 @@
 //! - What lies beside a corpus never takes its place: if the corpus cannot be read, the source is refused.
 //! - Every file that is left out is reported. See journal/decisions/data/finding-the-corpus.md.
 
+use std::ops::Range;
 use std::path::Path;
 
 use rayon::prelude::*;
@@ -26,6 +27,8 @@ const FOREIGN_SUFFIXES: &str = "ds bin tokens npz npy pt pkl h5 arrow feather av
 const BINARY_PER_TEXT_MAX: u64 = 100;
 /// Of what is taken for a side file although its name does not say so.
 const SIDE_FILE_BYTES_MAX: u64 = 64 << 10;
+const LFS_POINTER_START: &[u8] = b"version https://git-lfs.github.com/spec/";
+const LFS_POINTER_BYTES: Range<u64> = 120..1024;
 const FORMATS: &str = "text, JSON, CSV, TSV, Parquet, .npy, or Megatron .bin with its .idx";
 
 pub(super) enum Source {
@@ -43,7 +46,8 @@ impl Source {
         needs_utf8: bool,
         on_skip: &dyn Fn(&Path, &str),
     ) -> Result<Self, DataError> {
-        let mut files = super::listing::list(place, on_skip)?;
+        let mut files = without_working_folders(place, super::listing::list(place, on_skip)?, field, on_skip);
+        files.par_iter().map(refuse_lfs_pointer).find_first(Result::is_err).transpose()?;
         let arrays = if is_tokenized(&files)? { TokenArray::take_from(&mut files)? } else { Vec::new() };
         if !arrays.is_empty() {
             files.iter().for_each(|file| on_skip(&file.path, "the source has token files"));
@@ -90,11 +94,11 @@ impl Source {
     }
 
     /// The first file with records, if it was taken for text although it has conversations too.
-    pub fn file_with_both_kinds(&self) -> Option<&Path> {
-        let Self::Text(files) = self else { return None };
-        let file = files.iter().find(|file| file.format != Format::Text)?;
+    pub fn file_with_both_kinds(&self) -> Result<Option<&Path>, DataError> {
+        let Self::Text(files) = self else { return Ok(None) };
+        let Some(file) = files.iter().find(|file| file.format != Format::Text) else { return Ok(None) };
         let has_both = starts_with_conversation(std::slice::from_ref(file), Some(records::MESSAGES_FIELD));
-        has_both.is_ok_and(|it| it).then_some(&file.path)
+        Ok(sniff::if_readable(has_both)?.is_ok_and(|it| it).then_some(&file.path))
     }
 
     /// The files that are read.
@@ -130,17 +134,54 @@ fn is_tokenized(files: &[InputFile]) -> Result<bool, DataError> {
     }
     let mut indices = arrays.iter().filter(|file| file.extension() == "idx").peekable();
     let has_index = indices.peek().is_some();
-    let is_plain =
-        |file: &InputFile| file.format == Format::Text && !is_among(&file.suffix().0, "json csv tsv");
     let text = weight(others.into_iter().filter(|file| !has_index || is_plain(file)));
     if arrays.iter().map(|file| file.bytes).sum::<u64>() > text {
         return Ok(true);
     }
     let problem =
         "is a Megatron data set among larger text files; give --source either this file or the text alone";
-    indices
-        .find(|file| is_megatron_index(file))
-        .map_or(Ok(false), |file| Err(DataError::bad_input(&file.path, problem)))
+    for file in indices {
+        if is_megatron_index(file)? {
+            return Err(DataError::bad_input(&file.path, problem));
+        }
+    }
+    Ok(false)
+}
+
+fn refuse_lfs_pointer(file: &InputFile) -> Result<(), DataError> {
+    if LFS_POINTER_BYTES.contains(&file.bytes) && file.starts_with(LFS_POINTER_START)? {
+        let problem = "is only a pointer of Git LFS; fetch its contents with `git lfs pull`, or move it away";
+        return Err(DataError::bad_input(&file.path, problem));
+    }
+    Ok(())
+}
+
+/// Writers of tables keep unfinished parts and logs in folders such as `_temporary`. One with `=` in its name is a partition.
+fn without_working_folders(
+    place: &Path,
+    files: Vec<InputFile>,
+    field: Option<&str>,
+    on_skip: &dyn Fn(&Path, &str),
+) -> Vec<InputFile> {
+    let is_working = |file: &InputFile| {
+        let folders = file.path.parent().into_iter().flatten().skip(place.iter().count());
+        folders.map(|name| name.to_string_lossy()).any(|name| name.starts_with('_') && !name.contains('='))
+    };
+    let (plain, tables): (Vec<_>, _) =
+        files.iter().filter(|file| !is_working(file)).partition(|file| field.is_none() && is_plain(file));
+    if weight(tables.into_iter()) <= weight(plain.into_iter()) {
+        return files;
+    }
+    let (working, files): (Vec<_>, _) = files.into_iter().partition(is_working);
+    working
+        .iter()
+        .for_each(|file| on_skip(&file.path, "the source has records, and this folder begins with `_`"));
+    files
+}
+
+/// Whether its name does not suggest records.
+fn is_plain(file: &InputFile) -> bool {
+    file.format == Format::Text && !is_among(&file.suffix().0, "json csv tsv")
 }
 
 /// The files to read, each with the format to read it in.

@@ -12,10 +12,17 @@ pub(super) struct Rows<R: BufRead> {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Place {
+    /// In a cell that has at most spaces.
     Start,
     Bare,
     Quoted,
     AfterQuote,
+}
+
+pub(super) enum RowError {
+    Unreadable(io::Error),
+    /// Completes a sentence that starts with the row's place.
+    Malformed(String),
 }
 
 impl<R: BufRead> Rows<R> {
@@ -23,19 +30,28 @@ impl<R: BufRead> Rows<R> {
         Self { bytes: reader.bytes().peekable(), delimiter }
     }
 
-    /// The cells of the next row, which may have `bytes_max`. An error completes a sentence that starts with its place.
-    pub fn next(&mut self, bytes_max: u64) -> Result<Option<Vec<Vec<u8>>>, String> {
+    /// The cells of the next row, which may have `bytes_max`.
+    pub fn next(&mut self, bytes_max: u64) -> Result<Option<Vec<Vec<u8>>>, RowError> {
         const QUOTING: &str = "put a cell that has quotes between two more, and double those inside it";
         if self.bytes.peek().is_none() {
             return Ok(None);
         }
         let (mut cells, mut cell, mut place) = (Vec::new(), Vec::new(), Place::Start);
         for _ in 0..bytes_max {
-            let byte = self.bytes.next().transpose().map_err(|error| format!("cannot be read ({error})"))?;
+            let byte = self.bytes.next().transpose().map_err(RowError::Unreadable)?;
             place = match (place, byte) {
-                (Place::Start, Some(b'"')) => Place::Quoted,
+                (Place::Start, Some(b' ')) => {
+                    cell.push(b' ');
+                    Place::Start
+                }
+                (Place::Start, Some(b'"')) => {
+                    cell.clear();
+                    Place::Quoted
+                }
                 (Place::Quoted, Some(b'"')) => Place::AfterQuote,
-                (Place::Quoted, None) => return Err(format!("has a quote that is never closed; {QUOTING}")),
+                (Place::Quoted, None) => {
+                    return Err(RowError::Malformed(format!("has a quote that is never closed; {QUOTING}")));
+                }
                 (Place::Quoted, Some(byte)) | (Place::AfterQuote, Some(byte @ b'"')) => {
                     cell.push(byte);
                     Place::Quoted
@@ -49,13 +65,15 @@ impl<R: BufRead> Rows<R> {
                     cells.push(std::mem::take(&mut cell));
                     Place::Start
                 }
-                (Place::AfterQuote, _) => return Err(format!("has text after a closing quote; {QUOTING}")),
+                (Place::AfterQuote, _) => {
+                    return Err(RowError::Malformed(format!("has text after a closing quote; {QUOTING}")));
+                }
                 (_, Some(byte)) => {
                     cell.push(byte);
                     Place::Bare
                 }
             };
         }
-        Err(format!("has more than {bytes_max} bytes; split it"))
+        Err(RowError::Malformed(format!("has more than {bytes_max} bytes; split it")))
     }
 }

@@ -23,6 +23,10 @@ pub(super) struct ChatTemplate {
     turn_openers: Vec<String>,
 }
 
+/// What data sets call the assistant, and the others. Any further role is taken for the assistant's where nobody else answers.
+const ANSWER_ROLES: [&str; 7] = ["assistant", "gpt", "chatgpt", "model", "bot", "chatbot", "ai"];
+const PROMPT_ROLES: [&str; 7] = ["system", "developer", "user", "human", "tool", "function", "ipython"];
+
 /// What the template knows as `bos_token` and `eos_token`. Each is empty if there is no such token.
 struct Delimiters {
     bos: String,
@@ -115,9 +119,12 @@ impl ChatTemplate {
         let tools = record.field(TOOLS_FIELD).unwrap_or(&Value::None);
         let rendered = self.render_messages(&messages, tools);
         // Such a turn would be rendered, and silently get no loss, unless the template marks it.
-        let is_misspelt = |role: &&str| *role != "assistant" && role.trim().eq_ignore_ascii_case("assistant");
         let answers = messages.iter().filter(|message| role(message) == Some("assistant")).count();
-        if let Some(role) = messages.iter().filter_map(role).find(is_misspelt)
+        let may_be_an_answer = |role: &&str| {
+            let is_among = |names: &[&str]| names.iter().any(|name| role.trim().eq_ignore_ascii_case(name));
+            *role != "assistant" && (is_among(&ANSWER_ROLES) || answers == 0 && !is_among(&PROMPT_ROLES))
+        };
+        if let Some(role) = messages.iter().filter_map(role).find(may_be_an_answer)
             && rendered.as_ref().is_ok_and(|it| it.assistant.len() <= answers)
         {
             return Err(format!("has a message with the role {role:?}; write \"assistant\""));

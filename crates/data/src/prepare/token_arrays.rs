@@ -60,7 +60,7 @@ impl TokenArray {
                             arrays.push(Self::megatron(file, &files[found])?);
                             is_taken[found] = true;
                         }
-                        Err(_) if is_megatron_index(file) => {
+                        Err(_) if is_megatron_index(file)? => {
                             return Err(DataError::bad_input(&bin, "is missing; put it beside its .idx"));
                         }
                         Err(_) => continue,
@@ -108,7 +108,7 @@ impl TokenArray {
             DataError::bad_input(&file.path, format!("{problem}; {remedy}"))
         };
         let unreadable = |error| index.unreadable(error);
-        if index.bytes < MEGATRON_HEADER_BYTES || !is_megatron_index(index) {
+        if index.bytes < MEGATRON_HEADER_BYTES || !is_megatron_index(index)? {
             return Err(refuse(index, "is truncated, or is not a Megatron index"));
         }
         let mut reader = index.open_at(MEGATRON_MAGIC.len() as u64).map_err(unreadable)?;
@@ -199,9 +199,8 @@ fn is_side_array(file: &InputFile) -> bool {
         || name.rsplit(['-', '_', '.']).next().is_some_and(|it| LAST_WORDS.contains(&it))
 }
 
-pub(super) fn is_megatron_index(file: &InputFile) -> bool {
-    let mut magic = [0; MEGATRON_MAGIC.len()];
-    file.open_at(0).and_then(|mut reader| reader.read_exact(&mut magic)).is_ok() && magic == MEGATRON_MAGIC
+pub(super) fn is_megatron_index(file: &InputFile) -> Result<bool, DataError> {
+    file.starts_with(MEGATRON_MAGIC)
 }
 
 fn read_unsigned(reader: &mut impl Read, bytes: usize) -> io::Result<u64> {

@@ -3,8 +3,11 @@
 //!
 //! The separator between documents is the end-of-text token if it is a special token, and plain text otherwise.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::LazyLock;
 
+use regex::Regex;
 use serde_json::Value;
 use tokenizers::{EncodeOptions, Override};
 use tokenizers_trainer::AddedToken;
@@ -29,6 +32,8 @@ pub(super) struct Tokenizer {
     pub json: Vec<u8>,
     pub separator: String,
     pub special_tokens: SpecialTokens,
+    /// Those of a user's tokenizer, if they are known.
+    pub named_tokens: Option<BTreeMap<String, String>>,
     /// Without one, each byte is its own token, even where the text is not UTF-8.
     model: Option<tokenizers::Tokenizer>,
     /// Encodes in place of `model` where that would give other tokens than transformers.
@@ -54,6 +59,7 @@ impl Tokenizer {
             json: to_json(&byte_level(model)),
             separator: separator.unwrap_or(NEWLINE).into(),
             special_tokens: SpecialTokens { chat_template, ..SpecialTokens::default() },
+            named_tokens: None,
             model: None,
             older_model: None,
         }
@@ -109,6 +115,7 @@ impl Tokenizer {
             json,
             separator: separator.into(),
             special_tokens,
+            named_tokens: None,
             model: Some(model),
             older_model: None,
         })
@@ -120,6 +127,7 @@ impl Tokenizer {
         chat_template: Option<String>,
     ) -> Result<Self, DataError> {
         let Pretrained { path, json, mut tokens, .. } = files;
+        let named_tokens = Some(tokens.clone());
         let (eos_token, bos_token) = (tokens.remove("eos_token"), tokens.remove("bos_token"));
         let refuse =
             |error| DataError::bad_input(&path, format!("is not a Hugging Face tokenizer.json ({error})"));
@@ -159,7 +167,15 @@ impl Tokenizer {
             chat_template,
             tool_use_template,
         };
-        let loaded = Self { vocab, json, separator, special_tokens, model: Some(model), older_model: None };
+        let loaded = Self {
+            vocab,
+            json,
+            separator,
+            special_tokens,
+            named_tokens,
+            model: Some(model),
+            older_model: None,
+        };
         let older_model = may_strip_a_token(&described).then(|| loaded.with_offsets()).transpose()?;
         Ok(Self { older_model, ..loaded })
     }
@@ -176,9 +192,10 @@ impl Tokenizer {
             let problem = "differs from that of the conversations in --from; leave it out";
             return Err(DataError::invalid("--chat-template", problem));
         }
+        let named_tokens = old.named_tokens().cloned();
         let bytes = Self::bytes(separator, chat_template.clone().or(special.chat_template.clone()));
         if are_tokenized || json == bytes.json {
-            return Ok(Self { vocab, json, ..bytes });
+            return Ok(Self { vocab, json, named_tokens, ..bytes });
         }
         if json == Self::numbers(vocab)?.json {
             return Err(DataError::invalid(
@@ -193,7 +210,7 @@ impl Tokenizer {
         let files = Pretrained {
             path: old.path().into(),
             json,
-            tokens,
+            tokens: named_tokens.clone().unwrap_or(tokens),
             chat_template: own_template,
             tool_use_template,
         };
@@ -205,7 +222,34 @@ impl Tokenizer {
                 "does not end the documents in --from; leave it out",
             ));
         }
-        Ok(Self { vocab, ..loaded })
+        Ok(Self { vocab, named_tokens, ..loaded })
+    }
+
+    /// Fails if the template uses a token whose name `old` may have lost, because an earlier release prepared it from text alone.
+    pub fn check_names_are_known(&self, old: &Dataset) -> Result<(), DataError> {
+        static NAME: LazyLock<Regex> = LazyLock::new(|| {
+            Regex::new(r"\b(bos|eos|pad|unk|sep|cls|mask)_token\b").expect("the pattern is constant")
+        });
+        let described: Value = serde_json::from_slice(&self.json).unwrap_or_default();
+        let mut added = described["added_tokens"].as_array().into_iter().flatten();
+        if old.named_tokens().is_some()
+            || old.has_loss_mask()
+            || added.all(|it| it["content"] == self.separator)
+        {
+            return Ok(());
+        }
+        let SpecialTokens { chat_template, tool_use_template, bos_token, other_tokens, .. } =
+            &self.special_tokens;
+        let is_known =
+            |name: &str| other_tokens.contains_key(name) || name == "bos_token" && bos_token.is_some();
+        let mut used = chat_template.iter().chain(tool_use_template).flat_map(|it| NAME.find_iter(it));
+        let Some(name) = used.find(|name| !is_known(name.as_str())) else { return Ok(()) };
+        let problem = format!(
+            "does not record its tokenizer's {}, which the chat template uses; prepare its sources again with \
+             --tokenizer, in a new folder",
+            name.as_str()
+        );
+        Err(DataError::invalid("--from", problem))
     }
 
     pub fn end_of_text(&self) -> Option<&Token> {

@@ -167,7 +167,7 @@ async fn contents(
         ExportFile::Tokenizer => from_data(job, roots, Dataset::exported_tokenizer_json)?,
         ExportFile::TokenizerConfig => {
             saved.check_job_file()?;
-            let keys = |data: &Dataset| Ok(data.special_tokens().tokenizer_config(&data.tokenizer_json()?));
+            let keys = |data: &Dataset| data.tokenizer_config();
             let config = job.config_json(None, saved.manifest().numerics).map_err(ApiError::internal)?;
             tokenizer_config_json(from_data(job, roots, keys)?, &config, &base)
         }

@@ -1,0 +1,173 @@
+//! Conversations give the same tokens from any format, and whether they come first or are added with `--from`.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parquet::data_type::{ByteArray, ByteArrayType};
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::parser::parse_message_type;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use trimtab_data::prepare::{Recipe, Vocabulary, prepare};
+use trimtab_data::{DataError, Dataset};
+
+const ROWS: usize = 40;
+const TEMPLATE: &str = "{{ bos_token }}{% for m in messages %}{{ m.role }}:{{ m.content }}\
+    {% if m.arguments %}{{ m.arguments | tojson }}{% endif %}{{ pad_token }}{{ eos_token }};{% endfor %}\
+    {% if add_generation_prompt %}assistant:{% endif %}";
+
+struct Folder(TempDir);
+
+impl Folder {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn write(&self, name: &str, text: impl ToString) -> PathBuf {
+        let path = self.0.path().join(name);
+        fs::write(&path, text.to_string()).unwrap();
+        path
+    }
+
+    fn recipe(&self, name: &str, source: PathBuf, vocabulary: Vocabulary) -> Recipe {
+        let chat_template = (name == "chat").then(|| self.write("template.jinja", TEMPLATE));
+        Recipe {
+            sources: vec![(name.into(), source)],
+            vocabulary,
+            field: None,
+            separator: None,
+            chat_template,
+        }
+    }
+
+    fn prepare(&self, recipe: &Recipe) -> Result<Dataset, DataError> {
+        prepare(&tempfile::tempdir_in(&self.0).unwrap().keep(), recipe, &|_| ())
+    }
+
+    fn lines(&self, answer: Value) -> PathBuf {
+        let record = json!({"messages": [{"role": "user", "content": "?"}, answer]});
+        self.write("chat.jsonl", format!("{record}\n").repeat(ROWS))
+    }
+
+    fn bytes_of(&self, source: PathBuf) -> Result<String, DataError> {
+        let data = self.prepare(&self.recipe("chat", source, Vocabulary::Size(256)))?;
+        Ok(fs::read(data.path().join("chat.tokens")).unwrap().escape_ascii().to_string())
+    }
+
+    /// A recipe for text alone, with a tokenizer whose own end of a turn is not the separator.
+    fn text_with_named_tokens(&self) -> Recipe {
+        let text = self.write("text.txt", "some words ".repeat(100));
+        let bytes = self.prepare(&self.recipe("text", text.clone(), Vocabulary::Size(256))).unwrap();
+        let mut tokenizer: Value = serde_json::from_slice(&bytes.tokenizer_json().unwrap()).unwrap();
+        let added = |(id, content)| {
+            json!({"id": id, "content": content, "special": true, "single_word": false, "lstrip": false,
+                "rstrip": false, "normalized": false})
+        };
+        tokenizer["added_tokens"] = (256..).zip(["<s>", "<turn>", "<pad>", "<doc>"]).map(added).collect();
+        self.write(
+            "tokenizer_config.json",
+            json!({"bos_token": "<s>", "eos_token": "<turn>", "pad_token": "<pad>"}),
+        );
+        let vocabulary = Vocabulary::File(self.write("tokenizer.json", tokenizer));
+        Recipe { separator: Some("<doc>".into()), ..self.recipe("text", text, vocabulary) }
+    }
+
+    fn chat_added_to(&self, old: Dataset) -> Recipe {
+        let lines = self.lines(json!({"role": "assistant", "content": "!"}));
+        self.recipe("chat", lines, Vocabulary::Dataset(Arc::new(old)))
+    }
+}
+
+/// Equal rows of two messages. Each column has its values, and the level to which each message defines it.
+fn write_parquet(path: &Path, element: &str, columns: &[(&[&str], [i16; 2])]) {
+    let schema =
+        format!("message m {{ required group messages (LIST) {{ repeated group list {{ {element} }} }} }}");
+    let schema = Arc::new(parse_message_type(&schema).unwrap());
+    let mut writer = SerializedFileWriter::new(File::create(path).unwrap(), schema, Arc::default()).unwrap();
+    let mut group = writer.next_row_group().unwrap();
+    for (values, levels) in columns {
+        let values = Vec::from_iter(values.repeat(ROWS).into_iter().map(ByteArray::from));
+        let mut column = group.next_column().unwrap().unwrap();
+        let (levels, repeats) = (levels.repeat(ROWS), [0, 1].repeat(ROWS));
+        column.typed::<ByteArrayType>().write_batch(&values, Some(&levels), Some(&repeats)).unwrap();
+        column.close().unwrap();
+    }
+    group.close().unwrap();
+    writer.close().unwrap();
+}
+
+fn assert_parquet_is_as_jsonl(element: &str, columns: &[(&[&str], [i16; 2])]) {
+    let folder = Folder::new();
+    let lines = folder.lines(json!({"role": "assistant", "content": "!", "arguments": {"city": "Oslo"}}));
+    let table = folder.write("chat.parquet", "");
+    write_parquet(&table, element, columns);
+    assert!(folder.bytes_of(table).unwrap() == folder.bytes_of(lines).unwrap(), "{element}");
+}
+
+fn message_with(arguments: &str) -> String {
+    format!(
+        "required group element {{ required binary role (UTF8); required binary content (UTF8); {arguments} }}"
+    )
+}
+
+const ROLES: (&[&str], [i16; 2]) = (&["user", "assistant"], [1, 1]);
+const CONTENTS: (&[&str], [i16; 2]) = (&["?", "!"], [1, 1]);
+
+#[test]
+fn a_parquet_struct_does_not_have_the_keys_of_other_rows() {
+    let arguments = "optional group arguments { optional binary city (UTF8); optional binary zone (UTF8); }";
+    assert_parquet_is_as_jsonl(
+        &message_with(arguments),
+        &[ROLES, CONTENTS, (&["Oslo"], [1, 3]), (&[], [1, 2])],
+    );
+}
+
+#[test]
+fn parquets_json_type_is_json_at_any_depth() {
+    let arguments = message_with("optional binary arguments (JSON);");
+    assert_parquet_is_as_jsonl(&arguments, &[ROLES, CONTENTS, (&[r#"{"city":"Oslo"}"#], [1, 2])]);
+    let messages = [
+        r#"{"role":"user","content":"?"}"#,
+        r#"{"role":"assistant","content":"!","arguments":{"city":"Oslo"}}"#,
+    ];
+    assert_parquet_is_as_jsonl("required binary element (JSON);", &[(&messages, [1, 1])]);
+}
+
+#[test]
+fn an_answer_whose_role_would_leave_it_without_a_loss_is_refused() {
+    let folder = Folder::new();
+    let with_role = |role| folder.bytes_of(folder.lines(json!({"role": role, "content": "!"})));
+    for role in ["gpt", "model", "Tutor"] {
+        let refusal = with_role(role).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("line 1 has a message with the role {role:?}")), "{refusal}");
+    }
+}
+
+#[test]
+fn conversations_that_are_added_later_have_the_tokens_of_a_single_command() {
+    let folder = Folder::new();
+    let text = folder.text_with_named_tokens();
+    let chat = folder.chat_added_to(folder.prepare(&text).unwrap());
+    let added = folder.prepare(&chat).unwrap();
+    let both =
+        Recipe { sources: [text.sources, chat.sources].concat(), chat_template: chat.chat_template, ..text };
+    let whole = folder.prepare(&both).unwrap();
+    assert_eq!(added.special_tokens(), whole.special_tokens());
+    assert_eq!(added.digest(), whole.digest());
+}
+
+#[test]
+fn conversations_are_not_added_to_a_data_set_that_has_lost_their_tokens_names() {
+    let folder = Folder::new();
+    let old = folder.prepare(&folder.text_with_named_tokens()).unwrap();
+    let path = old.path().join("dataset.json");
+    let mut manifest: serde_json::Map<String, Value> =
+        serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    manifest.remove("named_tokens");
+    fs::write(path, json!(manifest).to_string()).unwrap();
+    let earlier = Dataset::open(old.path()).unwrap();
+    assert_eq!(earlier.digest(), old.digest());
+    let refusal = folder.prepare(&folder.chat_added_to(earlier)).unwrap_err().to_string();
+    assert!(refusal.contains("does not record its tokenizer's bos_token"), "{refusal}");
+}
