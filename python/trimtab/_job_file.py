@@ -35,6 +35,12 @@ def settings(keys: Mapping[str, Any], prefix: str = "", keeps_tables: bool = Tru
             is_whole = not value or not all(re.fullmatch(r"[^.=\s]([^.=]*[^.=\s])?", str(it)) for it in value)
             if keeps_tables and is_whole and f"{prefix}{key}".startswith("model.args."):
                 leaves = [f"{prefix}{key}={_toml(value)}"]
+            # These mean something with no keys. Another empty section leaves everything as it is.
+            elif keeps_tables and f"{prefix}{key}" in (
+                "lora",
+                *(() if value else ("sweep", "spikes", "eval.sets")),
+            ):
+                leaves = leaves or [f"{prefix}{key}={{}}"]
             yield from leaves
         elif value is not None:
             yield f"{prefix}{key}={_toml(value)}"

@@ -181,3 +181,25 @@ fn a_job_that_was_saved_without_packing_and_its_forks_go_on_wrapping_conversatio
     }
     assert!(fork(&saved, 3, &["data.packing=whole"]).unwrap_err().to_string().contains("data.packing"));
 }
+
+#[test]
+fn a_table_in_a_setting_changes_only_the_keys_that_it_names() {
+    let given = ["optimizer.lr=2e-5", "save.copies=3", "balance.steer.dither=10", "spikes.skip_above=6"];
+    let (_folder, parent) = job(&given);
+    for (table, dotted) in [
+        ("optimizer={weight_decay=0.2}", "optimizer.weight_decay=0.2"),
+        ("save={every=5}", "save.every=5"),
+        ("balance={steer={}, capacity_factor=2}", "balance.capacity_factor=2"),
+        ("optimizer={}", "steps=20"),
+    ] {
+        assert_eq!(fork(&parent, 5, &[table]).unwrap().spec, fork(&parent, 5, &[dotted]).unwrap().spec);
+        let new = |last| {
+            JobSpec::parse(
+                "steps = 20\ndata.path = 'data'",
+                &[&given[..], &[last]].concat().iter().map(ToString::to_string).collect::<Vec<_>>(),
+            )
+        };
+        assert_eq!(new(table).unwrap(), new(dotted).unwrap());
+    }
+    assert!(!fork(&parent, 5, &["spikes={}"]).unwrap().spec.to_toml().contains("skip_above"));
+}

@@ -49,3 +49,4 @@
 | [X15](x15-standby-holds-bodies.md) | A stranger could make a standby hold 4 GiB. |
 | [Y18](y18-values-in-the-client.md) | The Python client dropped values. |
 | [N1126](n1126-wandb-and-an-open-run.md) | `to_wandb` logged into whatever run the process had open. |
+| [CL2, SU8](cl2-su8-empty-tables.md) | Python dropped empty tables that have a meaning. |

@@ -71,3 +71,4 @@
 | [S11](s11-older-step-without-notice.md) | A job went on from an older step with no notice. |
 | [S13](s13-sweep-of-a-fork.md) | The sweep removed the files of a fork whose record was just being written. |
 | [S14, L19](s14-l19-short-lived-in-one-rack.md) | The step before the newest was lost with a rack, seconds after the other rack had returned. |
+| [MD14, RN17](md14-rn17-tables-in-settings.md) | A table in `--set` did not mean what its dotted keys mean. |

@@ -107,15 +107,23 @@ pub async fn run(args: Args, output: Output) -> Outcome {
 
 /// A folder that is not on this machine is left for the server to find under its data roots.
 fn with_absolute_path(setting: &str) -> String {
-    let absolute = |(key, value): (&str, &str)| {
-        let (key, value) = (key.trim(), value.trim());
-        let path =
-            if let Ok(toml::Value::String(quoted)) = value.parse() { quoted } else { value.to_owned() };
-        let is_data = key == "data.path" || key.starts_with("eval.sets.");
-        let path = std::path::absolute(path).ok().filter(|path| is_data && path.exists())?;
-        Some(format!("{key}={}", toml::Value::from(path.to_str()?)))
-    };
-    setting.split_once('=').and_then(absolute).unwrap_or(setting.to_owned())
+    let Some((key, value)) = setting.split_once('=') else { return setting.to_owned() };
+    let (key, value) = (key.trim(), value.trim());
+    let mut value = value.parse().unwrap_or_else(|_| toml::Value::from(value));
+    if make_absolute(key, &mut value) { format!("{key}={value}") } else { setting.to_owned() }
+}
+
+/// Says whether the value of the dotted `key` has changed.
+fn make_absolute(key: &str, value: &mut toml::Value) -> bool {
+    if let toml::Value::Table(table) = value {
+        return table
+            .iter_mut()
+            .fold(false, |any, (name, value)| make_absolute(&format!("{key}.{name}"), value) | any);
+    }
+    let is_data = key == "data.path" || key.starts_with("eval.sets.");
+    let path = std::path::absolute(value.as_str().map_or_else(|| value.to_string(), str::to_owned));
+    let path = path.ok().filter(|path| is_data && path.exists());
+    path.as_deref().and_then(|path| path.to_str()).map(|path| *value = path.into()).is_some()
 }
 
 fn hosts_needed(refusal: &ClientError) -> Option<usize> {
