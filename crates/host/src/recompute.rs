@@ -192,7 +192,7 @@ async fn compute_with(
 /// The hashes of this host's chunks after the request's last step, computed from the saved step `before` it.
 async fn chunk_hashes(
     engine: Arc<dyn Engine>,
-    Request { job, data_roots, last_step, team, .. }: Request,
+    Request { job, data_roots, last_step, team, mut split_layers, .. }: Request,
     communicator: Communicator,
     compute: Compute,
     before: Option<Checkpoint>,
@@ -204,8 +204,11 @@ async fn chunk_hashes(
         }
         None => Trainer::alone(engine, job, data, compute, before).await?,
     };
-    while trainer.last_step() + 1 < last_step {
-        trainer.step().await?;
+    loop {
+        trainer.split_bounds(split_layers.remove(&(trainer.last_step() + 1)).unwrap_or_default());
+        let output = trainer.step().await?;
+        if output.step >= last_step {
+            return Ok(output.chunks.iter().map(|(index, _, hash)| (*index, *hash)).collect());
+        }
     }
-    Ok(trainer.step().await?.chunks.iter().map(|(index, _, hash)| (*index, *hash)).collect())
 }

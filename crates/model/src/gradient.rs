@@ -80,6 +80,11 @@ impl GradientSums {
     }
 }
 
+/// The largest integers of a unit whose backward pass through a stage goes on in another call.
+#[derive(Default)]
+#[must_use]
+pub struct SuspendedGradient(Vec<Vec<u64>>);
+
 /// Where one unit adds its gradient during one call to the engine. Several threads may add at once.
 pub struct UnitGradient<'a> {
     vectors: &'a [&'a GradientSums],
@@ -104,6 +109,19 @@ impl<'a> UnitGradient<'a> {
             path: Path::chosen(),
             checksum: None,
         }
+    }
+
+    /// Leaves the bounds to the call that [resumes](Self::resume) this one, so that the number of calls cannot change them.
+    pub fn suspend(mut self) -> SuspendedGradient {
+        SuspendedGradient(std::mem::take(self.largest.get_mut()))
+    }
+
+    /// Like [`Self::new`], but the bounds also cover an earlier call of the same unit.
+    pub fn resume(vectors: &'a [&'a GradientSums], unit: u64, earlier: SuspendedGradient) -> Self {
+        assert!(earlier.0.len() <= vectors.len());
+        let mut gradient = Self::new(vectors, unit);
+        gradient.largest.get_mut().splice(..earlier.0.len(), earlier.0);
+        gradient
     }
 
     /// Adds to nothing. It is for a unit that is computed only to be compared.

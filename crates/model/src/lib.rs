@@ -41,7 +41,9 @@ pub use engine::{
     PassOptions, Weights, chosen_scores,
 };
 pub use families::Family;
-pub use gradient::{ChunkGradient, GradientSums, SCALE_BLOCK, UnitGradient, comparable_bits};
+pub use gradient::{
+    ChunkGradient, GradientSums, SCALE_BLOCK, SuspendedGradient, UnitGradient, comparable_bits,
+};
 pub use layout::{
     BottleneckOffsets, ExpansionOffsets, LayerOffsets, Layout, ModelLayout, ProjectionOffsets, QkvOffsets,
     Role, Tensor, TensorPart,

@@ -4,6 +4,7 @@
 //! a host, which starts one with what it can spare. A large model takes a team of idle hosts, which compute the step
 //! together as a generation would, but save nothing.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::files::{Peer, Source};
 use trimtab_job::placement::Placement;
 use trimtab_job::{DataRoots, Job, SelfTest};
-use trimtab_net::{ConnectionError, Endpoint, Purpose};
+use trimtab_net::{ConnectionError, Endpoint, Purpose, Since};
 
 use crate::MESSAGE_BYTES_MAX;
 
@@ -29,7 +30,15 @@ pub struct Request {
     /// The memory that the job is estimated to need on this host.
     pub memory_bytes: u64,
     pub team: Option<Team>,
+    #[serde(with = "Since::<WHOLE_BOUNDS_PROTOCOL>")]
+    pub split_layers: SplitLayers,
 }
+
+/// Before this protocol, a layer with several hosts counted its shared experts apart in the gradients' bounds.
+pub const WHOLE_BOUNDS_PROTOCOL: u32 = 15;
+
+/// By step, the layers that are to be computed in that way.
+pub type SplitLayers = BTreeMap<u64, BTreeSet<usize>>;
 
 /// One host's place among those that compute together. Only rank 0 answers with the digest.
 #[derive(Clone, Serialize, Deserialize)]

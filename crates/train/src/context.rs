@@ -33,6 +33,8 @@ pub(crate) struct Context {
     /// What is left of [`Placement::spare_bytes`].
     pub spare_kib: Arc<Semaphore>,
     pub keeper: Option<Keeper>,
+    /// See [`Trainer::split_bounds`](crate::Trainer::split_bounds).
+    pub split_layers: BTreeSet<usize>,
 }
 
 impl Context {

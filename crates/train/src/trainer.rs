@@ -1,6 +1,6 @@
 //! One host's part in training a job, and how it starts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,6 +49,9 @@ pub struct Trainer {
     pub(crate) lull: Arc<Notify>,
     pub(crate) computed_step: watch::Sender<u64>,
     pub(crate) boundary: Boundary,
+    /// By step, attempt and chunk: the gradient, and the exponents of its scales.
+    #[cfg(test)]
+    pub(crate) attempts: BTreeMap<(u64, u32, u32), (trimtab_model::ChunkGradient, Vec<i16>)>,
 }
 
 impl Trainer {
@@ -76,6 +79,7 @@ impl Trainer {
             checks: Checks::default(),
             spare_kib: Arc::new(Semaphore::new((placement.spare_bytes(communicator.rank()) >> 10) as usize)),
             keeper: None,
+            split_layers: BTreeSet::new(),
             job: job.clone(),
             opener: data.opener().clone(),
             chunks,
@@ -105,6 +109,8 @@ impl Trainer {
             lull: Arc::default(),
             computed_step: watch::Sender::default(),
             boundary: Boundary::default(),
+            #[cfg(test)]
+            attempts: BTreeMap::new(),
             context,
         })
     }
@@ -142,6 +148,12 @@ impl Trainer {
     /// Call it before the first step.
     pub fn set_checks(&mut self, checks: Checks) {
         self.context.checks = checks;
+    }
+
+    /// Has the next steps count the shared experts of `layers` as units of their own in the gradients' bounds. Release 1e2aad9c
+    /// did so where a layer had several hosts, and `verify` must be able to compute its steps again.
+    pub fn split_bounds(&mut self, layers: BTreeSet<usize>) {
+        self.context.split_layers = layers;
     }
 
     /// Has its steps count the `lots` of earlier generations, and leave theirs there. All ranks call it together, before the

@@ -15,11 +15,13 @@ use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::files::Peer;
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_job::placement::{Placement, footprint};
+use trimtab_job::{Job, LayerRecord, StepRecord};
 use trimtab_numerics::NUMERICS_VERSION;
-use trimtab_protocol::recompute::{Answer, Request, Team, ask};
+use trimtab_protocol::recompute::{Answer, Request, SplitLayers, Team, WHOLE_BOUNDS_PROTOCOL, ask};
 
-use crate::api::reading::SavedStep;
+use crate::api::reading::{SavedStep, garbled};
 use crate::api::verify::is_inherited;
+use crate::error::LeaderError;
 use crate::state::jobs::assign::{mesh_id, sources_by_rank};
 use crate::state::{Session, State};
 use crate::tasks::jobs::loadable::read_manifest;
@@ -77,8 +79,48 @@ pub(super) async fn recompute(saved: &SavedStep) -> Answer {
         last_step,
         memory_bytes,
         team: None,
+        split_layers: SplitLayers::new(),
     };
+    let digest = on_any_hosts(saved, request.clone()).await?;
+    if digest != manifest.digest() && has_side_work(&request.job) {
+        for split_layers in likely_splits(saved, saved_step).await.unwrap_or_default() {
+            // The difference stands unless one of these explains it, even if they cannot be tried.
+            if on_any_hosts(saved, Request { split_layers, ..request.clone() }).await == Ok(manifest.digest())
+            {
+                return Ok(manifest.digest());
+            }
+        }
+    }
+    Ok(digest)
+}
 
+fn has_side_work(job: &Job) -> bool {
+    !job.runs_code() && job.spec.model.shared_experts > 0
+}
+
+/// Where release 1e2aad9c may have split the bounds in the steps after `saved_step`. A record names the hosts of each layer, but
+/// not their replica groups. So it was either in all layers, or in those of a pipeline that had more hosts than others.
+async fn likely_splits(saved: &SavedStep, saved_step: u64) -> Result<Vec<SplitLayers>, LeaderError> {
+    let (manifest, mut all, mut wider) = (saved.manifest(), SplitLayers::new(), SplitLayers::new());
+    let mut step = saved_step;
+    while step < manifest.step {
+        for entry in saved.entries_up_to(&manifest.records, step + 1, (manifest.step - step) as usize).await?
+        {
+            step += 1;
+            let record: StepRecord = serde_json::from_slice(&entry).map_err(|error| garbled(step, error))?;
+            let hosts = |layer: &LayerRecord| layer.host_load.values().filter(|&&load| load > 0).count();
+            let (layers, fewest) = (0..record.layers.len(), record.layers.iter().map(hosts).min());
+            all.insert(step, layers.clone().collect());
+            for layer in layers.filter(|&layer| Some(hosts(&record.layers[layer])) > fewest) {
+                wider.entry(step).or_default().insert(layer);
+            }
+        }
+    }
+    Ok([all, wider].into_iter().filter(|it| !it.is_empty()).collect())
+}
+
+async fn on_any_hosts(saved: &SavedStep, request: Request) -> Answer {
+    let (term, manifest, memory_bytes) = (&saved.leader.term, saved.manifest(), request.memory_bytes);
     let hosts = Vec::from_iter(
         candidates(&term.state(), &request, manifest)
             .filter(|it| it.info.memory_bytes >= memory_bytes)
@@ -117,6 +159,7 @@ async fn in_a_team(saved: &SavedStep, whole: &Request) -> Option<Answer> {
     {
         by_protocol.entry(*protocol).or_default().push((info.clone(), gone.clone()));
     }
+    by_protocol.retain(|&protocol, _| protocol >= WHOLE_BOUNDS_PROTOCOL || !has_side_work(&job));
     let mut hosts = by_protocol.into_values().max_by_key(Vec::len)?;
     hosts.truncate(wanted);
     // A host that always errs in the same way should not get the same work again.
@@ -164,7 +207,8 @@ fn candidates<'a>(
     let mut sessions =
         Vec::from_iter(trusted.filter_map(|(_, host)| host.session.as_ref()).filter(|session| {
             let may_run = is_idle(session) && session.info.python.refusal(&request.job).is_none();
-            may_run || !request.job.runs_code()
+            let can_split = session.protocol >= WHOLE_BOUNDS_PROTOCOL;
+            (may_run || !request.job.runs_code()) && (can_split || request.split_layers.is_empty())
         }));
     sessions.sort_by_key(|Session { info, generation, .. }| {
         let is_in_backoff = state.hosts[&info.peer.id].backoff.active(tokio::time::Instant::now()).is_some();

@@ -1,6 +1,7 @@
 //! Whole steps on meshes inside this process. A run on one host is the oracle for every other.
 
 mod accounting;
+mod bounds;
 mod causality;
 mod corruption;
 mod cross_check;

@@ -1,0 +1,15 @@
+# UP8. A model with a shared expert gave other bits on two hosts
+
+**Found by** an independent tester of upgrades, a model.
+
+**How it showed.** One random job of 89 had other digests than on one host.
+
+**Cause.** With several hosts, the shared experts' backward pass was a call of its own, which added a second maximum to the gradient's bound. A step that was computed again then got other scales.
+
+**Fix.** A unit counts once. Protocol 15 keeps the two rules out of one generation, and `verify` tries the earlier rule before it reports a difference.
+
+**Test.** `crates/train/tests/step/bounds.rs`.
+
+**Cost.** The protocol is 15, and `verify` may compute a step twice.
+
+**Not done.** No stored pool of `1e2aad9c` with such a step is among the fixtures yet, so no test covers its `verify` or the replay of its gradient log.
