@@ -9,6 +9,8 @@ type Attempts = BTreeMap<(u64, u32, u32), (ChunkGradient, Vec<i16>)>;
 
 const OVERFLOW: &str = "model.init_std=3";
 const REFINEMENT: &str = "optimizer.eps=1e-15";
+/// A router with a projection is a chunk by itself, and parts the shared experts' chunk from that of the layer's other tensors.
+const MIXED_CHUNKS: &str = "model.router_projection=false";
 
 async fn attempts(mut cluster: Cluster) -> Attempts {
     for _ in 0..2 {
@@ -20,8 +22,13 @@ async fn attempts(mut cluster: Cluster) -> Attempts {
 #[tokio::test]
 async fn redone_steps_are_alike_on_any_hosts_stages_and_memory() {
     for cause in [OVERFLOW, REFINEMENT, "optimizer.kind='muon'"] {
-        for model in ["model.tie_embeddings=true", "model.dense_layers=1"] {
-            let keys = [cause, model, "model.layers=4", PARTITIONS[0], PARTITIONS[1]];
+        for model in [
+            &["model.tie_embeddings=true"][..],
+            &["model.dense_layers=1"],
+            &["model.tie_embeddings=true", MIXED_CHUNKS],
+            &["model.dense_layers=1", MIXED_CHUNKS],
+        ] {
+            let keys = [model, &[cause, "model.layers=4"], &PARTITIONS].concat();
             let expected = attempts(Fixture::new(&keys).start(1, 0, None).await).await;
             assert!(expected.keys().any(|&(_, attempt, _)| attempt > 0), "{cause} redoes no step");
             for (hosts, memory_bytes, key) in [
@@ -36,7 +43,7 @@ async fn redone_steps_are_alike_on_any_hosts_stages_and_memory() {
                 let found = attempts(fixture.start_on(shapes.collect(), 0, None).await).await;
                 let differing =
                     expected.keys().chain(found.keys()).find(|at| expected.get(at) != found.get(at));
-                assert_eq!(differing, None, "{cause}, {model}, {hosts} hosts, {key}");
+                assert_eq!(differing, None, "{cause}, {model:?}, {hosts} hosts, {key}");
             }
         }
     }
@@ -44,7 +51,7 @@ async fn redone_steps_are_alike_on_any_hosts_stages_and_memory() {
 
 #[tokio::test]
 async fn split_bounds_are_larger_and_leave_the_first_sums_alone() {
-    let fixture = Fixture::new(&[REFINEMENT]);
+    let fixture = Fixture::new(&[REFINEMENT, MIXED_CHUNKS]);
     let mut cluster = fixture.start(1, 0, None).await;
     cluster.trainers[0].split_bounds([1].into());
     let (whole, split) = (attempts(fixture.start(1, 0, None).await).await, attempts(cluster).await);
