@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parquet::column::writer::ColumnWriter;
 use parquet::data_type::{ByteArray, ByteArrayType};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
@@ -170,4 +171,41 @@ fn conversations_are_not_added_to_a_data_set_that_has_lost_their_tokens_names() 
     assert_eq!(earlier.digest(), old.digest());
     let refusal = folder.prepare(&folder.chat_added_to(earlier)).unwrap_err().to_string();
     assert!(refusal.contains("does not record its tokenizer's bos_token"), "{refusal}");
+}
+
+#[test]
+fn a_template_that_is_given_with_more_text_is_kept() {
+    let folder = Folder::new();
+    let old = folder.prepare(&folder.text_with_named_tokens()).unwrap();
+    let more = folder.recipe(
+        "more",
+        folder.write("more.txt", "words ".repeat(100)),
+        Vocabulary::Dataset(Arc::new(old)),
+    );
+    let data =
+        folder.prepare(&Recipe { chat_template: Some(folder.write("new.jinja", TEMPLATE)), ..more }).unwrap();
+    assert_eq!(data.special_tokens().chat_template.as_deref(), Some(TEMPLATE));
+}
+
+#[test]
+fn a_time_in_a_conversation_from_parquet_is_refused() {
+    let (folder, message) = (Folder::new(), message_with("required int64 day (TIMESTAMP_MILLIS);"));
+    let schema =
+        format!("message m {{ required group messages (LIST) {{ repeated group list {{ {message} }} }} }}");
+    let (path, schema) = (folder.write("chat.parquet", ""), Arc::new(parse_message_type(&schema).unwrap()));
+    let mut writer = SerializedFileWriter::new(File::create(&path).unwrap(), schema, Arc::default()).unwrap();
+    let mut group = writer.next_row_group().unwrap();
+    while let Some(mut column) = group.next_column().unwrap() {
+        let (levels, repeats) = (Some(&[1][..]), Some(&[0][..]));
+        match column.untyped() {
+            ColumnWriter::Int64ColumnWriter(day) => day.write_batch(&[0], levels, repeats),
+            _ => column.typed::<ByteArrayType>().write_batch(&["assistant".into()], levels, repeats),
+        }
+        .unwrap();
+        column.close().unwrap();
+    }
+    group.close().unwrap();
+    writer.close().unwrap();
+    let refusal = folder.bytes_of(path).unwrap_err().to_string();
+    assert!(refusal.contains(r#"under "day""#), "{refusal}");
 }

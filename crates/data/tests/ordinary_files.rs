@@ -223,6 +223,25 @@ fn spaces_before_a_quote_and_commas_in_a_header_change_no_document() {
 }
 
 #[test]
+fn quotes_after_spaces_never_merge_rows() {
+    let rows = " \" It begins\n".to_owned() + &"and goes on\n".repeat(20) + " and ends here \"\n";
+    let table = |delimiter| {
+        format!("id{delimiter}text\n")
+            + &String::from_iter(rows.lines().map(|it| format!("1{delimiter}{it}\n")))
+    };
+    assert_eq!(prepared(&[("a.tsv", table('\t').as_bytes())], None).unwrap().0.trim_end(), rows.trim_end());
+    let refusal = prepared(&[("a.csv", table(',').as_bytes())], None).unwrap_err();
+    assert!(refusal.contains("spaces before a quote"), "{refusal}");
+}
+
+#[test]
+fn a_table_whose_writer_finished_no_part_is_refused() {
+    let lines = lines();
+    let files: Files = &[("_temporary/0/part-1.jsonl", lines.as_bytes())];
+    prepared(files, None).unwrap_err();
+}
+
+#[test]
 fn the_working_folders_of_spark_and_delta_are_no_part_of_a_table() {
     let (lines, code) = (lines(), text());
     let files: Files = &[
@@ -235,8 +254,29 @@ fn the_working_folders_of_spark_and_delta_are_no_part_of_a_table() {
     let (found, skipped) = prepared(files, None).unwrap();
     assert_eq!(found, text());
     assert_eq!(skipped, ["0.json", "part-1.jsonl", "part-2.parquet", "part-3.json.gz"]);
-    let code: Files = &[("_internal/a.py", code.as_bytes()), ("b.py", code.as_bytes())];
-    assert_eq!(prepared(code, None).unwrap().0, (text() + "\n").repeat(2));
+    let parts: Files = &[("_temporary/0/part-0.txt", code.as_bytes()), ("part-0.txt", code.as_bytes())];
+    assert_eq!(prepared(parts, None).unwrap().0, text());
+    let code: Files = &[("_internal/a.py", code.as_bytes()), ("b.json", b"{}\n")];
+    assert_eq!(prepared(code, None).unwrap().0, text() + "{}\n");
+}
+
+#[test]
+fn a_table_in_the_form_of_one_object_is_refused() {
+    let by_column =
+        json!({"text": serde_json::Map::from_iter(documents().map(|it| (it.clone(), it.into())))})
+            .to_string();
+    let refusal = prepared(&[("a.json", by_column.as_bytes())], None).unwrap_err();
+    assert!(refusal.contains("has no text"), "{refusal}");
+    prepared(&[("a.json", by_column.as_bytes()), ("b.py", b"pass\n")], None).unwrap();
+}
+
+#[test]
+fn a_small_shard_whose_first_row_is_malformed_is_refused() {
+    let large = lines().repeat(10);
+    let refusal =
+        prepared(&[("a.jsonl", large.as_bytes()), ("b.csv", b"id,text\n1,one, two\n2,three\n")], None)
+            .unwrap_err();
+    assert!(refusal.contains("b.csv: row 2"), "{refusal}");
 }
 
 #[test]

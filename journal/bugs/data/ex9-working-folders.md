@@ -11,3 +11,5 @@
 **Test.** `the_working_folders_of_spark_and_delta_are_no_part_of_a_table`, which failed before the fix.
 
 **Cost.** Records in such a folder need a `--source` of their own.
+
+**Later.** That rule skipped source code too, and [known names replaced it](fx3-cn4-cn5-cn10-working-folders.md).

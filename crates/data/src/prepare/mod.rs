@@ -147,7 +147,11 @@ pub fn prepare(
         tokenizer.special_tokens.turn_openers = chat::turn_openers(&tokenizer)?;
     }
     if let Some(old) = recipe.extended().filter(|old| old.has_loss_mask() || !has_chat) {
+        let given = tokenizer.special_tokens.chat_template.take().filter(|_| recipe.chat_template.is_some());
         tokenizer.special_tokens = old.special_tokens().clone();
+        if given.is_some() && !old.has_loss_mask() {
+            tokenizer.special_tokens.chat_template = given;
+        }
     }
     let make = |out: &Path| tokenize(out, recipe, &sources, &tokenizer, report);
     match upload {

@@ -46,6 +46,14 @@ fn of_field(field: &Field, kind: &Type) -> Result<String, String> {
             let elements = list.elements().iter().map(|element| of_field(element, element_type(kind)));
             Ok(format!("[{}]", elements.collect::<Result<Vec<_>, _>>()?.join(",")))
         }
+        Field::TimestampMillis(_)
+        | Field::TimestampMicros(_)
+        | Field::TimeMillis(_)
+        | Field::TimeMicros(_)
+        | Field::Decimal(_) => Err(format!(
+            "has a time or a decimal under {:?}, whose spelling Parquet has lost; store it as text",
+            kind.name()
+        )),
         _ => Ok(field.to_json_value().to_string()),
     }
 }

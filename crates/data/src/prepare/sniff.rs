@@ -53,6 +53,9 @@ pub(super) fn contents(file: &mut InputFile, field: Option<&str>) -> Result<Cont
     if is_records {
         return Ok(Contents::Records);
     }
+    if matches!(file.format, Format::Table(delimiter) if names_the_field(first_line, delimiter, field)) {
+        return Ok(Contents::Table);
+    }
     let mut records = records::read(file, field, &|_| ()).map(if_readable);
     let Some(Err(error)) = records.next().transpose()? else { return Ok(Contents::Table) };
     Ok(match suffix.as_str() {
@@ -74,11 +77,12 @@ pub(super) fn if_readable<T>(read: Result<T, DataError>) -> Result<Result<T, Dat
 /// Spreadsheets write semicolons where the comma is the decimal mark, and then leave commas unquoted.
 fn delimiter(header: &[u8], field: Option<&str>) -> u8 {
     let mut present = (*b",;\t").into_iter().filter(|it| header.contains(it));
-    let yields_the_field = |delimiter: &u8| {
-        let names = Rows::new(header, *delimiter).next(u64::MAX);
-        matches!(names, Ok(Some(names)) if records::find_column(&names, field).is_ok())
-    };
-    present.clone().find(yields_the_field).or(present.next()).unwrap_or(b',')
+    present.clone().find(|it| names_the_field(header, *it, field)).or(present.next()).unwrap_or(b',')
+}
+
+fn names_the_field(header: &[u8], delimiter: u8, field: Option<&str>) -> bool {
+    let names = Rows::new(header, delimiter).next(u64::MAX);
+    matches!(names, Ok(Some(names)) if records::find_column(&names, field).is_ok())
 }
 
 /// Where a text file stops being UTF-8. It has to be read to its end to know that it does not.

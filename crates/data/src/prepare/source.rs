@@ -15,6 +15,8 @@ use super::sniff::{self, Contents};
 use super::token_arrays::{TokenArray, is_megatron_index};
 use crate::DataError;
 
+/// Hadoop, Spark and Delta Lake keep unfinished parts, logs and past changes in these.
+const WORKING_FOLDERS: &str = "_temporary _spark_metadata _delta_log _change_data _symlink_format_manifest";
 /// In lower case and without a suffix, the files that describe a corpus.
 const SIDE_NAMES: &str = "readme license licence copying notice citation changelog manifest metadata stats \
     checksums md5sums sha1sums sha256sums dataset_info dataset_infos dataset_dict tokenizer tokenizer_config \
@@ -46,7 +48,7 @@ impl Source {
         needs_utf8: bool,
         on_skip: &dyn Fn(&Path, &str),
     ) -> Result<Self, DataError> {
-        let mut files = without_working_folders(place, super::listing::list(place, on_skip)?, field, on_skip);
+        let mut files = without_working_folders(place, super::listing::list(place, on_skip)?, on_skip);
         files.par_iter().map(refuse_lfs_pointer).find_first(Result::is_err).transpose()?;
         let arrays = if is_tokenized(&files)? { TokenArray::take_from(&mut files)? } else { Vec::new() };
         if !arrays.is_empty() {
@@ -65,7 +67,8 @@ impl Source {
         let mut unreadable = Vec::from_iter(binary.into_iter().map(|(file, _)| file));
         unreadable.iter().for_each(|file| on_skip(&file.path, "not text"));
 
-        let (files, mut readable) = (choose(others, field.is_some(), on_skip)?, Vec::new());
+        let (files, mut readable) =
+            (choose(others, field.is_some(), !unreadable.is_empty(), on_skip)?, Vec::new());
         let check = |file: &InputFile| {
             if needs_utf8 && file.format == Format::Text {
                 sniff::first_byte_not_utf8(file)
@@ -156,26 +159,18 @@ fn refuse_lfs_pointer(file: &InputFile) -> Result<(), DataError> {
     Ok(())
 }
 
-/// Writers of tables keep unfinished parts and logs in folders such as `_temporary`. One with `=` in its name is a partition.
 fn without_working_folders(
     place: &Path,
     files: Vec<InputFile>,
-    field: Option<&str>,
     on_skip: &dyn Fn(&Path, &str),
 ) -> Vec<InputFile> {
-    let is_working = |file: &InputFile| {
-        let folders = file.path.parent().into_iter().flatten().skip(place.iter().count());
-        folders.map(|name| name.to_string_lossy()).any(|name| name.starts_with('_') && !name.contains('='))
-    };
-    let (plain, tables): (Vec<_>, _) =
-        files.iter().filter(|file| !is_working(file)).partition(|file| field.is_none() && is_plain(file));
-    if weight(tables.into_iter()) <= weight(plain.into_iter()) {
-        return files;
-    }
-    let (working, files): (Vec<_>, _) = files.into_iter().partition(is_working);
+    let (working, files): (Vec<_>, _) = files.into_iter().partition(|file| {
+        let mut folders = file.path.parent().into_iter().flatten().skip(place.iter().count());
+        folders.any(|name| is_among(&name.to_string_lossy(), WORKING_FOLDERS))
+    });
     working
         .iter()
-        .for_each(|file| on_skip(&file.path, "the source has records, and this folder begins with `_`"));
+        .for_each(|file| on_skip(&file.path, "in a working folder of the program that wrote the source"));
     files
 }
 
@@ -188,6 +183,7 @@ fn is_plain(file: &InputFile) -> bool {
 fn choose(
     files: Vec<(InputFile, Contents)>,
     has_field: bool,
+    has_binary: bool,
     on_skip: &dyn Fn(&Path, &str),
 ) -> Result<Vec<InputFile>, DataError> {
     let of_kind =
@@ -197,9 +193,15 @@ fn choose(
     let other_tables = weight(of_kind(|it| matches!(it, Contents::OtherTable(_))));
     let objects = weight(of_kind(|it| matches!(it, Contents::Object(_))));
     let text = weight(of_kind(|it| matches!(it, Contents::Text)));
-    // Without a field to look for, a folder of JSON objects is one of documents.
+    // Without a field to look for, a folder of JSON objects is one of documents. But an object by itself, or a large one
+    // without other files beside it, is a table in another form, as pandas writes one.
+    let lone = Vec::from_iter(
+        of_kind(|it| matches!(it, Contents::Object(_)))
+            .filter(|it| text == 0 && !has_binary && !has_side_name(it)),
+    );
+    let are_tables = has_field || lone.len() == 1 || lone.iter().any(|file| file.bytes > SIDE_FILE_BYTES_MAX);
     let (other_tables, text) =
-        if has_field { (other_tables + objects, text) } else { (other_tables, text + objects) };
+        if are_tables { (other_tables + objects, text) } else { (other_tables, text + objects) };
     let is_of_records = records + other_tables > text;
     let mut chosen = Vec::new();
     for (file, contents) in files {

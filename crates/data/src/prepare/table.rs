@@ -8,6 +8,8 @@ use std::iter::Peekable;
 pub(super) struct Rows<R: BufRead> {
     bytes: Peekable<io::Bytes<R>>,
     delimiter: u8,
+    /// Whether the header puts spaces before its cells. It is `None` until that is known.
+    pads_cells: Option<bool>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -27,7 +29,7 @@ pub(super) enum RowError {
 
 impl<R: BufRead> Rows<R> {
     pub fn new(reader: R, delimiter: u8) -> Self {
-        Self { bytes: reader.bytes().peekable(), delimiter }
+        Self { bytes: reader.bytes().peekable(), delimiter, pads_cells: None }
     }
 
     /// The cells of the next row, which may have `bytes_max`.
@@ -37,16 +39,25 @@ impl<R: BufRead> Rows<R> {
             return Ok(None);
         }
         let (mut cells, mut cell, mut place) = (Vec::new(), Vec::new(), Place::Start);
+        // Programs disagree on whether a quote after spaces opens a cell, so such a quote decides where a row ends only
+        // in a file that pads its cells.
+        let mut is_spaced = false;
         for _ in 0..bytes_max {
             let byte = self.bytes.next().transpose().map_err(RowError::Unreadable)?;
             place = match (place, byte) {
-                (Place::Start, Some(b' ')) => {
+                (Place::Start, Some(b' ')) if self.delimiter != b'\t' => {
+                    self.pads_cells.get_or_insert(true);
                     cell.push(b' ');
                     Place::Start
                 }
                 (Place::Start, Some(b'"')) => {
-                    cell.clear();
+                    is_spaced = !std::mem::take(&mut cell).is_empty();
                     Place::Quoted
+                }
+                (Place::Quoted, Some(b'\n' | b'\r')) if is_spaced && self.pads_cells == Some(false) => {
+                    return Err(RowError::Malformed(format!(
+                        "has spaces before a quote that its line does not close; remove them, or {QUOTING}"
+                    )));
                 }
                 (Place::Quoted, Some(b'"')) => Place::AfterQuote,
                 (Place::Quoted, None) => {
@@ -58,6 +69,7 @@ impl<R: BufRead> Rows<R> {
                 }
                 (_, None | Some(b'\n' | b'\r')) => {
                     self.bytes.next_if(|next| byte == Some(b'\r') && matches!(next, Ok(b'\n')));
+                    self.pads_cells.get_or_insert(false);
                     cells.push(cell);
                     return Ok(Some(cells));
                 }
