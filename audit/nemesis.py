@@ -33,6 +33,7 @@ JOB = Path(__file__).resolve().parent / "jobs/nemesis.toml"
 LAYOUTS = [(4, 1, 2), (6, 3, 2), (5, 5, 3)]
 SERVERS, MEMBERS = 2, 3
 CHORES_SECONDS = 0.005
+STANDSTILL_SECONDS = 240
 # How long a member whose disk was replaced may take to vote again.
 REJOIN_SECONDS = 30
 PHASE = re.compile(rb'phase="(\w+)"')
@@ -99,7 +100,10 @@ def thread_states(groups):
 
 def await_standstill(groups):
     """A signal takes effect a moment after it is sent, and a system call in progress still ends."""
+    deadline = time.monotonic() + STANDSTILL_SECONDS
     while not {"R", "S", "D"}.isdisjoint(thread_states(groups)):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"the process groups {groups} do not stop")
         time.sleep(CHORES_SECONDS)
 
 

@@ -13,3 +13,5 @@
 **Cost.** They take longer on a slow machine.
 
 **The same report's other races.** Tests wait until a stop has taken effect, keep the ports that they have chosen bound, and seed the property tests, the fuzzing and PyTorch.
+
+**The review.** A model that had not written them found both replacements looser in one respect: neither has a deadline for the whole. That deadline was the measure of speed, so it stays out, and each step has one. It also found that the two waits for a stop had no limit, and they now have 240 s.

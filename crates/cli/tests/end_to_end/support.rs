@@ -215,7 +215,9 @@ pub fn digests(records: &[Value]) -> Vec<String> {
 /// After `STOP` it returns only once no thread runs, since a signal takes effect some time after it is sent.
 pub fn signal(pid: u32, signal: Signal) {
     let send = || kill_process(Pid::from_raw(pid as i32).unwrap(), signal).is_ok();
+    let deadline = Instant::now() + TIMEOUT;
     while send() && signal == Signal::STOP && has_running_thread(pid) {
+        assert!(Instant::now() < deadline, "process {pid} does not stop");
         sleep(Duration::from_micros(200));
     }
 }
