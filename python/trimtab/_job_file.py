@@ -38,7 +38,7 @@ def settings(keys: Mapping[str, Any], prefix: str = "", keeps_tables: bool = Tru
             # These mean something with no keys. Another empty section leaves everything as it is.
             elif keeps_tables and f"{prefix}{key}" in (
                 "lora",
-                *(() if value else ("sweep", "spikes", "eval.sets")),
+                *(() if value else ("sweep", "spikes", "eval.sets", "model.args")),
             ):
                 leaves = leaves or [f"{prefix}{key}={{}}"]
             yield from leaves

@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 
 use toml::de::{DeTable, DeValue};
 
+use crate::parse::is_replaced;
+
 /// The number of a text, and a byte in it.
 type Position = (usize, usize);
 
@@ -44,6 +46,17 @@ impl Written {
         })
     }
 
+    fn set(&mut self, dotted_key: &str, value: Self, text: usize) {
+        if is_replaced(dotted_key) {
+            *self.at(dotted_key, text) = value;
+            return;
+        }
+        value
+            .keys
+            .into_iter()
+            .for_each(|(name, (_, value))| self.set(&format!("{dotted_key}.{name}"), value, text));
+    }
+
     fn list_tables_within(&self, orders: &mut Vec<Vec<String>>) {
         for value in self.keys.values().map(|it| &it.1).chain(&self.items) {
             let mut names = Vec::from_iter(value.keys.keys().cloned());
@@ -61,7 +74,7 @@ pub(crate) fn key_order(job_file: &str, overrides: &[String]) -> Vec<Vec<String>
     for ((key, value), text) in overrides.iter().filter_map(|it| it.split_once('=')).zip(1..) {
         // What does not parse is a bare word.
         let value = DeValue::parse(value.trim()).map(|value| Written::of(value.get_ref(), text));
-        *job.at(key, text) = value.unwrap_or_default();
+        job.set(&Vec::from_iter(key.split('.').map(str::trim)).join("."), value.unwrap_or_default(), text);
     }
     job.at("model.args", 0).list_tables_within(&mut orders);
     if orders.iter().all(|names| names.is_sorted()) { Vec::new() } else { orders }
@@ -79,6 +92,8 @@ mod tests {
             Vec::from_iter(orders.iter().map(|names| names.concat())).join(" ")
         };
         assert_eq!(order(file, &[]), "yx dc ba");
+        assert_eq!(order(file, &["model={ seq_len = 32 }"]), "yx dc ba");
+        assert_eq!(order(file, &["model={ args = { t = { b = 1, a = 1 } } }"]), "ba");
         assert_eq!(order(file, &["model.args.z.b=word", "model.args.z.A=1"]), "yx dc baA");
         assert_eq!(order(file, &["model.args.t={ c = 1, d = 1 }", "model.args.list=1"]), "cd ba");
         assert_eq!(order("model.args = { z = 1, table = { a = 1, b = 1 } }", &[]), "");

@@ -67,3 +67,4 @@
 | [Y14](y14-number-of-threads.md) | `torch.set_num_threads(2)` in model.py hung every host. |
 | [Y19](y19-writes-that-are-not-recorded.md) | In a large model, `torch._foreach_mul_` on the experts was lost. |
 | [Y20](y20-terms-under-a-mask.md) | On chat data, a term of `add_loss` was trained with other weights than it was reported with. |
+| [CN1, CN2, CN3](cn1-cn2-cn3-tables-for-a-model.md) | Settings changed the tables that `model()` gets. |

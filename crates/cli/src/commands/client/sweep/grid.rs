@@ -3,6 +3,9 @@
 use std::collections::BTreeSet;
 use std::str::FromStr;
 
+use toml::Spanned;
+use toml::de::DeValue;
+
 const JOBS_MAX: usize = 256;
 const NAME_BYTES_MAX: usize = 64;
 
@@ -20,8 +23,16 @@ impl FromStr for Axis {
         const USAGE: &str = "write KEY=A,B,..., such as optimizer.lr=1e-3,3e-3";
         let (key, list) = argument.split_once('=').ok_or(USAGE)?;
         // Lists, tables and quoted strings may hold commas. Bare words are no TOML, and hold none.
-        let values = match format!("[{list}]").parse() {
-            Ok(toml::Value::Array(values)) => Vec::from_iter(values.iter().map(ToString::to_string)),
+        let array = format!("[{list}]");
+        let values = match (array.parse(), DeValue::parse(&array).map(Spanned::into_inner)) {
+            (Ok(toml::Value::Array(values)), Ok(DeValue::Array(written))) => {
+                // Printing a table would sort its keys, whose order a user's own model may depend on.
+                let keeps_order = |text: &&str| key.trim_start().starts_with("model") && text.contains('{');
+                let texts = written.iter().map(|it| Some(&array[it.span()]).filter(keeps_order));
+                Vec::from_iter(
+                    texts.zip(values).map(|(text, value)| text.map_or(value.to_string(), str::to_owned)),
+                )
+            }
             _ => list.split(',').map(|word| word.trim().to_owned()).collect(),
         };
         let key = key.trim().to_owned();
@@ -70,6 +81,12 @@ pub fn job_name(sweep: &str, sets: &[String]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_table_for_a_model_keeps_the_order_of_its_keys() {
+        let axis: Axis = "model.args.stages={wide=2, narrow=1},[{b=1, a=1}]".parse().unwrap();
+        assert_eq!(axis.values, ["{wide=2, narrow=1}", "[{b=1, a=1}]"]);
+    }
 
     #[test]
     fn values_may_be_lists_or_bare_words() {
