@@ -6,6 +6,7 @@ import tomllib
 import pytest
 
 import trimtab
+from trimtab._job_file import settings
 from trimtab._program import find_program
 
 MODEL = {"layers": 1, "hidden": 16, "heads": 1, "seq_len": 16, "experts": 4, "expert_width": 16}
@@ -45,3 +46,12 @@ def test_a_fork_finds_a_relative_path_within_a_table(cluster, tmp_path):
     flags = ["--id=child", "--set=steps=3", '--set=eval.sets={ other = "data" }', "--dir=pool"]
     subprocess.run([find_program(), "fork", "parent", *flags], check=True)
     assert keys_of(cluster.job("child"))["eval"]["sets"] == {"other": str(tmp_path / "data")}
+
+
+def test_empty_arguments_of_a_model_replace_those_of_the_file():
+    assert list(settings({"model.args": {}})) == list(settings({"model": {"args": {}}})) == ["model.args={}"]
+
+
+def test_a_job_file_without_hosts_keeps_those_of_its_job(cluster):
+    assert keys_of(cluster.submit(job_with(), hosts=3, id="job"))["hosts"] == 3
+    assert keys_of(cluster.submit(job_with(), id="job"))["hosts"] == 3

@@ -7,7 +7,7 @@ use trimtab_numerics::Random;
 use crate::mixture::{Draw, Mixture};
 use crate::shuffle::permute;
 use crate::split::Part;
-use crate::{DataConfig, DataError, Dataset, Order, PackedSource, Sequence, SkipSteps};
+use crate::{DataConfig, DataError, Dataset, Order, PackedSource, Position, Sequence, SkipSteps};
 
 /// The size of a step's batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,7 +27,8 @@ pub struct Batches {
     pub(crate) keys: Vec<u32>,
     pub(crate) mixture: Mixture,
     pub(crate) skips: SkipSteps,
-    pub(crate) skipped_before: u64,
+    /// What a fork has from its parent.
+    pub(crate) past: Position,
     pub(crate) order: Order,
     pub(crate) seq_len: usize,
     seed: u64,
@@ -59,7 +60,7 @@ impl Batches {
             packed: config.packed_sources(&data, seq_len)?,
             keys: (0..).zip(data.source_names()).map(key).collect(),
             skips: config.skip_steps.clone(),
-            skipped_before: position.map_or(0, |it| it.skipped),
+            past: position.cloned().unwrap_or_default(),
             order: config.order,
             data,
             seq_len,
@@ -109,7 +110,7 @@ impl Batches {
         if self.order == Order::Sequential && !self.mixture.is_mixed(batch) {
             return sequence;
         }
-        let random = Random::new(self.seed, "batch").fork(batch + self.skipped_before);
+        let random = Random::new(self.seed, "batch").fork(batch + self.past.skipped);
         permute(random, self.mixture.sequences(batch), sequence)
     }
 

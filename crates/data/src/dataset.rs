@@ -109,11 +109,13 @@ impl Dataset {
         self.manifest.sources.iter().map(|source| source.name.as_str()).collect()
     }
 
-    /// The number of the source that has the name and the tokens of `source` in `other`.
-    pub fn find_source_of(&self, other: &Self, source: usize) -> Option<usize> {
-        let (sources, wanted) = (&self.manifest.sources, &other.manifest.sources[source]);
-        let named = sources.binary_search_by_key(&&wanted.name, |it| &it.name).ok();
-        named.filter(|&found| sources[found].blake3 == wanted.blake3)
+    /// The number of the source that has this name, and tokens with this digest.
+    pub(crate) fn find_source(&self, name: &str, digest: blake3::Hash) -> Option<usize> {
+        let sources = &self.manifest.sources;
+        sources
+            .binary_search_by_key(&name, |it| &it.name)
+            .ok()
+            .filter(|&found| sources[found].blake3 == digest)
     }
 
     /// How many tokens of a source are trained on.

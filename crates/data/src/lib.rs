@@ -40,7 +40,7 @@ pub use heldout::Heldout;
 pub use manifest::{TOKENIZER_FILE, VOCAB_MAX};
 pub use mounts::within_time;
 pub use packing::PackedSource;
-pub use position::{Position, SourcePosition};
+pub use position::{LeftSource, Position, SourcePosition};
 pub use roots::{DataRoots, Opener, follow_links, is_private, name_of, open_without_links};
 pub use s3::{S3File, canonical_s3_url, is_s3, s3_settings};
 pub use sequence::Sequence;

@@ -2,6 +2,7 @@
 //!
 //! - Shares are quotas, not probabilities: after any step of a phase, each source is within a few sequences
 //!   of its share, and no count ever goes down.
+//! - A job that carries its quotas begins each phase with what rounding has left of the last, so that this holds across phases.
 //! - The counts are a closed form in integers, so a late step costs what an early one does.
 //! - Steps count the skipped batches too.
 
@@ -11,6 +12,21 @@ use crate::{DataConfig, DataError, Dataset};
 
 /// Shares are kept as integers that add up to about this.
 const SHARE_UNITS: f64 = (1u64 << 40) as f64;
+
+/// A remainder is a fraction of a sequence, with so many bits.
+const REMAINDER_BITS: u32 = 32;
+const HALF: u32 = 1 << (REMAINDER_BITS - 1);
+
+/// Where the sources stand.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Progress {
+    /// The steps that a phase has had.
+    pub steps: u64,
+    /// What each source had given before those.
+    pub drawn: Vec<u64>,
+    /// What rounding had left before those, by the source at which a range is halved. Empty unless quotas are carried.
+    pub remainders: Vec<u32>,
+}
 
 /// One draw from a source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,13 +44,11 @@ pub(crate) struct Mixture {
 #[derive(Clone, Debug)]
 struct Quotas {
     from_step: u64,
-    /// The steps that it had before `from_step`, in a fork's parent.
-    earlier_steps: u64,
+    /// It can have had steps before `from_step`, in a fork's parent.
+    before: Progress,
     sequences_per_step: u64,
     /// `shares_below[s]` is the sum of the shares of the sources before `s`; the last is the total.
     shares_below: Vec<u64>,
-    /// What each source gave in earlier phases.
-    drawn_before: Vec<u64>,
 }
 
 impl Mixture {
@@ -54,12 +68,14 @@ impl Mixture {
         };
         let drawn = names.iter().map(|name| position.sources.get(*name).map_or(0, |it| it.sequences));
         let schedule = Vec::from_iter(starts.into_iter().map(in_force));
-        Ok(Self::new(&schedule, position.batches_in_phase.into(), &Vec::from_iter(drawn)))
+        let (steps, drawn, mut remainders) =
+            (position.batches_in_phase.into(), drawn.collect(), position.remainders);
+        remainders.resize(if config.carries_quotas == Some(true) { names.len() } else { 0 }, HALF);
+        Ok(Self::new(&schedule, Progress { steps, drawn, remainders }))
     }
 
-    /// Each phase is its first step, the sources' weights, and the sequences in each of its steps. The first has had
-    /// `earlier_steps` already, before which the sources had given what is `drawn`.
-    fn new(schedule: &[(u64, Vec<f64>, u64)], mut earlier_steps: u64, drawn: &[u64]) -> Self {
+    /// Each phase is its first step, the sources' weights, and the sequences in each of its steps. The first goes on from `start`.
+    fn new(schedule: &[(u64, Vec<f64>, u64)], start: Progress) -> Self {
         let mut phases: Vec<Quotas> = Vec::new();
         for &(from_step, ref weights, sequences_per_step) in schedule {
             let total: f64 = weights.iter().sum();
@@ -67,16 +83,8 @@ impl Mixture {
             for (source, weight) in weights.iter().enumerate() {
                 shares_below.push(shares_below[source] + (weight / total * SHARE_UNITS).round() as u64);
             }
-            let mut drawn_before = drawn.to_vec();
-            if let Some(last) = phases.last() {
-                // Only a phase that no job lives to see can saturate.
-                let sequences = last.steps_before(from_step).saturating_mul(last.sequences_per_step);
-                for (source, drawn) in drawn_before.iter_mut().enumerate() {
-                    *drawn = last.drawn_before[source].saturating_add(last.drawn(source, sequences));
-                }
-            }
-            let earlier_steps = std::mem::take(&mut earlier_steps);
-            phases.push(Quotas { from_step, earlier_steps, sequences_per_step, shares_below, drawn_before });
+            let before = phases.last().map_or_else(|| start.clone(), |last| last.ended_before(from_step));
+            phases.push(Quotas { from_step, before, sequences_per_step, shares_below });
         }
         Self { phases }
     }
@@ -95,16 +103,14 @@ impl Mixture {
             && self.sequences(step) == other.sequences(its_step)
     }
 
-    /// The steps that the phase of `step` has had before it, and what each source had given before those. Unless that phase
-    /// `goes_on`, a new one begins at `step`.
-    pub fn progress_before(&self, step: u64, goes_on: bool) -> (u64, Vec<u64>) {
+    /// Unless the phase of `step` `goes_on`, a new one begins there.
+    pub fn progress_before(&self, step: u64, goes_on: bool) -> Progress {
         let phase = self.phase(step);
         if goes_on {
-            return (phase.steps_before(step), phase.drawn_before.clone());
+            Progress { steps: phase.steps_before(step), ..phase.before.clone() }
+        } else {
+            phase.ended_before(step)
         }
-        let sequences = phase.steps_before(step) * phase.sequences_per_step;
-        let drawn = phase.drawn_before.iter().enumerate();
-        (0, drawn.map(|(source, before)| before + phase.drawn(source, sequences)).collect())
     }
 
     /// The sources' shares at `step`, which add up to 1.
@@ -124,7 +130,7 @@ impl Mixture {
         // Sequences that the sources `low..high` have given in this phase, before and after this step.
         let mut before = phase.steps_before(step) * phase.sequences_per_step;
         let mut after = before + phase.sequences_per_step;
-        let (mut low, mut high) = (0, phase.drawn_before.len());
+        let (mut low, mut high) = (0, phase.before.drawn.len());
         while high - low > 1 {
             let (lower_before, lower_after) =
                 (phase.lower_half(low, high, before), phase.lower_half(low, high, after));
@@ -135,7 +141,7 @@ impl Mixture {
                 (low, before, after) = (low.midpoint(high), before - lower_before, after - lower_after);
             }
         }
-        Draw { source: low, number: phase.drawn_before[low] + before + slot }
+        Draw { source: low, number: phase.before.drawn[low] + before + slot }
     }
 
     fn phase(&self, step: u64) -> &Quotas {
@@ -146,7 +152,7 @@ impl Mixture {
 
 impl Quotas {
     fn steps_before(&self, step: u64) -> u64 {
-        step - self.from_step + self.earlier_steps
+        step - self.from_step + self.before.steps
     }
 
     /// Of `sequences` shared by the sources `low..high`, those that go to the lower half.
@@ -154,23 +160,37 @@ impl Quotas {
     /// Both this and the remainder rise by 0 or 1 with each further sequence, which rounding each
     /// source's share on its own would not ensure.
     fn lower_half(&self, low: usize, high: usize, sequences: u64) -> u64 {
-        let share = |end: usize| u128::from(self.shares_below[end] - self.shares_below[low]);
-        let (lower, whole) = (share(low.midpoint(high)), share(high));
-        (u128::from(sequences) * lower + whole / 2).checked_div(whole).unwrap_or(0) as u64
+        self.halve(low, high, sequences).0
     }
 
-    /// How many of the phase's first `sequences` come from `source`.
-    fn drawn(&self, source: usize, mut sequences: u64) -> u64 {
-        let (mut low, mut high) = (0, self.drawn_before.len());
-        while high - low > 1 {
-            let lower = self.lower_half(low, high, sequences);
-            if source < low.midpoint(high) {
-                (high, sequences) = (low.midpoint(high), lower);
-            } else {
-                (low, sequences) = (low.midpoint(high), sequences - lower);
-            }
+    /// The same, and what rounding leaves.
+    fn halve(&self, low: usize, high: usize, sequences: u64) -> (u64, u32) {
+        let share = |end: usize| u128::from(self.shares_below[end] - self.shares_below[low]);
+        let (lower, whole) = (share(low.midpoint(high)), share(high));
+        let remainder = self.before.remainders.get(low.midpoint(high)).copied().unwrap_or(HALF);
+        if whole == 0 {
+            return (0, remainder);
         }
-        sequences
+        let due = u128::from(sequences) * lower + ((u128::from(remainder) * whole) >> REMAINDER_BITS);
+        ((due / whole) as u64, (((due % whole) << REMAINDER_BITS) / whole) as u32)
+    }
+
+    /// What a phase that begins at `step` goes on from.
+    fn ended_before(&self, step: u64) -> Progress {
+        let mut progress = Progress { steps: 0, ..self.before.clone() };
+        // Only a phase that no job lives to see can saturate.
+        let mut ranges =
+            vec![(0, progress.drawn.len(), self.steps_before(step).saturating_mul(self.sequences_per_step))];
+        while let Some((low, high, sequences)) = ranges.pop() {
+            if high - low == 1 {
+                progress.drawn[low] = progress.drawn[low].saturating_add(sequences);
+                continue;
+            }
+            let (middle, (lower, remainder)) = (low.midpoint(high), self.halve(low, high, sequences));
+            progress.remainders.get_mut(middle).into_iter().for_each(|it| *it = remainder);
+            ranges.extend([(low, middle, lower), (middle, high, sequences - lower)]);
+        }
+        progress
     }
 }
 
@@ -188,7 +208,7 @@ mod tests {
     proptest! {
         #[test]
         fn sources_give_their_shares_and_skip_or_repeat_nothing(first in weights(), second in weights(), early in 1..50u64, late in 1..50u64) {
-            let mixture = Mixture::new(&[(1, first.clone(), early), (12, second.clone(), late)], 0, &[0; 7]);
+            let mixture = Mixture::new(&[(1, first.clone(), early), (12, second.clone(), late)], Progress { drawn: vec![0; 7], ..Progress::default() });
             let (mut drawn, mut due) = ([0; 7], [0.0; 7]);
             for step in 1..=30 {
                 let (weights, sequences) = if step < 12 { (&first, early) } else { (&second, late) };

@@ -163,6 +163,28 @@ impl PackedSource {
         sequences_in(&self.heldout)
     }
 
+    /// The first training sequence that begins no earlier in the source than `sequence` of `other` does, which is the same
+    /// source at another length.
+    pub(crate) fn sequence_like(
+        &self,
+        data: &Dataset,
+        other: &Self,
+        sequence: u64,
+    ) -> Result<u64, DataError> {
+        let Some(block) =
+            other.train.iter().find(|block| block.sequences.contains(&sequence)).filter(|_| sequence > 0)
+        else {
+            return Ok(0);
+        };
+        let (spans, within) = (other.spans(data, Part::Train, block)?, sequence - block.sequences.start);
+        let token = spans[spans.partition_point(|span| u64::from(span.sequence) < within)].first_token;
+        let Some(block) = self.train.iter().rfind(|block| block.first_token <= token) else { return Ok(0) };
+        let spans = self.spans(data, Part::Train, block)?;
+        let begun =
+            spans.chunk_by(|a, b| a.sequence == b.sequence).take_while(|spans| spans[0].first_token < token);
+        Ok(block.sequences.start + begun.count() as u64)
+    }
+
     pub(crate) fn read(&self, data: &Dataset, part: Part, sequence: u64) -> Result<Sequence, DataError> {
         let blocks = if part == Part::Train { &self.train } else { &self.heldout };
         let block = &blocks[blocks.partition_point(|block| block.sequences.end <= sequence)];

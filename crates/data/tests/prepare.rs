@@ -317,7 +317,10 @@ fn adding_a_source_gives_the_data_set_that_preparing_both_gives() {
         let old = Arc::new(make("old", &["a"], Vocabulary::Size(vocab)).unwrap());
         let added = make("added", &["b"], Vocabulary::Dataset(old.clone())).unwrap();
         let both = make("both", &["a", "b"], Vocabulary::File(old.path().into())).unwrap();
-        assert_eq!([0, 1].map(|source| added.find_source_of(&both, source)), [Some(0), Some(1)]);
+        assert_eq!(added.source_names(), both.source_names());
+        for file in ["a.tokens", "b.tokens"] {
+            assert!(fs::read(added.path().join(file)).unwrap() == fs::read(both.path().join(file)).unwrap());
+        }
         assert_eq!((added.vocab(), added.special_tokens()), (vocab, old.special_tokens()));
         assert!(make("twice", &["a"], Vocabulary::Dataset(old.clone())).unwrap_err().is_bad_input());
         let in_place = make("old", &["b"], Vocabulary::Dataset(old.clone())).unwrap_err();

@@ -7,14 +7,24 @@ use trimtab_data::{Dataset, Packing};
 
 use crate::{Job, JobError, JobSpec};
 
+/// Rounding costs a source up to about a sequence in each phase, so a job with more phases carries its quotas.
+const ROUNDED_PHASES_MAX: usize = 4;
+
 impl JobSpec {
     /// `earlier` is the job that this spec goes on with, if there is one.
     pub(crate) fn bind_data(&mut self, data: &Dataset, earlier: Option<&Job>) -> Result<(), JobError> {
         self.data.check_sources(data)?;
+        self.eval.digests.extend(earlier.iter().flat_map(|job| job.spec.eval.digests.clone()));
         let earlier = earlier.filter(|job| job.data_digest == data.digest()).map(|job| &job.spec.data);
         let is_new = self.fork.is_none() && earlier.is_none_or(|saved| saved.packing.is_some());
+        if earlier.is_some_and(|saved| saved.carries_quotas.is_none()) {
+            self.data.carries_quotas.take_if(|is_set| !*is_set);
+        } else if self.fork.is_none() && self.has_many_phases() {
+            self.data.carries_quotas.get_or_insert(true);
+        }
         if !data.has_loss_mask() {
-            self.data.packing = None;
+            // The two packings hold out different conversations, so a fork remembers that its parent wrapped them.
+            self.data.packing.take_if(|packing| self.fork.is_none() || *packing == Packing::Whole);
         } else if is_new {
             self.data.packing.get_or_insert(Packing::Whole);
             self.check_mask_shows_prompts(data)?;
@@ -27,6 +37,15 @@ impl JobSpec {
         self.bind_eval_sets(data)?;
         self.bind_vocabulary(data)?;
         self.bind_end_of_text(data)
+    }
+
+    pub(crate) fn has_many_phases(&self) -> bool {
+        self.data.mixture.len().max(1) + self.tokens_per_step.0.len().saturating_sub(1) > ROUNDED_PHASES_MAX
+    }
+
+    /// Whether this job, which trains on `data`, wraps conversations or goes on from one that did.
+    pub(crate) fn wraps(&self, data: &Dataset) -> bool {
+        self.data.packing.map_or(data.has_loss_mask(), |packing| packing == Packing::Wrapped)
     }
 
     /// Wrapped conversations can only be masked at a token, which must not be the one that closes each turn.

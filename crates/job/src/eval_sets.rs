@@ -5,7 +5,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use trimtab_data::{DataConfig, Dataset, Heldout, Opener, Packing};
+use trimtab_data::{DataConfig, Dataset, Heldout, Packing};
 
 use crate::{JobError, JobSpec};
 
@@ -19,6 +19,8 @@ const SOURCE_COUNTS_MAX: usize = 1 << 20;
 pub struct EvalSet {
     /// Its key.
     pub name: String,
+    /// The token at which its documents are masked from each other.
+    pub end_of_text: Option<u32>,
     /// Its held-out sample.
     pub sample: Heldout,
     /// Each source's share of its tokens.
@@ -49,37 +51,63 @@ impl JobSpec {
         Err(JobError::key("eval.sets", problem))
     }
 
-    /// `data` is what the job trains on.
+    /// `data` is what the job trains on. The digests that the spec has so far are of sets that were admitted earlier.
     pub(crate) fn bind_eval_sets(&mut self, data: &Dataset) -> Result<(), JobError> {
-        self.eval.digests.clear();
+        let admitted = std::mem::take(&mut self.eval.digests);
         for (name, path) in self.eval.sets.clone() {
             let unusable = |error| JobError::key(key_of(&name), format!("cannot be used: {error}"));
             let set = Dataset::open_with(&path, data.opener().clone()).map_err(unusable)?;
             set.check_tokenizer_is_that_of(data, &key_of(&name))?;
-            self.config_of(&set).measure_truncation(&set, self.model.seq_len).map_err(unusable)?;
+            let mut config = self.config_of(&set, data);
+            if admitted.get(&name) != Some(&set.digest().to_string()) {
+                self.check_scored_as_trained(&name, &set, &config, data)?;
+            }
+            config.measure_truncation(&set, self.model.seq_len).map_err(unusable)?;
             self.eval.digests.insert(name.clone(), set.digest().to_string());
             self.eval.sets.insert(name, set.path().to_owned());
         }
         Ok(())
     }
 
-    /// Opens the sets of a bound job. `opener` is that of its data.
-    pub fn open_eval_sets(&self, opener: &Opener) -> Result<Vec<EvalSet>, JobError> {
+    /// Wrapping holds out other conversations than packing does, so the job may have trained on those.
+    fn check_scored_as_trained(
+        &self,
+        name: &str,
+        set: &Dataset,
+        config: &DataConfig,
+        data: &Dataset,
+    ) -> Result<(), JobError> {
+        let may_have_packed = !self.wraps(data) && (data.has_loss_mask() || self.fork.is_some());
+        if may_have_packed && set.has_loss_mask() && config.packing.is_none() {
+            let problem = "does not say where its conversations end, since an earlier version prepared it, so it would \
+                           hold out others than this job does; prepare it again in a new folder";
+            return Err(JobError::key(key_of(name), problem));
+        }
+        Ok(())
+    }
+
+    /// Opens the sets of a bound job, which trains on `data`.
+    pub fn open_eval_sets(&self, data: &Dataset) -> Result<Vec<EvalSet>, JobError> {
         let open = |(name, path): (&String, &PathBuf)| {
             let changed = || {
                 let problem = "has changed since the job was submitted; put it back, or submit the job again under its id";
                 JobError::key(key_of(name), format!("({}) {problem}", path.display()))
             };
             let digest = self.eval.digests.get(name).and_then(|hex| hex.parse().ok()).ok_or_else(changed)?;
-            let set = Arc::new(Dataset::open_expecting(path, opener.clone(), digest)?);
+            let set = Arc::new(Dataset::open_expecting(path, data.opener().clone(), digest)?);
             if set.digest() != digest {
                 return Err(changed());
             }
             let sizes =
                 Vec::from_iter((0..set.source_names().len()).map(|source| set.train_tokens(source) as f64));
-            let (total, config) = (sizes.iter().sum::<f64>(), self.config_of(&set));
+            let (total, config) = (sizes.iter().sum::<f64>(), self.config_of(&set, data));
+            // A token that the user has named instead of the data's own holds for every set.
+            let own = set
+                .end_of_text()
+                .filter(|_| self.model.document_mask && self.model.end_of_text == data.end_of_text());
             Ok(EvalSet {
                 name: name.clone(),
+                end_of_text: own.or(self.model.end_of_text),
                 sample: Heldout::new(set, &config, self.eval.tokens, self.model.seq_len)?,
                 weights: sizes.iter().map(|size| size / total).collect(),
             })
@@ -93,10 +121,10 @@ impl JobSpec {
         if sources <= COUNTED_SOURCES_MAX && counts <= SOURCE_COUNTS_MAX { counts } else { 0 }
     }
 
-    fn config_of(&self, set: &Dataset) -> DataConfig {
+    fn config_of(&self, set: &Dataset, data: &Dataset) -> DataConfig {
         let can_pack =
             (0..set.source_names().len()).all(|it| !set.is_chat(it) || set.conversations(it).is_some());
-        let packing = self.data.packing.or(Some(Packing::Whole)).filter(|_| can_pack);
+        let packing = (can_pack && !self.wraps(data)).then_some(Packing::Whole);
         DataConfig { packing, mixture: Vec::new(), ..self.data.clone() }
     }
 }

@@ -142,7 +142,11 @@ impl Job {
     ) -> Result<Self, E> {
         // The initial weights are not needed again, so the fork does not depend on their folder.
         let parent = JobSpec { init: None, fork: None, sweep: None, ..self.spec.clone() };
-        let mut table = parent.to_current_table();
+        // A repeated request takes none of the keys that the parent has been given since.
+        let JobSpec { hosts, min_hosts, priority, save, eval, checks, .. } =
+            made.unwrap_or(self).spec.clone();
+        let mut table =
+            JobSpec { hosts, min_hosts, priority, save, eval, checks, ..parent.clone() }.to_current_table();
         for argument in overrides {
             apply_override(&mut table, argument)
                 .map_err(|problem| JobError::Override { argument: argument.clone(), problem })?;
@@ -181,6 +185,7 @@ impl Job {
                 &old_data,
                 &data,
                 named.get("data").is_some_and(|it| it.get("mixture").is_some()),
+                made.map(|made| &made.spec),
             )?;
         }
         if data.has_loss_mask() && (is_new || !parent.model.document_mask) {
@@ -194,7 +199,7 @@ impl Job {
         if named.get("data").is_some_and(|it| it.get("skip_steps").is_some()) {
             spec.add_skips_to_those_of(&parent, step)?;
         }
-        spec.take_up_data(&parent, step, [&old_data, &data])?;
+        spec.take_up_data(&parent, made.map(|made| &made.spec), step, [&old_data, &data])?;
         // A fork that changes nothing has its parent's digests. Only one that makes small gradients count decides anew.
         let earlier = made.or(parent.small_gradients_count().then_some(self));
         Ok(Self { upload: self.upload.clone(), ..Self::bind_again(spec, &data, earlier)? })

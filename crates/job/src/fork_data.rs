@@ -5,15 +5,17 @@
 
 use std::sync::Arc;
 
-use trimtab_data::{Dataset, Packing, Phase, Position};
+use trimtab_data::{DataConfig, Dataset, Packing, Phase, Position};
 
 use crate::{JobError, JobSpec};
 
 impl JobSpec {
-    /// Makes this spec's batches of `data` go on from `step` of its `parent`, which read `old_data`.
+    /// Makes this spec's batches of `data` go on from `step` of its `parent`, which read `old_data`. A fork that
+    /// the same request has `made` already keeps its batches, although the release that made it may have chosen others.
     pub(crate) fn take_up_data(
         &mut self,
         parent: &Self,
+        made: Option<&Self>,
         step: u64,
         [old_data, data]: [&Arc<Dataset>; 2],
     ) -> Result<(), JobError> {
@@ -25,7 +27,13 @@ impl JobSpec {
         if !(has_new_sequences || has_new_batch || has_new_mixture || has_new_skips) {
             return Ok(());
         }
-        if !has_new_sequences && self.has_plain_batches() && parent.has_plain_batches() {
+        let has_new_phases = has_new_mixture || has_new_batch;
+        if has_new_phases && self.has_many_phases() && made.is_none_or(|it| it.data.carries_quotas.is_some())
+        {
+            self.data.carries_quotas.get_or_insert(true);
+        }
+        let rounds_alike = self.data.carries_quotas == parent.data.carries_quotas;
+        if !has_new_sequences && rounds_alike && self.has_plain_batches() && parent.has_plain_batches() {
             let old_batch = has_new_batch.then(|| parent.batch_layout().sequences as u64);
             self.data.mixture = splice(parent.data.phases(data), self.data.phases(data), step, old_batch);
             return Ok(());
@@ -35,14 +43,20 @@ impl JobSpec {
         self.data.skip_steps = self.data.skip_steps.after(step);
         let old_mixture =
             if has_new_mixture { parent.data.phases(data) } else { parent.data.mixture.clone() };
-        self.data.mixture = fork.phases(&old_mixture, &self.data.mixture, |it| &mut it.from_step);
+        let made_mixture = made.map(|made| &made.data.mixture[..]);
+        self.data.mixture =
+            fork.phases(&old_mixture, &self.data.mixture, made_mixture, |it| &mut it.from_step);
         self.data.mixture.iter_mut().take(1).for_each(|in_force| in_force.sequences_per_step = None);
+        let made_ramp = made.map(|made| &made.tokens_per_step.0[..]);
         self.tokens_per_step.0 =
-            fork.phases(&parent.tokens_per_step.0, &self.tokens_per_step.0, |it| &mut it.from_step);
+            fork.phases(&parent.tokens_per_step.0, &self.tokens_per_step.0, made_ramp, |it| {
+                &mut it.from_step
+            });
         self.data.position = Some(Position { step: step as u32, ..Position::default() });
         self.validate()?;
         let (before, after) = (parent.batches(old_data.clone())?, self.batches(data.clone())?);
-        self.data.position = Some(before.position_for(&after, step));
+        let position = before.position_for(&after, step)?;
+        self.data.position = made.and_then(|made| made.data.position.clone()).or(Some(position));
         Ok(())
     }
 
@@ -64,14 +78,26 @@ impl JobSpec {
         old_data: &Dataset,
         data: &Dataset,
         names_mixture: bool,
+        made: Option<&Self>,
     ) -> Result<(), JobError> {
         data.check_tokenizer_is_that_of(old_data, "data.path")?;
+        // An earlier fork may have written the default shares out.
+        let sizes =
+            DataConfig { mixture: Vec::new(), ..self.data.clone() }.phases(old_data).remove(0).weights;
+        if !names_mixture
+            && self.data.mixture.iter().all(|phase| phase.weights == sizes)
+            && made.is_none_or(|made| made.data.mixture.is_empty())
+        {
+            self.data.mixture.clear();
+        }
         let is_unused = |name: &&str| !old_data.source_names().contains(name) && !self.data.draws_on(name);
         if let Some(name) = data.source_names().into_iter().find(is_unused).filter(|_| !names_mixture) {
             let problem = format!("is the parent's, which gives the new source {name} no share; set it too");
             return Err(JobError::key("data.mixture", problem));
         }
-        if !old_data.has_loss_mask() && data.has_loss_mask() {
+        if self.wraps(old_data) && !data.has_loss_mask() {
+            self.data.packing = Some(Packing::Wrapped);
+        } else if !old_data.has_loss_mask() && data.has_loss_mask() {
             self.data.packing.get_or_insert(Packing::Whole);
         }
         self.data.stop_tokens = None;
@@ -93,11 +119,13 @@ struct Renumbering {
 }
 
 impl Renumbering {
-    /// The phase that is in force after the fork's step, as the first, and then the later ones.
+    /// The phase that is in force after the fork's step, as the first, and then the later ones. A list that
+    /// extends the parent's, or keeps one of its later phases, counts batches as the parent's does.
     fn phases<T: Clone + PartialEq>(
         &self,
         old: &[T],
         new: &[T],
+        made: Option<&[T]>,
         from_step: fn(&mut T) -> &mut u64,
     ) -> Vec<T> {
         let split = |phases: &[T], skipped: u64| {
@@ -114,9 +142,14 @@ impl Renumbering {
             }
             (in_force, later)
         };
-        let (in_force, later) = split(new, if new == old { self.skipped } else { 0 });
-        let inherited = split(old, self.skipped).0.filter(|_| !new.is_empty());
-        in_force.or(inherited).into_iter().chain(later).collect()
+        let renumbered = |skipped| {
+            let (in_force, later) = split(new, skipped);
+            let inherited = split(old, self.skipped).0.filter(|_| !new.is_empty());
+            Vec::from_iter(in_force.or(inherited).into_iter().chain(later))
+        };
+        let counts_alike = new.starts_with(old) || old.iter().skip(1).any(|phase| new.contains(phase));
+        let as_named = renumbered(0);
+        if counts_alike && made != Some(&as_named) { renumbered(self.skipped) } else { as_named }
     }
 }
 

@@ -3,7 +3,8 @@
 //! Invariants:
 //! - A key that the job file names is never changed.
 //! - A client fills in what it can, and leaves the rest out of what it submits, for a server that sees the folder.
-//! - A job that began with the defaults of pre-training keeps them when its job file is submitted again.
+//! - A job that began before there were defaults for tuning keeps those of pre-training when its job file is submitted again.
+//!   It is known by having no `base`. Any other job has such a value only because its user named it.
 
 use std::path::Path;
 
@@ -102,7 +103,8 @@ fn stock_keys(config: Json) -> Result<Table, JobError> {
 impl JobSpec {
     /// This spec, and each that has the defaults of pre-training in place of some of those for tuning.
     pub(crate) fn with_defaults_of_pre_training(&self) -> Vec<Self> {
-        let usual = Self { optimizer: Default::default(), balance: Default::default(), ..self.clone() };
+        let usual =
+            Self { optimizer: Default::default(), balance: Default::default(), base: None, ..self.clone() };
         let mut specs = vec![self.clone()];
         for (key, is_for_tuning) in [
             ("optimizer.lr", self.optimizer.lr == TUNING_RATE),
@@ -110,7 +112,7 @@ impl JobSpec {
             ("balance.capacity_factor", self.balance.capacity_factor.is_infinite()),
         ] {
             for mut spec in specs.clone().into_iter().filter(|_| is_for_tuning && self.init.is_some()) {
-                spec.left_out = vec![key.into()];
+                (spec.left_out, spec.base) = (vec![key.into()], None);
                 spec.settle_left_out(Some(&usual));
                 specs.push(spec);
             }
@@ -126,7 +128,7 @@ impl JobSpec {
             }
         }
         let (left_out, usual) = (std::mem::take(&mut self.left_out), BalanceConfig::default());
-        let Some(Self { optimizer, balance, model, .. }) = earlier else { return };
+        let Some(Self { optimizer, balance, model, base: None, .. }) = earlier else { return };
         for key in left_out {
             match key.as_str() {
                 "optimizer.lr" => keep(&mut self.optimizer.lr, optimizer.lr, OptimizerConfig::default().lr),

@@ -48,13 +48,10 @@ impl Job {
         spec.check_model_size(data.vocab())?;
         spec.own_model()?;
         spec.bind_init(data, earlier.map(|job| &job.spec))?;
-        if spec.expects_tiny_gradients() {
+        if earlier.is_some_and(|it| it.spec.numerics.tiny_gradients.is_none()) && !is_asked_for {
+            spec.numerics.tiny_gradients = None;
+        } else if spec.expects_tiny_gradients() {
             spec.numerics.tiny_gradients.get_or_insert(true);
-        }
-        if let Some(saved @ (None | Some(false))) = earlier.map(|it| it.spec.numerics.tiny_gradients)
-            && !is_asked_for
-        {
-            spec.numerics.tiny_gradients = saved;
         }
         spec.align_chunks(earlier.map(|job| &job.spec))?;
         if spec.fork.is_none() && earlier.and_then(|job| job.spec.probe()).is_none() {
@@ -95,6 +92,10 @@ impl Job {
                 jobs.extend(specs.map(|spec| Self { spec, ..job.clone() }));
             }
         }
+        for mut job in jobs.clone().into_iter().filter(|job| job.spec.data.carries_quotas.is_some()) {
+            job.spec.data.carries_quotas = None;
+            jobs.push(job);
+        }
         jobs
     }
 
@@ -103,6 +104,9 @@ impl Job {
         let mut spec = self.spec.clone();
         spec.data.packing.get_or_insert(Packing::Wrapped);
         spec.pin_arithmetic();
+        if spec.has_many_phases() {
+            spec.data.carries_quotas.get_or_insert(false);
+        }
         if spec.expects_tiny_gradients() {
             spec.numerics.tiny_gradients.get_or_insert(false);
         }

@@ -45,10 +45,7 @@ impl NumericsConfig {
     pub(crate) fn earlier_forms(&self) -> Vec<Self> {
         let mut forms = vec![self.clone(), self.without_cheaper_arithmetic()];
         forms.dedup();
-        forms
-            .into_iter()
-            .flat_map(|form| [form.clone(), Self { tiny_gradients: Some(false), ..form }])
-            .collect()
+        forms.into_iter().flat_map(|form| [form.clone(), Self { tiny_gradients: None, ..form }]).collect()
     }
 
     fn without_cheaper_arithmetic(&self) -> Self {
@@ -74,11 +71,16 @@ impl JobSpec {
         if !self.takes_default_arithmetic() {
             return;
         }
-        let usual = earlier.map_or_else(|| self.default_arithmetic(vocab), |it| it.numerics.clone());
+        // Any other job has had today's defaults, so what differs from those is what its user had named.
+        let predates_defaults = earlier.is_some_and(|it| {
+            it.takes_default_arithmetic() && it.numerics == it.numerics.without_cheaper_arithmetic()
+        });
+        let usual =
+            if predates_defaults { NumericsConfig::default() } else { self.default_arithmetic(vocab) };
         self.numerics.fill_in(&usual);
-        // Keys that mean what the usual ones do are also written like them.
+        // Keys that mean what the earlier or the usual ones do are also written like them.
         let mut alike = self.numerics.without_cheaper_arithmetic();
-        alike.fill_in(&usual);
+        alike.fill_in(earlier.map_or(&usual, |it| &it.numerics));
         if alike.without_plain_values() == self.numerics.without_plain_values() {
             self.numerics = alike;
         }

@@ -123,6 +123,7 @@ impl JobSpec {
         };
         spec.balance.spill = true;
         spec.data.packing.take_if(|packing| *packing == Packing::Wrapped);
+        spec.data.carries_quotas.take_if(|is_set| !*is_set);
         (spec.data.truncated_share, spec.data.stop_tokens) = (None, None);
         spec.model.family.take_if(|family| *family == Family::usual_for(self.model.gate));
         spec.numerics = spec.numerics.without_plain_values();
@@ -132,6 +133,12 @@ impl JobSpec {
         spec.paths_mut().for_each(|(_, path)| path.clear());
         spec.model.code.iter_mut().for_each(PathBuf::clear);
         spec
+    }
+
+    /// Whether it has a key that processes of protocol 14 cannot read.
+    pub fn has_keys_of_protocol_15(&self) -> bool {
+        self.data.carries_quotas.is_some()
+            || self.data.position.as_ref().is_some_and(|it| !it.left_sources.is_empty())
     }
 
     /// What the factors of matrix products are rounded to.

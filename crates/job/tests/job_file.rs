@@ -129,7 +129,9 @@ fn a_saved_job_and_its_forks_keep_their_backward_factors() {
         let mut saved = Job::bind(file("seed=1"), &data).unwrap();
         saved.spec.numerics.backward_factors = key;
         fingerprints.push(saved.fingerprint());
-        assert_eq!(Job::bind_again(file("seed=1"), &data, Some(&saved)).unwrap(), saved);
+        // A value that is no default was named, and is not taken for granted once it is left out.
+        let unnamed = Job::bind_again(file("seed=1"), &data, Some(&saved)).unwrap();
+        assert_eq!(unnamed == saved, expected == Int16);
         assert_eq!(Job::bind_again(saved.spec_to_submit(), &data, Some(&saved)).unwrap(), saved);
         assert_eq!(Job::bind(saved.spec_to_submit(), &data).unwrap().fingerprint(), saved.fingerprint());
         assert_eq!(factors(fork(&saved, "steps=20")), expected);

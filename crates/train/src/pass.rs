@@ -89,6 +89,8 @@ impl Trainer {
             target_share: self.target_share(),
             layout,
             read,
+            end_of_text: set
+                .map_or(context.job.spec.model.end_of_text, |set| self.eval_sets[set].end_of_text),
             token_holders,
             leeways,
             schedule,

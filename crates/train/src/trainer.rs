@@ -97,7 +97,7 @@ impl Trainer {
             source_names: data.source_names().into_iter().map(str::to_owned).collect(),
             has_loss_mask: data.has_loss_mask(),
             targets: job.batch_layout().tokens() as u64,
-            eval_sets: job.spec.open_eval_sets(data.opener())?,
+            eval_sets: job.spec.open_eval_sets(&data)?,
             heldout: job.heldout(data)?,
             state,
             replicas,

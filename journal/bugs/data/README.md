@@ -44,3 +44,13 @@
 | [EX16](ex16-a-failed-read.md) | One failed read made a shard's raw JSON the training text. |
 | [EX18](ex18-other-roles.md) | Answers with the role `gpt` had no loss. |
 | [EX19](ex19-spaces-and-delimiters.md) | CSV kept its quotes after a space, and a comma hid semicolons. |
+| [RN3, RN4](rn3-rn4-sets-that-were-trained-on.md) | One of `eval.sets` scored conversations that the job had trained on. |
+| [RN14](rn14-a-sets-end-of-text.md) | A set was masked at the job's end-of-text token and not at its own. |
+| [RN5, SU7](rn5-su7-where-a-source-goes-on.md) | A fork lost its place in a source. |
+| [RN6, RN7](rn6-rn7-inherited-phases.md) | A fork misread the phases that it inherited. |
+| [RN8](rn8-many-phases.md) | A mixture with many short phases starved a source. |
+| [FX2](fx2-a-spaced-quote-merges-rows.md) | The fix of EX19 merged rows. |
+| [FX3, CN4, CN5, CN10](fx3-cn4-cn5-cn10-working-folders.md) | The fix of EX9 skipped source code, and missed other working folders. |
+| [CN6, CN9](cn6-cn9-tables-taken-for-side-files.md) | A table was taken for text or for a side file. |
+| [CN7](cn7-a-template-with-more-text.md) | `--from` ignored `--chat-template` when it added text. |
+| [CN8](cn8-times-from-parquet.md) | A date in a tool call from Parquet was trained in another spelling. |

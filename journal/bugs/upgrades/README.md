@@ -16,3 +16,4 @@
 | [N1200, N1202](n1200-n1202-a-job-that-goes-on-got-a-new-probe.md) | A job that was run or submitted again got a new probe, and could stall for good. One that has lost its record still gets a new one. |
 | [N1234](n1234-two-digests-of-one-data-set.md) | After the fix of N1127, two versions computed different digests of one data set. |
 | [N1240](n1240-a-new-client-and-an-old-pool.md) | A job that a new client gave to an old pool could stall for good after the upgrade. |
+| [UP9, MD7](up9-md7-a-removed-key.md) | A job file with a key removed was taken for the job that had it. |

@@ -52,9 +52,10 @@ pub(super) fn admit(
     let code = code.map(Code::try_from).transpose().map_err(ApiError::invalid)?;
     spec.attach(code.as_ref(), probe).map_err(ApiError::invalid)?;
     let upload = code.map(|code| Upload { code, is_trusted: caller.role == Role::Admin });
-    spec.hosts.get_or_insert(default_hosts(leader, &spec));
     let earlier = id.and_then(|id| leader.job(&leader.uid_of(&id).ok()?).ok());
     let (view, earlier) = (earlier.as_ref(), earlier.as_ref().map(|view| &*view.submission.job));
+    let hosts_so_far = earlier.and_then(|job| job.spec.hosts).map(|hosts| hosts.max(spec.min_hosts()));
+    spec.hosts.get_or_insert(hosts_so_far.unwrap_or_else(|| default_hosts(leader, &spec)));
     if spec.fork.is_some() && earlier.is_none() {
         // A lost fork comes with a new trial's probe, and not with its parent's.
         spec.accept_running_as_written();
@@ -147,6 +148,17 @@ pub(super) fn check_fits(leader: &Leader, job: &Job, earlier: Option<&JobView>) 
         return Err(ApiError::invalid(
             "`save.copies` is 1: set it to 2 or more, since this pool has the hosts",
         ));
+    }
+    // Servers are upgraded before hosts, so the hosts tell whether every process can read the job.
+    let is_behind = |host: &HostView| host.protocol.is_some_and(|protocol| protocol < 15);
+    if let Some(host) =
+        leader.hosts().into_iter().find(is_behind).filter(|_| job.spec.has_keys_of_protocol_15())
+    {
+        let problem = format!(
+            "host {} runs an earlier release, which cannot read this job; upgrade every host first",
+            host.id
+        );
+        return Err(ApiError::invalid(problem));
     }
     check_can_run_code(job, &hosts)?;
     // What a job has saved is part of what fills the disks.

@@ -1,0 +1,202 @@
+//! What forks and mixtures read, and which tokens `eval.sets` score.
+
+use std::path::Path;
+
+use tempfile::TempDir;
+use trimtab_data::{Dataset, DatasetWriter, SpecialTokens, Token, write_synthetic};
+use trimtab_job::{ForkPoint, Job, JobError, JobSpec};
+
+const VOCAB: usize = 4096;
+
+struct Folder(TempDir);
+
+impl Folder {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn text(&self, name: &str, sources: &[(&str, usize)]) -> Dataset {
+        write_synthetic(&self.0.path().join(name), VOCAB, sources).unwrap()
+    }
+
+    /// Every token of a conversation is its number.
+    fn chat(&self, name: &str, tokens: fn(u32) -> usize) -> Dataset {
+        let mut writer = DatasetWriter::create(&self.0.path().join(name), VOCAB, b"{}").unwrap();
+        writer.add_conversations("chat", (0..3000).map(|it| Ok(vec![(it, true); tokens(it)]))).unwrap();
+        writer.finish().unwrap()
+    }
+}
+
+fn owned(settings: &[&str]) -> Vec<String> {
+    settings.iter().map(ToString::to_string).collect()
+}
+
+fn spec(settings: &[&str]) -> JobSpec {
+    JobSpec::parse(
+        "steps = 200\ntokens_per_step = 512\nmodel.seq_len = 32\ndata.path = 'data'",
+        &owned(settings),
+    )
+    .unwrap()
+}
+
+fn fork_again(parent: &Job, step: u64, settings: &[&str], made: Option<&Job>) -> Result<Job, JobError> {
+    let open = |_: &str, path: &Path| Ok(Dataset::open(path)?);
+    parent.fork_again(ForkPoint { job: "parent".into(), step }, &owned(settings), made, open)
+}
+
+fn fork(parent: &Job, step: u64, settings: &[&str]) -> Job {
+    let made = fork_again(parent, step, settings, None).unwrap();
+    assert_eq!(fork_again(parent, step, settings, Some(&made)).unwrap(), made);
+    made
+}
+
+fn key(name: &str, data: &Dataset) -> String {
+    format!("{name}={}", data.path().display())
+}
+
+/// The source and the tokens of each sequence in these steps.
+fn read(job: &Job, steps: impl IntoIterator<Item = u64>) -> Vec<(usize, Vec<u32>)> {
+    let batches = job.batches(job.open_data(&Default::default()).unwrap()).unwrap();
+    let places =
+        steps.into_iter().flat_map(|step| (0..batches.sequences(step)).map(move |index| (step, index)));
+    places.map(|(step, index)| batches.read(step, index).map(|it| (it.source, it.tokens)).unwrap()).collect()
+}
+
+fn count(job: &Job, steps: impl IntoIterator<Item = u64>, source: usize) -> usize {
+    read(job, steps).iter().filter(|it| it.0 == source).count()
+}
+
+fn first_scored(job: &Job) -> Vec<u32> {
+    let sets = job.spec.open_eval_sets(&job.open_data(&Default::default()).unwrap()).unwrap();
+    sets[0].sample.read(0).unwrap().tokens
+}
+
+#[test]
+fn a_set_is_scored_on_what_the_job_and_its_parents_held_out() {
+    let folder = Folder::new();
+    let (chat, text) = (folder.chat("chat", |_| 9), folder.text("text", &[("a", 9000)]));
+    let [whole, wrapped] =
+        ["whole", "wrapped"].map(|it| Job::bind(spec(&[&format!("data.packing={it}")]), &chat).unwrap());
+    let mut saved_without_packing = wrapped.clone();
+    saved_without_packing.spec.data.packing = None;
+    for parent in [whole, wrapped, saved_without_packing] {
+        let own =
+            parent.heldout(parent.open_data(&Default::default()).unwrap()).unwrap().read(0).unwrap().tokens;
+        assert_eq!(first_scored(&fork(&parent, 3, &[&key("eval.sets.old", &chat)])), own);
+        let on_text = fork(&parent, 3, &[&key("data.path", &text)]);
+        assert_eq!(first_scored(&fork(&on_text, 5, &[&key("eval.sets.old", &chat)])), own);
+    }
+}
+
+#[test]
+fn a_set_that_cannot_be_packed_is_refused_to_a_job_that_packs() {
+    let folder = Folder::new();
+    let (chat, old) = (folder.chat("chat", |_| 9), folder.chat("old", |_| 9));
+    let path = old.path().join("dataset.json");
+    let mut manifest: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    manifest["sources"][0].as_object_mut().unwrap().remove("index").unwrap();
+    manifest["format"] = 2.into();
+    std::fs::write(path, manifest.to_string()).unwrap();
+    let set = key("eval.sets.old", &old);
+    let refusal = Job::bind(spec(&[&set]), &chat).unwrap_err().to_string();
+    assert!(refusal.contains("eval.sets.old") && refusal.contains("prepare it again"), "{refusal}");
+    let mut admitted = Job::bind(spec(&[&set, "data.packing=wrapped"]), &chat).unwrap();
+    admitted.spec.data.packing = Some(trimtab_data::Packing::Whole);
+    Job::bind_again(spec(&[&set]), &chat, Some(&admitted)).unwrap();
+}
+
+#[test]
+fn a_set_is_masked_at_its_own_end_of_text() {
+    let folder = Folder::new();
+    let [data, set] = [1, 2].map(|id| {
+        let mut writer = DatasetWriter::create(&folder.0.path().join(id.to_string()), VOCAB, b"{}").unwrap();
+        writer.set_special_tokens(SpecialTokens {
+            end_of_text: Some(Token { id, text: "<end>".into() }),
+            ..Default::default()
+        });
+        writer.add_source("a", [Ok(vec![id; 9000])]).unwrap();
+        writer.finish().unwrap()
+    });
+    for (setting, token) in [("seed=1", 2), ("model.end_of_text=7", 7)] {
+        let job = Job::bind(spec(&["model.document_mask=true", &key("eval.sets.set", &set), setting]), &data)
+            .unwrap();
+        assert_eq!(job.spec.open_eval_sets(&data).unwrap()[0].end_of_text, Some(token));
+    }
+}
+
+#[test]
+fn another_length_goes_on_with_the_next_conversation() {
+    let lengths: [fn(u32) -> usize; 2] =
+        [|it| if it < 2000 { 8 } else { 100 }, |it| if it < 900 { 100 } else { 8 }];
+    for tokens in lengths {
+        let folder = Folder::new();
+        let parent = Job::bind(spec(&["data.order=sequential"]), &folder.chat("chat", tokens)).unwrap();
+        let next = read(&parent, [21])[0].1[0];
+        let taken = read(&fork(&parent, 20, &["model.seq_len=128"]), [21])[0].1[0];
+        // One of its sequences has sixteen short ones, and some between those are held out.
+        assert!((next..next + 20).contains(&taken), "the parent is at {next}, and the fork at {taken}");
+    }
+}
+
+#[test]
+fn the_default_mixture_follows_the_data_after_a_fork_that_changed_the_batch() {
+    let folder = Folder::new();
+    let first = Job::bind(spec(&[]), &folder.text("data", &[("a", 90_000), ("b", 10_000)])).unwrap();
+    let grown = folder.text("grown", &[("a", 90_000), ("b", 270_000)]);
+    let third = fork(&fork(&first, 5, &["tokens_per_step=1024"]), 9, &[&key("data.path", &grown)]);
+    assert_eq!(count(&third, 10..20, 1), 240);
+}
+
+#[test]
+fn phases_that_extend_the_parents_count_its_skipped_batches() {
+    let folder = Folder::new();
+    let data = folder.text("data", &[("a", 90_000), ("b", 90_000)]);
+    let phases = "data.mixture=[{from_step=1, weights={a=1}}, {from_step=50, weights={b=1}}";
+    let (skips, longer) =
+        ("data.skip_steps=[[11, 50]]", format!("{phases}, {{from_step=90, weights={{a=1, b=1}}}}]"));
+    let parent = Job::bind(spec(&[skips, &format!("{phases}]")]), &data).unwrap();
+    let straight = Job::bind(spec(&[skips, &longer]), &data).unwrap();
+    assert!(read(&fork(&parent, 20, &[&longer]), 21..70) == read(&straight, 21..70));
+}
+
+#[test]
+fn a_source_that_a_later_fork_takes_up_again_goes_on_where_it_was() {
+    let folder = Folder::new();
+    let (data, other) = (folder.text("data", &[("a", 90_000)]), folder.text("other", &[("a", 50_000)]));
+    let first = Job::bind(spec(&[]), &data).unwrap();
+    let away = fork(&fork(&first, 4, &[&key("data.path", &other)]), 6, &["model.seq_len=64"]);
+    let back = fork(&away, 8, &[&key("data.path", &data), "model.seq_len=32"]);
+    let sorted = |sequences| std::collections::BTreeSet::from_iter::<Vec<_>>(sequences);
+    assert!(sorted(read(&back, 9..=12)) == sorted(read(&first, 5..=8)));
+}
+
+#[test]
+fn many_short_phases_starve_no_source_and_a_saved_job_keeps_its_batches() {
+    let folder = Folder::new();
+    let data = folder.text("data", &[("a", 90_000), ("b", 90_000), ("c", 90_000)]);
+    let phase =
+        |step| format!("{{from_step={step}, weights={{a=30, b={}, c={}}}}}", 970 - 4 * step, 4 * step);
+    let mixture = format!("data.mixture=[{}]", Vec::from_iter((1..=200).map(phase)).join(","));
+    let job = Job::bind(spec(&[&mixture]), &data).unwrap();
+    assert_eq!(count(&job, 1..=200, 0), 96);
+    assert!(read(&fork(&job, 50, &["data.skip_steps=[51]"]), 51..100) == read(&job, 52..101));
+    let plain = Job::bind(spec(&[]), &data).unwrap();
+    assert_eq!(count(&fork(&plain, 100, &[&mixture]), 101..=200, 0), 48);
+
+    let mut saved = job.clone();
+    saved.spec.data.carries_quotas = None;
+    assert_eq!(count(&saved, 1..=200, 0), 0);
+    assert_eq!(Job::bind_again(spec(&[&mixture]), &data, Some(&saved)).unwrap(), saved);
+    assert_eq!(Job::bind(saved.spec_to_submit(), &data).unwrap().fingerprint(), saved.fingerprint());
+    assert!(job.as_earlier_versions_bound_it(None).contains(&saved));
+    assert!(read(&fork(&saved, 50, &["data.skip_steps=[51]"]), 51..60) == read(&saved, 52..61));
+}
+
+#[test]
+fn a_repeated_fork_takes_nothing_that_its_parent_was_given_since() {
+    let folder = Folder::new();
+    let mut parent = Job::bind(spec(&["save.copies=3"]), &folder.text("data", &[("a", 9000)])).unwrap();
+    let made = fork(&parent, 5, &["steps=300"]);
+    (parent.spec.save.copies, parent.spec.priority) = (2, 7);
+    assert_eq!(fork_again(&parent, 5, &["steps=300"], Some(&made)).unwrap(), made);
+}

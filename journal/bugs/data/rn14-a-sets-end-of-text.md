@@ -1,0 +1,13 @@
+# RN14. A set was masked at the job's end-of-text token and not at its own
+
+**Found by** an independent tester of data and forks, a model.
+
+**How it showed.** The same weights scored 2.313 on it as a set, and 1.936 as `data.path`.
+
+**Cause.** The job had one token for all that it read.
+
+**Fix.** Each pass has the token of what it reads, unless the user has named another.
+
+**Test.** `a_set_is_masked_at_its_own_end_of_text` in `crates/job/tests/fork_data.rs`.
+
+**Cost.** Such a set's loss changes in jobs that are under way.
