@@ -260,14 +260,20 @@ def test_a_job_that_was_saved_without_those_integers_is_run_and_submitted_again_
     keys |= {"data.path": str(data), "model.top_k": 2, "steps": 2, "hosts": 2}
     old = keys | {"numerics.tiny_gradients": False}
     digest = train(tmp_path, old, [])[-1]["digest"]
+    # Earlier versions did not have the key at all.
+    recorded = json.loads((tmp_path / "run/control/job.json").read_text())
+    assert "tiny_gradients = false\n" in recorded["spec"]
+    recorded["spec"] = recorded["spec"].replace("tiny_gradients = false\n", "")
+    (tmp_path / "run/control/job.json").write_text(json.dumps(recorded))
     train(tmp_path, keys, [])
     assert call("steps", "job", "--dir", tmp_path / "run", "--json")[-1]["digest"] == digest
     with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path, data]) as pool:
         pool.submit(old, id="old")
-        assert pool.submit(keys, id="old").wait().steps().digest.iloc[-1] == digest
+        assert pool.submit(old, id="old").wait().steps().digest.iloc[-1] == digest
         assert pool.submit(keys, id="new").wait().steps().digest.iloc[-1] != digest
-        with pytest.raises(trimtab.TrimtabError, match="belongs to another job"):
-            pool.submit(keys | {"numerics.tiny_gradients": True}, id="old")
+        for other in (keys, keys | {"numerics.tiny_gradients": True}):
+            with pytest.raises(trimtab.TrimtabError, match="belongs to another job"):
+                pool.submit(other, id="old")
 
 
 def compare_second_update(data, tmp_path, keys, starts_at_zero=False):
@@ -362,8 +368,9 @@ def test_a_job_that_was_saved_with_shared_blocks_keeps_them_and_so_do_its_forks(
         def digest(job):
             return job.wait().steps().digest.iloc[-1]
 
-        old = pool.submit(keys | {"numerics.tiny_gradients": False}, id="old")
-        assert digest(old) == digest(pool.submit(keys, id="old")) == digest(old.fork(step=1))
+        shared = keys | {"numerics.tiny_gradients": False}
+        old = pool.submit(shared, id="old")
+        assert digest(old) == digest(pool.submit(shared, id="old")) == digest(old.fork(step=1))
         assert digest(old.fork(step=1, set={"numerics.tiny_gradients": True})) != digest(old)
         new = pool.submit(keys, id="new")
         assert digest(new) == digest(pool.submit(keys, id="new")) == digest(new.fork(step=1)) != digest(old)

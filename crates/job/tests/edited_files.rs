@@ -72,4 +72,10 @@ fn an_edited_job_file_is_another_job_or_has_the_fingerprint_of_a_fresh_one() {
         }
     }
     assert!(resumed > 3 * EDITS.len());
+
+    let named = parse(&[&[&*init], &EDITS[..4]].concat()).unwrap();
+    let mut before_the_defaults = Job::bind(named, &data).unwrap();
+    before_the_defaults.spec.base = None;
+    let again = Job::bind_again(parse(&[&init]).unwrap(), &data, Some(&before_the_defaults));
+    assert_eq!(again.unwrap(), before_the_defaults);
 }

@@ -200,3 +200,19 @@ fn a_repeated_fork_takes_nothing_that_its_parent_was_given_since() {
     (parent.spec.save.copies, parent.spec.priority) = (2, 7);
     assert_eq!(fork_again(&parent, 5, &["steps=300"], Some(&made)).unwrap(), made);
 }
+
+#[test]
+fn a_fork_of_an_earlier_release_is_found_by_its_request() {
+    let folder = Folder::new();
+    let data = folder.text("data", &[("a", 90_000), ("b", 90_000)]);
+    let parent = Job::bind(spec(&["data.skip_steps=[[2, 9]]"]), &data).unwrap();
+    let phases = "data.mixture=[{from_step=1, weights={a=1}}";
+    let parent = fork(&parent, 3, &[&format!("{phases}]"), "data.skip_steps=[[4, 9]]"]);
+    let request =
+        ["optimizer.eps=1e-15", "model.seq_len=64", &format!("{phases}, {{from_step=90, weights={{b=1}}}}]")];
+    let mut made = fork(&parent, 20, &request);
+    assert_eq!(made.spec.numerics.tiny_gradients.take(), Some(true));
+    assert_ne!(std::mem::replace(&mut made.spec.data.mixture[1].from_step, 90), 90);
+    made.spec.data.position.as_mut().unwrap().sources.clear();
+    assert_eq!(fork_again(&parent, 20, &request, Some(&made)).unwrap(), made);
+}

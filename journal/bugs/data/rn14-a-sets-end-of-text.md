@@ -11,3 +11,5 @@
 **Test.** `a_set_is_masked_at_its_own_end_of_text` in `crates/job/tests/fork_data.rs`.
 
 **Cost.** Such a set's loss changes in jobs that are under way.
+
+**The case.** The tester's case still finds 1.922 against 1.936, since its fork steers for one step before it is scored. With `balance.controller = "none"` the two are equal, and on `1e2aad9c` they are 2.308 and 1.933.
