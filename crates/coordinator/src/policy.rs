@@ -29,6 +29,8 @@ pub struct Claim {
     pub has_full_disks: bool,
     /// The offered hosts that it has now, sorted.
     pub held: Vec<HostId>,
+    /// How many hosts it has, or had under the last leader. Some of those may not be offered.
+    pub hosts_had: usize,
     /// Hosts that it cannot use.
     pub avoid: Vec<HostId>,
 }
@@ -59,6 +61,8 @@ pub struct Grant {
     pub min_hosts: usize,
     /// The memory that it needs on each of them.
     pub memory: MemoryNeed,
+    /// The size of all its chunks, if that is known.
+    pub state_bytes: Option<u64>,
     /// Why it has fewer than it wants.
     pub reason: Option<String>,
     /// Whether it must save its next step, whatever `save.every` says, because another job waits for that.

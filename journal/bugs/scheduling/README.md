@@ -49,3 +49,4 @@
 | [N1199](n1199-forwarding-to-another-pool.md) | A standby that was cut off from etcd forwarded requests to another pool. |
 | [N1261](n1261-full-disks-that-a-third-job-holds.md) | A healthy job was moved onto full disks that a third job held. |
 | [Three losses](stalled-after-three-losses.md) | A job that lost three hosts within a step was shown as stalled, although it made progress. |
+| [CL1, CL12](cl1-cl12-sizing-under-the-lock.md) | One job file kept the whole pool down. |

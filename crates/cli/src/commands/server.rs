@@ -131,7 +131,7 @@ async fn serve(args: Args) -> Outcome {
         data_roots: data_roots.clone(),
         store: store.clone(),
         endpoint,
-        policy: Box::new(|| Box::new(FairShare::default())),
+        policy: Box::new(|| Box::new(FairShare::sizing_on_threads())),
         platform: Platform::REAL,
         seal_bytes: SEAL_BYTES,
     };

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::files::Peer;
 use trimtab_checkpoint::saved::Manifest;
-use trimtab_job::placement::{Placement, footprint};
+use trimtab_job::placement::{MemoryNeed, Placement, footprint};
 use trimtab_job::{Job, LayerRecord, StepRecord};
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::recompute::{Answer, Request, SplitLayers, Team, WHOLE_BOUNDS_PROTOCOL, ask};
@@ -69,7 +69,7 @@ pub(super) async fn recompute(saved: &SavedStep) -> Answer {
         Some(id) => (id.step, saved.sources_of(id, &read_manifest(&saved.inventory, id).await?)),
         None => (0, Vec::new()),
     };
-    let (memory_bytes, last_step) = (footprint(&job, 1).memory.bytes(1), manifest.step);
+    let (memory_bytes, last_step) = (memory_need(saved, 1).await?.bytes(1), manifest.step);
     let request = Request {
         job,
         data_roots: term.config.data_roots.clone(),
@@ -92,6 +92,13 @@ pub(super) async fn recompute(saved: &SavedStep) -> Answer {
         }
     }
     Ok(digest)
+}
+
+/// On another thread, since the job's owner chooses how long this takes.
+async fn memory_need(saved: &SavedStep, hosts: usize) -> Result<MemoryNeed, String> {
+    let job = saved.job().clone();
+    let need = saved.leader.term.config.platform.compute(async move { footprint(&job, hosts).memory });
+    need.await.map_err(|_| "the job's size could not be worked out".into())
 }
 
 fn has_side_work(job: &Job) -> bool {
@@ -151,7 +158,7 @@ async fn on_any_hosts(saved: &SavedStep, request: Request) -> Answer {
 async fn in_a_team(saved: &SavedStep, whole: &Request) -> Option<Answer> {
     let (term, job) = (&saved.leader.term, whole.job.clone());
     let wanted = crate::hosts_wanted(&job);
-    let need = footprint(&job, wanted).memory;
+    let need = memory_need(saved, wanted).await.ok()?;
     let suits = |it: &&Session| is_idle(it) && it.info.memory_bytes >= need.bytes(it.info.threads);
     let mut by_protocol = BTreeMap::<u32, Vec<_>>::new();
     for Session { protocol, info, gone, .. } in

@@ -1,5 +1,7 @@
 //! Adapts the scheduler to the coordinator's `Policy`: it turns ids into indices, and works out what each job
 //! needs.
+//!
+//! Invariant: in a server, a decision waits only briefly for sizes, and no user's jobs wait for those of another.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,11 +12,14 @@ use trimtab_job::Job;
 use trimtab_job::placement::{MemoryNeed, footprint};
 
 use crate::policy::{Claim, Grant, Offer, Policy};
+use crate::scheduler::workers::Workers;
 use crate::scheduler::{self as schedule, History, Need, Room};
 
-/// Sizing a job takes time in proportion to its layers, while no other event is handled. So one decision sizes queued jobs with at
-/// most this many between them. The others keep their last size, or wait, until a later decision.
+/// A user's queued jobs are sized in batches with at most this many layers, so that their running and new jobs need not wait
+/// for the whole queue. The others keep their last size, or wait, until a later decision.
 const LAYERS_SIZED_MAX: usize = 4096;
+/// How long a server's decision waits for the sizes that it has asked for. No other event is handled meanwhile.
+const SIZING_WAIT: Duration = Duration::from_millis(100);
 
 /// Fair share between users, with priorities, backfill and preemption.
 #[derive(Default)]
@@ -22,7 +27,10 @@ pub struct FairShare {
     history: History,
     /// Those of the trusted hosts and of all, sorted.
     memories: [Vec<Memory>; 2],
+    /// How often those have changed.
+    memories_version: u64,
     sizes: BTreeMap<JobId, Size>,
+    sizers: Workers<(JobId, Size)>,
 }
 
 /// A host's memory, and the threads that share it.
@@ -34,8 +42,9 @@ struct Size {
     hosts_wanted: usize,
     min_hosts: usize,
     need: Need,
-    /// Whether the hosts have changed since it was worked out.
-    is_stale: bool,
+    state_bytes: Option<u64>,
+    /// That of the memories which it was worked out for. `None` for a stand-in.
+    memories_version: Option<u64>,
 }
 
 /// The number of hosts that the job asks for, limited to the number among which its steps can be divided
@@ -54,6 +63,13 @@ fn too_small_for_its_hosts(job: &Job) -> Option<String> {
 }
 
 impl Size {
+    /// Lets a running job keep its hosts until its size is known. Fewer of them may lack the memory.
+    fn stand_in(claim: &Claim) -> Self {
+        let (job, hosts) = (claim.job.clone(), claim.hosts_had.max(claim.job.min_hosts()));
+        let need = Need::default();
+        Self { job, hosts_wanted: hosts, min_hosts: hosts, need, state_bytes: None, memories_version: None }
+    }
+
     /// The job's size on the `trusted` hosts if they can hold it, and otherwise on `all`.
     fn among(job: &Arc<Job>, [trusted, all]: &[Vec<Memory>; 2]) -> Self {
         let size = Self::of(job, trusted);
@@ -86,7 +102,8 @@ impl Size {
         let min_hosts = sizes.get(too_few).copied().unwrap_or(most);
         let need =
             Need { memory: footprint(job, min_hosts).memory, disk_bytes: footprint(job, most).disk_bytes };
-        Self { job: job.clone(), hosts_wanted, min_hosts, need, is_stale: false }
+        let state_bytes = Some(job.description().sum(|chunk| chunk.bytes()));
+        Self { job: job.clone(), hosts_wanted, min_hosts, need, state_bytes, memories_version: None }
     }
 }
 
@@ -121,10 +138,17 @@ impl Policy for FairShare {
             let hosts = grant.hosts.iter().map(|&host| offers[host].id.clone()).collect();
             let reason =
                 grant.reason.map(|it| it.to_string()).or_else(|| too_small_for_its_hosts(&claim.job));
-            let Size { min_hosts, need, .. } = self.sizes[&claim.id];
+            let Size { min_hosts, need, state_bytes, .. } = self.sizes[&claim.id];
             (
                 claim.id.clone(),
-                Grant { hosts, min_hosts, memory: need.memory, reason, must_save: grant.must_save },
+                Grant {
+                    hosts,
+                    min_hosts,
+                    memory: need.memory,
+                    state_bytes,
+                    reason,
+                    must_save: grant.must_save,
+                },
             )
         });
         grants.collect()
@@ -140,6 +164,11 @@ impl Policy for FairShare {
 }
 
 impl FairShare {
+    /// For a server. The default sizes jobs within its decisions, which keeps the simulator deterministic.
+    pub fn sizing_on_threads() -> Self {
+        Self { sizers: Workers::on_threads(SIZING_WAIT), ..Self::default() }
+    }
+
     fn update_sizes(&mut self, claims: &[Claim], offers: &[Offer]) {
         let memories = [false, true].map(|with_backoff| {
             let counted = offers.iter().filter(|offer| with_backoff || offer.backoff.is_none());
@@ -147,31 +176,51 @@ impl FairShare {
             memories.sort_unstable();
             memories
         });
+        self.memories_version += u64::from(memories != self.memories);
+        self.memories = memories;
+        self.sizes.retain(|_, size| size.memories_version.is_some());
+        self.take_sizes(claims);
+
+        let memories_version = Some(self.memories_version);
+        let layers = |claim: &Claim| if claim.held.is_empty() { claim.job.spec.model.layers } else { 0 };
+        let mut due = Vec::from_iter(claims.iter().filter(|claim| {
+            self.sizes.get(&claim.id).is_none_or(|size| size.memories_version != memories_version)
+        }));
+        if due.is_empty() {
+            return;
+        }
+        // Running jobs come first, and then new ones.
+        due.sort_by_key(|it| (&it.user, it.held.is_empty(), self.sizes.contains_key(&it.id), layers(it)));
+        self.sizers.start(due.chunk_by(|one, other| one.user == other.user).map(|own| {
+            let (mut layers_sized, memories) = (0, self.memories.clone());
+            let batch = own.iter().take_while(|claim| {
+                let has_room = layers_sized < LAYERS_SIZED_MAX;
+                layers_sized += layers(claim);
+                has_room
+            });
+            let jobs = Vec::from_iter(batch.map(|claim| (claim.id.clone(), claim.job.clone())));
+            let size = move |(id, job)| (id, Size { memories_version, ..Size::among(&job, &memories) });
+            (own[0].user.as_str(), jobs.into_iter().map(size))
+        }));
+        self.take_sizes(claims);
+        for claim in claims.iter().filter(|claim| !claim.held.is_empty()) {
+            self.sizes.entry(claim.id.clone()).or_insert_with(|| Size::stand_in(claim));
+        }
+    }
+
+    /// Takes in the sizes that are ready, and drops those of jobs that have gone or changed.
+    fn take_sizes(&mut self, claims: &[Claim]) {
+        self.sizes.extend(self.sizers.take_results());
         let jobs = BTreeMap::from_iter(claims.iter().map(|claim| (&claim.id, &claim.job)));
         self.sizes.retain(|id, size| jobs.get(id).is_some_and(|job| Arc::ptr_eq(&size.job, job)));
-        let have_changed = memories != self.memories;
-        self.sizes.values_mut().for_each(|size| size.is_stale |= have_changed);
-        self.memories = memories;
-
-        let layers = |claim: &Claim| if claim.held.is_empty() { claim.job.spec.model.layers } else { 0 };
-        let mut due = Vec::from_iter(
-            claims.iter().filter(|claim| self.sizes.get(&claim.id).is_none_or(|size| size.is_stale)),
-        );
-        // Running jobs come first, and then new ones.
-        due.sort_by_key(|claim| (claim.held.is_empty(), self.sizes.contains_key(&claim.id), layers(claim)));
-        let mut layers_sized = 0;
-        for claim in due {
-            if layers_sized >= LAYERS_SIZED_MAX {
-                break;
-            }
-            layers_sized += layers(claim);
-            self.sizes.insert(claim.id.clone(), Size::among(&claim.job, &self.memories));
-        }
     }
 }
 
 fn index(claim: &Claim, size: &Size, indices: &BTreeMap<&HostId, usize>) -> schedule::Claim {
     let index_of = |host: &HostId| indices.get(host).copied();
+    // A job whose size is not known gets no new host, which might be too small.
+    let offered = size.memories_version.is_none().then(|| indices.keys().copied());
+    let untried = offered.into_iter().flatten().filter(|host| claim.held.binary_search(host).is_err());
     schedule::Claim {
         id: claim.id.to_string(),
         user: claim.user.clone(),
@@ -182,7 +231,7 @@ fn index(claim: &Claim, size: &Size, indices: &BTreeMap<&HostId, usize>) -> sche
         need: Need { disk_bytes: if claim.saved_step == 0 { size.need.disk_bytes } else { 0 }, ..size.need },
         has_full_disks: claim.has_full_disks,
         held: claim.held.iter().filter_map(index_of).collect(),
-        avoid: claim.avoid.iter().filter_map(index_of).collect(),
+        avoid: claim.avoid.iter().chain(untried).filter_map(index_of).collect(),
         last_resorts: Vec::new(),
         saved_step: claim.saved_step,
         failures: claim.failures,
@@ -247,7 +296,7 @@ mod tests {
             free_bytes: None,
             backoff: None,
         };
-        let claim = |id: String, job: &Job, held| {
+        let claim = |id: String, job: &Job, held: Vec<HostId>| {
             let (id, job) = (id.parse().unwrap(), Arc::new(job.clone()));
             Claim {
                 id,
@@ -258,6 +307,7 @@ mod tests {
                 failures: 0,
                 is_stalled: false,
                 has_full_disks: false,
+                hosts_had: held.len(),
                 held,
                 avoid: Vec::new(),
             }
@@ -272,6 +322,18 @@ mod tests {
         let first = policy.decide(Duration::ZERO, &claims, &offers);
         assert!(first.len() == 18 && claims[40..].iter().all(|claim| first.contains_key(&claim.id)));
         assert_eq!([(); 2].map(|()| policy.decide(Duration::ZERO, &claims, &offers).len()), [34, 42]);
+
+        // While the sizing of one user's jobs does not end, the running one keeps its hosts, and another user's is sized.
+        let mut policy = FairShare::sizing_on_threads();
+        let (_unfinished, endless) = std::sync::mpsc::channel();
+        policy.sizers.start([("ada", endless.into_iter())].into_iter());
+        (claims[40].user, claims[40].avoid) = ("bo".into(), claims[41].held.clone());
+        let decide = || policy.decide(Duration::ZERO, &claims, &offers);
+        let grants = std::iter::repeat_with(decide).find(|it| it.contains_key(&claims[40].id)).unwrap();
+        assert_eq!((grants.len(), &grants[&claims[41].id].hosts), (2, &claims[41].held));
+        claims[41].hosts_had = 3;
+        let grants = policy.decide(Duration::ZERO, &claims, &offers);
+        assert!(grants[&claims[41].id].hosts.is_empty(), "it may not fit on fewer hosts than it had");
     }
 
     #[test]

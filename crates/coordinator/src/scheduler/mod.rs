@@ -18,6 +18,7 @@ mod reason;
 mod shares;
 #[cfg(test)]
 mod tests;
+pub(crate) mod workers;
 
 use std::time::Duration;
 

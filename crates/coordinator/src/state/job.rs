@@ -55,6 +55,8 @@ pub(crate) struct Live {
     pub hosts_needed: usize,
     /// The memory that it needs on each of those.
     pub memory_need: trimtab_job::placement::MemoryNeed,
+    /// The size of all its chunks, or 0 until the scheduler has worked that out.
+    pub state_bytes: u64,
     /// The protocol of the hosts that it may use, while the pool has more than one.
     pub protocol: Option<u32>,
     pub health: JobHealth,

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_job::{Job, SaveConfig, StepRecord};
+use trimtab_job::{SaveConfig, StepRecord};
 use trimtab_protocol::vitals::{VITALS_EVERY, Vitals};
 use trimtab_protocol::{Fault, Report};
 
@@ -23,7 +23,7 @@ use crate::state::health::symptoms::{self, Part, Reading, SlowAlike};
 use crate::state::health::vitals::Work;
 use crate::state::health::{loading, outside_holders, spare_disks};
 use crate::state::jobs::suitability::{can_do_without, spare_trainers};
-use crate::state::{HostEntry, JobEntry, Order, State, Task};
+use crate::state::{HostEntry, JobEntry, Live, Order, State, Task};
 
 /// Regrouping costs this much, and the time to move a host's state at this rate, or else one step.
 const REGROUP_MIN_S: f64 = 4.0;
@@ -345,34 +345,34 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
     cost_s
 }
 
-fn state_bytes_per_host(job: &Job, hosts: usize) -> u64 {
-    job.description().sum(|chunk| chunk.bytes()) / hosts.max(1) as u64
+fn state_bytes_per_host(live: &Live, hosts: usize) -> u64 {
+    live.state_bytes / hosts.max(1) as u64
 }
 
 /// About what one host writes or sends in a step.
-pub(super) fn bytes_per_host(JobEntry { record, live }: &JobEntry) -> u64 {
+pub(super) fn bytes_per_host(JobEntry { live, .. }: &JobEntry) -> u64 {
     let hosts = live.health.members.len();
     let sent_bytes = live.recent.back().map_or(0, |latest| latest.bytes_sent) / hosts as u64;
-    state_bytes_per_host(&record.submission.job, hosts).max(sent_bytes)
+    state_bytes_per_host(live, hosts).max(sent_bytes)
 }
 
 /// How long the state of one of so many `hosts` takes on an ordinary link.
-fn state_move_s(job: &Job, hosts: usize) -> f64 {
-    state_bytes_per_host(job, hosts) as f64 / STATE_BYTES_PER_S
+fn state_move_s(live: &Live, hosts: usize) -> f64 {
+    state_bytes_per_host(live, hosts) as f64 / STATE_BYTES_PER_S
 }
 
-fn restart_s(JobEntry { record, live }: &JobEntry) -> f64 {
-    REGROUP_MIN_S + state_move_s(&record.submission.job, live.health.members.len())
+fn restart_s(JobEntry { live, .. }: &JobEntry) -> f64 {
+    REGROUP_MIN_S + state_move_s(live, live.health.members.len())
 }
 
 /// Whether the host has only just joined, so that fetching and storing its state may keep this `part` of it busy.
-fn takes_up_its_state(JobEntry { record, live }: &JobEntry, host: &HostId, part: Part, now: Instant) -> bool {
+fn takes_up_its_state(JobEntry { live, .. }: &JobEntry, host: &HostId, part: Part, now: Instant) -> bool {
     let moves = match part {
         Part::Link => MOVES_ALLOWED_TO_A_NEW_LINK,
         Part::Disk => MOVES_ALLOWED_TO_A_NEW_DISK,
         Part::Process | Part::Processor => return false,
     };
-    let allowed_s = moves * state_move_s(&record.submission.job, live.health.members.len());
+    let allowed_s = moves * state_move_s(live, live.health.members.len());
     live.recent.back().is_some_and(|latest| !latest.host_speed.contains_key(host.as_str()))
         && live.wind_down.began_at.is_some_and(|at| (now - at).as_secs_f64() < allowed_s)
 }
@@ -498,7 +498,7 @@ fn stall(JobEntry { record, live }: &JobEntry, now: Instant) -> Option<Stall> {
     if usual_s.is_some() {
         return Some(stall);
     }
-    let state_bytes = state_bytes_per_host(&record.submission.job, live.grant.len());
+    let state_bytes = state_bytes_per_host(live, live.grant.len());
     waiting(progress::untimed_wait_s(*waited_s, live.health.last_progress.1, state_bytes)).stall()
 }
 
@@ -515,6 +515,7 @@ mod tests {
         entry.record.submission = submission(
             "model = { layers = 8, hidden = 1024, heads = 16, experts = 512, expert_width = 256 }",
         );
+        entry.live.state_bytes = entry.record.submission.job.description().sum(|chunk| chunk.bytes());
         let hosts = (0..15).map(|it| (format!("h{it:02}").parse().unwrap(), it));
         entry.live.health.begin_generation(hosts.collect(), false);
         entry.live.wind_down.began_at = Some(start);

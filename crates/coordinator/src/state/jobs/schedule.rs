@@ -65,7 +65,7 @@ impl State {
 
         let mut targets = BTreeMap::new();
         for (id, entry) in &mut self.jobs {
-            let Grant { mut hosts, min_hosts, memory, reason, must_save } =
+            let Grant { mut hosts, min_hosts, memory, state_bytes, reason, must_save } =
                 grants.remove(id).unwrap_or_default();
             let left_out = entry.live.left_out();
             hosts.retain(|host| !left_out.contains_key(host));
@@ -82,6 +82,7 @@ impl State {
             let reason = reason.map(|reason| reason + &upgrade.unwrap_or_default());
             (entry.live.note, entry.live.hosts_needed, entry.live.memory_need) = (reason, min_hosts, memory);
             entry.live.must_save = must_save;
+            entry.live.state_bytes = state_bytes.unwrap_or(entry.live.state_bytes);
             if !(hosts.is_empty() && entry.live.grant.is_empty() && entry.live.joining.is_empty()) {
                 targets.insert(id.clone(), hosts);
             }
@@ -202,6 +203,7 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
                 is_stalled: live.health.stall.is_some(),
                 has_full_disks: live.full_disks.reasons().next().is_some(),
                 held: held.into_iter().filter(usable).cloned().collect(),
+                hosts_had: live.grant.len().max(live.inherited.len()),
                 avoid: left_out
                     .into_keys()
                     .chain(unproven_hosts(live, &state.hosts, offered, now))

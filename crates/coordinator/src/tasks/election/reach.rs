@@ -21,7 +21,7 @@ use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::{Hello, HostInfo, MESSAGE_BYTES_MAX};
 
 use crate::state::{Event, HostEntry, JobEntry, State};
-use crate::tasks::election::standing::Roster;
+use crate::tasks::election::standing::{Counters, Roster};
 use crate::tasks::term::Term;
 
 /// Hosts that can reach the leader are back sooner than this after losing their connections.
@@ -119,6 +119,7 @@ pub(crate) struct Reach {
     pub attendance: Mutex<Attendance>,
     pub roll_call: Notify,
     pub term: OnceLock<Weak<Term>>,
+    pub counters: Mutex<Counters>,
 }
 
 /// Keeps the attendance current, and orders the roll calls.

@@ -4,9 +4,11 @@
 //! - The leader judges both sides at one instant, and counts a host that claims to have a leader only if it has that host.
 //! - A standing depends only on what hosts say of themselves and on what every leader inherits. Two servers therefore agree on
 //!   which of them is better, and do not take turns. What the leader alone knows only ever lowers a standby's standing.
+//! - A user whose jobs take too long to size counts for neither side, so nobody's job file can make the lease run out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::HostId;
@@ -14,12 +16,38 @@ use trimtab_job::Job;
 use trimtab_protocol::HostInfo;
 
 use crate::scheduler::fits_in_memory;
+use crate::scheduler::workers::Workers;
 use crate::state::{JobEntry, State};
 use crate::tasks::election::reach::counted_info;
 use crate::tasks::term::Term;
 
-/// Sizing a job takes time, in which the lease is not renewed.
 const JOBS_COMPARED_MAX: usize = 64;
+/// The lease is not renewed meanwhile.
+const SIZING_WAIT: Duration = Duration::from_millis(500);
+
+/// Counts each user's jobs that could run on either side.
+#[derive(Default)]
+pub(crate) struct Counters {
+    /// A count carries the number of its comparison, since it may come too late for that.
+    workers: Option<Workers<(u64, [usize; 2])>>,
+    comparisons: u64,
+}
+
+impl Counters {
+    fn sum<'a>(
+        &mut self,
+        has_threads: bool,
+        counts: impl Iterator<Item = (&'a str, impl FnOnce() -> [usize; 2] + Send + 'static)>,
+    ) -> [usize; 2] {
+        let new = || if has_threads { Workers::on_threads(SIZING_WAIT) } else { Workers::default() };
+        self.comparisons += 1;
+        let (workers, number) = (self.workers.get_or_insert_with(new), self.comparisons);
+        workers.take_results();
+        workers.start(counts.map(|(user, count)| (user, std::iter::once_with(move || (number, count())))));
+        let in_time = workers.take_results().into_iter().filter(|it| it.0 == number);
+        in_time.fold([0; 2], |sum, (_, count)| [sum[0] + count[0], sum[1] + count[1]])
+    }
+}
 
 /// The hosts that call a standby.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -44,7 +72,7 @@ pub(crate) struct Standing {
 }
 
 /// The standings of the leader, and of a standby with this `roster`.
-pub(crate) fn compare(term: &Term, roster: &Roster) -> [Standing; 2] {
+pub(crate) fn compare(term: &Term, roster: &Roster, counters: &mut Counters) -> [Standing; 2] {
     let (jobs, sides, are_majorities, would_stop_a_job) = {
         let state = term.state();
         let own =
@@ -61,7 +89,9 @@ pub(crate) fn compare(term: &Term, roster: &Roster) -> [Standing; 2] {
         let oldest = oldest_jobs(&state);
         let jobs_except = |lacks_files: &dyn Fn(&JobEntry, u64) -> bool| {
             let jobs = oldest.iter().filter(|entry| !lacks_files(entry, entry.record.saved_step()));
-            Vec::from_iter(jobs.map(|entry| entry.record.submission.job.clone()))
+            Vec::from_iter(
+                jobs.map(|it| (it.record.submission.user.clone(), it.record.submission.job.clone())),
+            )
         };
         // The leader's own failure counts only once its successor would know of it.
         let jobs = [
@@ -73,11 +103,19 @@ pub(crate) fn compare(term: &Term, roster: &Roster) -> [Standing; 2] {
         let are_majorities = [own, theirs].map(|side| state.is_majority(|id| side.contains(id)));
         (jobs, sides.map(|hosts| (hosts.len(), trainers(&hosts))), are_majorities, would_stop_a_job)
     };
-    let [own, theirs] = [0, 1].map(|side| {
-        let (hosts, trainers) = &sides[side];
-        let count = || jobs[side].iter().filter(|job| can_run(job, trainers)).count();
-        Standing { jobs: are_majorities[side].then(count), hosts: *hosts }
+    let (sides, mut by_user) = (Arc::new(sides), BTreeMap::<&str, [Vec<_>; 2]>::new());
+    for side in (0..2).filter(|&side| are_majorities[side]) {
+        jobs[side].iter().for_each(|(user, job)| by_user.entry(user).or_default()[side].push(job.clone()));
+    }
+    let counts = by_user.into_iter().map(|(user, jobs)| {
+        let sides = sides.clone();
+        (user, move || {
+            [0, 1].map(|side| jobs[side].iter().filter(|job| can_run(job, &sides[side].1)).count())
+        })
     });
+    let counts = counters.sum(term.config.platform.compute_thread, counts);
+    let [own, theirs] = [0, 1]
+        .map(|side| Standing { jobs: are_majorities[side].then_some(counts[side]), hosts: sides[side].0 });
     [own, Standing { jobs: theirs.jobs.map(|jobs| if would_stop_a_job { 0 } else { jobs }), ..theirs }]
 }
 
@@ -108,4 +146,21 @@ fn can_run(job: &Arc<Job>, trainers: &[HostInfo]) -> bool {
     let allowed = trainers.iter().filter(|info| info.python.refusal(job).is_none());
     trainers.len() >= job.spec.save.copies
         && fits_in_memory(job, allowed.map(|info| (info.memory_bytes, info.threads)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_user_whose_jobs_are_never_sized_holds_up_no_comparison() {
+        type Count = Box<dyn FnOnce() -> [usize; 2] + Send>;
+        let (mut counters, (release, held)) = (Counters::default(), std::sync::mpsc::channel::<()>());
+        let endless: Count = Box::new(move || held.recv().map_or([9, 9], |()| [7, 7]));
+        assert_eq!(counters.sum(true, [("ada", endless)].into_iter()), [0, 0]);
+        let mut sum_of = |users: &[&str]| counters.sum(true, users.iter().map(|&user| (user, || [1, 2])));
+        assert_eq!(std::iter::repeat_with(|| sum_of(&["ada", "bo"])).find(|it| it[0] > 0), Some([1, 2]));
+        drop(release);
+        assert_eq!(std::iter::repeat_with(|| sum_of(&["ada"])).find(|it| it[0] > 0), Some([1, 2]));
+    }
 }

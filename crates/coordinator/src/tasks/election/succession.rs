@@ -130,7 +130,7 @@ impl Offer {
         let Some((roster, term)) = self.roster.as_ref().zip(reach.term.get().and_then(Weak::upgrade)) else {
             return Some(successor);
         };
-        let [own, theirs] = standing::compare(&term, roster);
+        let [own, theirs] = standing::compare(&term, roster, &mut reach.counters.lock());
         let is_better = held.few_hosts.is_some() && theirs > own;
         let would_hand_it_back = follows_a_shortage && theirs.jobs < own.jobs;
         (is_better || self.is_faster && !would_hand_it_back).then_some(successor)

@@ -112,7 +112,10 @@ fn unfitness_for_logs(term: &Term, inventory: &Inventory, job: &JobId) -> Vec<u8
         let JobEntry { record, live } = &term.state().jobs[job];
         let has_spot_hosts = live.grant.iter().any(|id| inventory.host(id).is_some_and(|host| host.is_spot));
         let plan = if has_spot_hosts { SavePlan::on_spot_hosts } else { SavePlan::new };
-        if live.grant.is_empty() || !plan(&record.submission.job, live.grant.len()).builds_on_earlier_files()
+        let job = &record.submission.job;
+        // Frozen weights always lie in earlier files, and matching their patterns can take seconds.
+        if live.grant.is_empty()
+            || !(job.spec.freezes_weights() || plan(job, live.grant.len()).builds_on_earlier_files())
         {
             return Vec::new();
         }
