@@ -51,3 +51,4 @@
 | [N1126](n1126-wandb-and-an-open-run.md) | `to_wandb` logged into whatever run the process had open. |
 | [CL2, SU8](cl2-su8-empty-tables.md) | Python dropped empty tables that have a meaning. |
 | [OR23](or23-a-repeated-request-takes-new-defaults.md) | A request that was sent again changed its job. |
+| [SU21](su21-a-404-of-a-proxy.md) | `user revoke` reported success after a proxy's own 404. |

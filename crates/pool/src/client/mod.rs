@@ -185,7 +185,13 @@ impl Client {
     /// Returns whether its files stay until hosts that are away let it be archived.
     pub async fn delete(&self, id: &str, mut query: DeleteQuery) -> Answer<bool> {
         query.ticket = Some(random_hex(TICKET_BYTES));
-        Ok(self.remove(&["jobs", &by_id(id)], &query, true).await? == StatusCode::OK)
+        let is_listed = async {
+            Ok(self.queue().await?.iter().any(|entry| match entry {
+                QueueEntry::Confirmed(job) => job.id.as_str() == id,
+                QueueEntry::Unconfirmed(job) => job.id.as_str() == id,
+            }))
+        };
+        Ok(self.remove(&["jobs", &by_id(id)], &query, true, is_listed).await? == StatusCode::OK)
     }
 
     /// Verifies a job's files, history and newest step. This call has no timeout.
@@ -236,8 +242,8 @@ impl Client {
 
     /// Forgets a host that is gone for good.
     pub async fn forget_host(&self, host: &str) -> Answer<()> {
-        let existed = self.hosts().await?.iter().any(|known| known.id == host);
-        self.remove(&["hosts", host], &(), existed).await.map(drop)
+        let is_listed = || async { Answer::Ok(self.hosts().await?.iter().any(|known| known.id == host)) };
+        self.remove(&["hosts", host], &(), is_listed().await?, is_listed()).await.map(drop)
     }
 
     /// Every user.
@@ -252,8 +258,8 @@ impl Client {
 
     /// Revokes a user's token. The user's jobs go on.
     pub async fn revoke_user(&self, user: &str) -> Answer<()> {
-        let existed = self.users().await?.iter().any(|known| known.user == user);
-        self.remove(&["users", user], &(), existed).await.map(drop)
+        let is_listed = || async { Answer::Ok(self.users().await?.iter().any(|known| known.user == user)) };
+        self.remove(&["users", user], &(), is_listed().await?, is_listed()).await.map(drop)
     }
 
     async fn page<T: DeserializeOwned>(&self, path: &[&str], query: &impl Serialize) -> Answer<T> {
@@ -286,16 +292,29 @@ impl Client {
     }
 
     /// If the thing `existed` and a later try finds it gone, an earlier one whose answer was lost took effect.
-    /// If it did not, the name is wrong, and an outage must not make that look like success.
-    async fn remove(&self, path: &[&str], query: &impl Serialize, existed: bool) -> Answer<StatusCode> {
+    /// If it did not, the name is wrong, and an outage must not make that look like success. A 404 may also be a proxy's own,
+    /// so it counts only if the pool then says that the thing `is_listed` no longer.
+    async fn remove(
+        &self,
+        path: &[&str],
+        query: &impl Serialize,
+        existed: bool,
+        is_listed: impl Future<Output = Answer<bool>>,
+    ) -> Answer<StatusCode> {
         let tries = AtomicU32::new(0);
         let count = |request: RequestBuilder| {
             tries.fetch_add(1, Ordering::Relaxed);
             request.query(query)
         };
         match self.transport.status(Call { method: Method::DELETE, path, timeout: SLOW }, count).await {
-            Err(ClientError::Refused { status: 404, .. }) if existed && tries.load(Ordering::Relaxed) > 1 => {
-                Ok(StatusCode::NO_CONTENT)
+            Err(refusal @ ClientError::Refused { status: 404, .. })
+                if existed && tries.load(Ordering::Relaxed) > 1 =>
+            {
+                if is_listed.await? {
+                    Err(refusal)
+                } else {
+                    Ok(StatusCode::NO_CONTENT)
+                }
             }
             answer => answer,
         }
@@ -318,7 +337,10 @@ mod tests {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let urls = vec![format!("http://{}", listener.local_addr().unwrap())];
         let attempts = Arc::new(AtomicU32::new(0));
-        let answer = move |method: Method| async move {
+        let answer = move |method: Method, uri: axum::http::Uri| async move {
+            if uri.path() == "/v1/users" {
+                return (StatusCode::OK, r#"[{"user": "ada", "role": "admin"}]"#);
+            }
             if method.is_safe() {
                 return (StatusCode::OK, r#"{"sequencer": "1-1"}"#);
             }
@@ -333,6 +355,13 @@ mod tests {
             sends_plain_http: true,
         };
         Client::new(config).unwrap().with_timeout(Duration::from_millis(100))
+    }
+
+    #[tokio::test]
+    async fn a_404_after_a_lost_attempt_revokes_nobody_whom_the_pool_still_lists() {
+        let client = client(|attempt| if attempt == 0 { 502 } else { 404 }).await.with_timeout(TIMEOUT);
+        let revoked = client.revoke_user("ada").await;
+        assert!(matches!(revoked, Err(ClientError::Refused { status: 404, .. })), "{revoked:?}");
     }
 
     /// N900. The refusal at the end only keeps a client that never gives up from hanging the test.
