@@ -52,3 +52,5 @@
 | [CL2, SU8](cl2-su8-empty-tables.md) | Python dropped empty tables that have a meaning. |
 | [OR23](or23-a-repeated-request-takes-new-defaults.md) | A request that was sent again changed its job. |
 | [SU21](su21-a-404-of-a-proxy.md) | `user revoke` reported success after a proxy's own 404. |
+| [CL13](cl13-sets-outside-the-roots.md) | `eval.sets` could be bound outside the data roots. |
+| [Estimates](estimate-against-anothers-job.md) | A job file was checked against another user's job. |

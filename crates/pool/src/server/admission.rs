@@ -14,7 +14,7 @@ use trimtab_job::{Job, JobSpec, Upload};
 use trimtab_model::torch::Code;
 
 use super::Server;
-use super::data_roots::{check_bound, resolve};
+use super::data_roots::{check_all_bound, check_bound, resolve};
 use super::error::ApiError;
 use super::save_cost::save_cost;
 use super::stable_room::check_stable_room;
@@ -53,6 +53,13 @@ pub(super) fn admit(
     spec.attach(code.as_ref(), probe).map_err(ApiError::invalid)?;
     let upload = code.map(|code| Upload { code, is_trusted: caller.role == Role::Admin });
     let earlier = id.and_then(|id| leader.job(&leader.uid_of(&id).ok()?).ok());
+    // The checks that follow would tell something of that job.
+    if let Some(view) = earlier.as_ref().filter(|view| caller.must_own(&view.submission.user).is_err()) {
+        return Err(ApiError::conflict(format!(
+            "the id {} belongs to another job; submit under a new id",
+            view.shown_id
+        )));
+    }
     let (view, earlier) = (earlier.as_ref(), earlier.as_ref().map(|view| &*view.submission.job));
     let hosts_so_far = earlier.and_then(|job| job.spec.hosts).map(|hosts| hosts.max(spec.min_hosts()));
     spec.hosts.get_or_insert(hosts_so_far.unwrap_or_else(|| default_hosts(leader, &spec)));
@@ -98,7 +105,7 @@ fn bind(
         }
     }
     let job = Job { upload, ..Job::bind_again(spec, &data, earlier).map_err(ApiError::invalid)? };
-    job.spec.init.iter().try_for_each(|init| check_bound(roots, "init.path", &init.path))?;
+    check_all_bound(roots, &job, earlier)?;
     Ok((job, data))
 }
 

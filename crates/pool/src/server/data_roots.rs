@@ -10,6 +10,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use trimtab_data::{DataRoots, canonical_s3_url, follow_links, is_s3, name_of, open_without_links};
+use trimtab_job::Job;
 
 use super::error::ApiError;
 
@@ -43,6 +44,18 @@ pub(super) fn resolve(roots: &DataRoots, key: &str, named: &Path) -> Result<Path
 pub(super) fn check_bound(roots: &DataRoots, key: &str, real: &Path) -> Result<(), ApiError> {
     let moved = || ApiError::invalid(format!("`{key}` was moved while it was read; submit the job again"));
     roots.allow(real).then_some(()).ok_or_else(moved)
+}
+
+/// The same for all of a job's folders, since binding opens them again. It may keep those of the job that it goes on
+/// from, which is its `parent` or itself.
+pub(super) fn check_all_bound(roots: &DataRoots, job: &Job, parent: Option<&Job>) -> Result<(), ApiError> {
+    let paths =
+        |job: &Job| Vec::from_iter(job.spec.clone().paths_mut().map(|(key, path)| (key, path.clone())));
+    let inherited = parent.map(paths).unwrap_or_default();
+    paths(job)
+        .iter()
+        .filter(|it| !inherited.contains(it))
+        .try_for_each(|(key, path)| check_bound(roots, key, path))
 }
 
 fn inside(roots: &DataRoots, path: &Path) -> Option<PathBuf> {
@@ -124,6 +137,21 @@ mod tests {
             fs::rename(at("root/aside"), &inside).unwrap();
         }
         assert!(check_bound(&roots, "init.path", &at("secret")).is_err());
+    }
+
+    #[test]
+    fn a_set_that_was_bound_outside_is_refused_unless_a_fork_inherits_it() {
+        let roots = DataRoots::new(&["s3://lab/data/".into()]).unwrap();
+        let [inside, outside] = ["data", "private"].map(|top| {
+            let file =
+                format!("steps = 1\ndata.path = 's3://lab/data/web'\neval.sets.x = 's3://lab/{top}/x'");
+            let spec = trimtab_job::JobSpec::parse(&file, &[]).unwrap();
+            Job { spec, vocab: 256, data_digest: blake3::hash(b""), upload: None }
+        });
+        assert!(check_all_bound(&roots, &inside, None).is_ok());
+        assert!(check_all_bound(&roots, &outside, None).is_err());
+        assert!(check_all_bound(&roots, &outside, Some(&inside)).is_err());
+        assert!(check_all_bound(&roots, &outside, Some(&outside)).is_ok());
     }
 
     #[test]

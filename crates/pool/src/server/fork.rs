@@ -13,6 +13,7 @@ use trimtab_coordinator::{HostState, JobView, Leader};
 use super::Server;
 use super::admission::{check_fits, check_may_submit, open_checked};
 use super::budget::Work;
+use super::data_roots::check_all_bound;
 use super::error::{ApiError, Body, Path, Query};
 use super::jobs::{check_may_claim, check_quota};
 use super::lookup::{find_own, for_step, uid_to_add};
@@ -73,6 +74,7 @@ async fn queue(
         })
     };
     let mut job = server.budgets.run(&caller, Work::Admission, derive).await?;
+    check_all_bound(&server.data_roots, &job, Some(&fork.parent))?;
     if let Some(upload) = &mut job.upload {
         // Forking another user's job does not vouch for its code.
         upload.is_trusted &= caller.role == Role::Admin;
