@@ -53,4 +53,6 @@
 | [OR23](or23-a-repeated-request-takes-new-defaults.md) | A request that was sent again changed its job. |
 | [SU21](su21-a-404-of-a-proxy.md) | `user revoke` reported success after a proxy's own 404. |
 | [CL13](cl13-sets-outside-the-roots.md) | `eval.sets` could be bound outside the data roots. |
+| [OR13](or13-revoked-during-a-wait.md) | A revoked token got steps that were saved after the revocation. |
+| [OR6](or6-a-prune-ignored-its-sequencer.md) | A prune ignored its sequencer. |
 | [Estimates](estimate-against-anothers-job.md) | A job file was checked against another user's job. |

@@ -30,6 +30,7 @@ mod old_version;
 mod other_users;
 mod pipelines;
 mod pool;
+mod rights;
 mod run;
 mod save_every;
 mod security;

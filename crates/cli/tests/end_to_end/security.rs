@@ -52,7 +52,7 @@ fn attempt(address: &str, method: &str, path: &str, token: &str, body: &str) -> 
 }
 
 /// Every operation that the API describes, with its parameters filled in, so that no new route is missed.
-fn operations(job: &str) -> Vec<(String, String)> {
+pub fn operations(job: &str) -> Vec<(String, String)> {
     let description = serde_json::to_value(trimtab_pool::openapi()).unwrap();
     let mut operations = Vec::new();
     for (path, item) in description["paths"]

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::response::Response;
 use tokio::time::{sleep, timeout};
 use trimtab_balance::{drop_warning, reroute_warning};
@@ -16,6 +17,7 @@ use super::budget::Work;
 use super::error::{ApiError, Query, Reply};
 use super::lookup::OwnJob;
 use super::recent::summarize;
+use super::users::authenticate;
 use crate::api::{
     DropsPage, DropsQuery, FieldsPage, FieldsQuery, JobReport, LogsPage, LogsQuery, Recent, ReroutedPage,
     Spike, StepRecord, StepsPage, StepsQuery, SuspectSteps, Ticket, Verification, VerifyQuery,
@@ -167,9 +169,10 @@ pub(super) async fn logs(
 pub(super) async fn steps(
     State(server): State<Server>,
     OwnJob { leader, caller, view: asked }: OwnJob,
+    headers: HeaderMap,
     Query(query): Query<StepsQuery>,
 ) -> Reply<StepsPage> {
-    let (view, after) = await_steps(&leader, &asked, query).await?;
+    let (view, after) = await_steps(&server, &headers, &leader, &asked, query).await?;
     let limit = steps_per_page(&view).min(query.limit.map_or(usize::MAX, |limit| limit as usize));
     let is_old = is_old(&leader, &view, after);
     let read = async move {
@@ -187,11 +190,12 @@ pub(super) async fn steps(
 pub(super) async fn fields(
     State(server): State<Server>,
     OwnJob { leader, caller, view: asked }: OwnJob,
+    headers: HeaderMap,
     Query(query): Query<StepsQuery>,
     Query(FieldsQuery { names }): Query<FieldsQuery>,
 ) -> Reply<FieldsPage> {
     let fields: Fields = names.parse().map_err(ApiError::invalid)?;
-    let (view, after) = await_steps(&leader, &asked, query).await?;
+    let (view, after) = await_steps(&server, &headers, &leader, &asked, query).await?;
     let per_page =
         if fields.are_scalars() { SCALARS_PER_PAGE / fields.count() } else { steps_per_page(&view) };
     let limit = per_page.min(query.limit.map_or(usize::MAX, |limit| limit as usize));
@@ -206,6 +210,8 @@ pub(super) async fn fields(
 
 /// Waits as `query` asks. Returns the job as it is then, and the step that the page follows.
 async fn await_steps(
+    server: &Server,
+    headers: &HeaderMap,
     leader: &Leader,
     asked: &JobView,
     query: StepsQuery,
@@ -213,7 +219,10 @@ async fn await_steps(
     let after = query.after.unwrap_or(0);
     let wait = Duration::from_millis(query.wait_ms.unwrap_or(0).min(WAIT_MS_MAX).into());
     let _ = timeout(wait, await_change(leader, asked, after)).await;
-    Ok((leader.status(&asked.id)?, after))
+    let view = leader.status(&asked.id);
+    // The token may have been revoked during the wait.
+    authenticate(headers, server)?;
+    Ok((view?, after))
 }
 
 /// Clients that follow a job are served from memory, and must not queue behind readers of old history. Whatever must be

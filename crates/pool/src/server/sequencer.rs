@@ -24,7 +24,7 @@ pub(super) async fn issue(State(server): State<Server>, _: User) -> Reply<NewSeq
     Ok(Json(NewSequencer { sequencer: server.leader()?.sequencer().to_string() }))
 }
 
-/// Refuses an order that has no sequencer, and offers one with which to send it again.
+/// Refuses an order without a sequencer of this leader's. One that has none at all is offered one with which to be sent again.
 pub(super) async fn require(
     State(server): State<Server>,
     route: MatchedPath,
@@ -32,10 +32,14 @@ pub(super) async fn require(
     next: Next,
 ) -> Result<Response, ApiError> {
     let is_order = !request.method().is_safe() && !QUESTIONS.contains(&route.as_str());
-    if !is_order || request.headers().contains_key(SEQUENCER_HEADER) {
+    if !is_order {
         return Ok(next.run(request).await);
     }
-    authenticate(request.headers(), &server)?;
+    let caller = authenticate(request.headers(), &server)?;
+    if request.headers().contains_key(SEQUENCER_HEADER) {
+        server.leader_for(&caller, request.headers())?;
+        return Ok(next.run(request).await);
+    }
     let problem = format!(
         "an order needs a sequencer, so that it cannot undo a later one if it is held up; send it again with \
          -H 'Trimtab-Sequencer: {}', and get a new one from `GET {PATH}` before each further attempt",
