@@ -13,9 +13,9 @@ use crate::api::JobStatus;
 
 /// In a route's `{user}`, this stands for the caller.
 pub const CALLER: &str = "-";
-/// A run has diverged if a spike has lasted so long, and the loss is still so many times the usual.
+/// A run has diverged if a spike has lasted so long, and the loss is still above the usual by this part of it.
 const DIVERGED_STEPS_MIN: u64 = 20;
-const DIVERGED_FACTOR_MIN: f64 = 1.5;
+const DIVERGED_EXCESS_MIN: f64 = 0.5;
 
 /// One user's jobs that have the same `sweep.name`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -76,7 +76,9 @@ impl Curve {
         (self.last_step, self.loss) = (step, Some(loss));
         self.evaluations.extend(heldout_loss.map(|heldout_loss| Evaluation { step, heldout_loss }));
         let has_lasted = |it: &Spike| it.last_step.is_none() && step >= it.first_step + DIVERGED_STEPS_MIN;
-        if let Some(spike) = spike.filter(|it| has_lasted(it) && loss > DIVERGED_FACTOR_MIN * it.usual_loss) {
+        if let Some(spike) =
+            spike.filter(|it| has_lasted(it) && exceeds(loss, it.usual_loss, DIVERGED_EXCESS_MIN))
+        {
             self.diverged = Some((step, spike));
         }
     }
@@ -85,6 +87,19 @@ impl Curve {
         let found = self.evaluations.binary_search_by_key(&step, |it| it.step).ok()?;
         Some(self.evaluations[found].heldout_loss)
     }
+}
+
+/// Whether `loss` is above `base` by more than this `part` of its size. A model's own loss may be negative.
+fn exceeds(loss: f64, base: f64, part: f64) -> bool {
+    loss > base + part * base.abs()
+}
+
+/// Whether two runs are scored on the same sample, at the same point of their schedules.
+fn are_comparable(jobs: [&Job; 2]) -> bool {
+    let [one, other] = jobs.map(|Job { spec, data_digest, .. }| {
+        (data_digest, &spec.data.mixture, spec.steps, spec.eval.tokens, spec.model.seq_len)
+    });
+    one == other
 }
 
 /// Why a run should stop, given all `runs` of its sweep. One that `has_stopped` may have saved more steps after it was
@@ -101,17 +116,13 @@ pub(crate) fn reason_to_stop(
             "diverged: its loss rose from {usual_loss:.2} to {peak_loss:.2} after step {first_step}"
         ));
     }
-    let is_a_rival = |(other, its): &&(&Job, &Curve)| {
-        (other.data_digest, &other.spec.data.mixture, other.spec.steps)
-            == (job.data_digest, &spec.data.mixture, spec.steps)
-            && its.diverged.is_none()
-    };
+    let is_a_rival = |(other, its): &&(&Job, &Curve)| are_comparable([job, other]) && its.diverged.is_none();
     let rivals = Vec::from_iter(runs.iter().filter(is_a_rival));
     let judged = curve.evaluations.iter().rev().take(if has_stopped { usize::MAX } else { 1 });
     judged.filter(|it| it.step >= rule.grace_steps.unwrap_or(spec.steps / 4)).find_map(
         |&Evaluation { step, heldout_loss }| {
             let best = rivals.iter().filter_map(|(_, its)| its.heldout_at(step)).reduce(f64::min)?;
-            (heldout_loss > best * (1.0 + rule.behind))
+            exceeds(heldout_loss, best, rule.behind)
                 .then(|| format!("behind: {heldout_loss:.3} at step {step}, where the best had {best:.3}"))
         },
     )
@@ -142,11 +153,17 @@ mod tests {
         let diverged = run("sweep.behind=inf", &[3.0, 2.0, 9.0], Some(spike));
         assert!(stops(&slow, &best) && stops(&diverged, &best));
         assert!(!stops(&best, &slow) && !stops(&slow, &diverged));
+        let [low, near, far] = [-2.0, -1.9, -1.0].map(|loss| run("seed=1", &[0.0, loss], None));
+        assert!(!stops(&low, &near) && !stops(&near, &low) && stops(&far, &low));
+        let recovered = run("seed=1", &[-2.0; 3], Some(Spike { usual_loss: -2.0, ..spike }));
+        assert!(!stops(&recovered, &low));
         for (setting, losses) in [
             ("seed=1", &[5.0][..]),
             ("seed=1", &[5.0, 2.4, 2.1]),
             ("steps=100", &[5.0, 2.4]),
             ("sweep.stop=false", &[5.0, 2.4]),
+            ("eval.tokens=512", &[5.0, 2.4]),
+            ("model.seq_len=16", &[5.0, 2.4]),
         ] {
             assert!(!stops(&run(setting, losses, None), &best), "{setting} {losses:?}");
         }

@@ -56,3 +56,4 @@
 | [OR13](or13-revoked-during-a-wait.md) | A revoked token got steps that were saved after the revocation. |
 | [OR6](or6-a-prune-ignored-its-sequencer.md) | A prune ignored its sequencer. |
 | [Estimates](estimate-against-anothers-job.md) | A job file was checked against another user's job. |
+| [OR4, CL14](or4-cl14-negative-losses.md) | A sweep cancelled its best job if the loss was negative. |
