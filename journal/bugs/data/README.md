@@ -54,3 +54,4 @@
 | [CN6, CN9](cn6-cn9-tables-taken-for-side-files.md) | A table was taken for text or for a side file. |
 | [CN7](cn7-a-template-with-more-text.md) | `--from` ignored `--chat-template` when it added text. |
 | [CN8](cn8-times-from-parquet.md) | A date in a tool call from Parquet was trained in another spelling. |
+| [CL6](cl6-a-listing-without-bound.md) | A `data.path` that named a large prefix on S3 took the server's memory. |

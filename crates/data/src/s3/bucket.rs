@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path as Key;
@@ -118,7 +118,12 @@ impl Bucket {
 
     /// Every object under `prefix`.
     pub fn list(&self, prefix: &Key) -> Result<Vec<ObjectMeta>, DataError> {
-        let begin = || (Vec::new(), self.store().list(Some(prefix)).try_chunks(1000));
+        self.list_first(prefix, usize::MAX)
+    }
+
+    /// The first `count` objects under `prefix`, or all if there are fewer.
+    pub fn list_first(&self, prefix: &Key, count: usize) -> Result<Vec<ObjectMeta>, DataError> {
+        let begin = || (Vec::new(), self.store().list(Some(prefix)).take(count).try_chunks(1000));
         let ((mut objects, mut pages), mut most, mut moved_at) = (begin(), 0, Instant::now());
         loop {
             // Page by page, so that the time limit is not on the length of the listing.
@@ -142,6 +147,15 @@ impl Bucket {
                 (most, moved_at) = (objects.len(), Instant::now());
             }
         }
+    }
+
+    /// The object at `key`, if there is one.
+    pub fn head(&self, key: &Key) -> Result<Option<ObjectMeta>, DataError> {
+        let head = self.request(key, async |store, key| match store.head(&key).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            answer => answer.map(Some),
+        });
+        self.wait(key, head)
     }
 
     /// The bytes of several objects, fetched side by side.

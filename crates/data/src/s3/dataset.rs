@@ -27,6 +27,8 @@ use crate::{DataError, Opener};
 const READ_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 /// 4 MiB, which is large enough to hide a request's latency and arrives within the time limit at 2 Mbit/s.
 const BLOCK_PAGES: u64 = 1024;
+/// A mistaken path may name a whole corpus. Files that lie beyond so many objects are asked for one by one.
+const LISTED_MAX: usize = 10_000;
 const PREFETCH_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Holds the number of blocks that have been copied, and is locked by the process that copies.
 const PROGRESS_FILE: &str = "prefetched";
@@ -46,18 +48,22 @@ impl S3Dataset {
     /// Asks the server what is at `url`, and checks the size of every file.
     pub fn open(url: &Path, retry_timeout: Duration) -> Result<Self, DataError> {
         let (bucket, prefix) = Bucket::at(url, retry_timeout)?;
-        let objects = bucket.list(&prefix)?;
+        let objects = bucket.list_first(&prefix, LISTED_MAX)?;
         let size_of = |name: &str| {
             let key = prefix.clone().join(name);
-            (objects.iter().find(|object| object.location == key).map(|object| object.size), key)
+            let bytes = match objects.iter().find(|object| object.location == key) {
+                None if objects.len() == LISTED_MAX => bucket.head(&key)?.map(|object| object.size),
+                listed => listed.map(|object| object.size),
+            };
+            Ok::<_, DataError>((bytes, key))
         };
-        let (Some(bytes @ 1..), key) = size_of(MANIFEST_FILE) else {
+        let (Some(bytes @ 1..), key) = size_of(MANIFEST_FILE)? else {
             return Err(DataError::NotPrepared(url.to_owned()));
         };
         let [json] = bucket.read([(&key, 0..bytes.min(MANIFEST_BYTES_MAX))])?;
         let data = Self::with_manifest(url, Manifest::parse(&json, &bucket.url(&key))?)?;
         for (name, expected_bytes) in data.file_sizes() {
-            let (bytes, key) = size_of(&name);
+            let (bytes, key) = size_of(&name)?;
             let problem = match bytes {
                 Some(bytes) if bytes == expected_bytes => continue,
                 Some(bytes) => format!("has {bytes} bytes, and was prepared with {expected_bytes}"),

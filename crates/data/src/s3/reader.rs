@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use futures::TryStreamExt;
 use object_store::path::Path as Key;
-use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{GetOptions, ObjectMeta, ObjectStore};
 
 use super::bucket::Bucket;
 use crate::DataError;
@@ -71,11 +71,7 @@ impl Object {
     }
 
     fn head(bucket: Bucket, key: &Key) -> Result<Option<Self>, DataError> {
-        let head = bucket.request(key, async |store, key| match store.head(&key).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            answer => answer.map(Some),
-        });
-        Ok(bucket.wait(key, head)?.map(|meta| Self { bucket, meta }))
+        Ok(bucket.head(key)?.map(|meta| Self { bucket, meta }))
     }
 
     pub fn url(&self) -> PathBuf {
