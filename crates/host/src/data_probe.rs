@@ -1,9 +1,9 @@
-//! Reads a little of a job's data on the leader's request, in a job process that does nothing else.
+//! Reads a little of each of a job's inputs on the leader's request, in a job process that does nothing else.
 //!
 //! Invariant: the process ends when the leader hangs up, so a read that never returns leaves nothing behind.
 
 use bytes::Bytes;
-use trimtab_job::JobError;
+use trimtab_job::{EvalSet, JobError};
 use trimtab_net::{Connection, ConnectionError};
 use trimtab_protocol::MESSAGE_BYTES_MAX;
 use trimtab_protocol::data_probe::{Answer, Request};
@@ -37,10 +37,16 @@ pub(crate) async fn serve(starter: Starter, connection: Connection) -> Result<()
 /// The work itself, in the job's process.
 pub(crate) async fn read(host: &Host, Request { job, data_roots, step }: Request) -> Answer {
     let read = async move {
-        let batches = job.batches(job.open_data(&data_roots)?)?;
-        let sequences = batches.sequences(step);
-        for sequence in (0..sequences).step_by(sequences.div_ceil(SEQUENCES_MAX)) {
-            batches.read(step, sequence)?;
+        let data = job.open_data(&data_roots)?;
+        let some_of = |sequences: usize| (0..sequences).step_by(sequences.div_ceil(SEQUENCES_MAX).max(1));
+        let batches = job.batches(data.clone())?;
+        some_of(batches.sequences(step)).try_for_each(|sequence| batches.read(step, sequence).map(drop))?;
+        for EvalSet { sample, .. } in job.spec.open_eval_sets(data.opener())? {
+            some_of(sample.sequences()).try_for_each(|sequence| sample.read(sequence).map(drop))?;
+        }
+        // A job that has saved a step no longer needs its initial weights.
+        if step == 1 && job.spec.fork.is_none() {
+            job.import(data.opener())?;
         }
         Ok::<_, JobError>(())
     };

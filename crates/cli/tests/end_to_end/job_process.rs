@@ -100,6 +100,25 @@ fn a_job_whose_data_hangs_stalls_alone_and_goes_on_when_that_has_healed() {
 }
 
 #[test]
+fn a_job_takes_no_hosts_while_one_of_its_sets_hangs() {
+    let workspace = Workspace::new();
+    write_data(&workspace, "mount");
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.ask(&format!("submit job.toml --id hung --hosts 2 --set eval.sets.x=mount {ENDLESS}"));
+    workspace.saves_on("hung", 2);
+    workspace.ask("pause hung");
+    hang(&workspace.path("mount"));
+    workspace.ask("resume hung");
+    wait_until("the hosts' own test to hang", || {
+        let status = workspace.ask("status hung");
+        let reason = status["reason"].as_str().unwrap_or_default();
+        reason.contains("reading the job's data does not return") && status["hosts"] == serde_json::json!([])
+    });
+    heal(&workspace.path("mount"));
+    workspace.saves_on("hung", 2);
+}
+
+#[test]
 fn a_cancelled_job_that_never_yields_is_killed() {
     let workspace = Workspace::new();
     write_data(&workspace, "mount");
