@@ -21,8 +21,8 @@ pub struct Claim {
     pub submitted_at: f64,
     /// The newest saved step.
     pub saved_step: u64,
-    /// The generations that have failed since then.
-    pub failures: u32,
+    /// Until it saves another, this grows with each generation that fails and each order, since an order may restart it.
+    pub setbacks: u32,
     /// Whether its next step is overdue.
     pub is_stalled: bool,
     /// Whether some disks have had no room for it.

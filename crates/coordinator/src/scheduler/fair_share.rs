@@ -234,7 +234,7 @@ fn index(claim: &Claim, size: &Size, indices: &BTreeMap<&HostId, usize>) -> sche
         avoid: claim.avoid.iter().chain(untried).filter_map(index_of).collect(),
         last_resorts: Vec::new(),
         saved_step: claim.saved_step,
-        failures: claim.failures,
+        failures: claim.setbacks,
         is_stalled: claim.is_stalled,
     }
 }
@@ -304,7 +304,7 @@ mod tests {
                 job,
                 submitted_at: 0.0,
                 saved_step: 0,
-                failures: 0,
+                setbacks: 0,
                 is_stalled: false,
                 has_full_disks: false,
                 hosts_had: held.len(),

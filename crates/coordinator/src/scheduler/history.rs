@@ -20,7 +20,7 @@ const SETTLE_FACTOR: u32 = 5;
 const SETTLE_MIN: Duration = Duration::from_secs(3);
 /// After this long a job that has saved nothing is asked to, and one that was stalled throughout can be resized all the same.
 const SETTLE_MAX: Duration = Duration::from_secs(1800);
-/// A job whose generations fail so often before it has saved a step gains nothing by keeping its hosts.
+/// A job whose generations fail or are restarted so often before it has saved a step gains nothing by keeping its hosts.
 const FAILURES_TO_SETTLE: u32 = 3;
 
 #[derive(Clone, Debug, Default)]

@@ -87,7 +87,7 @@ pub(crate) struct Claim {
     pub last_resorts: Vec<usize>,
     /// Its newest saved step, which shows whether it is making progress.
     pub saved_step: u64,
-    /// The generations that have failed since then.
+    /// Grows with each failure or restart since then.
     pub failures: u32,
     /// Whether its next step is overdue.
     pub is_stalled: bool,

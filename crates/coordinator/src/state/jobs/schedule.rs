@@ -199,7 +199,7 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
                 job: record.submission.job.clone(),
                 submitted_at: record.submission.submitted_at,
                 saved_step: record.saved_step(),
-                failures: live.failures,
+                setbacks: live.failures.saturating_add(record.submission.version as u32),
                 is_stalled: live.health.stall.is_some(),
                 has_full_disks: live.full_disks.reasons().next().is_some(),
                 held: held.into_iter().filter(usable).cloned().collect(),
