@@ -57,3 +57,4 @@
 | [OR6](or6-a-prune-ignored-its-sequencer.md) | A prune ignored its sequencer. |
 | [Estimates](estimate-against-anothers-job.md) | A job file was checked against another user's job. |
 | [OR4, CL14](or4-cl14-negative-losses.md) | A sweep cancelled its best job if the loss was negative. |
+| [E29](e29-users-without-a-data-root.md) | Without a data root, a user read an administrator's private weights. |

@@ -101,7 +101,7 @@ async fn up(folder: Folder, flags: &Flags, output: Output) -> Outcome {
         }
     };
     if settings.data_roots.is_empty() {
-        output.note("warning: with no --data-root, jobs may read any prepared data that this account can");
+        output.note("warning: with no --data-root, only administrators may submit, and their jobs may read any folder");
     }
     let spot = settings.spot;
     let summary =

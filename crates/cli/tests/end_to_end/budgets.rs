@@ -56,7 +56,7 @@ fn a_job_that_is_absurd_to_plan_or_to_route_is_refused_by_its_key() {
 fn requests_that_hang_on_one_users_data_take_nobody_elses_turn() {
     let mut workspace = Workspace::new();
     write_data(&workspace, "mount");
-    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("cluster up --dir pool --hosts 2 --data-root .");
     let [ada, bo] = ["ada", "bo"].map(|name| add_user(&workspace, name));
     let server = workspace.process("pool", "s0");
     hang(&workspace.path("mount"));
@@ -78,7 +78,7 @@ fn requests_that_hang_on_one_users_data_take_nobody_elses_turn() {
 fn pool_with_two_finished_jobs() -> (Workspace, String) {
     let mut workspace = Workspace::new();
     write_data(&workspace, "mount");
-    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("cluster up --dir pool --hosts 2 --data-root .");
     let [ada, bo] = ["ada", "bo"].map(|name| add_user(&workspace, name));
     let tiny = "--set steps=1 --set tokens_per_step=64 --set model.layers=1";
     claim_id(&mut workspace, &ada);
@@ -150,7 +150,7 @@ fn a_log_that_nobody_reads_stops_neither_a_server_nor_a_host() {
 #[test]
 fn one_users_reads_of_the_queue_hold_up_neither_anothers_steps_nor_her_requests() {
     let mut workspace = Workspace::new();
-    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("cluster up --dir pool --hosts 2 --data-root .");
     let [ada, eve] = ["ada", "eve"].map(|name| add_user(&workspace, name));
     let address = workspace.process("pool", "s0").address;
     // These jobs never start, and their long lists make the queue costly to show.
@@ -217,7 +217,7 @@ fn only_a_few_reads_of_a_jobs_last_steps_begin_at_once_if_the_leader_lacks_them(
 fn with_a_ticket_the_checks_of_a_job_outlast_its_request() {
     let workspace = Workspace::new();
     write_data(&workspace, "mount");
-    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("cluster up --dir pool --hosts 2 --data-root .");
     let (ada, server) = (add_user(&workspace, "ada"), workspace.process("pool", "s0"));
     hang(&workspace.path("mount"));
     let job_file = fs::read_to_string(workspace.path("job.toml")).unwrap();

@@ -116,7 +116,7 @@ fn a_diverged_job_goes_on_with_a_lower_rate() {
 #[test]
 fn a_fork_that_cannot_be_made_is_refused_and_writes_nothing() {
     let mut workspace = Workspace::new();
-    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("cluster up --dir pool --hosts 2 --data-root .");
     workspace.run("submit job.toml --dir pool --id parent");
     for (arguments, words) in [
         (

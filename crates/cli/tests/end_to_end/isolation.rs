@@ -24,7 +24,7 @@ fn unread_downloads_block_nobody_else_and_end_when_their_user_is_revoked() {
     // More than the kernel buffers for a connection.
     const WEIGHT_BYTES: usize = 2 * 56 * 3 * 16 * 2048 * 4;
     let mut workspace = Workspace::new();
-    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("cluster up --dir pool --hosts 2 --data-root .");
     let [ada, bo] = ["ada", "bo"].map(|name| add_user(&workspace, name));
     claim_id(&mut workspace, &bo);
     workspace.run("submit job.toml --id bos");

@@ -32,7 +32,7 @@ fn a_deletion_that_is_sent_again_spares_the_job_whose_name_is_that_id() {
 #[test]
 fn an_administrators_command_acts_on_the_users_job_whose_id_is_the_name_of_their_own() {
     let mut workspace = Workspace::new();
-    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("cluster up --dir pool --hosts 2 --data-root .");
     let token = workspace.ask("user add ada")["token"].as_str().unwrap().to_owned();
     workspace.environment.extend([("TRIMTAB_URL", workspace.listing("pool").url), ("TRIMTAB_TOKEN", token)]);
     let hers = workspace.run("submit job.toml --id small --set name=junk --set steps=3");

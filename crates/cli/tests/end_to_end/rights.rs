@@ -1,9 +1,9 @@
-//! Every route checks the caller's rights and sequencer as they are when it acts.
+//! Every route checks the caller's rights and sequencer as they are when it acts, and no request takes what others need.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
 
-use crate::security::{add_user, operations, status_of};
+use crate::security::{add_user, claim_id, operations, status_of};
 use crate::support::{Workspace, wait_for};
 
 #[test]
@@ -63,4 +63,70 @@ fn a_token_that_is_revoked_during_a_wait_gets_no_later_step() {
         // On a slow machine the wait may have run out before the revocation.
         assert!(answer.starts_with("HTTP/1.0 401") || answer.contains(r#""paused""#), "{answer}");
     }
+}
+
+#[test]
+fn without_a_data_root_only_an_administrator_names_folders() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let address = workspace.process("pool", "s0").address;
+    let job_file = format!("steps = 1\ndata.path = {:?}", workspace.path("data"));
+    let body = serde_json::json!({"job_file": job_file}).to_string();
+    for (user, status) in [("ada", 403), ("bo --admin", 200)] {
+        let token = add_user(&workspace, user);
+        for path in ["/v1/estimates", "/v1/jobs"] {
+            assert_eq!(status_of(&address, "POST", path, &token, &body), status, "{user} {path}");
+        }
+    }
+}
+
+#[test]
+fn a_prefix_without_end_is_not_listed_to_its_end() {
+    let (mut workspace, bucket) = (Workspace::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let endpoint = format!("http://{}", bucket.local_addr().unwrap());
+    let keys = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"].map(|name| (name, "test".to_owned()));
+    workspace.environment.extend(keys.into_iter().chain([("AWS_ENDPOINT_URL", endpoint)]));
+    let object = "<Contents><Key>raw/a</Key><Size>1</Size><LastModified>2020-01-01T00:00:00Z</LastModified></Contents>";
+    let page = format!(
+        "<ListBucketResult>{}<NextContinuationToken>more</NextContinuationToken></ListBucketResult>",
+        object.repeat(1000)
+    );
+    std::thread::spawn(move || {
+        // The refusals in the end only keep a listing that never stops from hanging the test.
+        for (number, mut client) in bucket.incoming().flatten().enumerate() {
+            let lines = BufReader::new(&client).lines().map_while(Result::ok);
+            let head = String::from_iter(lines.take_while(|line| !line.is_empty()));
+            let (status, body) = match number {
+                100.. => (403, ""),
+                _ if head.contains("list-type") => (200, &*page),
+                _ => (404, ""),
+            };
+            let headers = format!("Connection: close\r\nContent-Length: {}", body.len());
+            let _ = write!(client, "HTTP/1.1 {status} -\r\n{headers}\r\n\r\n{body}");
+        }
+    });
+    workspace.run("cluster up --dir pool --hosts 2");
+    let ended = workspace.try_run("submit job.toml --dry-run --dir pool --set data.path=s3://lab/raw");
+    assert!(ended.status == Some(2) && ended.stderr.contains("data prepare"), "{ended:?}");
+}
+
+#[test]
+fn a_job_that_is_submitted_again_and_again_does_not_keep_the_pool() {
+    let mut workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --data-root data");
+    let [ada, bo] = ["ada", "bo"].map(|name| add_user(&workspace, name));
+    let mut as_user = |token: &str, line: &str| {
+        claim_id(&mut workspace, token);
+        workspace.run(line).remove(0)
+    };
+    let submit = "submit job.toml --no-wait --hosts 2 --id";
+    let mut again =
+        (100_000..).map(|every| format!("{submit} adas --set steps=1000000 --set save.every={every}"));
+    as_user(&ada, &again.next().unwrap());
+    wait_for("it to run", || (as_user(&ada, "status adas")["state"] == "running").then_some(()));
+    as_user(&bo, &format!("{submit} bos"));
+    wait_for("the other user's job to save a step", || {
+        as_user(&ada, &again.next().unwrap());
+        (as_user(&bo, "status bos")["saved_step"] != 0).then_some(())
+    });
 }

@@ -127,7 +127,7 @@ pub(super) fn bind_archived(roots: &DataRoots, given: Submission) -> Result<Job,
 }
 
 pub(super) fn check_may_submit(server: &Server, caller: &User) -> Result<(), ApiError> {
-    if server.data_roots.is_empty() && !server.is_on_loopback && caller.role != Role::Admin {
+    if server.data_roots.is_empty() && caller.role != Role::Admin {
         return Err(ApiError::forbidden(
             "this pool has no --data-root, so only administrators may submit; ask one to set it",
         ));

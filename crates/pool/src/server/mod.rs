@@ -75,8 +75,7 @@ pub struct ApiConfig {
     pub secret: Secret,
     /// The token of the user `admin`; the same on every server of a pool.
     pub admin_token: Token,
-    /// The folders that jobs may read under. With none, a server on loopback lets every user name any
-    /// folder, and any other server lets only administrators submit.
+    /// The folders that jobs may read under. With none, only administrators may submit.
     pub data_roots: DataRoots,
     /// Where kept and last steps are copied to: a folder, or `s3://BUCKET/PREFIX`.
     pub archive: Option<String>,
@@ -102,7 +101,6 @@ pub(crate) struct Server {
     pool_id: Arc<str>,
     admin_token_hash: blake3::Hash,
     data_roots: Arc<DataRoots>,
-    is_on_loopback: bool,
     archive: Option<Archiver>,
     tls: watch::Receiver<Tls>,
     paces: Arc<pace::Paces>,
@@ -170,7 +168,6 @@ async fn run(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(), Serve
         pool_id: pool_id(&config.secret).into(),
         admin_token_hash: config.admin_token.hash(),
         data_roots: Arc::new(config.data_roots),
-        is_on_loopback,
         archive,
         tls: tls.clone(),
         paces: Arc::default(),
