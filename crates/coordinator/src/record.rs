@@ -86,6 +86,9 @@ pub struct Submission {
     /// the archive may lack it in any case.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_step: Option<u64>,
+    /// Why its sweep has cancelled it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub verdict: Option<String>,
     /// No part of its value.
     #[serde(skip)]
     pub cached_file: CachedFile,
@@ -137,6 +140,7 @@ impl Submission {
             reference: None,
             marks: Marks::default(),
             kept_step: None,
+            verdict: None,
             cached_file: CachedFile::default(),
         }
     }

@@ -206,7 +206,8 @@ pub struct Recent {
 #[serde(deny_unknown_fields)]
 pub struct Submission {
     /// Sending the same id and job again queues nothing new, and only updates keys that cannot change
-    /// the result, such as `hosts` and `priority`. Without an id, the server picks one.
+    /// the result, such as `hosts` and `priority`. Without an id, the server picks one. For a job with `sweep.keys`,
+    /// that is the id of the same job in its sweep, if there is one.
     #[schema(pattern = "^[A-Za-z0-9_-]{1,64}$")]
     pub id: Option<String>,
     /// The job file's TOML. A relative `data.path` is looked up under the pool's data roots.
@@ -544,6 +545,9 @@ pub struct Credentials {
 pub const ID_PREFIX: &str = "id:";
 /// Begins the refusal of a fork that wants more copies than there are hosts. Their number follows.
 pub const FORK_NEEDS_HOSTS: &str = "the fork needs ";
+
+/// Ends the 404 for the deletion of an id that a job has had.
+pub const WAS_DELETED: &str = "; the job with that id was deleted";
 
 /// The word that means the job with this id, whoever asks and whatever other jobs are named.
 pub fn by_id(id: &str) -> String {

@@ -102,15 +102,10 @@ fn are_comparable(jobs: [&Job; 2]) -> bool {
     one == other
 }
 
-/// Why a run should stop, given all `runs` of its sweep. One that `has_stopped` may have saved more steps after it was
-/// judged, so its earlier steps count too.
-pub(crate) fn reason_to_stop(
-    (job, curve): (&Job, &Curve),
-    runs: &[(&Job, &Curve)],
-    has_stopped: bool,
-) -> Option<String> {
+/// Why a run should stop, given all `runs` of its sweep.
+pub(crate) fn reason_to_stop((job, curve): (&Job, &Curve), runs: &[(&Job, &Curve)]) -> Option<String> {
     let (spec, rule) = (&job.spec, job.spec.sweep.as_ref().filter(|rule| rule.stop)?);
-    if let Some((_, spike)) = curve.diverged.filter(|(step, _)| has_stopped || *step == curve.last_step) {
+    if let Some((_, spike)) = curve.diverged.filter(|(step, _)| *step == curve.last_step) {
         let Spike { usual_loss, peak_loss, first_step, .. } = spike;
         return Some(format!(
             "diverged: its loss rose from {usual_loss:.2} to {peak_loss:.2} after step {first_step}"
@@ -118,14 +113,11 @@ pub(crate) fn reason_to_stop(
     }
     let is_a_rival = |(other, its): &&(&Job, &Curve)| are_comparable([job, other]) && its.diverged.is_none();
     let rivals = Vec::from_iter(runs.iter().filter(is_a_rival));
-    let judged = curve.evaluations.iter().rev().take(if has_stopped { usize::MAX } else { 1 });
-    judged.filter(|it| it.step >= rule.grace_steps.unwrap_or(spec.steps / 4)).find_map(
-        |&Evaluation { step, heldout_loss }| {
-            let best = rivals.iter().filter_map(|(_, its)| its.heldout_at(step)).reduce(f64::min)?;
-            exceeds(heldout_loss, best, rule.behind)
-                .then(|| format!("behind: {heldout_loss:.3} at step {step}, where the best had {best:.3}"))
-        },
-    )
+    let &Evaluation { step, heldout_loss } =
+        curve.evaluations.last().filter(|it| it.step >= rule.grace_steps.unwrap_or(spec.steps / 4))?;
+    let best = rivals.iter().filter_map(|(_, its)| its.heldout_at(step)).reduce(f64::min)?;
+    exceeds(heldout_loss, best, rule.behind)
+        .then(|| format!("behind: {heldout_loss:.3} at step {step}, where the best had {best:.3}"))
 }
 
 #[cfg(test)]
@@ -145,7 +137,7 @@ mod tests {
     fn a_run_stops_only_if_it_is_diverged_or_behind_a_sound_rival_now() {
         let stops = |own: &(Job, Curve), other: &(Job, Curve)| {
             let runs = [(&own.0, &own.1), (&other.0, &other.1)];
-            reason_to_stop(runs[0], &runs, false).is_some()
+            reason_to_stop(runs[0], &runs).is_some()
         };
         let spike =
             Spike { first_step: 51, last_step: None, usual_loss: 2.0, peak_loss: 9.0, kept_step: None };

@@ -58,3 +58,9 @@
 | [Estimates](estimate-against-anothers-job.md) | A job file was checked against another user's job. |
 | [OR4, CL14](or4-cl14-negative-losses.md) | A sweep cancelled its best job if the loss was negative. |
 | [E29](e29-users-without-a-data-root.md) | Without a data root, a user read an administrator's private weights. |
+| [CL3, RN9, OR17, CL4, RN25](cl3-rn9-or17-cl4-rn25-members-of-a-sweep.md) | A sweep showed old data's results, or queued a combination twice. |
+| [OR14, CL15, RN10](or14-cl15-rn10-reasons-of-a-sweep.md) | A sweep's table invented reasons, and lost true ones. |
+| [OR5, CL5](or5-cl5-a-late-cancel-of-a-sweep.md) | A sweep's cancel that got 412 had cancelled jobs. |
+| [OR11](or11-a-stored-status.md) | A repeated fork showed an older step and state. |
+| [OR12](or12-a-deletion-that-got-503.md) | A deletion that got 503 hid the job and removed its files. |
+| [CL11](cl11-a-deletion-of-nothing.md) | `delete --force` of an unknown id succeeded if one reply was lost. |

@@ -443,3 +443,98 @@ fn a_forced_deletion_by_id_does_not_ask_for_the_jobs_status() {
         "{request}"
     );
 }
+
+#[test]
+fn a_late_cancel_of_a_sweep_changes_nothing() {
+    let mut workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    for (id, keys) in [("a", "--set sweep.name=w"), ("outside", "")] {
+        workspace.ask(&format!("{SUBMIT} --id {id} {keys}"));
+    }
+    let attempt = hold_first_attempt(&mut workspace, "sweep cancel w");
+    workspace.ask(&format!("{SUBMIT} --id outside --set sweep.name=w"));
+    assert_eq!(deliver(&workspace, &attempt), 412);
+    assert_eq!(workspace.ask("status outside")["state"], "queued");
+
+    workspace.ask(&format!("{SUBMIT} --id last --set sweep.name=w"));
+    let (address, token) = (workspace.process("pool", "s0").address, workspace.listing("pool").token);
+    let attempt =
+        format!("POST /v1/sweeps/-/w/cancel HTTP/1.1\r\n{}\r\n\r\n", headers(&address, "POST", &token));
+    workspace.ask("pause last");
+    assert_eq!(deliver(&workspace, attempt.as_bytes()), 412);
+    assert_eq!(workspace.ask("status outside")["state"], "queued");
+}
+
+#[test]
+fn a_task_that_is_asked_for_again_shows_its_job_as_it_is_now() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.ask("submit job.toml --id a");
+    let (address, token) = (workspace.process("pool", "s0").address, workspace.listing("pool").token);
+    let job_file =
+        fs::read_to_string(workspace.path("job.toml")).unwrap().replace("steps = 12", "steps = 999999");
+    let job_file = job_file.replace(r#""data""#, &format!("{:?}", workspace.path("data")));
+    for (id, route, body) in [
+        ("f", "jobs/a/fork", json!({"id": "f", "set": ["steps=999999"]}).to_string()),
+        ("s", "jobs", json!({"id": "s", "job_file": job_file}).to_string()),
+    ] {
+        let ask = || {
+            let (mut stream, mut answer) = (TcpStream::connect(&address).unwrap(), String::new());
+            let headers = format!("{}\r\nContent-Length: {}", headers(&address, "POST", &token), body.len());
+            write!(stream, "POST /v1/{route}?ticket=1 HTTP/1.0\r\n{headers}\r\n\r\n{body}").unwrap();
+            stream.read_to_string(&mut answer).unwrap();
+            answer.starts_with("HTTP/1.0 200").then_some(answer)
+        };
+        wait_for("the job", ask);
+        workspace.ask(&format!("cancel {id}"));
+        let again = wait_for("the answer", ask);
+        assert!(again.contains(r#""state":"cancelled""#), "{again}");
+    }
+}
+
+#[test]
+fn a_deletion_that_one_disk_cannot_confirm_changes_nothing() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    workspace.ask("submit job.toml --id a");
+    let (address, token) = (workspace.process("pool", "s0").address, workspace.listing("pool").token);
+    let host = workspace.process("pool", "h1");
+    host.kill();
+    wait_for("the host to be missed", || {
+        workspace.run("hosts --dir pool").iter().any(|host| host["state"] == "down").then_some(())
+    });
+    assert_eq!(status_of(&address, "DELETE", "/v1/jobs/a", &token, ""), 503);
+    let _host = host.start_by_hand(&workspace);
+    assert_eq!(workspace.ask("status a")["state"], "done");
+}
+
+#[test]
+fn a_forced_deletion_whose_first_reply_is_lost_succeeds_only_if_there_was_such_a_job() {
+    let mut workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.ask("submit job.toml --id a");
+    let (pool, address) = (workspace.listing("pool"), workspace.process("pool", "s0").address);
+    for (id, status) in [("never", 2), ("a", 0)] {
+        let (link, address) = (TcpListener::bind("127.0.0.1:0").unwrap(), address.clone());
+        let url = format!("http://{},{}", link.local_addr().unwrap(), pool.url);
+        thread::spawn(move || {
+            for client in link.incoming() {
+                let mut client = BufReader::new(client.unwrap());
+                let request = String::from_utf8(read_request(&mut client)).unwrap();
+                let (mut server, mut answer) = (TcpStream::connect(&address).unwrap(), Vec::new());
+                server
+                    .write_all(request.replacen("\r\n", "\r\nconnection: close\r\n", 1).as_bytes())
+                    .unwrap();
+                server.read_to_end(&mut answer).unwrap();
+                if request.starts_with("DELETE") {
+                    return;
+                }
+                client.get_mut().write_all(&answer).unwrap();
+            }
+        });
+        let settings = [("TRIMTAB_PLAIN_HTTP", "1".into()), ("TRIMTAB_TOKEN", pool.token.clone())];
+        workspace.environment.extend(settings.into_iter().chain([("TRIMTAB_URL", url)]));
+        let ended = workspace.try_run(&format!("delete id:{id} --force"));
+        assert_eq!(ended.status, Some(status), "{ended:?}");
+    }
+}

@@ -30,3 +30,58 @@ fn a_sweep_is_trimmed_by_the_pool_and_cancelled_with_one_command() {
     assert!(shown.contains("held-out loss") && shown.contains("optimizer.lr"), "{shown}");
     assert!(states()[..3] == ["cancelled"; 3] && states()[3] != "cancelled");
 }
+
+#[test]
+fn a_sweep_has_one_job_for_each_combination_and_none_on_other_data() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let sweep = "sweep job.toml --dir pool --no-wait --hosts 99 --set min_hosts=99 --vary";
+    let ids = |keys: &str| {
+        Vec::from_iter(workspace.run(&format!("{sweep} {keys}")).iter().map(|it| it["id"].clone()))
+    };
+    std::thread::scope(|scope| (0..3).for_each(|_| drop(scope.spawn(|| ids("seed=1,2")))));
+    let first = ids("seed=1,2 --set priority=1");
+    assert_eq!(first.len(), 2);
+    assert!(workspace.run("queue --dir pool").iter().all(|job| job["priority"] == 1));
+
+    ["cancel", "delete"].iter().for_each(|order| drop(workspace.ask(&format!("{order} small,seed=2"))));
+    let second = ids("seed=1,2");
+    assert!(second.len() == 2 && second[0] == first[0] && second[1] != first[1], "{second:?}");
+    // Neither of these changes the result.
+    assert_eq!(ids("save.every=2,3").len(), 4);
+
+    std::fs::remove_dir_all(workspace.path("data")).unwrap();
+    trimtab_data::write_synthetic(&workspace.path("data"), 64, &[("a", 50_000)]).unwrap();
+    let refused = workspace.try_run(&format!("{sweep} seed=1,2"));
+    assert!(refused.status == Some(2) && refused.stderr.contains("sweep.name"), "{refused:?}");
+    assert_eq!(ids("seed=1,2 --set sweep.name=anew").len(), 2);
+}
+
+#[test]
+fn only_the_pools_own_cancellation_has_a_reason_and_it_stays() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 4");
+    let submit = |id: &str, keys: &str| {
+        let sweep = "--set sweep.name=w --set sweep.grace_steps=60 --set eval.every=10 --set steps=300000";
+        workspace.ask(&format!("submit job.toml --no-wait --hosts 2 --id {id} {sweep} {keys}"));
+    };
+    submit("by-hand", "--set optimizer.lr=1e-7");
+    wait_until("its steps", || workspace.ask("status by-hand")["saved_step"].as_u64() >= Some(70));
+    let step = workspace.ask("cancel by-hand")["saved_step"].as_u64().unwrap();
+    submit("best", "");
+    wait_until("it to lead", || workspace.ask("status best")["saved_step"].as_u64() > Some(step));
+    submit("trimmed", "--set optimizer.lr=2e-7 --set tokens_per_step=4096");
+    wait_until("the pool to cancel it", || workspace.ask("status trimmed")["state"] == "cancelled");
+    let reasons = || {
+        let runs = workspace.run("sweep show w --dir pool");
+        [&runs[0], &runs[runs.len() - 1]].map(|run| run["reason"].as_str().map(String::from))
+    };
+    let before = reasons();
+    assert!(
+        before[0].is_none() && before[1].as_ref().is_some_and(|it| it.starts_with("behind")),
+        "{before:?}"
+    );
+    ["cancel best", "delete best"].iter().for_each(|order| drop(workspace.ask(order)));
+    workspace.process("pool", "s0").kill();
+    assert_eq!(reasons(), before);
+}

@@ -6,7 +6,7 @@ use crate::api::leader::{Leader, no_such_job, too_few_disks};
 use crate::api::losses::{self, FormerOwner};
 use crate::api::view::{self, JobView};
 use crate::error::LeaderError;
-use crate::record::JobRecord;
+use crate::record::{DesiredState, JobRecord, Submission};
 use crate::state::{Copies, JobEntry};
 
 impl Leader {
@@ -89,6 +89,15 @@ impl Leader {
         let views = self.jobs();
         // A loss of the store may have been detected meanwhile.
         self.check_informed().map(|()| views)
+    }
+
+    /// The jobs whose deletion too few disks have so far, by the ids that users know. [`Leader::queue`] lacks them.
+    pub fn unconfirmed_deletions(&self) -> Vec<(String, Submission)> {
+        let state = self.term.state();
+        let unconfirmed = state.jobs.iter().filter(|(_, it)| {
+            it.live.is_unwitnessed && it.record.submission.desired_state == DesiredState::Delete
+        });
+        unconfirmed.map(|(id, it)| (state.shown_id(id), it.record.submission.clone())).collect()
     }
 
     /// Fails, with the reason, unless a client may rely on the view's step and state.

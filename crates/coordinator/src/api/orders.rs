@@ -26,6 +26,12 @@ impl Leader {
         fn name_of(record: &JobRecord) -> Option<&str> {
             (!record.submission.desired_state.is_deleted()).then_some(&record.submission.job.spec.name)
         }
+        // A sweep's name means its jobs.
+        let sweep_of =
+            |record: &JobRecord| record.submission.job.spec.sweep.as_ref().map(|it| it.name.clone());
+        if old.is_some_and(|old| sweep_of(old) != sweep_of(new)) && name_of(new).is_some() {
+            self.in_sequence(Subject::DesiredState(id.clone()), || false, || ())?;
+        }
         let old_name = old.and_then(name_of);
         let Some(attempt) = self.attempt.as_ref().filter(|_| old_name != name_of(new)) else { return Ok(()) };
         let mut meant = vec![id.clone()];
@@ -111,10 +117,37 @@ impl Leader {
                 return Ok(());
             }
         }
-        if desired_state == DesiredState::Pause && self.term.state().jobs.contains_key(id) {
+        let wants_hosts = self.term.state().jobs.get(id).map(|entry| entry.record.wants_hosts());
+        if desired_state == DesiredState::Pause
+            && let Some(wants_hosts) = wants_hosts
+        {
+            self.in_sequence(Subject::DesiredState(id.clone()), || wants_hosts, || ())?;
             self.save_finished_work(id).await;
         }
         self.set_desired_state_if(id, desired_state, |_| Ok(())).await
+    }
+
+    /// Fails if a later order has overtaken this attempt on any of these jobs. It changes none of them.
+    pub fn claim_turns<'a>(&self, ids: impl IntoIterator<Item = &'a JobId>) -> Result<(), LeaderError> {
+        ids.into_iter().try_for_each(|id| self.in_sequence(Subject::DesiredState(id.clone()), || true, || ()))
+    }
+
+    /// Cancels a job for its sweep, unless it has had an order or has ended since it was `judged`.
+    pub async fn cancel_with_verdict(&self, judged: &JobView, verdict: String) -> Result<(), LeaderError> {
+        let id = &judged.id;
+        if self.is_catching_up(id) {
+            self.status(id)?;
+        }
+        self.change(id, Subject::DesiredState, |record| {
+            let is_as_judged =
+                |it: &&JobRecord| it.wants_hosts() && it.submission.version == judged.submission.version;
+            let changed = || LeaderError::Conflict(format!("job {id} has changed since it was judged"));
+            let mut next =
+                record.filter(is_as_judged).ok_or_else(changed)?.with_desired_state(DesiredState::Cancel);
+            next.submission.verdict = Some(verdict);
+            Ok(Some(next))
+        })
+        .await
     }
 
     /// Waits, for a bounded time, until the job has saved the steps that it has finished.
@@ -197,6 +230,13 @@ impl Leader {
         state.jobs.get(id).is_some_and(|entry| entry.record.wants_hosts() && is_in_doubt(&entry.record))
     }
 
+    /// Whether no change can be confirmed, however much room the disks have.
+    fn lacks_a_second_disk(&self) -> bool {
+        let state = self.term.state();
+        state.hosts.values().filter(|host| host.session.is_some()).count()
+            < state.stable_hosts().count().min(2)
+    }
+
     pub(super) fn check_may_change(&self, id: &JobId) -> Result<(), LeaderError> {
         if *id == register_id() {
             return Err(LeaderError::Conflict(format!("the id {id} is the pool's own; choose another")));
@@ -213,7 +253,7 @@ impl Leader {
     ) -> Result<(), LeaderError> {
         self.check_may_change(id)?;
         // An order that cannot be witnessed is refused before it changes anything, so that it neither hides the job nor
-        // outranks a later order. A deletion goes ahead, since it may be what makes room.
+        // outranks a later order. A deletion goes ahead if only room is lacking, since it may be what makes that.
         let is_writable = register::publish_surely(&self.term).await?;
         let (mut refusal, revision) = (None, self.term.state().register.number());
         let change = |record: Option<&JobRecord>| {
@@ -236,7 +276,9 @@ impl Leader {
             let may_be_outranked =
                 may_be_swapped || !is_waiting && self.term.state().register.may_lack_an_unconfirmed_order();
             let mut next = next.or_else(|| record.filter(|_| may_be_outranked)?.with_order_repeated())?;
-            if (is_waiting || !is_writable) && next.submission.desired_state != DesiredState::Delete {
+            let is_deletion = next.submission.desired_state == DesiredState::Delete;
+            let must_wait = if is_deletion { self.lacks_a_second_disk() } else { is_waiting || !is_writable };
+            if must_wait {
                 refusal = Some(too_few_disks());
                 return None;
             }

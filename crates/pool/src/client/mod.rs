@@ -21,7 +21,8 @@ use crate::api::{
     Archived, Credentials, DeleteQuery, DropsPage, DropsQuery, EXPORTED_STEP_HEADER, Estimate, ExportQuery,
     FieldsPage, FieldsQuery, ForkRequest, HostStatus, JobReport, JobStatus, LogsPage, LogsQuery,
     NewSequencer, NewUser, OptionalTicket, PruneQuery, Pruned, QueueEntry, ReroutedPage, RestoreQuery, Role,
-    SpeedsQuery, StepsPage, StepsQuery, Submission, Ticket, User, Verification, VerifyQuery, by_id,
+    SpeedsQuery, StepsPage, StepsQuery, Submission, Ticket, User, Verification, VerifyQuery, WAS_DELETED,
+    by_id,
 };
 use crate::sweep::Sweep;
 use crate::token::{Token, random_hex};
@@ -78,6 +79,11 @@ impl Client {
     pub async fn submit(&self, mut submission: Submission) -> Answer<JobStatus> {
         submission.id.get_or_insert_with(fresh_job_id);
         self.check_job("jobs", &submission, SpeedsQuery::default()).await
+    }
+
+    /// Queues a job that has `sweep.keys`, unless its sweep has it already.
+    pub async fn submit_to_sweep(&self, submission: Submission) -> Answer<JobStatus> {
+        self.check_job("jobs", &Submission { id: None, ..submission }, SpeedsQuery::default()).await
     }
 
     /// Queues a fork of the job `id`, once, however often the request has to be sent.
@@ -191,7 +197,9 @@ impl Client {
                 QueueEntry::Unconfirmed(job) => job.id.as_str() == id,
             }))
         };
-        Ok(self.remove(&["jobs", &by_id(id)], &query, true, is_listed).await? == StatusCode::OK)
+        // A job that is deleted by force need not have had a status, so only the pool knows whether there was one.
+        let existed = |message: &str| !query.force || message.ends_with(WAS_DELETED);
+        Ok(self.remove(&["jobs", &by_id(id)], &query, existed, is_listed).await? == StatusCode::OK)
     }
 
     /// Verifies a job's files, history and newest step. This call has no timeout.
@@ -243,7 +251,8 @@ impl Client {
     /// Forgets a host that is gone for good.
     pub async fn forget_host(&self, host: &str) -> Answer<()> {
         let is_listed = || async { Answer::Ok(self.hosts().await?.iter().any(|known| known.id == host)) };
-        self.remove(&["hosts", host], &(), is_listed().await?, is_listed()).await.map(drop)
+        let existed = is_listed().await?;
+        self.remove(&["hosts", host], &(), |_| existed, is_listed()).await.map(drop)
     }
 
     /// Every user.
@@ -259,7 +268,8 @@ impl Client {
     /// Revokes a user's token. The user's jobs go on.
     pub async fn revoke_user(&self, user: &str) -> Answer<()> {
         let is_listed = || async { Answer::Ok(self.users().await?.iter().any(|known| known.user == user)) };
-        self.remove(&["users", user], &(), is_listed().await?, is_listed()).await.map(drop)
+        let existed = is_listed().await?;
+        self.remove(&["users", user], &(), |_| existed, is_listed()).await.map(drop)
     }
 
     async fn page<T: DeserializeOwned>(&self, path: &[&str], query: &impl Serialize) -> Answer<T> {
@@ -291,14 +301,14 @@ impl Client {
         )?)
     }
 
-    /// If the thing `existed` and a later try finds it gone, an earlier one whose answer was lost took effect.
+    /// If the thing `existed`, given the refusal's message, and a later try finds it gone, an earlier one whose answer was lost took effect.
     /// If it did not, the name is wrong, and an outage must not make that look like success. A 404 may also be a proxy's own,
     /// so it counts only if the pool then says that the thing `is_listed` no longer.
     async fn remove(
         &self,
         path: &[&str],
         query: &impl Serialize,
-        existed: bool,
+        existed: impl Fn(&str) -> bool,
         is_listed: impl Future<Output = Answer<bool>>,
     ) -> Answer<StatusCode> {
         let tries = AtomicU32::new(0);
@@ -307,11 +317,11 @@ impl Client {
             request.query(query)
         };
         match self.transport.status(Call { method: Method::DELETE, path, timeout: SLOW }, count).await {
-            Err(refusal @ ClientError::Refused { status: 404, .. })
-                if existed && tries.load(Ordering::Relaxed) > 1 =>
+            Err(ClientError::Refused { status: 404, message })
+                if existed(&message) && tries.load(Ordering::Relaxed) > 1 =>
             {
                 if is_listed.await? {
-                    Err(refusal)
+                    Err(ClientError::Refused { status: 404, message })
                 } else {
                     Ok(StatusCode::NO_CONTENT)
                 }

@@ -110,7 +110,7 @@ fn bind(
 }
 
 /// Parses a submitted job file, with the keys that it leaves to its `init.path`.
-fn parse(roots: &DataRoots, job_file: &str) -> Result<JobSpec, ApiError> {
+pub(super) fn parse(roots: &DataRoots, job_file: &str) -> Result<JobSpec, ApiError> {
     let find = |named: &Path| resolve(roots, "init.path", named).ok();
     Ok(JobSpec::parse_with_folder(job_file, &[], &roots.opener(), find)?)
 }

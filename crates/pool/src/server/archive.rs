@@ -155,7 +155,7 @@ pub(super) async fn restore(
         let admit = |job: &mut _| admit_restored(&roots, &leader, job);
         Ok(JobStatus::from(&archive.restore(&leader, &asked, &admit).await?))
     };
-    server.run_long_task(&caller, what, ticket, work).await
+    server.respond_with_job(server.poll_long_task(&caller, what, ticket, work).await?)
 }
 
 /// Delete from the archive the steps that later ones have superseded (administrators only)

@@ -46,7 +46,7 @@ pub(super) async fn fork(
     let Body(request, _turn) = request?;
     let what = format!("fork {} {}", parent.id, blake3::hash(format!("{request:?}").as_bytes()));
     let work = queue(server.clone(), leader, caller.clone(), headers, parent, request);
-    server.run_long_task(&caller, what, ticket, work).await
+    server.respond_with_job(server.poll_long_task(&caller, what, ticket, work).await?)
 }
 
 async fn queue(

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use trimtab_checkpoint::JobId;
@@ -17,11 +17,13 @@ use super::admission::admit;
 use super::archive::{await_last_write, prepare_deletion};
 use super::budget::{OrderTurn, Turn, Work};
 use super::error::{ApiError, Body, Path, Query, Reply};
+use super::long_tasks::respond;
 use super::lookup::{OwnJob, check_unambiguous, find, find_own, uid_to_add};
+use super::sweep_members::admit_without_id;
 use super::users::authenticate;
 use crate::api::{
     DeleteQuery, Estimate, ID_PREFIX, JobStatus, OptionalTicket, Parent, QueueEntry, SpeedsQuery, Submission,
-    UnconfirmedJob, UnconfirmedState, User, by_id,
+    UnconfirmedJob, UnconfirmedState, User, WAS_DELETED, by_id,
 };
 
 /// Protects the metadata store and the scheduler from a runaway script.
@@ -70,7 +72,7 @@ fn status_for(caller: &User, view: &JobView) -> JobStatus {
 #[utoipa::path(get, path = "/v1/jobs", operation_id = "queue", responses((status = OK, body = Vec<QueueEntry>)))]
 pub(super) async fn list(State(server): State<Server>, caller: User) -> Reply<Vec<QueueEntry>> {
     let leader = server.leader()?;
-    let mut views = leader.queue()?;
+    let (mut views, deletions) = (leader.queue()?, leader.unconfirmed_deletions());
     views.sort_by(|one, other| one.submission.submitted_at.total_cmp(&other.submission.submitted_at));
     let may_read = |view: &JobView| caller.must_own(&view.submission.user).is_ok();
     let readable: Vec<_> = views.iter().rev().filter(|view| view.is_current && may_read(view)).collect();
@@ -86,7 +88,14 @@ pub(super) async fn list(State(server): State<Server>, caller: User) -> Reply<Ve
             QueueEntry::Unconfirmed(UnconfirmedJob { id, name, user, state, reason, submitted_at })
         }
     };
-    Ok(Json(views.iter().map(entry).collect()))
+    let deletions = deletions.into_iter().filter(|(id, _)| views.iter().all(|view| view.shown_id != *id));
+    let deletions = deletions.map(|(id, it)| {
+        let (state, reason) =
+            (UnconfirmedState::Unconfirmed, "too few disks have its deletion so far".into());
+        let (name, user, submitted_at) = (it.job.spec.name.clone(), it.user, it.submitted_at);
+        QueueEntry::Unconfirmed(UnconfirmedJob { id, name, user, state, reason, submitted_at })
+    });
+    Ok(Json(views.iter().map(entry).chain(deletions).collect()))
 }
 
 /// Queue a job
@@ -103,7 +112,8 @@ pub(super) async fn submit(
 ) -> Result<Response, ApiError> {
     let (leader, what) = (server.leader_for(&caller, &headers)?, ("submit", hash_of(&submission)?));
     let work = queue_job(server.clone(), leader, caller.clone(), headers, submission);
-    server.run_admission(&caller, what, ticket, work.boxed()).await
+    let Some(ticket) = ticket.ticket else { return Ok(Json(work.await?).into_response()) };
+    server.respond_with_job(server.poll_admission(&caller, what, ticket, work.boxed()).await?)
 }
 
 fn hash_of(submission: &Submission) -> Result<blake3::Hash, ApiError> {
@@ -117,13 +127,16 @@ async fn queue_job(
     headers: HeaderMap,
     submission: Submission,
 ) -> Result<JobStatus, ApiError> {
-    let id = uid_to_add(&leader, submission.id.as_deref())?;
+    let id = submission.id.as_deref().map(|id| uid_to_add(&leader, Some(id))).transpose()?;
     let probe = submission.probe.clone();
     let admission = {
         let (server, leader, caller) = (server.clone(), leader.clone(), caller.clone());
-        async move { admit(&server, &leader, &caller, submission, MachineSpeeds::ORDINARY) }
+        async move {
+            let Some(id) = id else { return admit_without_id(&server, &leader, &caller, submission) };
+            Ok((id, admit(&server, &leader, &caller, submission, MachineSpeeds::ORDINARY)?.0))
+        }
     };
-    let (job, _) = server.budgets.run(&caller, Work::Admission, admission).await?;
+    let (id, job) = server.budgets.run(&caller, Work::Admission, admission).await?;
     let turn = server.budgets.wait_for_turn(&caller, Work::Order).await?;
     // The caller can make the checks take long, and may have been revoked since.
     authenticate(&headers, &server)?;
@@ -196,7 +209,8 @@ pub(super) async fn estimate(
             turn.run(async move { Ok(admit(&server, &leader, &caller, submission, speeds.into())?.1) }).await
         }
     };
-    server.run_admission(&caller, what, ticket, work.boxed()).await
+    let Some(ticket) = ticket.ticket else { return Ok(Json(work.await?).into_response()) };
+    server.poll_admission(&caller, what, ticket, work.boxed()).await.map(respond)
 }
 
 /// Show one job, by id or by name
@@ -280,7 +294,13 @@ pub(super) async fn delete(
     let leader = server.leader_for(&caller, &headers)?;
     // This is how a deleted job is given up that still waits to be archived.
     let leader = if query.force && job.starts_with(ID_PREFIX) { leader.with_deleted_jobs() } else { leader };
-    let view = find_own(&leader, &caller, &job)?;
+    let view = find_own(&leader, &caller, &job).map_err(|error| {
+        let id = job.strip_prefix(ID_PREFIX).and_then(|id| leader.uid_of(id).ok());
+        match error.status == StatusCode::NOT_FOUND && id.is_some_and(|id| leader.owner(&id).is_some()) {
+            true => ApiError::not_found(format!("{error}{WAS_DELETED}")),
+            false => error,
+        }
+    })?;
     check_unambiguous(&leader, &caller, &job, &view)?;
     let (id, state) = (view.id.clone(), view.state);
     let is_given_up = query.force && leader.has_lost_its_step(&id);

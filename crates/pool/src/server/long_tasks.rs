@@ -20,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Server;
 use super::budget::{Turn, Work};
 use super::error::ApiError;
-use crate::api::{OptionalTicket, Ticket, User};
+use crate::api::{JobStatus, Ticket, User};
 
 const WAIT: Duration = Duration::from_secs(3);
 /// A task that nobody has polled for this long is stopped when the next request arrives.
@@ -53,22 +53,27 @@ impl Server {
         self.poll_long_task(caller, what, ticket, work).await.map(respond)
     }
 
-    /// Does `work`, which checks a `submission`, as a long task if there is a ticket.
-    pub(super) async fn run_admission<T: Serialize + 'static>(
+    /// The answer of a task that adds a job. The task may have ended long ago, so this reads the job's status again.
+    pub(super) fn respond_with_job(&self, outcome: Option<Value>) -> Result<Response, ApiError> {
+        let Some(added) = outcome else { return Ok(respond(None)) };
+        let leader = self.leader()?;
+        let id = leader.uid_of(added["id"].as_str().unwrap_or_default())?;
+        Ok(Json(JobStatus::from(&leader.status(&id)?)).into_response())
+    }
+
+    /// [`Self::poll_long_task`] for `work` that checks a `submission`.
+    pub(super) async fn poll_admission<T: Serialize + 'static>(
         &self,
         caller: &User,
         (what, submission): (&str, blake3::Hash),
-        OptionalTicket { ticket }: OptionalTicket,
+        ticket: String,
         work: BoxFuture<'static, Result<T, ApiError>>,
-    ) -> Result<Response, ApiError> {
-        let Some(ticket) = ticket else { return Ok(Json(work.await?).into_response()) };
+    ) -> Result<Option<Value>, ApiError> {
         // It holds its request's body, and waits for its turn at the checks like any other.
-        self.poll_as(Work::Body, caller, format!("{what} {submission}"), Ticket { ticket }, work)
-            .await
-            .map(respond)
+        self.poll_as(Work::Body, caller, format!("{what} {submission}"), Ticket { ticket }, work).await
     }
 
-    /// Likewise, but gives the outcome itself, or `None` if the work goes on.
+    /// Like [`Self::run_long_task`], but gives the outcome itself, or `None` if the work goes on.
     pub(super) async fn poll_long_task<T: Serialize>(
         &self,
         caller: &User,
@@ -105,7 +110,7 @@ impl Server {
     }
 }
 
-fn respond(outcome: Option<Value>) -> Response {
+pub(super) fn respond(outcome: Option<Value>) -> Response {
     outcome.map_or(StatusCode::ACCEPTED.into_response(), |value| Json(value).into_response())
 }
 

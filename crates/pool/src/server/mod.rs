@@ -32,6 +32,7 @@ mod routes;
 mod save_cost;
 mod sequencer;
 mod stable_room;
+mod sweep_members;
 mod sweeps;
 mod tls;
 mod users;

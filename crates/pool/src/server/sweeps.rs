@@ -1,6 +1,6 @@
 //! The routes that show and cancel a sweep, and the task that trims sweeps whether or not a client watches.
 //!
-//! Invariant: nothing is stored for a sweep. It is what its jobs' files and records say, so any leader can go on with it.
+//! Invariant: only the reason for a cancellation is stored, with its job. A sweep is what its jobs' files and records say, so any leader can go on with it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::JobId;
-use trimtab_coordinator::{DesiredState, JobView, Leader};
+use trimtab_coordinator::{DesiredState, JobView, Leader, LeaderError};
 use trimtab_job::Job;
 
 use super::Server;
@@ -99,17 +99,15 @@ pub(super) async fn show(
     views.iter().try_for_each(|view| leader.check_current(view))?;
     let read = async move {
         let curves = curves.of(&leader, &views).await;
-        let runs = paired(&views, &curves);
-        let describe = |(view, &run): (&JobView, &(&Job, &Curve))| {
-            let reason = (view.state == JobState::Cancelled).then(|| reason_to_stop(run, &runs, true));
-            describe(view, run.1, reason.flatten())
-        };
-        Ok(Json(Sweep { runs: views.iter().zip(&runs).map(describe).collect() }))
+        Ok(Json(Sweep {
+            runs: views.iter().zip(&curves).map(|(view, curve)| describe(view, curve)).collect(),
+        }))
     };
     server.budgets.run(&caller, Work::History, read).await
 }
 
-fn describe(view: &JobView, curve: &Curve, reason: Option<String>) -> SweepRun {
+fn describe(view: &JobView, curve: &Curve) -> SweepRun {
+    let reason = view.submission.verdict.clone().filter(|_| view.state == JobState::Cancelled);
     let (status, all) = (JobStatus::from(view), &curve.evaluations);
     let stride = all.len().div_ceil(LISTED_EVALUATIONS_MAX).max(1);
     SweepRun {
@@ -138,6 +136,7 @@ pub(super) async fn cancel(
     // Those that wait go first, or they would get the hosts of the others.
     views.sort_by_key(|view| view.hosts.len());
     views.retain(|view| !view.state.has_ended() || !view.is_current);
+    leader.claim_turns(views.iter().map(|view| &view.id))?;
     let orders =
         stream::iter(views).then(move |view| cancel_run(leader.clone(), view.id, caller.user.clone()));
     let outcomes: Vec<_> = turn.detach(orders.collect()).await?;
@@ -148,6 +147,8 @@ pub(super) async fn cancel(
 async fn cancel_run(leader: Leader, id: JobId, by: String) -> Result<Option<JobStatus>, ApiError> {
     match leader.set_desired_state(&id, DesiredState::Cancel).await {
         Err(_) if leader.status(&id).is_ok_and(|view| view.state.has_ended()) => return Ok(None),
+        // A 412 would say that nothing has changed, and other jobs may have been cancelled by now.
+        Err(overtaken @ LeaderError::Overtaken) => return Err(ApiError::unavailable(overtaken)),
         outcome => outcome?,
     }
     tracing::info!(by, job = %id, "asked to cancel, with its sweep");
@@ -187,8 +188,8 @@ async fn trim(curves: Arc<Curves>, leader: Leader, views: Vec<JobView>) -> Resul
         Vec::from_iter(views.iter().zip(&runs).filter(|it| it.0.state != JobState::Failed).map(|it| *it.1));
     for (view, &run) in views.iter().zip(&runs) {
         let is_judged = view.state == JobState::Running && run.1.last_step >= view.saved_step;
-        if let Some(reason) = is_judged.then(|| reason_to_stop(run, &rivals, false)).flatten()
-            && leader.set_desired_state(&view.id, DesiredState::Cancel).await.is_ok()
+        if let Some(reason) = is_judged.then(|| reason_to_stop(run, &rivals)).flatten()
+            && leader.cancel_with_verdict(view, reason.clone()).await.is_ok()
         {
             tracing::info!(job = %view.id, "its sweep has cancelled it as {reason}");
         }

@@ -11,9 +11,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use trimtab_launcher::failure::{Failure, Outcome};
+use trimtab_pool::Client;
 use trimtab_pool::api::{JobState, Submission};
 use trimtab_pool::sweep::{CALLER, SweepRun};
-use trimtab_pool::{Client, ClientError};
 
 use self::grid::Axis;
 use super::{JobFile, Pool, note_if_stopped};
@@ -67,7 +67,9 @@ pub async fn run(Args { command, job, vary, no_wait, pool }: Args, output: Outpu
         (None, Some(file)) => {
             let (name, submissions) = submissions(&file, &vary)?;
             let session = pool.connect().await?;
-            queue(&session.client, &name, submissions).await?;
+            for submission in submissions {
+                session.client.submit_to_sweep(submission).await?;
+            }
             let again = pool.suggest(&format!("sweep show '{name}' --follow"));
             output.note(format_args!("The sweep is queued. Ctrl-C leaves it running; to come back: {again}"));
             (session, Named { name, user: CALLER.into() }, !no_wait)
@@ -110,25 +112,6 @@ fn submissions(file: &JobFile, axes: &[Axis]) -> Outcome<(String, Vec<Submission
     };
     let submissions = combinations.into_iter().map(submission).collect::<Outcome<_>>()?;
     Ok((name, submissions))
-}
-
-/// An id ends with a hash of the job file and its code, by which a job is known again. The rest is random, since ids are never used twice.
-async fn queue(client: &Client, name: &str, submissions: Vec<Submission>) -> Outcome {
-    let known = match client.sweep(CALLER, name).await {
-        Err(ClientError::Refused { status: 404, .. }) => Vec::new(),
-        answer => answer?.runs,
-    };
-    for submission in submissions {
-        let hash = format!(
-            "{:.8}",
-            blake3::hash(format!("{} {:?}", submission.job_file, submission.code).as_bytes()).to_hex()
-        );
-        if !known.iter().any(|run| run.job.id.ends_with(&hash)) {
-            let id = format!("{:.7}-{hash}", trimtab_pool::fresh_job_id());
-            client.submit(Submission { id: Some(id), ..submission }).await?;
-        }
-    }
-    Ok(())
 }
 
 async fn read(client: &Client, sweep: &Named, follow: bool, output: Output) -> Outcome<Vec<SweepRun>> {
