@@ -64,3 +64,4 @@
 | [OR11](or11-a-stored-status.md) | A repeated fork showed an older step and state. |
 | [OR12](or12-a-deletion-that-got-503.md) | A deletion that got 503 hid the job and removed its files. |
 | [CL11](cl11-a-deletion-of-nothing.md) | `delete --force` of an unknown id succeeded if one reply was lost. |
+| [E27](e27-strangers-held-every-connection.md) | A stranger could use up a server's connections. |

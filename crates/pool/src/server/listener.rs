@@ -5,26 +5,33 @@
 //!   A task that a request spawns, and a socket that it opens, belong to the server's runtime, since training may come to need them.
 //! - Plain HTTP is served on loopback only. There it may share a port with TLS.
 //! - The number of connections is bounded, and one that stalls in its handshake or its headers is closed.
+//! - At that bound a new connection replaces one that the leader has yet to serve, so strangers cannot keep users out.
 //! - A connection whose client has stopped reading is closed too, because its response holds memory and may
 //!   pin a saved step.
 
+use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
-use tokio::task::{JoinSet, LocalSet, spawn_local};
+use tokio::task::{AbortHandle, JoinSet, LocalSet, spawn_local};
 use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 
 use super::tls::Tls;
+use crate::api::REVISION_HEADER;
 
 const CONNECTIONS_MAX: usize = 2048;
 /// For the TLS handshake, for a request's headers, and for an idle connection.
@@ -50,7 +57,7 @@ pub(super) async fn serve(
         runtime.block_on(LocalSet::new().run_until(async {
             tokio::select! {
                 () = running.closed() => {}
-                _ = spawn_local(accept(listener, tls, allows_plain, router)) => {}
+                _ = spawn_local(accept(listener, tls, allows_plain, router, CONNECTIONS_MAX)) => {}
             }
         }));
     };
@@ -61,17 +68,35 @@ pub(super) async fn serve(
     std::io::Error::other("the API's thread has crashed")
 }
 
-async fn accept(listener: TcpListener, tls: watch::Receiver<Tls>, allows_plain: bool, router: Router) -> ! {
-    let mut connections = JoinSet::new();
+/// Whether a request on a connection has succeeded with a token.
+type IsProven = Arc<AtomicBool>;
+
+async fn accept(
+    listener: TcpListener,
+    tls: watch::Receiver<Tls>,
+    allows_plain: bool,
+    router: Router,
+    connections_max: usize,
+) -> ! {
+    let (mut connections, mut unproven) = (JoinSet::new(), Vec::<(IpAddr, IsProven, AbortHandle)>::new());
     loop {
-        while connections.try_join_next().is_some() {}
-        if connections.len() >= CONNECTIONS_MAX {
-            connections.join_next().await;
-        }
         match listener.accept().await {
-            Ok((stream, _)) => {
-                let serving = open(stream, tls.borrow().acceptor.clone(), allows_plain, router.clone());
-                connections.spawn_local(timeout(CONNECTION_AGE_MAX, serving));
+            Ok((stream, peer)) => {
+                while connections.try_join_next().is_some() {}
+                unproven.retain(|(_, is_proven, task)| !is_proven.load(Relaxed) && !task.is_finished());
+                if connections.len() >= connections_max {
+                    if let Some(index) = oldest_of_the_busiest(unproven.iter().map(|it| it.0)) {
+                        unproven.remove(index).2.abort();
+                    }
+                    connections.join_next().await;
+                }
+                let (acceptor, is_proven) = (tls.borrow().acceptor.clone(), IsProven::default());
+                let serving = open(stream, acceptor, allows_plain, router.clone(), is_proven.clone());
+                unproven.push((
+                    peer.ip(),
+                    is_proven,
+                    connections.spawn_local(timeout(CONNECTION_AGE_MAX, serving)),
+                ));
             }
             Err(error) => {
                 tracing::warn!("cannot accept a connection to the API: {error}");
@@ -81,16 +106,25 @@ async fn accept(listener: TcpListener, tls: watch::Receiver<Tls>, allows_plain: 
     }
 }
 
-async fn open(stream: TcpStream, tls: TlsAcceptor, allows_plain: bool, router: Router) {
+/// The first place of the address that occurs most often.
+fn oldest_of_the_busiest(addresses: impl Iterator<Item = IpAddr>) -> Option<usize> {
+    let mut counts = BTreeMap::new();
+    for (index, address) in addresses.enumerate() {
+        counts.entry(address).or_insert((0, std::cmp::Reverse(index))).0 += 1;
+    }
+    counts.into_values().max().map(|(_, first)| first.0)
+}
+
+async fn open(stream: TcpStream, tls: TlsAcceptor, allows_plain: bool, router: Router, is_proven: IsProven) {
     let _ = stream.set_nodelay(true);
     let mut first = [0];
     let Ok(Ok(1)) = timeout(OPENING_TIMEOUT, stream.peek(&mut first)).await else { return };
     let stream = with_write_timeout(stream);
     if allows_plain && first != [TLS_HANDSHAKE] {
-        return serve_http(stream, router).await;
+        return serve_http(stream, router, is_proven).await;
     }
     if let Ok(Ok(stream)) = timeout(OPENING_TIMEOUT, tls.accept(stream)).await {
-        serve_http(stream, router).await;
+        serve_http(stream, router, is_proven).await;
     }
 }
 
@@ -100,14 +134,31 @@ fn with_write_timeout<Stream: AsyncRead + AsyncWrite>(stream: Stream) -> Pin<Box
     Box::pin(stream)
 }
 
-async fn serve_http(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router) {
+async fn serve_http(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    router: Router,
+    is_proven: IsProven,
+) {
+    let routes = TowerToHyperService::new(router);
+    let service = service_fn(move |request: axum::http::Request<_>| {
+        // A standby checks no token itself. Of the leader's own routes, only this one needs none.
+        let needs_token = request.uri().path() != "/v1/authority";
+        let (answer, is_proven) = (routes.call(request), is_proven.clone());
+        async move {
+            answer.await.inspect(|answer| {
+                let is_served =
+                    answer.status().is_success() && answer.headers().contains_key(REVISION_HEADER);
+                is_proven.fetch_or(needs_token && is_served, Relaxed);
+            })
+        }
+    });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(OPENING_TIMEOUT)
         .max_buf_size(HEADER_BYTES_MAX)
         // One read can fill the buffer beyond its size, so that alone is no exact limit.
         .max_header_size(HEADER_BYTES_MAX)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+        .serve_connection(TokioIo::new(stream), service);
     if let Err(error) = connection.await {
         tracing::debug!("an API connection ended: {error}");
     }
@@ -142,12 +193,47 @@ mod tests {
         assert!(answer.ends_with("ran"), "{answer}");
     }
 
+    #[tokio::test]
+    async fn strangers_who_hold_every_free_connection_keep_no_user_out() {
+        let router = Router::new()
+            .route("/user", axum::routing::get(async || ([(REVISION_HEADER, "1")], "")))
+            .route("/stranger", axum::routing::get(std::future::pending::<()>));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, tls) =
+            (listener.local_addr().unwrap(), Tls::derive(&trimtab_net::Secret::generate()).unwrap());
+        let ask = async |client: &mut TcpStream| {
+            client.write_all(b"GET /user HTTP/1.1\r\nHost: pool\r\n\r\n").await.unwrap();
+            let mut answer = Vec::new();
+            while !answer.ends_with(b"\r\n\r\n") {
+                answer.push(client.read_u8().await.unwrap());
+            }
+        };
+        let clients = async {
+            let (mut earlier, mut strangers) = (TcpStream::connect(address).await.unwrap(), Vec::new());
+            ask(&mut earlier).await;
+            for _ in 0..20 {
+                let mut stranger = TcpStream::connect(address).await.unwrap();
+                stranger.write_all(b"GET /stranger HTTP/1.1\r\nHost: pool\r\n\r\n").await.unwrap();
+                strangers.push(stranger);
+            }
+            ask(&mut TcpStream::connect(address).await.unwrap()).await;
+            ask(&mut earlier).await;
+        };
+        let tasks = LocalSet::new();
+        tasks.spawn_local(accept(listener, watch::channel(tls).1, true, router, 4));
+        tasks.run_until(timeout(Duration::from_secs(60), clients)).await.unwrap();
+        let [near, far] = [[127, 0, 0, 1], [127, 0, 0, 2]].map(IpAddr::from);
+        assert_eq!(oldest_of_the_busiest([near, far, far].into_iter()), Some(1));
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_connection_whose_client_stops_reading_is_closed() {
         let router = Router::new().route("/", axum::routing::get(async || vec![0_u8; 1 << 20]));
         let ((mut client, server), start) = (tokio::io::duplex(1024), Instant::now());
         client.write_all(b"GET / HTTP/1.1\r\nHost: pool\r\n\r\n").await.unwrap();
-        timeout(2 * WRITE_TIMEOUT, serve_http(with_write_timeout(server), router)).await.unwrap();
+        timeout(2 * WRITE_TIMEOUT, serve_http(with_write_timeout(server), router, IsProven::default()))
+            .await
+            .unwrap();
         assert!(start.elapsed() >= WRITE_TIMEOUT);
     }
 
@@ -160,7 +246,7 @@ mod tests {
             let start = "GET / HTTP/1.1\r\nHost: pool\r\nConnection: close\r\nPadding: ";
             let request = format!("{start}{}\r\n\r\n", "a".repeat(bytes - start.len() - 4));
             client.write_all(request.as_bytes()).await.unwrap();
-            serve_http(server, router).await;
+            serve_http(server, router, IsProven::default()).await;
             let mut answer = String::new();
             client.read_to_string(&mut answer).await.unwrap();
             assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{bytes} bytes got {answer}");
