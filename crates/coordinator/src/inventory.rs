@@ -73,6 +73,7 @@ pub(crate) struct HostInventory {
     pub is_spot: bool,
     /// Whether it is about to exit.
     pub has_notice: bool,
+    /// Whether its copies do not count, and it gets no new ones.
     pub draining: bool,
     pub in_backoff: bool,
     /// The free space that it reported.
@@ -102,6 +103,11 @@ pub(crate) struct Holders {
 impl HostInventory {
     pub fn site(&self) -> Site<'_> {
         Site { domain: &self.domain, is_spot: self.is_spot }
+    }
+
+    /// Whether a copy on it may be relied on. The repairer also counts those of a stable host with a notice, which may only restart.
+    pub fn stays(&self) -> bool {
+        !self.draining && !self.has_notice
     }
 }
 
@@ -149,6 +155,8 @@ pub(crate) struct Inventory {
     pub logs: BTreeMap<FileId, Holders>,
     /// How many hosts may hold files, present or not.
     pub pool_size: usize,
+    /// How long a host with few files may take to list them.
+    pub patience: Duration,
     /// The repairer passes these from one inventory to the next.
     pub failed_routes: FailedRoutes,
     /// All of a term's inventories share these.
@@ -179,6 +187,7 @@ impl Inventory {
             unsynced: BTreeMap::new(),
             logs,
             pool_size: usize::MAX,
+            patience: TIMEOUT,
             failed_routes: FailedRoutes::default(),
             last_listings: LastListings::default(),
             added_bytes,
@@ -195,6 +204,12 @@ impl Inventory {
     /// The same, but a disk refuses only what would take its margin.
     pub fn sparing_margins(self) -> Self {
         Self { client: self.client.within(DiskLimit::RESTORE), ..self }
+    }
+
+    /// The same, but only the hosts that are `counted` keep copies, and all others are only sources.
+    pub fn counting_only(mut self, counted: impl Fn(&HostInventory) -> bool) -> Self {
+        self.hosts.iter_mut().for_each(|host| host.draining = !counted(host));
+        Self { kinds_of_hosts: OnceLock::new(), ..self }
     }
 
     /// The part of an inventory of all jobs that is about one.
@@ -235,6 +250,7 @@ impl Inventory {
             || is_store_behind.load(Relaxed) && 2 * listed.load(Relaxed) <= asked.len();
         let answers = join_all(asked.iter().map(async |host| {
             let limit = if is_hurried(host) { TIMEOUT_IN_BACKOFF } else { TIMEOUT };
+            let limit = limit.min(inventory.patience);
             let file_count = AtomicU64::new(host.file_count);
             let listing = inventory.list(&host.peer, job, fences || host.is_unlisted, &file_count);
             let (mut names, mut is_late, began) = (None, false, Instant::now());
@@ -556,8 +572,12 @@ impl Inventory {
                     && !failed.contains(&host)
                     && !is_cut_off(host)
             };
-            let can_link =
-                |host: usize| open(host) && !self.hosts[host].in_backoff && twin_on(host).is_some();
+            let can_link = |host: usize| {
+                open(host)
+                    && self.hosts[host].stays()
+                    && !self.hosts[host].in_backoff
+                    && twin_on(host).is_some()
+            };
             targets = repair_targets(&sites, &holders, can_link, copies);
             let has_room = |host: usize| trusted(host) && self.room_bytes(host) >= file.bytes;
             if targets.is_empty() {

@@ -72,3 +72,12 @@
 | [S13](s13-sweep-of-a-fork.md) | The sweep removed the files of a fork whose record was just being written. |
 | [S14, L19](s14-l19-short-lived-in-one-rack.md) | The step before the newest was lost with a rack, seconds after the other rack had returned. |
 | [MD14, RN17](md14-rn17-tables-in-settings.md) | A table in `--set` did not mean what its dotted keys mean. |
+| [SV4](sv4-old-copies-on-a-drained-host.md) | Hosts with a notice handed over nothing while a drained host still had old copies. |
+| [SV1, OR1](sv1-or1-a-successor-on-drained-hosts.md) | `drain` released hosts on which a successor then saved a step. |
+| [SV2, SV3](sv2-sv3-confirmed-on-leaving-hosts.md) | A step was adopted, and a fork confirmed, with all copies on hosts that were leaving. |
+| [SV5, SU2](sv5-su2-one-attempt-to-hand-over.md) | A host was let go after one attempt to hand over, even if that had failed. |
+| [SV12](sv12-a-notice-behind-another.md) | A host's notice ran out while it waited behind another host's hand-over. |
+| [SU5](su5-old-steps-before-other-jobs.md) | A hand-over spent the notice on one job's old steps, and lost another job whole. |
+| [E2](e2-a-spot-host-does-not-use-its-notice.md) | A spot host left without using its notice, and one stable disk then lost the job. |
+| [SU3](su3-a-drain-of-the-last-rack.md) | `drain` ignored `save.min_racks`. |
+| [SV13, AR16](sv13-ar16-each-spot-host-counted.md) | The log and `verify` called a job whole while `status` counted a missing copy. |

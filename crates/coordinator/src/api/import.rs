@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - The job's record is created only once an inventory, taken after the last file was written, shows that every file has
-//!   all its copies on hosts that are not draining.
+//!   all its copies on hosts that are not draining and have no notice.
 //! - No host that has a file of an import is drained while that import runs.
 //! - No job begins under an id while the disks may have files of an import whose names would prove later steps of it. So
 //!   only one import at a time has an id.
@@ -10,7 +10,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::OwnedRwLockReadGuard;
 use trimtab_checkpoint::JobId;
@@ -27,10 +26,8 @@ use crate::record::{JobRecord, Saved, Submission};
 use crate::state::Event;
 use crate::state::register::Change;
 use crate::tasks::jobs::loadable::read_manifest;
-use crate::tasks::jobs::records;
+use crate::tasks::jobs::{lasting, records};
 use crate::tasks::register;
-
-const FILES_AT_ONCE: usize = 64;
 
 /// While this lives, what an import has written so far stays on the disks.
 pub struct Importing(#[expect(dead_code, reason = "only its lifetime matters")] OwnedRwLockReadGuard<()>);
@@ -232,7 +229,7 @@ impl Leader {
         self.job(id)
     }
 
-    /// Hosts may have left, or begun to drain, since the first files were written.
+    /// Hosts may have left, begun to drain or got a notice since the first files were written.
     async fn complete_copies(
         &self,
         name: &FileId,
@@ -246,12 +243,9 @@ impl Leader {
             let manifest = read_manifest(&inventory, earlier).await;
             files.extend(manifest.map_err(|_| too_few(0, copies, earlier))?.shard_files().cloned());
         }
-        files.retain(|file| !lost.contains(file) && inventory.lacks_a_copy(file, copies));
-        let complete = async |file: &FileId| match inventory.replicate(file, None, copies).await {
-            holders if inventory.are_too_few(&holders, copies) => Err(too_few(holders.len(), copies, file)),
-            _ => Ok(()),
-        };
-        stream::iter(Vec::from_iter(files.iter().map(complete))).buffered(FILES_AT_ONCE).try_collect().await
+        let files = Vec::from_iter(files.into_iter().filter(|file| !lost.contains(file)));
+        let completed = lasting::complete_copies(&self.term, &inventory, &name.job, &files, copies).await;
+        completed.map(drop).map_err(|(file, stored)| too_few(stored, copies, file))
     }
 }
 

@@ -12,7 +12,7 @@ use trimtab_balance::LogRecord;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{BlobStoreError, FileError, FileId, Source};
 use trimtab_checkpoint::saved::drop_log::StepDrops;
-use trimtab_checkpoint::saved::{Manifest, history};
+use trimtab_checkpoint::saved::{Manifest, count_copies, history};
 use trimtab_job::{Job, LayerRecord, StepRecord};
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::replay::encode_job;
@@ -131,22 +131,22 @@ async fn check_copies(saved: &SavedStep, found: &mut Verification) {
     files.sort();
     files.dedup();
     let check = async |file: &FileId| {
-        let (mut intact, mut on_spot, mut problems) = (0, 0, Vec::new());
+        let (mut intact, mut problems) = (Vec::new(), Vec::new());
         for peer in saved.inventory.sources(file) {
             match saved.leader.term.files.check(&peer, file).await {
-                Ok(()) => {
-                    intact += 1;
-                    on_spot += usize::from(saved.inventory.host(&peer.id).is_some_and(|host| host.is_spot));
-                }
+                Ok(()) => intact.extend(saved.inventory.host(&peer.id).map(|host| host.site())),
                 // The repairer may just have moved it, and otherwise the count shows that it is missing.
                 Err(FileError::Refused(_, BlobStoreError::Absent)) => {}
                 Err(error) => problems.push(format!("{file}: {error}")),
             }
         }
         let wanted = saved.job().spec.save.copies;
-        problems.extend((intact < wanted).then(|| format!("{file} has {intact} of {wanted} copies")));
-        problems.extend((intact > 0 && on_spot == intact).then(|| format!("{file} is only on spot hosts")));
-        (intact, problems)
+        let is_only_on_spot = !intact.is_empty() && intact.iter().all(|site| site.is_spot);
+        let counted = if is_only_on_spot { intact.len() } else { count_copies(&intact) };
+        let why = if counted < intact.len() { ", since all spot hosts count for one" } else { "" };
+        problems.extend((counted < wanted).then(|| format!("{file} has {counted} of {wanted} copies{why}")));
+        problems.extend(is_only_on_spot.then(|| format!("{file} is only on spot hosts")));
+        (intact.len(), problems)
     };
     found.files = files.len();
     let checks: Vec<_> = files.iter().map(check).collect();

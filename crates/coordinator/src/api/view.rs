@@ -281,16 +281,27 @@ fn state_of_a_runnable_job(
     (waiting, Some(refusal.map_or(too_few.clone(), |refusal| format!("{too_few}; {refusal}"))))
 }
 
-/// Names a job whose saved steps want more copies than the hosts that stay can keep.
+/// Names a job whose saved steps want more copies or racks than the hosts that stay can give.
 fn job_that_holds_up_drains(state: &State) -> Option<String> {
-    let staying = state.hosts.values().filter(|host| host.session.is_some() && !host.draining).count();
-    state.jobs.iter().find_map(|(id, JobEntry { record, .. })| {
-        let Submission { job, user, desired_state, .. } = &record.submission;
-        let copies = job.spec.save.copies;
-        (record.saved.is_some() && *desired_state != DesiredState::Delete && copies > staying).then(|| {
-            format!(
+    let staying = state.hosts.values().filter(|host| !host.is_leaving()).filter_map(|it| it.session.as_ref());
+    let racks = BTreeSet::from_iter(staying.clone().map(|session| &session.info.domain)).len();
+    let staying = staying.count();
+    let has_steps = |(_, JobEntry { record, .. }): &(_, &JobEntry)| {
+        record.saved.is_some() && record.submission.desired_state != DesiredState::Delete
+    };
+    state.jobs.iter().filter(has_steps).find_map(|(id, JobEntry { record, .. })| {
+        let Submission { job, user, .. } = &record.submission;
+        let (copies, min_racks) = (job.spec.save.copies, job.spec.save.min_racks.unwrap_or(0));
+        if copies > staying {
+            return Some(format!(
                 "job {id} of {user} has `save.copies` = {copies}, and only {staying} hosts can keep them; add hosts, have \
                  it submitted again with fewer copies, or delete it"
+            ));
+        }
+        (min_racks > racks).then(|| {
+            format!(
+                "job {id} of {user} has `save.min_racks` = {min_racks}, and the hosts that stay are in {racks}; add a host in \
+                 another rack, have it submitted again with fewer racks, or delete it"
             )
         })
     })

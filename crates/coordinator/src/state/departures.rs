@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //! - A notice belongs to a session, so a host that has restarted has none. It repeats its notice to a new leader.
-//! - A host is told to leave only once no generation uses it, and its last copies have been handed over if any host could take them.
+//! - A host is *released* when it is told to leave, or is shown as drained. That happens only if it had no duty before its files
+//!   were counted, and has none in the event that releases it. It gets none afterwards.
 //! - Nothing durable names a spot host as part of the pool, so one that is forgotten may come back as a new one.
 
 use std::time::Duration;
@@ -12,7 +13,7 @@ use trimtab_checkpoint::HostId;
 use trimtab_protocol as protocol;
 
 use crate::state::jobs::suitability::stable_holders;
-use crate::state::{Order, State, Task};
+use crate::state::{JobEntry, Order, State, Task};
 
 /// Until then a spot host is shown as down, and keeps its backoff if it returns.
 const SPOT_HOSTS_REMEMBERED_FOR: Duration = Duration::from_secs(60);
@@ -24,13 +25,25 @@ const HANDOVER_DIVISOR: u32 = 5;
 pub(crate) struct Notice {
     /// No step is waited for beyond this.
     pub works_until: Instant,
+    ends_at: Instant,
     is_let_go: bool,
 }
 
 impl Notice {
     pub fn of(length: Duration) -> Self {
-        Self { works_until: Instant::now() + (length - length / HANDOVER_DIVISOR), is_let_go: false }
+        let ends_at = Instant::now() + length;
+        Self { works_until: ends_at - length / HANDOVER_DIVISOR, ends_at, is_let_go: false }
     }
+}
+
+/// A host that has a notice, and has not been told to leave.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Leaver {
+    pub id: HostId,
+    session: u64,
+    pub ends_at: Instant,
+    /// Whether it has no duty, so that no step can become saved on its disk any more.
+    pub is_free: bool,
 }
 
 impl State {
@@ -38,9 +51,28 @@ impl State {
         self.session(host)?.notice
     }
 
-    /// Whether a running generation computes on the host, or writes to it.
-    pub fn is_involved(&self, host: &HostId) -> bool {
-        self.jobs.values().any(|entry| entry.live.involved.contains(host))
+    /// Whether a job computes on the host, writes to it, is about to do so, or is about to count its copies.
+    pub fn has_duty(&self, host: &HostId) -> bool {
+        let may_serve_a_successor = !self.is_out_of_time(host);
+        self.jobs.values().any(|JobEntry { live, .. }| {
+            let serves_a_successor = live.awaited_by_successor.contains(host)
+                || live.successor.as_ref().is_some_and(|successor| successor.has(host));
+            live.involved.contains(host)
+                || live.adopts_from.contains(host)
+                || may_serve_a_successor && serves_a_successor
+        })
+    }
+
+    /// Whether what is left of its notice is kept for handing over.
+    fn is_out_of_time(&self, host: &HostId) -> bool {
+        self.notice(host).is_some_and(|notice| Instant::now() >= notice.works_until)
+    }
+
+    /// Whether it has been released, or may be at any moment, so that not even a successor may start with it.
+    pub(super) fn may_be_released(&self, host: &HostId) -> bool {
+        self.hosts[host].drained
+            || self.is_out_of_time(host)
+            || self.notice(host).is_some_and(|notice| notice.is_let_go)
     }
 
     /// Whether only spot hosts would stay if this draining host went.
@@ -50,31 +82,36 @@ impl State {
             && self.hosts.values().any(|host| host.is_spot())
     }
 
-    /// Starts one handover for all hosts whose work is done, unless one is under way.
+    pub fn leavers(&self) -> Vec<Leaver> {
+        self.hosts.keys().filter_map(|id| self.leaver(id)).collect()
+    }
+
+    fn leaver(&self, id: &HostId) -> Option<Leaver> {
+        let Notice { ends_at, .. } = self.notice(id).filter(|notice| !notice.is_let_go)?;
+        Some(Leaver {
+            id: id.clone(),
+            session: self.session(id)?.number,
+            ends_at,
+            is_free: !self.has_duty(id),
+        })
+    }
+
+    /// One task serves all hosts that have a notice.
     pub(super) fn start_handover(&mut self) {
-        let is_awaited =
-            |id: &HostId| self.jobs.values().any(|entry| entry.live.awaited_by_successor.contains(id));
-        let is_ready = |id: &&HostId| {
-            let may_go = |it: Notice| !it.is_let_go && (Instant::now() >= it.works_until || !is_awaited(id));
-            self.notice(id).is_some_and(may_go) && !self.is_involved(id)
-        };
-        let hosts = Vec::from_iter(self.hosts.keys().filter(is_ready).cloned());
-        if !hosts.is_empty() && !std::mem::replace(&mut self.is_handing_over, true) {
-            self.order([Order::Start(Task::HandOver(hosts))]);
+        if !self.is_handing_over && !self.leavers().is_empty() {
+            self.is_handing_over = true;
+            self.order([Order::Start(Task::HandOver)]);
         }
     }
 
-    pub(super) fn let_go(&mut self, hosts: Vec<HostId>) {
-        for id in hosts {
-            if let Some(notice) =
-                self.hosts.get_mut(&id).and_then(|host| host.session.as_mut()?.notice.as_mut())
-            {
-                notice.is_let_go = true;
-                self.order([Order::Tell(id, protocol::Order::Leave)]);
-            }
+    /// Tells those of `leavers` to leave that are still as they were when their files were counted.
+    pub(super) fn let_go(&mut self, mut leavers: Vec<Leaver>) {
+        leavers.retain(|leaver| leaver.is_free && self.leaver(&leaver.id).as_ref() == Some(leaver));
+        for Leaver { id, .. } in leavers {
+            let notice = self.hosts.get_mut(&id).and_then(|host| host.session.as_mut()?.notice.as_mut());
+            notice.into_iter().for_each(|notice| notice.is_let_go = true);
+            self.order([Order::Tell(id, protocol::Order::Leave)]);
         }
-        self.is_handing_over = false;
-        self.start_handover();
     }
 
     pub(super) fn forget_departed_spot_hosts(&mut self) {
@@ -85,7 +122,7 @@ impl State {
             host.session.is_none()
                 && host.is_spot()
                 && host.lost_at.is_some_and(|at| at.elapsed() >= SPOT_HOSTS_REMEMBERED_FOR)
-                && !self.is_involved(id)
+                && !self.has_duty(id)
         });
         for id in Vec::from_iter(departed.map(|(id, _)| id.clone())) {
             self.hosts.remove(&id);

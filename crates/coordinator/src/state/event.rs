@@ -22,7 +22,7 @@ use crate::state::jobs::generation::{Ending, Generation, Plan};
 use crate::state::lacked::Lacked;
 use crate::state::register::{self, CachedSuspects};
 use crate::state::repair::shortages::Progress;
-use crate::state::{Copies, HolderSets, Order, Session, State};
+use crate::state::{Copies, HolderSets, Leaver, Order, Session, State};
 
 /// Something that one of the leader's tasks has seen or done.
 pub(crate) enum Event<'a> {
@@ -32,8 +32,9 @@ pub(crate) enum Event<'a> {
     Heard(&'a HostId, FromHost),
     /// The session with this number has ended, and its host was last heard at this time.
     Left(&'a HostId, u64, Instant),
-    /// These hosts, which have a notice, have handed over what they could.
-    HandedOver(Vec<HostId>),
+    /// No file depends on these hosts, which have a notice.
+    HandedOver(Vec<Leaver>),
+    HandOverEnded,
 
     /// The hosts have gathered, and the store has been compared with their disks. Clients are about to be answered.
     TakeOver {
@@ -113,6 +114,8 @@ pub(crate) enum Event<'a> {
     StepGivenUp(&'a JobId),
     /// Only files from before this generation prove that step, and the job has saved steps without it since.
     StepSuperseded(&'a JobId, u64),
+    /// A job's record is being moved to a step whose copies these hosts have. Without hosts, that has ended.
+    Adopting(&'a JobId, BTreeSet<HostId>),
     /// A job's record has been moved forward to a step on the disks.
     Adopted(&'a JobId),
     /// A job's newest records are not worth their memory.
@@ -152,6 +155,10 @@ impl State {
             Event::Heard(host, message) => self.hear(host, message),
             Event::Left(host, session, heard_at) => self.host_left(host, session, heard_at),
             Event::HandedOver(hosts) => self.let_go(hosts),
+            Event::HandOverEnded => {
+                self.is_handing_over = false;
+                self.start_handover();
+            }
 
             Event::TakeOver { data_roots, now_s } => {
                 std::mem::take(&mut self.inherited_set_aside).restore(self, now_s);
@@ -216,13 +223,14 @@ impl State {
                 (live.proven_step, live.proofs_from_generation) = (0, generation);
                 self.order([Order::Announce]);
             }
+            Event::Adopting(job, hosts) => self.job(job).live.adopts_from = hosts,
             Event::Adopted(job) => self.note_adoption(job),
             Event::EvictRecords(job) => self.job(job).live.recent.clear(),
             Event::Counted(job, copies) => self.job(job).live.copies = Some(copies),
             Event::Repair(job, progress) => self.note_repair(job, progress),
             Event::RepairBegins => {
                 let is_unused = |id: &&HostId| {
-                    self.hosts[*id].draining && !self.is_involved(id) && !self.is_last_stable_host(id)
+                    self.hosts[*id].draining && !self.has_duty(id) && !self.is_last_stable_host(id)
                 };
                 self.draining_all_pass = self.hosts.keys().filter(is_unused).cloned().collect();
             }

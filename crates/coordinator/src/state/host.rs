@@ -222,9 +222,10 @@ impl State {
     }
 
     pub(super) fn mark_drained(&mut self, unneeded: &BTreeSet<HostId>) {
+        let released = unneeded.intersection(&self.draining_all_pass).filter(|id| !self.has_duty(id));
+        let released = BTreeSet::from_iter(released.cloned());
         for (id, host) in &mut self.hosts {
-            let is_unneeded = unneeded.contains(id) && self.draining_all_pass.contains(id);
-            host.drained = host.draining && (is_unneeded || host.drained && host.session.is_none());
+            host.drained = host.draining && (released.contains(id) || host.drained && host.session.is_none());
         }
         self.order([Order::ShowProgress]);
     }

@@ -49,6 +49,8 @@ pub(crate) struct Live {
     pub successor: Option<Successor>,
     /// The hosts that should stay after a hand-over, until the new generation has read all its chunks.
     pub awaited_by_successor: BTreeSet<HostId>,
+    /// The hosts that have the copies of a step to which its record is being moved.
+    pub adopts_from: BTreeSet<HostId>,
     /// The hosts that it had under the last leader, while they are reserved for it.
     pub inherited: Vec<HostId>,
     /// The fewest hosts that it can run on, for its `min_hosts` and its memory.

@@ -26,6 +26,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 
+pub(crate) use self::departures::Leaver;
 pub(crate) use self::event::Event;
 pub(crate) use self::host::{HostEntry, Session};
 pub use self::job::Copies;
@@ -40,7 +41,7 @@ pub(crate) struct State {
     /// The hosts that an administrator has declared gone, each with the number of the newest revision at the
     /// time. A later revision that names the host shows that it came back.
     pub forgotten: BTreeMap<HostId, u64>,
-    /// The hosts that have been draining, and in no generation, ever since the latest repair pass began. Any other may have got files that it missed.
+    /// The hosts that have been draining, and without a duty, ever since the latest repair pass began. Any other may have got files that it missed.
     pub(super) draining_all_pass: BTreeSet<HostId>,
     /// Whether a task is copying the last copies of hosts that have a notice.
     is_handing_over: bool,

@@ -40,8 +40,8 @@ pub(crate) enum Task {
     PlanSuccessor(Arc<Draft>),
     /// Tell this rank 0, which waits so long at most, when the saved step has its copies again.
     Release(protocol::GenerationId, HostId, Duration),
-    /// Copy the files that would go with these hosts, which have a notice.
-    HandOver(Vec<HostId>),
+    /// Copy the files that would go with the hosts that have a notice.
+    HandOver,
     /// Probe the links of the hosts that are to join a job.
     ProbeJoining(JobId),
     /// Find out whether a job's data can be read on a host.

@@ -31,7 +31,7 @@ use crate::store::{POLL, TermStore};
 use crate::tasks::election::{self, Tenure};
 use crate::tasks::health::{self, links};
 use crate::tasks::jobs::{driver, hung_data, hung_disks, planning};
-use crate::tasks::membership::last_copies;
+use crate::tasks::membership::hand_over;
 use crate::tasks::repair::copier::{self, Copier};
 use crate::tasks::repair::log_copies::LogCopies;
 
@@ -118,7 +118,7 @@ impl Term {
                 Task::Release(generation, rank_0, waits) => {
                     copier::release(&self, &generation, &rank_0, waits).await
                 }
-                Task::HandOver(hosts) => last_copies::hand_over(&self, hosts).await,
+                Task::HandOver => hand_over::run(&self).await,
                 Task::ProbeJoining(job) => links::verify_joining(&self, &job).await,
                 Task::ProbeData(job, host, occasion) => hung_data::probe(&self, &job, &host, occasion).await,
                 Task::ProbeDisk(job, host) => hung_disks::probe(&self, &job, &host).await,

@@ -228,7 +228,9 @@ impl State {
             involved.filter_map(|peer| Some((peer.id.clone(), *planned_sessions.get(&peer.id)?))).collect();
         let heir = self.jobs[&id.job].heir().filter(|it| it.role == assignments[0].role);
         // A successor that has begun with such a host is better handed over again than stopped.
-        let is_leaving = |id: &HostId| self.hosts[id].is_leaving() && !heir.is_some_and(|it| it.has(id));
+        let is_leaving = |id: &HostId| {
+            self.hosts[id].is_leaving() && (self.may_be_released(id) || !heir.is_some_and(|it| it.has(id)))
+        };
         if self.jobs[&id.job].live.grant != grant
             || !self.lost_sessions(&sessions).is_empty()
             || sessions.keys().any(is_leaving)

@@ -3,7 +3,8 @@
 //! Invariants:
 //! - It decides once, before it answers any client. A host that connects later is told to stop.
 //! - It adopts a generation only if the store has lost no revision, the job's record is current, the record and the register both
-//!   name that generation, all of its ranks report it, and every host that they write to is present.
+//!   name that generation, all of its ranks report it, and every host that they write to is present. None of those may be
+//!   draining, since the last leader may have released it, and its order to stop may have been lost.
 //! - Adopting writes no record. The generation's steps are committed by the usual swap, so any fence still ends it.
 
 use std::collections::BTreeMap;
@@ -110,7 +111,7 @@ impl State {
             && record.submission.job.spec.check_guard().is_ok();
         let holders = ranks.values().flat_map(|(_, running)| &running.holders).map(|peer| {
             let session = self.session(&peer.id).filter(|session| session.info.peer == *peer)?;
-            Some((peer.id.clone(), session.number))
+            (!self.hosts[&peer.id].draining).then(|| (peer.id.clone(), session.number))
         });
         may_go_on.then_some(Roster {
             id: id.clone(),

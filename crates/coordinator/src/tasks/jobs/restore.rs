@@ -9,6 +9,7 @@
 //! - A step in doubt is given up only if the saved one is whole without it.
 //! - The caller holds the job's `turn` lock, so no generation of this term is running.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +27,7 @@ use crate::state::jobs::assign::Restored;
 use crate::state::jobs::hung_disks;
 use crate::state::register::Change;
 use crate::state::{Event, JobEntry, State, lacked};
+use crate::tasks::jobs::lasting::complete_copies;
 use crate::tasks::jobs::loadable::{
     describe_file, loadable, prefer_whole_forms, read_manifest, with_every_chunk,
 };
@@ -374,8 +376,8 @@ async fn remove_surely(
 /// Moves the record forward as far as it can. Returns the step that has to wait, if there is one.
 async fn adopt_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Result<Option<u64>, Deposed> {
     let record = term.state().jobs[id].record.clone();
-    let (file, manifest) = match newest_step(term, id, &record, inventory).await {
-        Newest::Ready(file, manifest) => (file, manifest),
+    let (file, manifest, holders) = match newest_step(term, id, &record, inventory).await {
+        Newest::Ready(file, manifest, holders) => (file, manifest, holders),
         Newest::Pending(step) => return Ok(Some(step)),
         Newest::None => return Ok(None),
     };
@@ -387,7 +389,10 @@ async fn adopt_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Resu
         next.saved = Some(Saved { manifest: file.clone(), digest: manifest.digest().to_string() });
         Some(next)
     };
-    if records::update(term, id, adopt).await? {
+    term.handle(Event::Adopting(id, holders));
+    let is_adopted = records::update(term, id, adopt).await?;
+    term.handle(Event::Adopting(id, BTreeSet::new()));
+    if is_adopted {
         tracing::info!(job = %id, "moved the record from step {} to step {}, which the disks hold", record.saved_step(), file.step);
         term.handle(Event::Adopted(id));
     }
@@ -396,7 +401,8 @@ async fn adopt_step(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> Resu
 
 /// The step that a record should move forward to.
 enum Newest<'a> {
-    Ready(&'a FileId, Box<Manifest>),
+    /// With the hosts on whose copies its commit rests, if this is its commit.
+    Ready(&'a FileId, Box<Manifest>, BTreeSet<HostId>),
     /// No file proves that it was committed, or that it was not, and it cannot be made safe now.
     Pending(u64),
     /// There is none, or it is proved and cannot be loaded, which blocks the job by itself.
@@ -434,6 +440,7 @@ async fn newest_step<'a>(
         if candidate.generation < record.saved_position().1 && !has_every_file(candidate, inventory).await {
             continue;
         }
+        let mut holders = BTreeSet::new();
         let is_ready = match adoption::decide(record, candidate, manifest.as_ref(), inventory, known_hosts) {
             Adoption::Skip => continue,
             Adoption::Wait => false,
@@ -442,22 +449,16 @@ async fn newest_step<'a>(
                 Some(manifest) => with_every_chunk(term, job, manifest, candidate, inventory).await.is_ok(),
                 None => false,
             },
-            Adoption::OnceReplicated(files) => replicate_all(inventory, &files, copies).await,
+            Adoption::OnceReplicated(files) => complete_copies(term, inventory, id, &files, copies)
+                .await
+                .map(|hosts| holders = hosts)
+                .is_ok(),
         };
         return match manifest {
-            Some(manifest) if is_ready => Newest::Ready(candidate, manifest.into()),
+            Some(manifest) if is_ready => Newest::Ready(candidate, manifest.into(), holders),
             _ if candidate.step > proven => Newest::Pending(candidate.step),
             _ => Newest::None,
         };
     }
     Newest::None
-}
-
-async fn replicate_all(inventory: &Inventory, files: &[FileId], copies: usize) -> bool {
-    for file in files {
-        if inventory.are_too_few(&inventory.replicate(file, None, copies).await, copies) {
-            return false;
-        }
-    }
-    true
 }

@@ -1,60 +1,143 @@
-//! Copies the files of hosts with a notice that would otherwise be lost, or be left on spot hosts alone.
+//! Decides which files keep a host with a notice from leaving, and in which order they are copied. No I/O.
 //!
-//! Invariant: a file that a staying stable host has is left to the repairer, so a host that only restarts moves no other.
+//! Invariants:
+//! - A copy counts only on a host that stays, and so on none that is draining or has a notice.
+//! - A file that a staying stable host has is left to the repairer, so a host that only restarts moves no other.
+//! - The newest steps of all jobs come before any older step, and every first copy comes before any second.
 
-use std::sync::Arc;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, stream};
-use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::{FileId, Kind};
+use trimtab_checkpoint::saved::Manifest;
+use trimtab_checkpoint::{HostId, JobId};
 
 use crate::inventory::Inventory;
-use crate::state::{Event, State};
-use crate::tasks::term::Term;
+use crate::record::DesiredState;
+use crate::state::State;
 
-const COPIES_AT_ONCE_PER_HOST: usize = 8;
-/// A file that so many hosts could not take is probably at fault itself.
-const TARGETS_TRIED_MAX: usize = 3;
-
-pub(crate) async fn hand_over(term: &Arc<Term>, hosts: Vec<HostId>) {
-    let inventory = &term.inventory(None).await;
-    let files = last_copies(&term.state(), inventory, &hosts);
-    let mut targets = Vec::from_iter(inventory.hosts.iter().filter(|host| !host.has_notice));
-    targets.sort_by_key(|host| (host.draining, host.is_spot, host.in_backoff));
-    let best_count = targets.iter().filter(|it| !(it.draining || it.is_spot || it.in_backoff)).count().max(1);
-    let mut copies = Vec::new();
-    for (index, (file, stays_on_spot)) in files.into_iter().enumerate() {
-        let targets = targets.iter().copied().cycle().skip(index % best_count).take(TARGETS_TRIED_MAX);
-        let targets = Vec::from_iter(targets.filter(|target| !(stays_on_spot && target.is_spot)));
-        copies.push(async move {
-            for target in targets {
-                if inventory.write(target, file, None).await {
-                    return;
-                }
-            }
-        });
-    }
-    stream::iter(copies).buffer_unordered(COPIES_AT_ONCE_PER_HOST * hosts.len()).count().await;
-    term.handle(Event::HandedOver(hosts));
+/// What would become of a file if its leaving holders went now. The worst is first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Risk {
+    Lost,
+    LeftOnSpotHosts,
+    /// It has been handed over once, and should have so many copies.
+    ShortOf(usize),
+    /// It lacks a copy that the repairer is making, since that counts none on a spot host with a notice.
+    AwaitsRepair,
 }
 
-/// The saved files of the sorted `hosts` that need a copy, each with whether a spot host stays that has it. The most urgent come first.
-fn last_copies<'a>(state: &State, inventory: &'a Inventory, hosts: &[HostId]) -> Vec<(&'a FileId, bool)> {
-    let may_be_saved = |file: &FileId| {
-        let is_of_a_step = !matches!(file.kind, Kind::Submission | Kind::Log);
-        file.kind != Kind::Register
-            && !(is_of_a_step && state.jobs.get(&file.job).is_some_and(|job| file.step > job.known_step()))
+impl Risk {
+    pub fn is_of_a_last_copy(self) -> bool {
+        self <= Self::LeftOnSpotHosts
+    }
+}
+
+/// A file that some hosts should not leave without.
+pub(super) struct AtRisk {
+    pub file: FileId,
+    pub risk: Risk,
+    pub leavers: Vec<HostId>,
+}
+
+/// What is known of a job's saved step.
+pub(super) struct Newest {
+    step: u64,
+    files: BTreeSet<FileId>,
+    retained_steps: BTreeSet<u64>,
+}
+
+impl Newest {
+    pub fn of(manifest: &Manifest) -> Self {
+        let retained_steps = manifest.retained().map(|earlier| earlier.step).collect();
+        Self { step: manifest.step, files: manifest.files().cloned().collect(), retained_steps }
+    }
+
+    fn needs(&self, file: &FileId) -> bool {
+        file.kind == Kind::Submission || file.step >= self.step || self.files.contains(file)
+    }
+}
+
+/// The hosts that take the copies, whether or not they have answered. Draining ones serve only if there is no other.
+pub(super) fn receivers(state: &State) -> BTreeSet<HostId> {
+    let without_notice = |is_draining: bool| {
+        let is_fit = |id: &&HostId| {
+            state.hosts[*id].draining == is_draining
+                && state.session(id).is_some_and(|it| it.notice.is_none())
+        };
+        BTreeSet::from_iter(state.hosts.keys().filter(is_fit).cloned())
     };
-    let last =
-        inventory.jobs.values().flatten().chain(&inventory.logs).rev().filter_map(|(file, holders)| {
-            let holders = || holders.intact.iter().map(|&host| &inventory.hosts[host]);
-            let stays = holders().any(|host| !host.has_notice);
-            let is_last = holders().all(|host| host.has_notice || host.is_spot)
-                && holders()
-                    .any(|host| !(stays && host.is_spot) && hosts.binary_search(&host.peer.id).is_ok());
-            (is_last && may_be_saved(file)).then_some((file, stays))
-        });
-    let mut last = Vec::from_iter(last);
-    last.sort_by_key(|(_, stays)| *stays);
-    last
+    Some(without_notice(false)).filter(|hosts| !hosts.is_empty()).unwrap_or_else(|| without_notice(true))
+}
+
+/// The files whose risk the `receivers` could lower. The `inventory` must count those hosts alone.
+pub(super) fn at_risk(
+    state: &State,
+    inventory: &Inventory,
+    receivers: &BTreeSet<HostId>,
+    was_handed_over: impl Fn(&FileId) -> bool,
+) -> Vec<AtRisk> {
+    let has_stable_receiver = receivers.iter().any(|id| !state.hosts[id].is_spot());
+    let has_notice = Vec::from_iter(inventory.hosts.iter().map(|it| state.notice(&it.peer.id).is_some()));
+    let is_spot = |host: &usize| inventory.hosts[*host].is_spot;
+    let files = inventory.jobs.values().flatten().chain(&inventory.logs);
+    let judged = files.filter_map(|(file, holders)| {
+        let mut leavers = Vec::from_iter(holders.intact.iter().copied().filter(|&host| has_notice[host]));
+        if receivers.is_empty() || leavers.is_empty() || !may_be_saved(state, file) {
+            return None;
+        }
+        let staying = inventory.lasting_holders(file);
+        let copies = state.jobs.get(&file.job).map_or(1, |it| it.record.submission.job.spec.save.copies);
+        let risk = if staying.is_empty() {
+            Risk::Lost
+        } else if has_stable_receiver && staying.iter().all(is_spot) && !leavers.iter().all(is_spot) {
+            leavers.retain(|host| !is_spot(host));
+            Risk::LeftOnSpotHosts
+        } else if staying.len() >= copies.min(receivers.len()) {
+            return None;
+        } else if was_handed_over(file) {
+            Risk::ShortOf(copies)
+        } else {
+            // A stable host may only be restarting.
+            leavers.retain(is_spot);
+            Some(Risk::AwaitsRepair).filter(|_| !leavers.is_empty() && file.kind != Kind::Submission)?
+        };
+        let leavers = leavers.into_iter().map(|host| inventory.hosts[host].peer.id.clone()).collect();
+        Some(AtRisk { file: file.clone(), risk, leavers })
+    });
+    judged.collect()
+}
+
+/// A later step of a job whose record is current becomes saved only on hosts that stay, or that have a duty until it is.
+fn may_be_saved(state: &State, file: &FileId) -> bool {
+    match (file.kind, state.jobs.get(&file.job)) {
+        (Kind::Register, _) => false,
+        (Kind::Submission | Kind::Log, _) | (_, None) => true,
+        (_, Some(job)) if job.record.submission.desired_state == DesiredState::Delete => false,
+        (_, Some(job)) => {
+            file.step <= job.known_step()
+                || !job.live.is_current
+                || job.live.awaits_adoption
+                || state.register.floor_above(&file.job, &job.record).is_some()
+        }
+    }
+}
+
+/// Puts the most urgent first, and small jobs before large ones. Drops what may be garbage, unless it is a last copy.
+pub(super) fn prioritize(files: &mut Vec<AtRisk>, newest: &BTreeMap<JobId, &Newest>) {
+    let is_of_newest_step =
+        |file: &FileId| file.kind != Kind::Log && newest.get(&file.job).is_none_or(|it| it.needs(file));
+    files.retain(|AtRisk { file, risk, .. }| {
+        risk.is_of_a_last_copy()
+            || is_of_newest_step(file)
+            || newest.get(&file.job).is_some_and(|it| it.retained_steps.contains(&file.step))
+    });
+    let mut newest_bytes = BTreeMap::<JobId, u64>::new();
+    for AtRisk { file, .. } in files.iter().filter(|it| is_of_newest_step(&it.file)) {
+        *newest_bytes.entry(file.job.clone()).or_default() += file.bytes;
+    }
+    files.sort_by_cached_key(|AtRisk { file, risk, .. }| {
+        let job_bytes = newest_bytes.get(&file.job).copied().unwrap_or(0);
+        (*risk, !is_of_newest_step(file), job_bytes, file.job.clone(), Reverse(file.step))
+    });
 }

@@ -7,7 +7,8 @@
 //! - The store records only which stable hosts exist, which are draining and by what order, and which are forgotten while the register
 //!   still lists them. Its record ends with the term that wrote it, so no earlier leader's swap can follow an order.
 
-pub(crate) mod last_copies;
+pub(crate) mod hand_over;
+mod last_copies;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;

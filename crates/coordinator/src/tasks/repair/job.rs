@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
-use trimtab_checkpoint::saved::{Manifest, Shard};
+use trimtab_checkpoint::saved::{Manifest, Shard, count_copies};
 
 use crate::inventory::Inventory;
 use crate::record::DesiredState;
@@ -165,6 +165,14 @@ impl<'a> JobRepair<'a> {
         let short_bytes =
             self.short(inventory).map(|(wanted, _)| wanted.file.bytes).reduce(u64::saturating_add);
         let is_safe = short_bytes.is_none() && term.state().jobs[&self.files.id].live.is_witnessed();
+        // No repair helps a file that lacks only a stable host, but its owner is told.
+        let lacks_a_stable_host = |(_, holders): &(&Wanted<'_>, &Vec<usize>)| {
+            count_copies(&Vec::from_iter(holders.iter().map(|&it| inventory.hosts[it].site())))
+                < self.files.copies()
+        };
+        let lacking = self.needs.wanted.iter().zip(&self.holders).filter(lacks_a_stable_host);
+        let short_bytes =
+            short_bytes.or_else(|| lacking.map(|(it, _)| it.file.bytes).reduce(u64::saturating_add));
         let progress = short_bytes.map_or(Progress::Whole(inventory.begun_at), Progress::Lacks);
         if self.files.newest().is_some() {
             term.handle(Event::Repair(&self.files.id, progress));
@@ -246,7 +254,17 @@ impl<'a> JobRepair<'a> {
             .filter(move |file| self.needs.is_in_doubt(file, known_step) && !is_safe(file));
         // A submission alone is no reason to wait for a third disk, which may be full.
         let has_steps = self.files.snapshot.record.saved.is_some();
-        let short = self.short(inventory).filter(move |(_, holders)| has_steps || holders.len() < 2);
+        let min_racks = self.files.snapshot.record.submission.job.spec.save.min_racks.filter(|_| has_steps);
+        let racks =
+            |hosts: &[usize]| BTreeSet::from_iter(hosts.iter().map(|&it| &inventory.hosts[it].domain)).len();
+        let is_short = move |(wanted, holders): &(&Wanted<'_>, &Vec<usize>)| {
+            let staying = Vec::from_iter(holders.iter().copied().filter(|&it| inventory.hosts[it].stays()));
+            let loses_a_rack =
+                |needed: usize| racks(&staying) < needed.min(racks(&inventory.holders(wanted.file).intact));
+            inventory.are_too_few(&staying, self.files.copies()) && (has_steps || staying.len() < 2)
+                || wanted.file.kind != Kind::Submission && min_racks.is_some_and(loses_a_rack)
+        };
+        let short = self.needs.wanted.iter().zip(&self.holders).filter(is_short);
         short.map(|(wanted, _)| wanted.file).chain(in_doubt)
     }
 }

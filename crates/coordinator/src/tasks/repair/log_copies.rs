@@ -137,9 +137,9 @@ fn targets(hosts: &Inventory, key: Key) -> Vec<&HostInventory> {
     let first = key.0.checked_rem(open.len() as u64).unwrap_or(0);
     open.rotate_left(first as usize);
     let sites = Vec::from_iter(open.iter().map(|host| host.site()));
-    let best = repair_targets(&sites, &[], |host| !open[host].in_backoff, COPIES);
+    let best = repair_targets(&sites, &[], |host| open[host].stays() && !open[host].in_backoff, COPIES);
     let mut order = Vec::from_iter(0..open.len());
-    order.sort_by_key(|host| (!best.contains(host), open[*host].in_backoff));
+    order.sort_by_key(|host| (!best.contains(host), open[*host].has_notice, open[*host].in_backoff));
     order.into_iter().take(TARGETS_MAX).map(|host| open[host]).collect()
 }
 

@@ -7,7 +7,7 @@
 //! - Only `spread` removes a copy of a file that is needed.
 //! - A missing copy is replaced at once. Nothing counts on a save that has not happened.
 //! - A pass only counts copies and queues the missing ones, so it soon sees a new loss. The `copier` makes them meanwhile.
-//! - A host is drained only once each of its files has enough copies elsewhere, or belongs to no saved step.
+//! - A host is drained only once each of its files has enough copies and racks on hosts that stay, or belongs to no saved step.
 //! - Steps are pinned before the inventory is taken, so a file that the inventory lacks is really missing.
 
 pub(crate) mod copier;
@@ -338,14 +338,13 @@ impl Repairer {
         inventory.jobs.keys().filter(may_turn_up).flat_map(|id| inventory.files(id)).collect()
     }
 
-    /// Pins every job. Also returns the draining hosts that no generation is writing to.
+    /// Pins every job. Also returns the draining hosts.
     fn snapshot(&mut self) -> (Vec<(JobId, Snapshot)>, BTreeSet<HostId>) {
         let (state, now) = (self.term.state(), Instant::now());
-        let mut idle: BTreeSet<HostId> =
+        let draining =
             state.hosts.iter().filter(|(_, host)| host.draining).map(|(id, _)| id.clone()).collect();
         let (mut snapshots, mut dormant) = (Vec::new(), Vec::new());
         for (id, entry) in &state.jobs {
-            idle.retain(|host| !entry.live.involved.contains(host));
             let step = entry.record.saved_step();
             let seen = self.seen.entry(id.clone()).or_insert((step, now));
             if seen.0 > step {
@@ -375,7 +374,7 @@ impl Repairer {
         }
         drop(state);
         dormant.iter().for_each(|id| drop(self.term.handle(Event::EvictRecords(id))));
-        (snapshots, idle)
+        (snapshots, draining)
     }
 
     async fn read_manifests(

@@ -1,0 +1,332 @@
+//! Hosts that the pool has released, after a drain or a notice, may be destroyed with their disks.
+
+use std::sync::LazyLock;
+
+use rayon::prelude::*;
+use serde_json::Value;
+use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Node, Order, Phase, Testbed, Trigger};
+use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
+use trimtab_checkpoint::files::{File, FileId};
+use trimtab_checkpoint::saved::Manifest;
+use trimtab_coordinator::{DesiredState, HostState, HostView, Leader};
+
+const NOTICE_MS: u64 = 25_000;
+
+static SIMULATOR: LazyLock<Simulator> = LazyLock::new(|| Simulator::new().unwrap());
+
+/// A calm pool, whose job wants so many hosts.
+fn pool(stable: usize, spot_hosts: usize, hosts_wanted: usize) -> Scenario {
+    let mut scenario = Scenario { hosts_wanted, spot_hosts, ..Scenario::clean(0) };
+    (scenario.layout.host_count, scenario.layout.copies) = (stable + spot_hosts, 2);
+    scenario.weather.phase_ms_max = 100;
+    scenario
+}
+
+/// Runs `script` once the job has saved 12 steps, and so kept two.
+fn on_a_job(seed: u64, scenario: &Scenario, settings: &[&str], script: impl FnOnce(&mut Scripted<'_>)) {
+    SIMULATOR.run_script(seed, scenario, settings, |cluster| {
+        cluster.answers_while_computing = true;
+        cluster.wait_until("it has its hosts", |it| hosts_of(it, "job").len() == scenario.hosts_wanted);
+        await_steps(cluster, 12);
+        script(cluster);
+    });
+}
+
+fn await_steps(cluster: &mut Scripted<'_>, count: u64) {
+    let step = cluster.committed_step().unwrap_or(0) + count;
+    cluster.wait_until("it goes on", |it| it.committed_step() >= Some(step));
+}
+
+fn hosts_of(cluster: &Scripted<'_>, job: &str) -> Vec<Node> {
+    let hosts = cluster.job(job).into_iter().flat_map(|job| job.hosts);
+    hosts.map(|id| id.as_str()[1..].parse().unwrap()).collect()
+}
+
+fn pause(cluster: &mut Scripted<'_>, job: &'static str) {
+    let pause = move |leader: Leader| async move {
+        leader.set_desired_state(&job.parse().unwrap(), DesiredState::Pause).await
+    };
+    cluster.ask(60_000, pause).unwrap();
+    cluster.wait(30_000);
+}
+
+fn begin_drain(cluster: &mut Scripted<'_>, host: Node) {
+    let drain =
+        move |leader: Leader| async move { leader.drain(&format!("h{host}").parse().unwrap(), true).await };
+    cluster.ask(60_000, drain).unwrap();
+}
+
+fn view(cluster: &mut Scripted<'_>, host: Node) -> HostView {
+    cluster.ask(10_000, |leader| async move { leader.list_hosts() }).unwrap().swap_remove(host)
+}
+
+fn give_notice(cluster: &mut Scripted<'_>, hosts: &[Node], notice_ms: u64) {
+    assert!(hosts.iter().all(|&host| cluster.give_notice(host, notice_ms)));
+}
+
+fn await_exits(cluster: &mut Scripted<'_>, hosts: &[Node]) {
+    cluster.poll_until("they exit", 1, |it| hosts.iter().all(|&host| it.has_exited(host)));
+}
+
+/// The holders of each file of the step that the job's record names, apart from the hosts that are `gone`.
+fn holders(cluster: &Scripted<'_>, job: &str, gone: &[Node]) -> Vec<Vec<Node>> {
+    let mut record: Value = serde_json::from_slice(&cluster.record(&format!("jobs/{job}")).unwrap()).unwrap();
+    let id: FileId = serde_json::from_value(record["saved"]["manifest"].take()).unwrap();
+    let disks = Vec::from_iter(cluster.layout().hosts().map(|host| cluster.files(host)));
+    let file = disks.iter().find_map(|disk| File::checked(&id, disk.get(&id.to_string())?.clone()));
+    let manifest = Manifest::from_file(&file.expect("no disk has the manifest")).unwrap();
+    let holders = |file: &FileId| {
+        let has_it = |host: &Node| !gone.contains(host) && disks[*host].contains_key(&file.to_string());
+        cluster.layout().hosts().filter(has_it).collect()
+    };
+    manifest.files().chain([&id]).map(holders).collect()
+}
+
+fn fewest_copies(cluster: &Scripted<'_>, job: &str, gone: &[Node]) -> usize {
+    holders(cluster, job, gone).iter().map(Vec::len).min().unwrap()
+}
+
+fn destroy(cluster: &mut Scripted<'_>, hosts: &[Node]) {
+    cluster.disrupt(hosts, Disruption::CutPower);
+    hosts.iter().for_each(|&host| cluster.replace_files(host, Files::new()));
+}
+
+fn slow_down(cluster: &mut Scripted<'_>, hosts: &[Node], ailment: Ailment) {
+    assert!(hosts.iter().all(|&host| cluster.set_ailing(host, ailment, true)));
+}
+
+#[test]
+fn the_old_copies_on_a_drained_host_keep_nobody_from_handing_over() {
+    on_a_job(1, &pool(7, 0, 2), &[], |cluster| {
+        let drained = hosts_of(cluster, "job")[0];
+        pause(cluster, "job");
+        assert!(cluster.order(Order::Drain(drained), 60_000));
+        let pair = holders(cluster, "job", &[drained]).swap_remove(0);
+        give_notice(cluster, &pair, NOTICE_MS);
+        await_exits(cluster, &pair);
+        let gone = [&pair[..], &[drained]].concat();
+        assert_eq!(fewest_copies(cluster, "job", &gone), 2);
+        destroy(cluster, &gone);
+        cluster.verify("job");
+    });
+}
+
+#[test]
+fn no_step_is_saved_on_newcomers_that_were_drained_during_their_hand_over() {
+    LazyLock::force(&SIMULATOR);
+    (0..30).into_par_iter().for_each(|stage| {
+        on_a_job(stage as u64, &pool(6, 0, 6), &["save.keep_every=0"], |cluster| {
+            let newcomers = [4, 5];
+            give_notice(cluster, &newcomers, NOTICE_MS);
+            await_exits(cluster, &newcomers);
+            await_steps(cluster, 12);
+            cluster.take_waste();
+            newcomers.into_iter().for_each(|host| cluster.revive(host));
+            cluster.poll_until("it has come so far", 1, |it| it.stages() > stage);
+            // The last step's save outlasts a pass of the repairer.
+            slow_down(cluster, &[3], Ailment::SlowDisk { sync_ms: 700 });
+            newcomers.into_iter().for_each(|host| begin_drain(cluster, host));
+            while newcomers.iter().any(|&host| view(cluster, host).state != HostState::Drained) {
+                assert!(cluster.now_s() < 600.0, "the drains do not end, from stage {stage}");
+            }
+            for _ in 0..200 {
+                assert!(fewest_copies(cluster, "job", &newcomers) >= 2, "stage {stage}");
+                cluster.wait(50);
+            }
+        });
+    });
+}
+
+#[test]
+fn a_step_is_not_adopted_from_partners_that_leave_without_it() {
+    LazyLock::force(&SIMULATOR);
+    (0..16).into_par_iter().for_each(|seed| {
+        on_a_job(seed, &pool(6, 0, 6), &["save.keep_every=0"], |cluster| {
+            let mut sets = holders(cluster, "job", &[]);
+            let writers = sets.pop().unwrap();
+            let pair = sets.into_iter().find(|set| set.iter().all(|host| !writers.contains(host))).unwrap();
+            give_notice(cluster, &pair, NOTICE_MS);
+            let crash = Trigger { phase: Phase::Commit, skip: 0, disruption: Disruption::Kill, victim: None };
+            let crashed = cluster.await_trigger(crash, 10_000).unwrap();
+            cluster.revive(crashed);
+            await_exits(cluster, &pair);
+            destroy(cluster, &pair);
+            await_steps(cluster, 3);
+            cluster.verify("job");
+        });
+    });
+}
+
+#[test]
+fn a_fork_outlasts_the_hosts_that_were_handing_its_parent_over() {
+    LazyLock::force(&SIMULATOR);
+    (0..12).into_par_iter().for_each(|seed| {
+        let mut scenario = pool(5, 0, 2);
+        scenario.weather.disk_ms_max = 30;
+        on_a_job(seed, &scenario, &["save.keep_every=1"], |cluster| {
+            let pair = hosts_of(cluster, "job");
+            await_steps(cluster, 60);
+            pause(cluster, "job");
+            // The fork cannot train, so it keeps its first step.
+            let settings = ["hosts=6", "min_hosts=6"];
+            if seed % 2 == 0 {
+                give_notice(cluster, &pair, NOTICE_MS);
+                cluster.wait(100 * seed);
+                cluster.fork(("job", None), "fork", &settings, |_| {});
+            } else {
+                cluster.fork(("job", None), "fork", &settings, |cluster| {
+                    cluster.wait(40 * seed);
+                    give_notice(cluster, &pair, NOTICE_MS);
+                });
+            }
+            await_exits(cluster, &pair);
+            assert!(fewest_copies(cluster, "fork", &pair) > 0, "seed {seed}");
+        });
+    });
+}
+
+/// Runs `script` on a paused job of three stable and three spot hosts, with a stable host that shares files with a spot host.
+fn beside_spot_hosts(script: impl FnOnce(&mut Scripted<'_>, Node, Node)) {
+    on_a_job(1, &pool(3, 3, 6), &[], |cluster| {
+        pause(cluster, "job");
+        let partners = holders(cluster, "job", &[]).into_iter().find(|set| set[1] >= 3).unwrap();
+        script(cluster, partners[0], partners[1]);
+    });
+}
+
+#[test]
+fn one_full_stable_disk_leaves_no_file_on_spot_hosts_alone() {
+    for offset in [1, 2] {
+        beside_spot_hosts(|cluster, leaver, _| {
+            cluster.set_full((leaver + offset) % 3, true);
+            give_notice(cluster, &[leaver], NOTICE_MS);
+            await_exits(cluster, &[leaver]);
+            assert_eq!(fewest_copies(cluster, "job", &[leaver, 3, 4, 5]), 1);
+        });
+    }
+}
+
+#[test]
+fn a_hand_over_is_tried_again_until_a_disk_has_room() {
+    beside_spot_hosts(|cluster, leaver, _| {
+        (0..3).for_each(|host| cluster.set_full(host, true));
+        give_notice(cluster, &[leaver], NOTICE_MS);
+        cluster.wait(10_000);
+        cluster.set_full((leaver + 1) % 3, false);
+        await_exits(cluster, &[leaver]);
+        assert_eq!(fewest_copies(cluster, "job", &[leaver, 3, 4, 5]), 1);
+    });
+}
+
+#[test]
+fn a_host_whose_disk_hangs_for_a_while_still_hands_over() {
+    beside_spot_hosts(|cluster, leaver, _| {
+        cluster.hang_disk(leaver, 9000);
+        give_notice(cluster, &[leaver], NOTICE_MS);
+        await_exits(cluster, &[leaver]);
+        assert_eq!(fewest_copies(cluster, "job", &[leaver, 3, 4, 5]), 1);
+    });
+}
+
+#[test]
+fn a_spot_host_stays_until_its_files_have_all_their_copies_elsewhere() {
+    beside_spot_hosts(|cluster, _, leaver| {
+        let began_s = cluster.now_s();
+        give_notice(cluster, &[leaver], NOTICE_MS);
+        await_exits(cluster, &[leaver]);
+        assert_eq!(fewest_copies(cluster, "job", &[leaver]), 2);
+        assert!(cluster.now_s() < began_s + 5.0);
+    });
+}
+
+#[test]
+fn the_hung_disk_of_another_host_does_not_use_up_a_short_notice() {
+    on_a_job(1, &pool(5, 0, 2), &[], |cluster| {
+        let pair = hosts_of(cluster, "job");
+        pause(cluster, "job");
+        cluster.hang_disk((0..5).find(|host| !pair.contains(host)).unwrap(), 60_000);
+        give_notice(cluster, &pair, 5000);
+        await_exits(cluster, &pair);
+        assert!(fewest_copies(cluster, "job", &pair) > 0);
+    });
+}
+
+#[test]
+fn a_short_notice_does_not_wait_behind_a_long_hand_over() {
+    on_a_job(1, &pool(9, 0, 2), &["save.keep_every=1"], |cluster| {
+        cluster.submit("small", "ada", &["save.keep_every=0"]);
+        await_steps(cluster, 60);
+        let [slow, hurried] = ["job", "small"].map(|job| hosts_of(cluster, job));
+        ["job", "small"].into_iter().for_each(|job| pause(cluster, job));
+        slow_down(cluster, &slow, Ailment::NarrowLink { kbit_per_s: 400 });
+        give_notice(cluster, &slow, 120_000);
+        cluster.wait(2000);
+        give_notice(cluster, &hurried, 10_000);
+        await_exits(cluster, &hurried);
+        assert!(fewest_copies(cluster, "small", &hurried) > 0);
+        assert!(!slow.iter().all(|&host| cluster.has_exited(host)));
+    });
+}
+
+#[test]
+fn a_notice_that_is_too_short_for_all_files_saves_the_newest_step_of_every_job() {
+    SIMULATOR.run_script(1, &pool(5, 0, 2), &["save.keep_every=1"], |cluster| {
+        let (pair, others) = ([0, 1], [2, 3, 4]);
+        cluster.storage_only.extend(others);
+        cluster.disrupt(&others, Disruption::Kill);
+        others.into_iter().for_each(|host| cluster.revive(host));
+        await_steps(cluster, 100);
+        pause(cluster, "job");
+        for job in ["a", "z"] {
+            cluster.submit(job, "ada", &["save.keep_every=0"]);
+            cluster.wait_until("it saves", |it| it.job(job).unwrap().saved_step > 1);
+            pause(cluster, job);
+        }
+        slow_down(cluster, &pair, Ailment::NarrowLink { kbit_per_s: 400 });
+        let ends_s = cluster.now_s() + 20.0;
+        give_notice(cluster, &pair, 20_000);
+        await_exits(cluster, &pair);
+        assert!(cluster.now_s() >= ends_s - 0.1);
+        assert_eq!(["a", "job", "z"].map(|job| fewest_copies(cluster, job, &pair)), [1; 3]);
+    });
+}
+
+#[test]
+fn a_drain_waits_and_says_why_while_a_job_needs_its_rack() {
+    let mut scenario = pool(4, 0, 4);
+    scenario.layout.racks = 2;
+    on_a_job(1, &scenario, &["save.min_racks=2"], |cluster| {
+        pause(cluster, "job");
+        assert!(cluster.order(Order::Drain(1), 60_000));
+        begin_drain(cluster, 3);
+        cluster.wait(60_000);
+        let last_of_its_rack = view(cluster, 3);
+        assert_eq!(last_of_its_rack.state, HostState::Draining);
+        assert!(last_of_its_rack.reason.unwrap().contains("save.min_racks"));
+        assert!(cluster.order(Order::Undrain(1), 60_000) && cluster.order(Order::Drain(3), 60_000));
+        assert!(holders(cluster, "job", &[3]).iter().all(|set| set.contains(&1)));
+    });
+}
+
+#[test]
+fn every_display_counts_all_spot_hosts_as_one_copy() {
+    let mut scenario = pool(3, 3, 6);
+    scenario.layout.copies = 3;
+    on_a_job(1, &scenario, &[], |cluster| {
+        pause(cluster, "job");
+        destroy(cluster, &[1, 2]);
+        for host in ["h1", "h2"] {
+            let forget = move |leader: Leader| async move { leader.forget(&host.parse().unwrap()).await };
+            cluster.wait(10_000);
+            cluster.ask(60_000, forget).unwrap();
+        }
+        cluster.wait(60_000);
+        assert!(fewest_copies(cluster, "job", &[]) >= 3);
+        let count = async |leader: Leader| Ok(leader.copies(&"job".parse().unwrap()));
+        let copies = cluster.ask(10_000, count).flatten().unwrap();
+        assert_eq!((copies.fewest, copies.shortages.last().unwrap().seconds), (2, None));
+        let verify = async |leader: Leader| leader.verify(&"job".parse().unwrap()).await;
+        let problems = cluster.ask(60_000, verify).unwrap().problems;
+        assert!(!problems.is_empty() && problems.iter().all(|it| it.contains("has 2 of 3 copies")));
+    });
+}
