@@ -52,3 +52,4 @@
 | [CL1, CL12](cl1-cl12-sizing-under-the-lock.md) | One job file kept the whole pool down. |
 | [CL17, RN22, RN27](cl17-rn22-rn27-sets-were-not-probed.md) | A job with one of `eval.sets` on a hung mount kept taking other jobs' hosts. |
 | [SU19](su19-submitted-again-and-again.md) | A user who kept submitting a job again kept the pool. |
+| [Successor](a-successor-replaced-as-it-begins.md) | A successor was replaced just as it began, and the job restarted. |

@@ -36,6 +36,8 @@ const KEPT_FOR_PREPARATIONS: u32 = 5;
 pub(super) const STEPS_TO_HAND_OVER: u32 = 2;
 /// For preparing another successor at the last moment, and for its reads.
 const SLACK: Duration = Duration::from_secs(5);
+/// A step that is shorter than this may well end while the orders to replace a successor are on their way.
+const SHORT_STEP: Duration = Duration::from_secs(3);
 
 /// The generation that is to follow a job's present one.
 pub(crate) struct Successor {
@@ -87,6 +89,13 @@ impl JobEntry {
         self.live.wind_down.deadline.is_some_and(is_near)
     }
 
+    /// Whether its successor may begin at any moment. Replacing that would risk a restart, and a second hand-over follows soon enough.
+    fn keeps_its_successor(&self, now: Instant) -> bool {
+        self.live.successor.as_ref().is_some_and(|successor| successor.is_due)
+            && self.step_time().is_some_and(|step| step < SHORT_STEP)
+            && !self.is_pressed(now)
+    }
+
     /// Those of the sorted hosts which are `ready` for the job that its next hand-over should have. The rest wait for a later one.
     fn hosts_to_succeed(&self, ready: &[HostId], now: Instant) -> Vec<HostId> {
         let live = &self.live;
@@ -130,7 +139,7 @@ impl State {
                 live.wind_down.is_due_since(now, JOINING_WAIT_MAX) || links::unverified(self, job).is_empty()
             }
         };
-        if needs_a_draft && !live.wind_down.is_drafting {
+        if needs_a_draft && !live.wind_down.is_drafting && !entry.keeps_its_successor(now) {
             self.draft_successor(job, hosts);
         }
         self.end_predecessor_if_ready(job, now);
@@ -173,6 +182,7 @@ impl State {
             sessions.keys().cloned().partition(|id| live.grant.binary_search(id).is_ok());
         let is_still_wanted = live.wind_down.wants_a_successor
             && live.wind_down.may_hand_over()
+            && !self.jobs[job].keeps_its_successor(Instant::now())
             && newcomers.iter().all(|id| live.joining.contains_key(id))
             && self.lost_sessions(sessions).is_empty();
         if !is_still_wanted {
