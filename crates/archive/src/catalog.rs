@@ -212,7 +212,8 @@ impl Archive {
             } else if let Some(other) = self.intact_copy(catalog, name).await? {
                 is_outdated |=
                     serde_json::from_slice(&other).is_ok_and(|other: Index| other.pool == index.pool);
-                self.write_index(id, name, other).await?;
+                // A copy that is gone may have been pruned, and then so have its files.
+                self.write_copies(id, name, other, Option::is_some).await?;
             } else {
                 is_outdated = true;
             }
@@ -230,9 +231,20 @@ impl Archive {
         name: IndexName,
         content: Bytes,
     ) -> Result<(), ArchiveError> {
+        self.write_copies(id, name, content, |_| true).await
+    }
+
+    async fn write_copies(
+        &self,
+        id: &JobId,
+        name: IndexName,
+        content: Bytes,
+        may_replace: fn(&Option<Bytes>) -> bool,
+    ) -> Result<(), ArchiveError> {
         for path in name.paths(id) {
             self.evict(&path).await;
-            if self.index_bytes(&path).await?.as_ref() != Some(&content) {
+            let found = self.index_bytes(&path).await?;
+            if found.as_ref() != Some(&content) && may_replace(&found) {
                 self.check_marker().await?;
                 let (objects, content) = (self.objects.clone(), content.clone());
                 self.to_its_end(async move { Ok(objects.put(&path, content.into()).await.map(drop)?) })

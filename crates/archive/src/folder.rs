@@ -5,7 +5,7 @@
 
 use std::fs::{self, DirBuilder, Permissions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 
 use trimtab_data::within_time;
@@ -42,6 +42,19 @@ pub(crate) fn create(root: &Path) -> io::Result<()> {
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
         _ => DirBuilder::new().recursive(true).mode(0o700).create(root),
     }
+}
+
+/// Makes the folders above `path`, each with its parent's owner and mode, so that another account's prune locks no server out.
+pub(crate) fn create_parents(path: &Path) -> io::Result<()> {
+    let Some(folder) = path.parent().filter(|it| !it.exists()) else { return Ok(()) };
+    create_parents(folder)?;
+    fs::create_dir(folder)?;
+    let parent = fs::metadata(folder.join(".."))?;
+    // Only root may give a folder away, and some file systems have neither owners nor modes.
+    let _ = chown(folder, None, Some(parent.gid()));
+    let _ = fs::set_permissions(folder, parent.permissions());
+    let _ = chown(folder, Some(parent.uid()), None);
+    Ok(())
 }
 
 /// Closes the jobs' folders that earlier versions left open.

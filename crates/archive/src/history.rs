@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::fork::{Names, Share};
 use trimtab_checkpoint::saved::history::{self, Section};
 use trimtab_checkpoint::saved::{Manifest, Segment};
@@ -111,6 +111,26 @@ pub(crate) fn fill(lost: &Piece, inside: &[&Piece]) -> Vec<(Piece, bool)> {
     }
     filled.extend((end < lost.range.end).then(|| (lost.gap(end..lost.range.end), true)));
     filled
+}
+
+/// Those of the `wanted` pieces that were merged into `later`. It begins where one of `all` does, and only the right cut has a
+/// piece's hash.
+pub(crate) async fn cut_out(later: &File, wanted: &[&Piece], all: &[Piece]) -> Vec<File> {
+    let (id, content) = (later.id(), later.bytes());
+    let unsealed = entries(id, content.clone(), id.kind == Kind::Records).await;
+    let unsealed = unsealed.unwrap_or_else(|_| history::entries(content.clone()).collect());
+    let cut = |piece: &Piece, start: u64| {
+        let range = piece.range.start.checked_sub(start)? as usize..(piece.range.end - start) as usize;
+        let part = match piece.list < LISTS_OF_STEPS {
+            true => history::join(&[], unsealed.get(range)?),
+            false => Bytes::copy_from_slice(content.get(range)?),
+        };
+        File::checked(&piece.file, part)
+    };
+    let find = |piece: &&Piece| {
+        all.iter().filter(|it| it.list == piece.list).find_map(|it| cut(piece, it.range.start))
+    };
+    wanted.iter().filter_map(find).collect()
 }
 
 /// The entries of the segment in `file`, one for each step.

@@ -66,7 +66,50 @@ impl TryFrom<Stored> for Index {
     }
 }
 
+/// Whose history an index has. Equal weights do not tell, since two runs of one job file record other times and evaluations.
+pub(crate) struct Origin {
+    submitted_at: f64,
+    pool: Option<String>,
+    step: u64,
+    /// The step with which the job came to that pool, and its digest.
+    initial_step: Option<(u64, String)>,
+}
+
+impl Origin {
+    fn is_of_pool(&self, later: &Self) -> bool {
+        self.pool.is_none() || self.pool == later.pool
+    }
+
+    /// Whether its history may fill the gaps in that of `base`.
+    pub fn shares_history(&self, base: &Self) -> bool {
+        let restored_at = base.initial_step.as_ref().map_or(0, |it| it.0);
+        self.submitted_at == base.submitted_at && (self.is_of_pool(base) || self.step <= restored_at)
+    }
+
+    /// Whether `later` went on from this very step, whose state has `digest`.
+    pub fn leads_to(&self, digest: blake3::Hash, later: &Self) -> bool {
+        let is_this = |it: &(u64, String)| it.0 == self.step && it.1 == *digest.to_hex();
+        self.submitted_at == later.submitted_at
+            && (self.is_of_pool(later) || later.initial_step.as_ref().is_some_and(is_this))
+    }
+
+    /// Whether its pool has only restored the job that `later` is of, and computed nothing.
+    pub fn is_a_copy_from(&self, later: &Self) -> bool {
+        self.submitted_at == later.submitted_at
+            && self.initial_step.as_ref().is_some_and(|it| it.0 == self.step)
+    }
+}
+
 impl Index {
+    pub fn origin(&self) -> Origin {
+        Origin {
+            submitted_at: self.submission.submitted_at,
+            pool: self.pool.clone(),
+            step: self.manifest.step,
+            initial_step: self.submission.initial_step.clone().map(|it| (it.manifest.step, it.digest)),
+        }
+    }
+
     pub fn encode(&self) -> Bytes {
         serde_json::to_vec_pretty(self).expect("plain data always encodes").into()
     }

@@ -61,11 +61,23 @@ impl Archive {
             return if is_ours { Ok(own) } else { Err(refusal) };
         }
         lineages.sort_by_key(|&lineage| lineage != own);
+        let is_the_only_one = lineages.len() == 1;
         for lineage in lineages {
             let index = match self.newest_index(catalog, lineage).await? {
                 Some(index) if has_job_file(job, &index.submission) => index,
                 None if lineage == own => return Ok(own),
-                _ => continue,
+                // A job that was restored from its job file has another time of submission, and perhaps another owner.
+                None => {
+                    let is_of_its_file =
+                        |_: &_, it: &Manifest| it.fingerprint == job.submission.job.fingerprint();
+                    match self.newest_manifest(catalog, is_of_its_file).await?.filter(|_| is_the_only_one) {
+                        Some((_, it)) if has_computed(leader, id, &it).await? == Some(true) => {
+                            return Ok(lineage);
+                        }
+                        _ => continue,
+                    }
+                }
+                Some(_) => continue,
             };
             // Refusing here would prevent the repair of that manifest.
             let Some(archived) = self.manifest_if_intact(&index.manifest).await? else {

@@ -35,11 +35,15 @@ impl Archive {
         Ok((is_new, legacy::copy_indices(self).await?))
     }
 
-    /// Whether this is a folder that does not exist. A mount point does, and so does a link that leads nowhere.
+    /// Whether this is a folder that does not exist, in one that has other entries. A mount point exists, and so does a link
+    /// that leads nowhere. Below a bare mount point, the parent is empty or missing.
     pub fn is_absent_folder(&self) -> bool {
         let Some(root) = self.folder.clone() else { return false };
-        let found = trimtab_data::within_time(move || fs::symlink_metadata(root));
-        found.is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+        let look = move || {
+            let is_absent = fs::symlink_metadata(&root).is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
+            Ok(is_absent && fs::read_dir(root.parent().unwrap_or(&root))?.next().is_some())
+        };
+        trimtab_data::within_time(look).unwrap_or(false)
     }
 
     /// Why servers will refuse to write here, if the storage says so within a few seconds. A mount that hangs keeps no program

@@ -20,7 +20,7 @@ use trimtab_coordinator::{LeaderError, Submission};
 
 use crate::catalog::{Catalog, Entry};
 use crate::history::{self, Earlier};
-use crate::index::{Index, IndexName};
+use crate::index::{Index, IndexName, is_state};
 use crate::lineage::Lineage;
 use crate::{Archive, ArchiveError, Restore};
 
@@ -45,6 +45,8 @@ type Base = (Index, Manifest);
 struct Others {
     kept: BTreeMap<u64, BTreeSet<FileId>>,
     history: Earlier,
+    /// What could not be read, and may have kept steps or marks of its own.
+    damaged: Vec<String>,
 }
 
 impl Archive {
@@ -101,6 +103,16 @@ impl Archive {
         };
         let mut plan = Plan { catalog, index, manifest, made: BTreeMap::new(), warnings };
         let others = plan.read_others(self, lineage).boxed().await?;
+        for damage in &others.damaged {
+            if !salvages && asked.submission.is_none() {
+                return Err(ArchiveError::conflict(format!(
+                    "in the archive, {damage} is damaged or gone, so kept steps or marks may be missing; {SKIP_ADVICE}"
+                )));
+            }
+            plan.warnings
+                .push(format!("kept steps or marks may be missing, since {damage} is damaged or gone"));
+        }
+        plan.recover_history(self).boxed().await?;
         plan.fill_history(self, &others.history, asked.skips_damaged).boxed().await?;
         if let Some(step) = asked.step.filter(|&step| step != plan.manifest.step) {
             plan.go_back(self, step, asked.skips_damaged).boxed().await?;
@@ -205,11 +217,13 @@ impl Archive {
                 && !foreign.contains(name)
                 && job_of(manifest).is_some()
         };
-        let Some((name, manifest)) = self.newest_manifest(catalog, is_wanted).await? else {
+        let Some((name, mut manifest)) = self.newest_manifest(catalog, is_wanted).await? else {
             return Err(refusal(
                 "no intact manifest that could take its place is of that job file and its data",
             ));
         };
+        // The step before it was archived only if this one was ever the newest.
+        manifest.previous.take_if(|previous| !catalog.has(previous) && !manifest.kept.contains(previous));
         let submission = Submission { job: job_of(&manifest).expect("it was wanted"), ..submission };
         Ok((Index { submission, pool, manifest: name, lost }, manifest))
     }
@@ -258,14 +272,6 @@ fn choose_job(
     Ok((lineages.first().copied(), None))
 }
 
-/// Whether the history of `earlier` is the beginning of that of `base`. Two pools that compute one step record other times.
-fn shares_history(earlier: &Index, base: &Index) -> bool {
-    let restored_at = base.submission.initial_step.as_ref().map_or(0, |it| it.manifest.step);
-    let is_of_its_pool = earlier.pool.is_none() || earlier.pool == base.pool;
-    earlier.submission.submitted_at == base.submission.submitted_at
-        && (is_of_its_pool || earlier.manifest.step <= restored_at)
-}
-
 impl Plan {
     /// Gives `None` for a file that is lost or skipped.
     pub async fn read(
@@ -292,19 +298,50 @@ impl Plan {
     ) -> Result<Others, ArchiveError> {
         let mut others = Others::default();
         let Some(lineage) = lineage else { return Ok(others) };
+        let (mut unread, mut whole) = (BTreeSet::from_iter(self.catalog.names(lineage)), BTreeSet::new());
         for step in self.catalog.steps(lineage) {
             for entry in archive.entries(&self.catalog, lineage, step).await? {
+                unread.remove(&entry.name);
+                // A later index of the same run in the same pool has all its kept steps, unless it has lost files.
+                let run = (entry.index.pool.clone(), entry.index.submission.submitted_at.to_bits());
+                if entry.manifest.is_none() && !whole.contains(&run) {
+                    others.damaged.push(format!("the manifest of the index {}", entry.name));
+                } else if !entry.index.lost.iter().any(is_state) {
+                    whole.insert(run);
+                }
                 self.index.submission.marks.merge(&entry.index.submission.marks);
                 for kept in entry.kept() {
                     others.kept.entry(kept.step).or_default().insert(kept.clone());
                 }
-                if let Some(manifest) = entry.manifest.filter(|_| shares_history(&entry.index, &self.index)) {
+                if let Some(manifest) =
+                    entry.manifest.filter(|_| entry.index.origin().shares_history(&self.index.origin()))
+                {
                     let pieces = history::pieces(&manifest).into_iter();
                     pieces.filter(|it| self.catalog.has(&it.file)).for_each(|it| others.history.add(it));
                 }
             }
         }
+        others.damaged.extend(unread.iter().map(|name| format!("the index {name}")));
         Ok(others)
+    }
+
+    /// An earlier manifest names files that were merged before they could be archived. They are cut from the merged ones.
+    async fn recover_history(&mut self, archive: &Archive) -> Result<(), ArchiveError> {
+        let pieces = history::pieces(&self.manifest);
+        let mut absent = Vec::from_iter(pieces.iter().filter(|it| !self.catalog.has(&it.file)));
+        for later in self.catalog.readable_files() {
+            if later.step > self.manifest.step
+                && absent.iter().any(|it| it.file.kind == later.kind)
+                && let Some(merged) = archive.read_unless_lost(later).await?
+            {
+                for file in history::cut_out(&merged, &absent, &pieces).await {
+                    absent.retain(|it| it.file != *file.id());
+                    self.index.lost.remove(file.id());
+                    self.made.insert(file.id().clone(), file);
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn fill_history(
@@ -380,9 +417,10 @@ impl Plan {
             *file = self.add(names.file(file.kind, content));
         }
         manifest.kept = self.manifest.kept.iter().filter(|kept| kept.step < step).cloned().collect();
-        if let Some(previous) = then.previous {
-            let previous =
-                manifest.kept.last().filter(|kept| kept.step == previous.step).cloned().unwrap_or(previous);
+        // No index leads to any other step before it, so a prune may be deleting that.
+        let previous =
+            manifest.kept.last().filter(|kept| then.previous.iter().any(|it| it.step == kept.step));
+        if let Some(previous) = previous.cloned() {
             manifest.previous = self.whole_step(archive, &previous).await?.map(|_| previous);
         }
         self.index.submission.kept_step =

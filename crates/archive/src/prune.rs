@@ -4,6 +4,7 @@
 //! - An index goes only if those that stay give its kept steps, its last step if its job had ended, its history and its marks,
 //!   and only once all of their files have been read back intact. It gives way only to indices that rank before it, so two
 //!   prunes never remove each other's reasons.
+//! - Equal weights never make one run stand for another. The last index of a run stays, unless another went on from it.
 //! - Indices go before their files, so a prune can be killed at any point.
 //! - A file is first set aside, where readers find it and writers do not. It is deleted only if no index leads to it after that.
 //!   A writer looks for its files after it has written its index, so either it sees that a file has left and copies it again, or
@@ -26,7 +27,7 @@ use utoipa::ToSchema;
 
 use crate::catalog::{Catalog, Entry};
 use crate::check::ReadRate;
-use crate::index::IndexName;
+use crate::index::{IndexName, Origin};
 use crate::objects::{FILES, INDICES, PENDING, PRUNED, file_path, folder_of};
 use crate::{Archive, ArchiveError, folder, history, if_intact};
 
@@ -117,7 +118,9 @@ impl Archive {
     async fn set_aside(&self, file: &FileId, to: &Path, dated: SystemTime) -> Result<bool, ArchiveError> {
         let from = &file_path(file);
         let moving = async {
-            if self.folder.is_some() {
+            if let Some(root) = &self.folder {
+                let aside = root.join(to.as_ref());
+                let _ = tokio::task::spawn_blocking(move || folder::create_parents(&aside)).await;
                 return Ok(self.objects.rename(from, to).await.map(|()| true)?);
             }
             // Nobody can tell a prune that was killed from one that is stopped, and will send its deletion whenever it goes on.
@@ -201,7 +204,11 @@ impl Pruner<'_> {
                     let lasting = lasting_steps(&entry)
                         .filter(is_whole)
                         .map(|name| (name.step, self.states[name].digest));
-                    let is_needed = given.add(&entry, lasting.collect());
+                    let is_needed = given.add(
+                        &entry,
+                        self.states[&entry.index.manifest].digest.into(),
+                        lasting.collect(),
+                    );
                     self.extend(if is_needed { &mut staying } else { &mut going }, &entry, catalog);
                 }
             }
@@ -356,30 +363,41 @@ fn lasting_steps(entry: &Entry) -> impl Iterator<Item = &FileId> {
 /// What the indices that stay give, of those of one job that have been seen so far.
 #[derive(Default)]
 struct Given {
-    /// Each lasting step, with its digest.
-    steps: BTreeSet<(u64, [u8; 32])>,
+    /// Each lasting step, with its digest, by the time at which its run was submitted.
+    steps: BTreeMap<u64, BTreeSet<(u64, [u8; 32])>>,
     /// For each index, the history that it lacks, with the first step of each file.
-    gaps: Vec<Vec<(u64, FileId)>>,
+    gaps: Vec<(Origin, Vec<(u64, FileId)>)>,
+    /// Those indices, and the ones that they went on from.
+    continued: Vec<Origin>,
     marks: Marks,
 }
 
 impl Given {
     /// Returns whether `entry` gives more. No earlier call may have been for an earlier step.
-    fn add(&mut self, entry: &Entry, lasting: BTreeSet<(u64, [u8; 32])>) -> bool {
-        let index = &entry.index;
+    fn add(&mut self, entry: &Entry, digest: blake3::Hash, lasting: BTreeSet<(u64, [u8; 32])>) -> bool {
+        let (index, origin) = (&entry.index, entry.index.origin());
+        let is_continued = self.continued.iter().rev().any(|later| origin.leads_to(digest, later));
+        let ends_a_branch = !is_continued && !self.continued.iter().any(|later| origin.is_a_copy_from(later));
         let has_some_of = |(first_step, file): &(u64, FileId)| {
             *first_step <= index.manifest.step && !index.lost.contains(file)
         };
-        let has_more_history = self.gaps.iter().all(|gaps| gaps.iter().any(has_some_of));
+        let fills_a_gap = self.gaps.iter().any(|(base, gaps)| {
+            let mut sources = self.gaps.iter().filter(|(other, _)| other.shares_history(base));
+            origin.shares_history(base)
+                && gaps.iter().any(has_some_of)
+                && sources.all(|(_, gaps)| gaps.iter().any(has_some_of))
+        });
         let marks = self.marks.clone();
         self.marks.merge(&index.submission.marks);
-        let gives_more = has_more_history || self.marks != marks || !lasting.is_subset(&self.steps);
+        let steps = self.steps.entry(index.submission.submitted_at.to_bits()).or_default();
+        let gives_more = ends_a_branch || fills_a_gap || self.marks != marks || !lasting.is_subset(steps);
         if gives_more {
             let pieces = entry.manifest.iter().flat_map(history::pieces);
             let gaps = pieces.filter(|piece| index.lost.contains(&piece.file));
-            self.gaps.push(gaps.map(|piece| (piece.first_step(), piece.file)).collect());
-            self.steps.extend(lasting);
+            self.gaps.push((index.origin(), gaps.map(|piece| (piece.first_step(), piece.file)).collect()));
+            steps.extend(lasting);
         }
+        self.continued.extend((gives_more || is_continued).then_some(origin));
         gives_more
     }
 }

@@ -139,3 +139,19 @@ async fn later_prunes_remove_all_that_a_killed_one_has_left() {
     }
     assert!(scene.archive.catalog(&scene.id).await.unwrap().set_aside.is_empty(), "a copy stays");
 }
+
+#[tokio::test]
+async fn a_writer_does_not_bring_back_the_index_that_a_prune_is_removing() {
+    let scene = Scene::new(Archive::on("memory", InMemory::new())).await;
+    let frozen = scene.frozen_shard("first");
+    let manifest = scene.manifest(4, &frozen, &[]);
+    scene.add(&[&frozen, &manifest], &[]).await;
+    let Scene { archive, id, submission } = scene;
+    let listed = archive.catalog(&id).await.unwrap();
+    let [removed, _] = listed.indices.keys().next().unwrap().paths(&id);
+    archive.remove(&removed).await.unwrap();
+    let (pool, manifest) = (Some("other".into()), manifest.id().clone());
+    let index = Index { submission, pool, manifest, lost: BTreeSet::new() };
+    archive.add_index(&listed, Lineage::default(), &index).await.unwrap();
+    assert!(archive.index_bytes(&removed).await.unwrap().is_none());
+}

@@ -53,12 +53,14 @@ impl Archiver {
         }
         let mut plan = archive.plan(asked, skips_damaged).boxed().await?;
         let _reservation = leader.reserve_id(id, plan.manifest.step).await?;
-        let _importing = leader.begin_import(id).await?;
+        let _importing = leader.begin_import(id, plan.manifest.step).await?;
         let imported = &Mutex::default();
         loop {
             let mut submission = as_restored(plan.index.submission.clone());
             submission.marks = submission.marks.up_to(plan.manifest.step);
-            if plan.index.pool.as_deref().is_some_and(|pool| pool != &*self.pool_id) {
+            // A pool keeps a record of each job that it has had.
+            let is_unknown = leader.is_unused(&plan.index.manifest.job);
+            if plan.index.pool.as_deref().map_or(is_unknown, |pool| pool != &*self.pool_id) {
                 submission.marks.leave_pool(plan.manifest.step);
             }
             admit(Arc::make_mut(&mut submission.job));
@@ -81,6 +83,7 @@ impl Archiver {
                 && let Some(next) = archive.plan_after_pruning(asked, &plan).boxed().await?
             {
                 plan = next;
+                leader.note_import(id, plan.manifest.step).await?;
                 continue;
             }
             let (name, manifest, lost) = outcome?;

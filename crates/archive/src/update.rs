@@ -15,6 +15,7 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{FileId, Kind, Source, files_at_once};
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_coordinator::{DesiredState, Leader, Marks, SavedStep, Submission};
+use trimtab_job::JobSpec;
 use utoipa::ToSchema;
 
 use crate::catalog::Catalog;
@@ -55,8 +56,16 @@ pub struct Archiver {
     pub(crate) turns: Arc<Turns>,
     /// The jobs whose last update by this server left files out, and when that was.
     pub(crate) gaps: Arc<Mutex<BTreeMap<JobId, Instant>>>,
-    /// The marks of each job that this server has archived, as they were then.
-    pub(crate) marks: Arc<Mutex<BTreeMap<JobId, Marks>>>,
+    pub(crate) written: Arc<Mutex<BTreeMap<JobId, Written>>>,
+}
+
+/// What this server's last index of a job says.
+#[derive(Clone)]
+pub(crate) struct Written {
+    pub step: u64,
+    /// That of the submission.
+    pub version: u64,
+    pub marks: Marks,
 }
 
 /// The files to archive, each with the chunk to replay if no host has it.
@@ -73,8 +82,8 @@ struct Copied {
 impl Archiver {
     /// For a server of the pool with this id.
     pub fn new(archive: Archive, pool_id: &str) -> Self {
-        let (turns, gaps, marks) = Default::default();
-        Self { archive, pool_id: pool_id.into(), turns, gaps, marks }
+        let (turns, gaps, written) = Default::default();
+        Self { archive, pool_id: pool_id.into(), turns, gaps, written }
     }
 
     /// Brings the archive up to the job's newest saved step, with its kept steps and all its history.
@@ -152,7 +161,7 @@ impl Archiver {
         }
 
         let (pool, manifest) = (Some(self.pool_id.to_string()), saved.manifest_id().clone());
-        let submission = self.submission_to_archive(job.submission, &manifest, &catalog, lineage).await?;
+        let submission = self.submission_to_archive(job.submission, &saved, &catalog, lineage).await?;
         let marks = leader.marks(id).await?;
         let submission = Submission { marks: marks.clone(), ..submission };
         let index = Index { submission, pool, manifest, lost: copied.lost.clone() };
@@ -166,7 +175,10 @@ impl Archiver {
             if !self.copy_files(&saved, &named, is_gone, &mut copied).await?
                 && catalog.indices.contains_key(&name)
             {
-                self.marks.lock().insert(id.clone(), marks);
+                self.written.lock().insert(
+                    id.clone(),
+                    Written { step: name.step, version: index.submission.version, marks },
+                );
                 let lost_files = lost.len();
                 if lost_files > 0 {
                     tracing::warn!(job = %id, "the archive lacks {lost_files} files of the history or of earlier steps, which the pool has lost");
@@ -267,27 +279,47 @@ impl Archiver {
     async fn submission_to_archive(
         &self,
         mut ours: Submission,
-        manifest: &FileId,
+        saved: &SavedStep,
         catalog: &Catalog,
         lineage: Lineage,
     ) -> Result<Submission, ArchiveError> {
         if ours.desired_state.is_deleted() {
             ours.desired_state = DesiredState::Cancel;
         }
-        if ours.initial_step.as_ref().is_none_or(|initial| initial.manifest != *manifest) {
+        if ours.initial_step.as_ref().is_none_or(|initial| initial.manifest != *saved.manifest_id()) {
             return Ok(ours);
         }
         let Some(index) = self.archive.newest_index(catalog, lineage).await? else { return Ok(ours) };
-        let (spec, mut archived) =
-            (&mut Arc::make_mut(&mut ours.job).spec, index.submission.job.spec.clone());
-        if spec.save.copies != archived.save.copies {
-            // Whether a number of copies is valid depends on the hosts.
-            (spec.hosts, spec.save.copies) = (archived.hosts, archived.save.copies);
-        }
-        for ((_, path), (_, archived)) in spec.paths_mut().zip(archived.paths_mut()) {
-            path.clone_from(archived);
-        }
+        // The first manifest has the job as the restore left it. What differs from that is the owner's choice.
+        let fitted = serde_json::from_slice(&saved.manifest().submission).unwrap_or_else(|_| ours.clone());
+        undo_fitting(&mut Arc::make_mut(&mut ours.job).spec, &fitted.job.spec, &index.submission.job.spec);
         Ok(ours)
+    }
+}
+
+/// Gives each key that is still as it was `fitted` its `archived` value.
+fn undo_fitting(spec: &mut JobSpec, fitted: &JobSpec, archived: &JobSpec) {
+    fn undo<T: Clone + PartialEq>(ours: &mut T, fitted: &T, archived: &T) {
+        if ours == fitted {
+            ours.clone_from(archived);
+        }
+    }
+    undo(&mut spec.data.path, &fitted.data.path, &archived.data.path);
+    if let (Some(ours), Some(fitted), Some(archived)) = (&mut spec.init, &fitted.init, &archived.init) {
+        undo(&mut ours.path, &fitted.path, &archived.path);
+    }
+    for (name, path) in &mut spec.eval.sets {
+        if let Some((fitted, archived)) = fitted.eval.sets.get(name).zip(archived.eval.sets.get(name)) {
+            undo(path, fitted, archived);
+        }
+    }
+    // Whether one of these is valid depends on the others.
+    let mut undone = spec.clone();
+    undo(&mut undone.hosts, &fitted.hosts, &archived.hosts);
+    undo(&mut undone.save.copies, &fitted.save.copies, &archived.save.copies);
+    undo(&mut undone.save.min_racks, &fitted.save.min_racks, &archived.save.min_racks);
+    if undone.validate().is_ok() {
+        *spec = undone;
     }
 }
 

@@ -13,6 +13,7 @@ use trimtab_checkpoint::files::FileId;
 use trimtab_coordinator::{DesiredState, JobState, JobView, Leader, Role};
 
 use crate::check::ReadRate;
+use crate::update::Written;
 use crate::{ArchiveError, Archiver, Turn};
 
 const PASS_EVERY: Duration = Duration::from_secs(2);
@@ -109,15 +110,22 @@ impl Archiver {
         // A disk may return with what was left out. A running job's next kept step brings another attempt anyway.
         let retries_a_gap = job.state != JobState::Running
             && self.gaps.lock().get(&job.id).is_some_and(|at| at.elapsed() >= PAUSE_AFTER_FAILURE);
-        let marks = self.marks.lock().get(&job.id).filter(|_| job.is_current).cloned();
-        let has_new_marks = marks.is_some() && marks != Some(leader.marks(&job.id).await?);
-        if *archived < due || damaged.is_some() || retries_a_gap || has_new_marks {
+        let written = self.written.lock().get(&job.id).filter(|_| job.is_current).cloned();
+        let is_outdated = match written {
+            None => false,
+            Some(Written { step, version, marks }) => {
+                let rests = job.state.has_ended() || job.state == JobState::Paused;
+                rests && step == job.saved_step && version < job.submission.version
+                    || marks != leader.marks(&job.id).await?
+            }
+        };
+        if *archived < due || damaged.is_some() || retries_a_gap || is_outdated {
             match self.update(leader, &job.id, damaged.unwrap_or(&BTreeSet::new()), turn).await {
                 // Trying again is of no use until the job has caught up, and then a step is due anyway.
                 Err(ahead @ ArchiveError::Ahead { .. }) => {
                     *archived = due;
                     self.gaps.lock().remove(&job.id);
-                    self.marks.lock().remove(&job.id);
+                    self.written.lock().remove(&job.id);
                     tracing::warn!(job = %job.id, "not archived: {ahead}")
                 }
                 outcome => {

@@ -46,3 +46,12 @@
 | [N1223](n1223-history-that-only-an-older-index-has.md) | A restore leaves out history that only an older index has. |
 | [CI1, E33](ci1-e33-a-deleted-job-is-archived-again.md) | A job was written to the archive after `delete` had answered. |
 | [E7](e7-a-stopped-prune-takes-a-file.md) | A prune on S3 that was stopped for a day could take a file that a pool had archived again. |
+| [AR1](ar1-leftovers-of-a-restore-replace-a-job.md) | The files of an unfinished restore replaced a job's confirmed steps. |
+| [AR3, AR17](ar3-ar17-a-prune-takes-one-run-for-another.md) | A prune took one run's history for another's. |
+| [AR4](ar4-an-ending-is-not-archived.md) | A job that ended at an archived step was not archived again. |
+| [AR9](ar9-a-job-from-its-job-file-is-not-archived.md) | A fork that was restored with `--job-file` could not be archived again. |
+| [AR13, AR14](ar13-ar14-what-a-damaged-manifest-hides.md) | A damaged manifest hid intact history and kept steps. |
+| [AR2, AR8, UP1, OR21](ar2-ar8-fitting-a-job-to-a-pool.md) | Fitting a job to a pool mixed up its paths and forgot its racks. |
+| [AR15, AR18, AR19](ar15-ar18-ar19-work-beside-a-prune.md) | A prune made restores and later prunes fail. |
+| [E8](e8-an-archive-below-a-bare-mount-point.md) | A new cluster made its archive below a bare mount point. |
+| [SU15](su15-a-mark-for-another-pools-host.md) | A job from an earlier release's archive was marked for another pool's host. |

@@ -36,9 +36,11 @@ fn train(workspace: &Workspace) -> Vec<Value> {
 }
 
 /// That check brings one more update, which must not be taken for the one that a test waits for.
-fn await_first_check(workspace: &Workspace, server: &str) {
-    let log = workspace.path(&format!("pool/logs/{server}.log"));
-    wait_until("the first check", || fs::read_to_string(&log).unwrap().contains("checked the archive"));
+pub fn await_first_check(workspace: &Workspace, server: &str) {
+    wait_until("the first check of this term", || {
+        let log = fs::read_to_string(workspace.path(&format!("pool/logs/{server}.log"))).unwrap();
+        log.rsplit_once("leading server=").is_some_and(|(_, term)| term.contains("checked the archive"))
+    });
 }
 
 fn assert_refused(workspace: &Workspace, line: &str, words: &str) {

@@ -354,6 +354,26 @@ fn a_restored_job_is_not_marked_for_a_host_that_only_has_the_name_of_one_of_its_
     assert_eq!(workspace.run("status moved --dir pool")[0]["suspect"], json!([]), "a sound job is marked");
 }
 
+#[test]
+fn a_job_whose_index_names_no_pool_is_not_marked_for_a_host_of_the_pool_that_restores_it() {
+    let workspace = Workspace::new();
+    start_next_pool(&workspace);
+    workspace.run(&format!("{LONG_JOB} moved"));
+    let_a_sound_host_join(&workspace, "moved");
+    let step = workspace.ask("archive moved")["step"].as_u64().unwrap();
+
+    start_next_pool(&workspace);
+    let newest = crate::archive::indices(&workspace, "moved").pop().unwrap();
+    let mut index: Value = serde_json::from_slice(&fs::read(&newest).unwrap()).unwrap();
+    index.as_object_mut().unwrap().remove("pool").unwrap();
+    fs::write(workspace.path(&format!("archive/moved/{step:09}.json")), index.to_string()).unwrap();
+    fs::remove_dir_all(newest.parent().unwrap()).unwrap();
+    workspace.run(&format!("{LONG_JOB} other"));
+    catch_a_faulty_host_in(&workspace, "other");
+    workspace.ask("restore moved");
+    assert_eq!(workspace.ask("status moved")["suspect"], json!([]), "a sound job is marked");
+}
+
 /// `TRIMTAB_DATA=data/reference cargo test -p trimtab-cli -- --ignored --nocapture on_tide_8`
 #[test]
 #[ignore = "a measurement, which needs the reference corpus and eight cores"]

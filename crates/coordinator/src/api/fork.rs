@@ -142,7 +142,7 @@ impl Fork {
         if let Err(refusal @ LeaderError::Conflict(_)) = leader.check_can_import(&id, 0, copies).await {
             return Err(refusal);
         }
-        let _importing = leader.begin_import(&id).await?;
+        let _importing = leader.begin_import(&id, 0).await?;
         leader.forkers.lock().insert(id.clone(), user.into());
         let copier = Copier { saved: &saved, names: Names { job: &id, step: saved.manifest().step }, copies };
         let (mut manifest, lost) = copier.copy_step(&job).await?;

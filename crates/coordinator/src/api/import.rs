@@ -51,16 +51,25 @@ impl Leader {
     }
 
     /// Call this before the first [`Leader::import_file`], and keep the result until [`Leader::import`] has returned.
-    pub async fn begin_import(&self, id: &JobId) -> Result<Importing, LeaderError> {
+    /// No file may pass for a later saved step than `step`, which is 0 for a fork.
+    pub async fn begin_import(&self, id: &JobId, step: u64) -> Result<Importing, LeaderError> {
         let importing = Importing(self.term.imports.clone().read_owned().await);
+        self.note_import(id, step).await?;
+        Ok(importing)
+    }
+
+    /// Lets an import that has begun go on with `step`.
+    pub async fn note_import(&self, id: &JobId, step: u64) -> Result<(), LeaderError> {
         self.check_may_change(id)?;
         // Existing files may be newer than the archive's, and the sweep could not tell them from imported
         // ones.
-        if self.term.inventory(Some(id)).await.jobs.is_empty() {
-            if !self.term.state().register.imports().contains(id) {
+        let has_no_files = self.term.inventory(Some(id)).await.jobs.is_empty();
+        let is_listed = self.term.state().register.imports().contains(id);
+        if has_no_files || is_listed {
+            if !is_listed {
                 self.term.own_imports.lock().insert(id.clone());
             }
-            self.term.handle(Event::Register(Change::ImportBegins(id)));
+            self.term.handle(Event::Register(Change::ImportBegins(id, step)));
         }
         register::publish(&self.term).await?;
         // A submission may have been on its way to the store. Any later one waits for this import.
@@ -68,7 +77,7 @@ impl Leader {
         if !self.is_unused(id) {
             return Err(LeaderError::Unavailable(format!("the id {id} was taken meanwhile")));
         }
-        Ok(importing)
+        Ok(())
     }
 
     /// Reserves `id` for an import at `step`. Fails while another import has it, or has left files that would prove later steps.
@@ -80,8 +89,8 @@ impl Leader {
         }
         let reservation = Reservation(self.reserved_ids.clone(), id.clone());
         let inventory = self.term.inventory(Some(id)).await;
-        // The files of a fork have generation 0, and prove nothing.
-        if inventory.files(id).any(|file| file.step > step && file.generation > 0) {
+        // A host that is away may have the only ones.
+        if self.term.state().register.imported_step(id) > step {
             self.check_no_import(id)?;
         }
         let proven = proven_step(inventory.files(id));

@@ -287,7 +287,7 @@ async fn only_what_an_import_has_left_is_collected_without_a_submission() {
     let leader = cluster.start("store", &[0, 1]).await;
     let shard = |job: &str| File::new(job.parse().unwrap(), 3, 1, Kind::Shard, "weights".into());
     let (imported, stray) = (shard("imported"), shard("stray"));
-    let _importing = leader.begin_import(&imported.id().job).await.unwrap();
+    let _importing = leader.begin_import(&imported.id().job, imported.id().step).await.unwrap();
     for file in [&imported, &stray] {
         leader.import_file(file, 2).await.unwrap();
     }
@@ -309,7 +309,7 @@ async fn an_import_that_is_cut_short_spares_what_was_there_before_it() {
     // The last of a job whose store and submissions were lost, and later than its archive.
     let precious = File::new(id(), 9, 1, Kind::Shard, "weights".into());
     leader.import_file(&precious, 3).await.unwrap();
-    drop(leader.begin_import(&id()).await.unwrap());
+    drop(leader.begin_import(&id(), 0).await.unwrap());
 
     // A drain ends only after a pass of the repairer.
     leader.drain(&"h2".parse().unwrap(), true).await.unwrap();

@@ -204,6 +204,7 @@ pub(super) fn admit_restored(roots: &DataRoots, leader: &Leader, job: &mut Job) 
     if *copies == 1 {
         job.spec.hosts = Some(1);
     }
+    job.spec.save.min_racks = job.spec.save.min_racks.map(|racks| racks.min(job.spec.save.copies));
     // A job may always read the folders that it is bound to. Its digests tell whether the one of that name is the same.
     for (_, path) in job.spec.paths_mut().filter(|(_, path)| !roots.allow(path)) {
         if let Some(root) = roots.iter().min_by_key(|root| is_s3(root)) {

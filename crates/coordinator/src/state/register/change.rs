@@ -54,7 +54,7 @@ pub(crate) enum Change<'a> {
     FoundAgain(&'a FileId),
     /// Only the jobs that have a driver, or are in doubt, may still save steps.
     RunsEnd,
-    ImportBegins(&'a JobId),
+    ImportBegins(&'a JobId, u64),
     /// No import is under way, and the disks hold these files.
     ImportsEnd(&'a Inventory),
     /// A disk had a submission which the store lacked. That proves a loss even if no revision shows one.
@@ -170,12 +170,18 @@ impl State {
                     job.live.driven || !job.live.is_current || run.doubt.is_some() || job.is_adopted()
                 })
             }),
-            Change::ImportBegins(job) => drop(register.imports.insert(job.clone())),
-            Change::ImportsEnd(inventory) => register.imports.retain(|id| {
-                let has_ended =
-                    jobs.contains_key(id) || inventory.files(id).any(|file| file.kind == Kind::Submission);
-                !has_ended && (inventory.jobs.contains_key(id) || inventory.hosts.len() < hosts.len())
-            }),
+            Change::ImportBegins(job, step) => {
+                register.import_steps.insert(job.clone(), step.max(register.imported_step(job)));
+                register.imports.insert(job.clone());
+            }
+            Change::ImportsEnd(inventory) => {
+                register.imports.retain(|id| {
+                    let has_ended = jobs.contains_key(id)
+                        || inventory.files(id).any(|file| file.kind == Kind::Submission);
+                    !has_ended && (inventory.jobs.contains_key(id) || inventory.hosts.len() < hosts.len())
+                });
+                register.import_steps.retain(|id, _| register.imports.contains(id));
+            }
             Change::SubmissionFound if register.is_rewound => {}
             Change::SubmissionFound => {
                 (register.is_rewound, register.head.resting) = (true, None);

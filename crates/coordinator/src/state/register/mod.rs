@@ -88,6 +88,7 @@ pub(crate) struct Register {
     pub safe_accounts: Option<Accounts>,
     quarantine: Quarantine,
     imports: BTreeSet<JobId>,
+    import_steps: BTreeMap<JobId, u64>,
     /// Whether enough hosts have reported to be sure that `head` is the newest revision.
     pub has_quorum: bool,
     /// Whether the store has lost changes, and the records of the jobs at rest may not be rebuilt yet.
@@ -179,6 +180,11 @@ impl Register {
     /// The ids under which an import has begun and not ended.
     pub fn imports(&self) -> &BTreeSet<JobId> {
         &self.imports
+    }
+
+    /// The latest step that the files of unfinished imports under `id` may pass for, on any disk.
+    pub fn imported_step(&self, id: &JobId) -> u64 {
+        if self.imports.contains(id) { self.import_steps.get(id).copied().unwrap_or(u64::MAX) } else { 0 }
     }
 
     pub fn has_quorum(&self) -> bool {
@@ -340,6 +346,7 @@ impl Register {
         self.merge(&revision);
         self.read.insert(revision.to_file().id().clone());
         (self.runs, self.imports) = (revision.running.clone(), revision.imports.clone());
+        self.import_steps.clone_from(&revision.import_steps);
         (self.has_quorum, self.safe_accounts, self.next_checkpoint) = (false, None, None);
         (self.voters, self.one_of_two_will_do) = (revision.voters(), false);
         self.set_head(revision);
@@ -425,6 +432,7 @@ impl Register {
             accounts: self.accounts.clone(),
             quarantine: self.quarantine.clone(),
             imports,
+            import_steps: self.import_steps.clone(),
             ..Revision::default()
         }
     }
