@@ -81,3 +81,4 @@
 | [E2](e2-a-spot-host-does-not-use-its-notice.md) | A spot host left without using its notice, and one stable disk then lost the job. |
 | [SU3](su3-a-drain-of-the-last-rack.md) | `drain` ignored `save.min_racks`. |
 | [SV13, AR16](sv13-ar16-each-spot-host-counted.md) | The log and `verify` called a job whole while `status` counted a missing copy. |
+| [SU4](su4-a-scrubber-that-starts-over.md) | The scrubber never reached the last files of a host that kept restarting. |

@@ -56,6 +56,12 @@ const CLEAN_UP_TIMEOUT: Duration = Duration::from_secs(1);
 const SCRUB_PAUSE: Duration = Duration::from_secs(10);
 /// Scrubbing at this rate uses about 1% of a core, and takes a day for a terabyte.
 const SCRUB_BYTES_PER_S: f64 = 12e6;
+/// The file that names the one which the scrubber has read last, so that it goes on from there after a restart.
+const SCRUB_CURSOR: &str = "_scrubbed";
+/// The cursor is written after about a second of reading.
+const SCRUB_BYTES_PER_CURSOR: u64 = SCRUB_BYTES_PER_S as u64;
+/// What the read of a small file costs, and more than any name takes.
+const PAGE_BYTES: u64 = 4096;
 /// A check reads in small parts, because a file may be gigabytes long and the host's memory belongs to the
 /// job.
 const CHECK_BYTES_AT_ONCE: u64 = 256 << 10;
@@ -505,7 +511,7 @@ impl BlobStore {
     /// Rereads old files to detect bit rot, and removes partial files of interrupted writes. It never
     /// returns.
     pub async fn scrub(&self) {
-        let mut seen_before = BTreeSet::new();
+        let (mut seen_before, mut unnoted_bytes) = (BTreeSet::new(), 0);
         loop {
             // Most files are garbage collected within two steps, so only those that are in two listings are
             // read.
@@ -513,10 +519,22 @@ impl BlobStore {
                 let seen = BTreeSet::from_iter(entries.into_iter().map(|entry| entry.name));
                 (Vec::from_iter(seen.intersection(&seen_before).cloned()), seen)
             });
-            let (old, seen) = surveyed.await.unwrap_or_default();
+            let (mut old, seen) = surveyed.await.unwrap_or_default();
+            if seen.contains(SCRUB_CURSOR)
+                && let Ok(cursor) = with_timeout(0, self.0.disk.read(SCRUB_CURSOR, 0..PAGE_BYTES)).await
+            {
+                let done = old.partition_point(|name| name.as_bytes() <= &cursor[..]);
+                old.rotate_left(done);
+            }
             for name in old {
                 if let Some(id) = FileId::parse(&name) {
                     let _ = self.check(&id).await;
+                    unnoted_bytes += id.bytes.clamp(PAGE_BYTES, SCRUB_BYTES_PER_CURSOR);
+                    if unnoted_bytes >= SCRUB_BYTES_PER_CURSOR {
+                        unnoted_bytes = 0;
+                        // A cursor that is lost or torn only changes where a pass begins.
+                        let _ = with_timeout(0, self.0.disk.write(SCRUB_CURSOR, name.into())).await;
+                    }
                     sleep(Duration::from_secs_f64(id.bytes.min(1 << 32) as f64 / SCRUB_BYTES_PER_S)).await;
                 } else if name.ends_with(PARTIAL_SUFFIX) && !self.is_being_written(&name) {
                     let _ = with_timeout(0, self.0.disk.remove(&name)).await;
@@ -611,6 +629,32 @@ mod tests {
         assert!(is_spared(7) && !is_spared(6));
         drop(claim);
         assert!(!is_spared(7));
+    }
+
+    #[tokio::test]
+    async fn a_scrubber_that_restarts_after_one_file_goes_on_with_the_next() {
+        let folder = tempfile::tempdir().unwrap();
+        let weights = Bytes::from(vec![7; SCRUB_BYTES_PER_CURSOR as usize]);
+        let files = ["a", "z"].map(|job| File::new(job.parse().unwrap(), 1, 1, Kind::Shard, weights.clone()));
+        for file in &files {
+            std::fs::write(folder.path().join(file.id().to_string()), vec![8; weights.len()]).unwrap();
+        }
+        for file in files.iter().map(File::id) {
+            let blob_store =
+                BlobStore::new("h0".parse().unwrap(), Arc::new(LocalDisk::new(folder.path().into())));
+            let noted = async {
+                while std::fs::read_to_string(folder.path().join(SCRUB_CURSOR)).ok() != Some(file.to_string())
+                {
+                    sleep(Duration::from_millis(10)).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = noted => {}
+                () = blob_store.scrub() => {}
+            }
+            assert_eq!(Vec::from_iter(blob_store.0.damaged.lock().iter()), [file]);
+        }
     }
 
     #[tokio::test]
